@@ -300,3 +300,63 @@ async fn dropping_the_driver_wakes_every_socket_with_an_error() {
         assert_eq!(error.unwrap().kind(), ErrorKind::NetworkDown);
     }
 }
+
+/// Both ends shut down with data in flight, so they pass through CLOSING.
+#[tokio::test(start_paused = true)]
+async fn simultaneous_close_delivers_both_streams_under_loss() {
+    for seed in 0..common::get_seed_count(300) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let delay = Duration::from_millis(random.random_range(1..50));
+        let network = Network::start(Conditions { delay, ..Conditions::default() }, seed);
+        let (client, server) = network.connect().await;
+        let conditions = Conditions {
+            delay,
+            jitter: Duration::from_millis([0, 20][random.random_range(0..2)]),
+            loss_probability: [0.02, 0.1, 0.3, 0.5][random.random_range(0..4)],
+            duplicate_probability: 0.02,
+            bottleneck: None,
+        };
+        network.link.lock().conditions = conditions;
+        let [request, response] = [0, 1].map(|index| {
+            let max_length = [2, 3000, 20_000, 100_000][random.random_range(0..4)];
+            generate_bytes(random.random_range(0..max_length), seed + index)
+        });
+        let outage_start = Duration::from_millis(random.random_range(0..300));
+        let outage_duration = Duration::from_secs([0, 2, 30][random.random_range(0..3)]);
+        let is_blocked = [random.random(), random.random()];
+        let run_outage = async {
+            sleep(outage_start).await;
+            network.link.lock().is_blocked = is_blocked;
+            sleep(outage_duration).await;
+            network.link.lock().is_blocked = [false; 2];
+            Ok(())
+        };
+        let exchange = async {
+            tokio::try_join!(
+                exchange_bytes(client, &request, Duration::ZERO, seed),
+                exchange_bytes(server, &response, Duration::ZERO, seed + 1),
+                run_outage
+            )
+        };
+        let context = format!("seed={seed} {conditions:?}");
+        let result = timeout(Duration::from_secs(1800), exchange).await;
+        let (received_response, received_request, ()) = result.expect(&context).expect(&context);
+        assert!(received_request == request && received_response == response, "{context}");
+    }
+}
+
+/// A reset that overtook the FIN would make the stream incomplete.
+#[tokio::test(start_paused = true)]
+async fn wait_for_acknowledgement_includes_the_fin() {
+    let network = start_network();
+    let (mut client, mut server) = network.connect().await;
+    network.link.lock().is_blocked = [true, false];
+    client.shutdown().await.unwrap();
+    timeout(Duration::from_secs(5), client.wait_until_acknowledged()).await.unwrap_err();
+    network.link.lock().is_blocked = [false; 2];
+    client.wait_until_acknowledged().await.unwrap();
+    client.abort();
+    assert_eq!(server.wait_for_error().await.kind(), ErrorKind::ConnectionReset);
+    assert!(server.has_received_fin());
+    assert_eq!(server.read(&mut [0]).await.unwrap(), 0);
+}

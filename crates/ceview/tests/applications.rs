@@ -377,25 +377,210 @@ fn response_arrives_before_the_reset_that_follows_it() {
     }
 }
 
-/// A kernel that has forgotten its closed socket also answers a keepalive with a reset.
-#[test]
-fn complete_stream_waits_for_its_reader_after_a_reset() {
-    let mesh = Mesh::start(&["tcp:80"]);
-    let ((mut client, mut server), upload) = (mesh.connect_to_service(), generate_bytes(600_000));
-    client.write_all(&upload).unwrap();
-    client.shutdown(Shutdown::Write).unwrap();
-    // The server's agent closes its own direction once it has passed on the whole stream.
-    let ports = [server.peer_addr(), server.local_addr()].map(|it| it.unwrap().port());
+/// Exceeds the time for which a reset waits behind an incomplete stream.
+const READER_PAUSE: Duration = Duration::from_secs(7);
+
+/// Waits until the agent at the other end of `reader` has passed on the end of the stream.
+fn wait_for_agent_shutdown(reader: &TcpStream) {
+    let ports = [reader.peer_addr(), reader.local_addr()].map(|it| it.unwrap().port());
     let fin_wait = format!(":{:04X} 0100007F:{:04X} 0", ports[0], ports[1]);
     let has_closed =
         |table: String| ["4", "5"].iter().any(|it| table.contains(&(fin_wait.clone() + it)));
     wait_until(|| has_closed(std::fs::read_to_string("/proc/net/tcp").unwrap()), |&it| it);
-    send_signal(mesh.client.get_pid(), Signal::TERM);
-    std::thread::sleep(Duration::from_secs(7));
+}
+
+/// Sends a stream that exceeds the receive buffer of `reader`, and fits into its agent's buffers.
+fn send_complete_stream(mut sender: &TcpStream, reader: &TcpStream) -> Vec<u8> {
+    let bytes = generate_bytes(600_000);
+    sender.write_all(&bytes).unwrap();
+    sender.shutdown(Shutdown::Write).unwrap();
+    wait_for_agent_shutdown(reader);
+    bytes
+}
+
+/// Like [`send_complete_stream`], but the end of the stream stays in the agent's userspace stack.
+fn send_stream_beyond_kernel_buffers(mut sender: &TcpStream, reader: &TcpStream) -> Vec<u8> {
+    let agent_ends = [reader.peer_addr(), reader.local_addr()].map(Result::unwrap);
+    let (mut bytes, mut queued_length) = (Vec::new(), None);
+    let mut extend_stream = || {
+        let chunk = generate_bytes(250_000);
+        sender.write_all(&chunk).unwrap();
+        bytes.extend(chunk);
+        let measure_twice = || {
+            [(); 2].map(|()| {
+                std::thread::sleep(Duration::from_millis(50));
+                get_send_queue_length(agent_ends)
+            })
+        };
+        wait_until(measure_twice, |[first, second]| first == second)[0]
+    };
+    loop {
+        let length = extend_stream();
+        if queued_length.replace(length) == Some(length) {
+            break;
+        }
+    }
+    sender.shutdown(Shutdown::Write).unwrap();
+    // No kernel socket shows when the FIN arrives.
+    std::thread::sleep(Duration::from_secs(2));
+    bytes
+}
+
+/// Reads the row of the socket with these local and remote ends. A FIN counts as one byte.
+fn get_send_queue_length(ends: [SocketAddr; 2]) -> u32 {
+    let [local, remote] = ends.map(|end| match end {
+        SocketAddr::V4(it) => format!("{:08X}:{:04X}", it.ip().to_bits().to_be(), it.port()),
+        SocketAddr::V6(_) => unreachable!("end={end}"),
+    });
+    let find_row = || {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let (_, row) = table.split_once(&format!("{local} {remote} "))?;
+        u32::from_str_radix(&row[3..11], 16).ok()
+    };
+    wait_until(find_row, Option::is_some).unwrap()
+}
+
+fn wait_until_acknowledged(stream: &TcpStream) {
+    let ends = [stream.local_addr(), stream.peer_addr()].map(Result::unwrap);
+    wait_until(|| get_send_queue_length(ends), |&length| length == 0);
+}
+
+#[track_caller]
+fn assert_complete_stream(mut reader: &TcpStream, expected: &[u8]) {
     let mut received = Vec::new();
-    server.read_to_end(&mut received).unwrap();
-    assert!(received == upload);
+    let result = reader.read_to_end(&mut received);
+    assert!(
+        result.is_ok() && received == expected,
+        "received {} of {} bytes: {result:?}",
+        received.len(),
+        expected.len()
+    );
+}
+
+/// A kernel that has forgotten its closed socket also answers a keepalive with a reset.
+#[test]
+fn complete_stream_waits_for_its_reader_after_a_reset() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let (client, server) = mesh.connect_to_service();
+    let upload = send_complete_stream(&client, &server);
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    std::thread::sleep(READER_PAUSE);
+    assert_complete_stream(&server, &upload);
     wait_for_reset(&server);
+}
+
+/// The sender has closed, so it answers the greeting with a reset.
+#[test]
+fn complete_stream_survives_a_reader_that_writes_first() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let mut readers = Vec::new();
+    // The long greeting exceeds every buffer on its way.
+    for (is_upload, greeting_length) in [(true, 5), (false, 5), (true, 20 << 20)] {
+        let (client, server) = mesh.connect_to_service();
+        let (sender, mut reader) = if is_upload { (client, server) } else { (server, client) };
+        let bytes = match greeting_length {
+            5 => send_complete_stream(&sender, &reader),
+            _ => send_stream_beyond_kernel_buffers(&sender, &reader),
+        };
+        drop(sender);
+        reader.set_write_timeout(Some(IO_TIMEOUT)).unwrap();
+        reader.write_all(&vec![0; greeting_length]).unwrap();
+        readers.push((reader, bytes));
+    }
+    std::thread::sleep(READER_PAUSE);
+    for (reader, bytes) in readers {
+        assert_complete_stream(&reader, &bytes);
+        wait_for_reset(&reader);
+    }
+}
+
+#[test]
+fn complete_stream_in_its_senders_agent_survives_a_reset_by_the_sender() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let streams = [false, true].map(|has_server_closed| {
+        let (client, mut server) = mesh.connect_to_service();
+        if has_server_closed {
+            // The client's receive buffer cannot take this, so its agent's FIN stays unacknowledged.
+            send_complete_stream(&server, &client);
+        } else {
+            server.write_all(b"hello").unwrap();
+            client.peek(&mut [0]).unwrap();
+        }
+        (client, server)
+    });
+    send_signal(mesh.server.get_pid(), Signal::STOP);
+    let uploads = streams.map(|(mut client, server)| {
+        let upload = generate_bytes(600_000);
+        client.write_all(&upload).unwrap();
+        client.shutdown(Shutdown::Write).unwrap();
+        wait_until_acknowledged(&client);
+        abort_stream(client);
+        (server, upload)
+    });
+    std::thread::sleep(READER_PAUSE);
+    send_signal(mesh.server.get_pid(), Signal::CONT);
+    uploads.iter().for_each(|(server, upload)| assert_complete_stream(server, upload));
+}
+
+#[test]
+fn complete_stream_survives_the_cut_off_of_its_sender() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let (client, server) = mesh.connect_to_service();
+    let upload = send_stream_beyond_kernel_buffers(&client, &server);
+    send_signal(mesh.client.get_pid(), Signal::STOP);
+    mesh.cluster.run_ok(&["settings", "set", "grace=1s"]);
+    mesh.cluster.submit_change(&["key", "rotate", "--all", "--deadline", "100ms"], "complete");
+    mesh.server.wait_for_status(|status| status["peers"][0]["is_cut_off"] == true);
+    // The filter ends an idle connection after a delay.
+    std::thread::sleep(Duration::from_secs(2));
+    assert_complete_stream(&server, &upload);
+    wait_for_reset(&server);
+}
+
+#[test]
+fn complete_stream_in_the_kernel_survives_the_stop_of_its_readers_agent() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (client, server) = mesh.connect_to_service();
+    let upload = send_complete_stream(&client, &server);
+    send_signal(mesh.server.get_pid(), Signal::TERM);
+    mesh.server.wait_for_exit();
+    assert_complete_stream(&server, &upload);
+}
+
+#[test]
+fn writer_that_never_reads_a_complete_stream_is_reset() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let (client, mut server) = mesh.connect_to_service();
+    send_complete_stream(&client, &server);
+    drop(client);
+    server.set_write_timeout(Some(IO_TIMEOUT)).unwrap();
+    let error = std::io::copy(&mut std::io::repeat(0).take(1 << 30), &mut server).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+}
+
+/// A write can take the error of the sender's reset, after which the kernel reports a plain end.
+#[test]
+fn aborted_stream_ends_with_a_reset_after_its_data() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    for has_server_closed in [false, true] {
+        let (mut client, mut server) = mesh.connect_to_service();
+        if has_server_closed {
+            send_complete_stream(&server, &client);
+        }
+        let upload = generate_bytes(600_000);
+        client.write_all(&upload).unwrap();
+        wait_until_acknowledged(&client);
+        send_signal(mesh.client.get_pid(), Signal::STOP);
+        if !has_server_closed {
+            server.write_all(b"hello").unwrap();
+        }
+        abort_stream(client);
+        send_signal(mesh.client.get_pid(), Signal::CONT);
+        std::thread::sleep(Duration::from_millis(500));
+        let mut received = Vec::new();
+        let error = server.read_to_end(&mut received).unwrap_err();
+        assert_eq!((error.kind(), received.len()), (ErrorKind::ConnectionReset, upload.len()));
+    }
 }
 
 #[test]

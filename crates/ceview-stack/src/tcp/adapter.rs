@@ -131,7 +131,8 @@ impl SocketAdapter {
         self.read_position + self.get_socket().recv_queue() + usize::from(self.has_received_fin())
     }
 
-    fn has_received_fin(&self) -> bool {
+    /// Returns `false` again once the socket is closed.
+    pub fn has_received_fin(&self) -> bool {
         let state = self.get_socket().state();
         matches!(state, State::CloseWait | State::LastAck | State::Closing | State::TimeWait)
     }

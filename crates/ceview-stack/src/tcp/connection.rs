@@ -46,8 +46,8 @@ pub(super) struct Connection {
     is_established: bool,
     error: Option<SocketError>,
     error_waker: Option<Waker>,
-    /// `error` came after the peer's FIN, when all data was acknowledged.
-    pub is_error_after_end: bool,
+    /// The peer's whole stream has arrived, and stays readable after an error.
+    pub has_received_fin: bool,
     abort_at: Option<Instant>,
     /// Data has passed through the buffers since their memory was last released.
     has_used_buffers: bool,
@@ -77,7 +77,7 @@ impl Connection {
             is_established: false,
             error: None,
             error_waker: None,
-            is_error_after_end: false,
+            has_received_fin: false,
             abort_at: None,
             has_used_buffers: false,
             release_at: None,
@@ -183,6 +183,7 @@ impl Connection {
 
     fn handle_transition(&mut self, previous_state: State, is_reset: bool) {
         let state = self.get_state();
+        self.has_received_fin |= self.adapter.has_received_fin();
         if !self.is_established && matches!(state, State::Established | State::CloseWait) {
             self.is_established = true;
             self.adapter.get_socket_mut().set_timeout(None);
@@ -190,8 +191,6 @@ impl Connection {
         let was_open = !matches!(previous_state, State::Closed | State::TimeWait | State::LastAck);
         // A reset returns a passive open to LISTEN.
         if was_open && (state == State::Closed || is_reset && state == State::Listen) {
-            self.is_error_after_end =
-                previous_state == State::CloseWait && self.adapter.get_socket().send_queue() == 0;
             let remote = self.tuple.remote;
             let (kind, reason) = match (is_reset, self.is_established) {
                 (true, false) => (ErrorKind::ConnectionRefused, "refused the connection"),
@@ -256,9 +255,11 @@ impl Connection {
     pub fn poll_acknowledged(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.check_error()?;
         let has_finished = self.is_finished();
+        let has_unacknowledged_fin = self.adapter.is_close_pending()
+            || matches!(self.get_state(), State::FinWait1 | State::Closing | State::LastAck);
         let socket = self.adapter.get_socket_mut();
         match socket.send_queue() {
-            0 => Poll::Ready(Ok(())),
+            0 if !has_unacknowledged_fin => Poll::Ready(Ok(())),
             _ if has_finished => Poll::Ready(Err(ErrorKind::BrokenPipe.into())),
             _ => {
                 socket.register_send_waker(context.waker());

@@ -125,9 +125,9 @@ impl TcpStream {
         poll_fn(|context| self.poll_connection(context, Connection::poll_established)).await
     }
 
-    /// Waits until the peer has acknowledged every written byte. No kernel sends buffered data
-    /// for this stack, so a program calls this before it exits.
-    pub async fn wait_until_acknowledged(&mut self) -> io::Result<()> {
+    /// Waits until the peer has acknowledged every written byte, and the FIN after a shutdown. No
+    /// kernel sends buffered data for this stack, so a program calls this before it exits.
+    pub async fn wait_until_acknowledged(&self) -> io::Result<()> {
         poll_fn(|context| self.poll_connection(context, Connection::poll_acknowledged)).await
     }
 
@@ -137,10 +137,9 @@ impl TcpStream {
         poll_fn(|context| self.poll_connection(context, Connection::poll_error)).await
     }
 
-    /// Returns whether the peer reset or left the connection after the end of its stream, with no
-    /// data lost in either direction.
-    pub fn is_error_after_end(&self) -> bool {
-        self.stack.lock().tcp.get_connection(self.id).is_error_after_end
+    /// Returns whether the peer's whole stream has arrived. It stays readable after an error.
+    pub fn has_received_fin(&self) -> bool {
+        self.stack.lock().tcp.get_connection(self.id).has_received_fin
     }
 
     /// Discards unsent data and resets the connection.
@@ -227,7 +226,7 @@ impl AsyncWrite for &TcpStream {
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(self.update_connection(|connection| {
             connection.close();
-            if connection.is_error_after_end { Ok(()) } else { connection.check_error() }
+            connection.check_error()
         }))
     }
 }

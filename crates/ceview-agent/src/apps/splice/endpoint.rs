@@ -1,0 +1,185 @@
+//! One interface to a kernel TCP connection and a mesh connection.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::ready;
+use std::time::Duration;
+
+use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::net::TcpStream;
+use tokio::sync::SetOnce;
+
+use super::reset_on_close;
+
+const CHUNK_SIZE: usize = 64 << 10;
+/// The interval between two checks of a kernel's send queue doubles within this range.
+const DELIVERY_POLL_INTERVAL_RANGE: (Duration, Duration) =
+    (Duration::from_millis(1), Duration::from_millis(200));
+
+pub(super) trait Endpoint: Sync {
+    /// Returns an empty chunk only after a FIN. Data that preceded a failure stays readable.
+    /// Allocates for each attempt, so that an idle connection holds no buffer.
+    fn read_chunk(&self) -> impl Future<Output = io::Result<Vec<u8>>> + Send;
+
+    fn write_chunk(&self, chunk: &[u8]) -> impl Future<Output = io::Result<()>> + Send;
+
+    fn shut_down(&self) -> impl Future<Output = io::Result<()>> + Send;
+
+    /// Waits until a reset would discard neither data nor a FIN. It need not end on a failure.
+    fn wait_until_delivered(&self) -> impl Future<Output = ()> + Send;
+
+    /// Returns once the connection has failed, whether or not another call has reported that.
+    fn wait_for_failure(&self) -> impl Future<Output = io::Error> + Send;
+
+    /// Returns `false` if the failure is known to have come before the peer's FIN.
+    fn can_be_complete(&self) -> bool;
+}
+
+impl Endpoint for ceview_stack::TcpStream {
+    async fn read_chunk(mut self: &Self) -> io::Result<Vec<u8>> {
+        poll_fn(|context| {
+            let mut chunk = Vec::with_capacity(CHUNK_SIZE);
+            let result = ready!(pin!((&mut self).read_buf(&mut chunk)).poll(context));
+            result.map(|_| chunk).into()
+        })
+        .await
+    }
+
+    async fn write_chunk(mut self: &Self, chunk: &[u8]) -> io::Result<()> {
+        (&mut self).write_all(chunk).await
+    }
+
+    async fn shut_down(mut self: &Self) -> io::Result<()> {
+        (&mut self).shutdown().await
+    }
+
+    async fn wait_until_delivered(&self) {
+        let _ = self.wait_until_acknowledged().await;
+    }
+
+    async fn wait_for_failure(&self) -> io::Error {
+        self.wait_for_error().await
+    }
+
+    fn can_be_complete(&self) -> bool {
+        self.has_received_fin()
+    }
+}
+
+/// A kernel connection that is reset unless it is closed, also if this process is killed.
+pub(super) struct LocalStream {
+    stream: TcpStream,
+    /// The kernel reports an error once, and a later read gets a plain end even without a FIN. For a
+    /// reset that follows a FIN it reports `BrokenPipe`, unless both ends have sent one.
+    reported_error: SetOnce<ErrorKind>,
+    has_sent_fin: AtomicBool,
+}
+
+impl LocalStream {
+    pub fn new(stream: TcpStream) -> io::Result<Self> {
+        reset_on_close(&stream);
+        SockRef::from(&stream).set_out_of_band_inline(true)?;
+        Ok(Self { stream, reported_error: SetOnce::new(), has_sent_fin: AtomicBool::new(false) })
+    }
+
+    pub fn close(self) -> io::Result<()> {
+        SockRef::from(&self.stream).set_linger(None)
+    }
+
+    pub fn reset(self) {
+        reset_on_close(&self.stream);
+    }
+
+    fn record_error(&self, error: io::Error) -> io::Error {
+        let _ = self.reported_error.set(error.kind());
+        error
+    }
+
+    /// A FIN counts as data. The result stays the same after a failure.
+    fn has_unacknowledged_data(&self) -> bool {
+        let (descriptor, mut byte_count): (_, libc::c_int) = (self.stream.as_raw_fd(), 0);
+        // SAFETY: the descriptor is open, and this request writes one `c_int`.
+        let status = unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ, &raw mut byte_count) };
+        status == 0 && byte_count > 0
+    }
+
+    /// Waits for an error that no call has reported.
+    async fn wait_for_pending_error(&self) -> io::Error {
+        if let Err(error) = self.stream.ready(Interest::ERROR).await {
+            return self.record_error(error);
+        }
+        // The error does not tell CLOSING or LAST-ACK from FIN-WAIT-1. It stays pending, so that the
+        // last read does.
+        if self.has_sent_fin.load(Ordering::Relaxed) && self.has_unacknowledged_data() {
+            return ErrorKind::ConnectionReset.into();
+        }
+        let error = self.stream.take_error().unwrap_or_else(Some);
+        self.record_error(error.unwrap_or_else(|| ErrorKind::ConnectionReset.into()))
+    }
+}
+
+impl Endpoint for LocalStream {
+    /// `AsyncRead` takes a short read for an empty socket, but a read also stops at an urgent byte.
+    async fn read_chunk(&self) -> io::Result<Vec<u8>> {
+        let read_chunk = || {
+            let mut chunk = Vec::with_capacity(CHUNK_SIZE);
+            self.stream.try_read_buf(&mut chunk).map(|_| chunk)
+        };
+        loop {
+            match self.stream.readable().await.and_then(|()| read_chunk()) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Ok(chunk) if chunk.is_empty() && !self.can_be_complete() => {
+                    return Err(ErrorKind::ConnectionReset.into());
+                }
+                result => return result.map_err(|error| self.record_error(error)),
+            }
+        }
+    }
+
+    async fn write_chunk(&self, mut chunk: &[u8]) -> io::Result<()> {
+        while !chunk.is_empty() {
+            match self.stream.writable().await.and_then(|()| self.stream.try_write(chunk)) {
+                Ok(length) => chunk = &chunk[length..],
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(error) => return Err(self.record_error(error)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails only for a connection that has failed, and leaves its error pending.
+    async fn shut_down(&self) -> io::Result<()> {
+        let socket = SockRef::from(&self.stream);
+        // The kernel has the whole stream, and then delivers it even if this process ends.
+        if self.has_unacknowledged_data() {
+            let _ = socket.set_linger(None);
+        }
+        socket.shutdown(std::net::Shutdown::Write)?;
+        self.has_sent_fin.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn wait_until_delivered(&self) {
+        let (mut interval, max_interval) = DELIVERY_POLL_INTERVAL_RANGE;
+        while self.stream.peer_addr().is_ok() && self.has_unacknowledged_data() {
+            tokio::time::sleep(interval).await;
+            interval = max_interval.min(2 * interval);
+        }
+    }
+
+    async fn wait_for_failure(&self) -> io::Error {
+        tokio::select! {
+            biased;
+            &kind = self.reported_error.wait() => kind.into(),
+            error = self.wait_for_pending_error() => error,
+        }
+    }
+
+    fn can_be_complete(&self) -> bool {
+        self.reported_error.get().is_none_or(|&kind| kind == ErrorKind::BrokenPipe)
+    }
+}
