@@ -11,7 +11,9 @@ use crate::packet::{Port, SegmentKind, TcpFields, write_reset};
 use crate::{Event, FlowRefusal, Output, RefusalReason};
 
 const TCP_ESTABLISHED_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
-/// For a connection that has seen only one direction, a reset, or both FINs.
+/// Both ends have sent a FIN, and data can still be missing. Linux retransmits for about 16 min.
+const TCP_CLOSING_TIMEOUT: Duration = Duration::from_secs(20 * 60);
+/// For a connection that has seen only one direction, a reset, or the acknowledgements of both FINs.
 const TCP_TRANSITORY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A closed connection needs its addresses for this long, to answer a retransmitted FIN.
 const TCP_CLOSE_GRACE: Duration = Duration::from_secs(3);
@@ -95,8 +97,19 @@ struct TcpState {
     local_numbers: Option<(u32, u32)>,
     /// Both indexed by `Direction`.
     has_segment: [bool; 2],
-    has_fin: [bool; 2],
+    fins: [FinState; 2],
     is_reset: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum FinState {
+    #[default]
+    Unsent,
+    /// `end` is the number that acknowledges the FIN.
+    Sent {
+        end: u32,
+    },
+    Acknowledged,
 }
 
 impl Flow {
@@ -256,27 +269,35 @@ impl TcpState {
             self.initial_sequence = Some(segment.sequence);
         }
         self.has_segment[direction as usize] = true;
-        self.has_fin[direction as usize] |= segment.is_fin;
+        let end = segment.sequence.wrapping_add(segment.sequence_length);
+        if segment.is_fin && self.fins[direction as usize] != FinState::Acknowledged {
+            self.fins[direction as usize] = FinState::Sent { end };
+        }
+        let reverse_fin = &mut self.fins[direction.reverse() as usize];
+        if segment.acknowledgment.is_some_and(|end| *reverse_fin == FinState::Sent { end }) {
+            *reverse_fin = FinState::Acknowledged;
+        }
         if segment.is_reset {
             self.is_reset = true;
         } else if direction == Direction::Outbound {
             // The application ignores a reset with a wrong sequence number, and then sends on.
             self.is_reset = false;
-            let sent = segment.sequence.wrapping_add(segment.sequence_length);
-            self.local_numbers = Some((sent, segment.acknowledgment.unwrap_or(0)));
+            self.local_numbers = Some((end, segment.acknowledgment.unwrap_or(0)));
         }
         // The local application vouches for a connection whose entry was lost in a restart.
         let is_resumed = self.initial_sequence.is_none()
             && self.has_segment[Direction::Outbound as usize]
-            && self.has_fin == [false; 2];
-        if (self.has_segment == [true; 2] || is_resumed) && !self.is_closed() {
+            && self.fins == [FinState::Unsent; 2];
+        if self.is_closed() || !(self.has_segment == [true; 2] || is_resumed) {
+            TCP_TRANSITORY_TIMEOUT
+        } else if self.fins.contains(&FinState::Unsent) {
             TCP_ESTABLISHED_TIMEOUT
         } else {
-            TCP_TRANSITORY_TIMEOUT
+            TCP_CLOSING_TIMEOUT
         }
     }
 
     fn is_closed(&self) -> bool {
-        self.is_reset || self.has_fin == [true; 2]
+        self.is_reset || self.fins == [FinState::Acknowledged; 2]
     }
 }

@@ -331,3 +331,29 @@ fn dial_between_retired_addresses_requests_a_peering() {
     network.send(0, &build_tcp(get_client(), get_server(), "S", 100, None));
     assert!(network[0].events.contains(&request));
 }
+
+/// The server's FIN overtakes a lost part of its response, or is lost with it.
+#[test]
+fn connection_holds_its_retired_addresses_until_both_fins_are_acknowledged() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    let count_old_flows = |network: &Network| {
+        [&network[0], &network[1]].map(|node| {
+            let flows = node.data_plane.list_old_flows(None, &node.view, network.now);
+            flows.iter().filter(|flow| flow.port == 22).count()
+        })
+    };
+    let (client, server) = (get_client(), get_server());
+    open_connection(&mut network);
+    renumber(&mut network, 0..3);
+    assert_passes(&mut network, 0, &build_tcp(client, server, "F", 101, Some(501)));
+    assert_passes(&mut network, 1, &build_tcp(server, client, "F", 901, Some(102)));
+    assert_passes(&mut network, 0, &build_tcp(client, server, "", 102, Some(501)));
+    for outage in [seconds(10), seconds(600)] {
+        network.run_for(outage);
+        assert_eq!(count_old_flows(&network), [1, 1], "outage={outage:?}");
+    }
+    assert_passes(&mut network, 1, &build_tcp(server, client, "", 501, Some(102)));
+    assert_passes(&mut network, 0, &build_tcp(client, server, "", 102, Some(902)));
+    network.run_for(seconds(4));
+    assert_eq!(count_old_flows(&network), [0, 0]);
+}
