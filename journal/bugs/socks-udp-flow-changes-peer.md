@@ -23,3 +23,8 @@ a peer has its source address. An outage in that state therefore changes its sou
 
 A model tester found a second one: a flow stayed with its node after two renames gave its name to another. Each datagram to a name
 checks the name's node again (`socks_flow_follows_its_name_to_another_node`).
+
+That check caused a third, which a model tester found: `node rename` ended an open flow, because its old name no longer resolved.
+Only another owner of the name ends the flow now. While its peer lacks the name, the flow looks it up once a second and waits at
+most 0.1 s, so it can reach its old peer for about 1 s after another node has taken the name.
+`socks_flow_outlasts_the_rename_of_its_peer_and_needs_no_controller` failed without the fix.

@@ -7,7 +7,8 @@ use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::time::Duration;
 
 use app_support::*;
-use support::{Agent, Cluster, allocate_address, wait_until};
+use rustix::process::Signal;
+use support::{Agent, Cluster, allocate_address, send_signal, wait_until};
 
 /// A client node, and the nodes `first` and `second`, which each expose a service on UDP port 7.
 struct Mesh {
@@ -127,6 +128,31 @@ fn socks_flow_follows_its_name_to_another_node() {
     }
     mesh.client.wait_for_status(|status| status["peers"].to_string().contains("spare"));
     client.exchange_with(&mesh.services[1]);
+}
+
+#[test]
+fn socks_flow_outlasts_the_rename_of_its_peer_and_needs_no_controller() {
+    let mesh = Mesh::start();
+    let client = mesh.connect_socks("first");
+    let source = client.exchange_with(&mesh.services[0]);
+    mesh.cluster.run_ok(&["node", "rename", "first", "spare"]);
+    mesh.client.wait_for_status(|status| status["peers"].to_string().contains("spare"));
+    let exchange = || assert_eq!(client.exchange_with(&mesh.services[0]), source);
+    let controller_pid = mesh.cluster.get_controller_pid(0);
+    let max_gap = measure_max_gap(exchange, || {
+        send_signal(controller_pid, Signal::STOP);
+        std::thread::sleep(MAX_GAP);
+    });
+    send_signal(controller_pid, Signal::CONT);
+    assert!(max_gap < MAX_GAP, "max_gap={max_gap:?}");
+
+    mesh.cluster.run_ok(&["node", "rename", "second", "first"]);
+    mesh.services[1].set_nonblocking(true).unwrap();
+    let has_reached_second = || {
+        client.socket.send(&client.datagram).unwrap();
+        mesh.services[1].recv(&mut [0; 8]).is_ok()
+    };
+    wait_until(has_reached_second, |&it| it);
 }
 
 #[test]

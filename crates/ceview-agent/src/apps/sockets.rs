@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use ceview_model::NodeId;
+use ceview_model::{NodeId, NodeView};
 use ceview_stack::{Driver, Flow, SocketError, Stack, TcpListener, TcpStream, UdpSocket};
 
 use super::target::parse_target;
@@ -97,6 +97,14 @@ impl Sockets {
     pub(super) async fn find_peer(&self, address: Ipv4Addr) -> Option<NodeId> {
         let find_peer = move |node: &ceview_node::Node| node.data_plane()?.find_peer(address);
         self.node.read_node(find_peer).await.flatten()
+    }
+
+    /// Returns `None` if the node has no view.
+    pub(super) async fn read_view<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&NodeView) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.node.read_node(|node| node.client().view().map(read)).await.flatten()
     }
 
     /// Resets every connection, and returns once no reset waits for an idle tunnel's handshake.

@@ -1,5 +1,6 @@
 //! A SOCKS5 proxy into the mesh.
 
+mod name_watch;
 mod reply_watch;
 pub(super) mod wire;
 
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpStream, UdpSocket};
 
+use self::name_watch::NameWatch;
 use self::reply_watch::ReplyWatch;
 use self::wire::{ReplyCode, Request};
 use super::Sockets;
@@ -171,7 +173,8 @@ impl Association {
             // owner of its address.
             Err(_) => (self.sockets.resolve(&target.host).await?, Some(self.sockets.bind_udp(0)?)),
         };
-        let (own_socket, peer_id) = (own_socket.as_ref(), self.sockets.find_peer(address).await);
+        let own_socket = own_socket.as_ref();
+        let name_watch = &NameWatch::new(&self.sockets, &target.host, address).await?;
         let (local, remote) =
             (self.sockets.stack().get_address()?, SocketAddrV4::new(address, target.port));
         let flow = &own_socket.unwrap_or(&self.mesh).open_flow(local, remote);
@@ -188,10 +191,7 @@ impl Association {
             Ok(())
         };
         let send_request = |payload: Vec<u8>| async move {
-            if own_socket.is_some()
-                && self.sockets.find_peer(self.sockets.resolve(&target.host).await?).await
-                    != peer_id
-            {
+            if name_watch.has_name_moved().await {
                 *unsent.lock() = Some(payload);
                 return Err(io::Error::other(format!("target={target} names another node")));
             }
