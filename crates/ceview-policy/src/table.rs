@@ -37,18 +37,23 @@ pub(crate) fn read_table<const N: usize>(
             format!("the file has {} bytes, over the limit of {MAX_CSV_BYTES}", text.len());
         return Err(CsvError { line: 1, message });
     }
-    let (mut rows, header) = find_header(text, columns);
+    let (mut rows, header, preamble) = find_header(text, columns);
     let indexes = locate_columns(&header, columns).map_err(|message| rows.build_error(message))?;
     let layout = Layout {
         name_index: indexes[0].expect("the first column is the required name"),
         column_count: header.len(),
     };
     rows.check_quotes(layout, &header)?;
+    let header_line = rows.line;
     let mut record = StringRecord::new();
     while rows.read(&mut record) {
         rows.check_quotes(layout, &record)?;
-        if record.iter().eq(&header) {
-            continue;
+        if is_header(&record, columns) {
+            let is_equal = |(cell, heading)| fold_heading(cell).eq(fold_heading(heading));
+            if record.len() == header.len() && record.iter().zip(&header).all(is_equal) {
+                continue;
+            }
+            return Err(rows.build_error(describe_other_header(header_line)));
         }
         if let Some(cell) = record.iter().skip(header.len()).find(|cell| !cell.trim().is_empty()) {
             return Err(rows.build_error(format!(
@@ -57,11 +62,35 @@ pub(crate) fn read_table<const N: usize>(
                 header.len()
             )));
         }
-        let cells =
-            indexes.map(|index| index.and_then(|index| record.get(index)).unwrap_or("").trim());
+        let cells = select_cells(&record, indexes);
         read_row(rows.line, cells).map_err(|message| rows.build_error(message))?;
     }
+    // These come last, so that a title that `read_row` refuses has no effect on the other rows.
+    for (line, record) in preamble {
+        let cells = select_cells(&record, indexes);
+        let message = if is_header(&record, columns) {
+            describe_other_header(header_line)
+        } else if cells[1..].iter().any(|cell| !cell.is_empty()) && read_row(line, cells).is_ok() {
+            format!("a row is above the header on line {header_line}: move the header to the top")
+        } else {
+            continue;
+        };
+        return Err(CsvError { line, message });
+    }
     Ok(indexes.map(|index| index.is_some()))
+}
+
+fn select_cells<const N: usize>(record: &StringRecord, indexes: [Option<usize>; N]) -> [&str; N] {
+    indexes.map(|index| index.and_then(|index| record.get(index)).unwrap_or("").trim())
+}
+
+fn is_header(record: &StringRecord, columns: &[Column]) -> bool {
+    let mut required = columns.iter().filter(|column| column.is_required);
+    required.all(|column| record.iter().any(|cell| is_heading(cell, column)))
+}
+
+fn describe_other_header(header_line: usize) -> String {
+    format!("this header differs from the one on line {header_line}: use one header for all rows")
 }
 
 /// What the header shows about the other rows.
@@ -187,8 +216,12 @@ fn has_unclosed_quote(mut row: &str, delimiter: char) -> bool {
     }
 }
 
-/// Returns the row that names the most `columns` under any delimiter, and the rows after it.
-fn find_header<'a>(text: &'a str, columns: &[Column]) -> (Rows<'a>, StringRecord) {
+/// Finds the row that names the most `columns` under any delimiter. Returns the rows after it, that
+/// row, and the rows before it with their line numbers.
+fn find_header<'a>(
+    text: &'a str,
+    columns: &[Column],
+) -> (Rows<'a>, StringRecord, Vec<(usize, StringRecord)>) {
     let mut record = StringRecord::new();
     let (mut best_score, mut best_delimiter, mut best_row_count) = (0, DELIMITERS[0], 1);
     for delimiter in DELIMITERS {
@@ -205,15 +238,22 @@ fn find_header<'a>(text: &'a str, columns: &[Column]) -> (Rows<'a>, StringRecord
         }
     }
     let mut rows = Rows::new(text, best_delimiter);
-    (0..best_row_count).for_each(|_| _ = rows.read(&mut record));
-    (rows, record)
+    let mut preamble = Vec::new();
+    for _ in 1..best_row_count {
+        rows.read(&mut record);
+        preamble.push((rows.line, record.clone()));
+    }
+    rows.read(&mut record);
+    (rows, record, preamble)
 }
 
-/// Compares only letters and digits, without regard to case.
 fn is_heading(cell: &str, column: &Column) -> bool {
-    let fold =
-        |text| str::chars(text).filter(|c| c.is_alphanumeric()).map(|c| c.to_ascii_lowercase());
-    column.headings.iter().any(|heading| fold(heading).eq(fold(cell)))
+    column.headings.iter().any(|heading| fold_heading(heading).eq(fold_heading(cell)))
+}
+
+/// Headings compare only by letters and digits, without regard to case.
+fn fold_heading(text: &str) -> impl Iterator<Item = char> {
+    text.chars().filter(|c| c.is_alphanumeric()).map(|c| c.to_ascii_lowercase())
 }
 
 fn locate_columns<const N: usize>(

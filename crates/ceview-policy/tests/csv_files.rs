@@ -138,3 +138,23 @@ fn exported_cells_are_never_formulas() {
 fn stray_quotes_drop_no_row_without_a_delimiter() {
     assert!(read_inventory("name,tags,note\na,x,\"spare\nb\"\n").is_err(), "row b was dropped");
 }
+
+#[test]
+fn no_row_is_dropped_above_a_header_or_misread_below_another() {
+    for (text, expected_line) in [
+        ("db,10.0.0.1,a\ngate,10.0.0.2,a\nname,address,tags\nscan,10.0.0.3,a\n", 1),
+        ("Fleet inventory\n\ndb,a\nname,tags\nscan,a\n", 3),
+        ("name,tags\nnorth,a\nname,address,tags\nsouth,10.0.0.1,a\n", 1),
+        ("name,tags\nnorth,a\ntags,name\na,south\n", 3),
+    ] {
+        assert_eq!(read_inventory(text).map_err(|it| it.line), Err(expected_line), "text={text:?}");
+    }
+    let sorted_map = "db,100.64.0.1\nname,new_address\nscan,100.64.0.2\n";
+    assert_eq!(read_address_map(sorted_map).unwrap_err().line, 1);
+    for text in [
+        format!("db,2027-01-09\nExported by:,Ada\n{CLEAN}"),
+        CLEAN.replace("laptop", "\u{feff}Name,Address,Tags,User\nlaptop"),
+    ] {
+        assert_eq!(read_inventory(&text), read_inventory(CLEAN), "text={text:?}");
+    }
+}
