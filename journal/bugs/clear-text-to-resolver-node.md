@@ -14,7 +14,17 @@ resolver with an unrelated node's address would be lost. `a_resolver_that_is_an_
 
 **Cost.** A node learns whether an address that it reports as a resolver is assigned. A real resolver in the range waits for one round trip.
 
-**What remains.** A silent resolver can be a node, or a real one that needs TLS. A node that has reached no named controller for 10 s
+**Third fix.** A model tester broke the second in two ways. An uplink that redirects port 53 answered the probe for a node, so each probe
+now also goes to the range's network address, whose answer voids the other. Behind such an uplink, a real resolver in the range waits for a
+controller, or 10 s if only it can name one. And a real resolver at a retired address was stored as a node, which locked the machine out
+after a restart; a probe now decides there too. `answer_through_a_dns_redirect_is_no_evidence` and
+`real_resolver_at_a_retired_address_leaves_the_tunnel` failed before.
+
+**What remains.** A resolver that enrolls after a controller has said that it is no node stays outside the tunnel until the next request, up
+to 60 s later (`node_is_told_when_its_resolver_enrolls`, expected to fail). No fix was built: it needs an index from resolvers to
+their reporters in the replicated state, or each enrollment would scan every report.
+
+A silent resolver can be a node, or a real one that needs TLS. A node that has reached no named controller for 10 s
 therefore tries it. One that was already outside the tunnel stays there until a controller answers.
 
 **Test.** `a_resolver_that_is_a_node_is_reached_without_a_peering_and_stays_closed_after_its_revocation`.

@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
+use ceview_model::control::PeerTarget;
 use ceview_model::*;
 use ceview_rollout::*;
 
@@ -309,4 +310,21 @@ fn a_new_node_gets_no_retired_address_that_an_interface_holds() {
 
     report_interface(&mut fleet, &[], &[]);
     fleet.operate(import).unwrap();
+}
+
+/// A known issue: the node learns of the enrollment only from its next request, up to 60 s later.
+#[test]
+#[should_panic(expected = "server-1 still sends clear text")]
+fn node_is_told_when_its_resolver_enrolls() {
+    let mut fleet = Fleet::new_site();
+    let resolver = Ipv4Addr::new(10, 10, 0, 4);
+    let dependency = Dependency { kind: DependencyKind::Resolver, network: resolver.into() };
+    report_interface(&mut fleet, &[], &[dependency]);
+    fleet.enroll("dns-1").unwrap();
+    assert!(fleet.get_record("dns-1").addresses.contains(resolver));
+    let notice = (fleet.get_id("server-1"), Notice::ResolverIsNode(resolver));
+    let is_notified = fleet.notices.contains(&notice);
+    fleet.report("server-1", Report::RequestPeering(PeerTarget::Address(resolver)));
+    assert!(fleet.notices.contains(&notice));
+    assert!(is_notified, "server-1 still sends clear text");
 }

@@ -1,7 +1,7 @@
 //! Finds the machine's DNS servers, which stay outside the tunnel unless they are nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use ceview_model::control::{PeerTarget, PeeringRefusal};
@@ -63,12 +63,17 @@ struct Candidate {
     is_node: bool,
     /// A DNS server outside the tunnel has answered from its address.
     has_responded: bool,
+    /// The network address of its range, which no host has. Each probe also goes there.
+    control_address: Ipv4Addr,
+    /// `control_address` has answered, so the uplink redirects DNS and `has_responded` shows nothing.
+    is_redirected: bool,
     is_exempt: bool,
 }
 
 impl Candidate {
     fn new(
         address: Ipv4Addr,
+        range: &Ipv4Net,
         &ResolverContext { installed, now, .. }: &ResolverContext<'_>,
     ) -> Self {
         let is_range_new = !installed.fallbacks.is_empty()
@@ -82,6 +87,8 @@ impl Candidate {
             is_refused: false,
             is_node: false,
             has_responded: false,
+            control_address: range.network(),
+            is_redirected: false,
             is_exempt: false,
         }
     }
@@ -144,8 +151,9 @@ impl MeshResolvers {
             if own.contains(address) || is_peer(address) || self.node_addresses.contains(&address) {
                 continue;
             }
-            let mut candidate =
-                previous.remove(&address).unwrap_or_else(|| Candidate::new(address, context));
+            let mut candidate = previous
+                .remove(&address)
+                .unwrap_or_else(|| Candidate::new(address, range, context));
             let is_query_due = match candidate.queried_at {
                 None => !(is_shared && is_retired),
                 Some(time) => !is_shared && !is_retired && now >= time + QUERY_INTERVAL,
@@ -156,10 +164,14 @@ impl MeshResolvers {
             }
             let is_undecided = !candidate.is_refused || candidate.is_probing(now);
             let probe_interval = if is_undecided { PROBE_INTERVAL } else { QUERY_INTERVAL };
-            let is_external = is_shared || candidate.has_responded;
-            if !is_external && candidate.probed_at.is_none_or(|time| now >= time + probe_interval) {
+            let is_external = is_shared || candidate.has_responded && !candidate.is_redirected;
+            // The answer from `control_address` can be lost, so the probes for a node go on.
+            let needs_probe = !is_shared
+                && !candidate.is_redirected
+                && (!candidate.has_responded || candidate.is_node);
+            if needs_probe && candidate.probed_at.is_none_or(|time| now >= time + probe_interval) {
                 candidate.probed_at = Some(now);
-                self.due_probes.push(address);
+                self.due_probes.extend([address, candidate.control_address]);
             }
             candidate.is_exempt = is_external
                 || is_stranded
@@ -186,14 +198,18 @@ impl MeshResolvers {
 
     /// Takes any datagram of the agent's UDP socket. Returns whether an update is due.
     pub fn handle_datagram(&mut self, source: SocketAddr, bytes: &[u8]) -> bool {
-        if source.port() == DNS_PORT
-            && bytes.starts_with(&self.probe_id.to_be_bytes())
-            && let IpAddr::V4(address) = source.ip().to_canonical()
-            && let Some(candidate) = self.candidates.get_mut(&address)
-        {
-            return !std::mem::replace(&mut candidate.has_responded, true);
+        if source.port() != DNS_PORT || !bytes.starts_with(&self.probe_id.to_be_bytes()) {
+            return false;
         }
-        false
+        let (source, mut is_changed) = (source.ip().to_canonical(), false);
+        for (&address, candidate) in &mut self.candidates {
+            if source == address {
+                is_changed |= !std::mem::replace(&mut candidate.has_responded, true);
+            } else if source == candidate.control_address {
+                is_changed |= !std::mem::replace(&mut candidate.is_redirected, true);
+            }
+        }
+        is_changed
     }
 
     /// Takes a controller's answer to a peering request. Returns whether an update is due.
@@ -206,17 +222,15 @@ impl MeshResolvers {
             _ => return false,
         };
         let Some(candidate) = self.candidates.get_mut(&address) else { return false };
-        match refusal {
-            Some(PeeringRefusal::AddressRetired) => self.node_addresses.insert(address),
-            Some(PeeringRefusal::DeniedByPolicy) => {
-                !std::mem::replace(&mut candidate.is_refused, true)
-            }
-            None if candidate.is_node => false,
-            None => {
-                (candidate.is_node, candidate.changed_at) = (true, now);
-                true
-            }
+        // A real resolver can have a retired address, so that too leaves the decision to a probe.
+        let is_node = refusal != Some(PeeringRefusal::DeniedByPolicy);
+        let is_new_node = is_node && !std::mem::replace(&mut candidate.is_node, true);
+        if is_new_node {
+            candidate.changed_at = now;
         }
+        let is_new_refusal =
+            refusal.is_some() && !std::mem::replace(&mut candidate.is_refused, true);
+        is_new_node || is_new_refusal
     }
 
     pub fn is_exempt(&self, dependency: &Dependency) -> bool {
@@ -243,12 +257,13 @@ mod tests {
         installed: Configuration,
         events: &'a [ClientEvent],
         has_dns_server: bool,
+        has_redirect: bool,
         needs_dns: bool,
     }
 
     /// Returns whether `RESOLVER` is exempt at first, after the answers, and after all timeouts.
     fn list_exemptions(
-        Scenario { installed, events, has_dns_server, needs_dns }: Scenario,
+        Scenario { installed, events, has_dns_server, has_redirect, needs_dns }: Scenario,
     ) -> [bool; 3] {
         let (mut resolvers, start) = (MeshResolvers::new(), Instant::now());
         let dependency = Dependency { kind: DependencyKind::Resolver, network: RESOLVER.into() };
@@ -265,8 +280,10 @@ mod tests {
             for event in events {
                 resolvers.handle_event(event, context.now);
             }
-            if let Some((server, query)) = resolvers.take_probe().filter(|_| has_dns_server) {
-                assert!(resolvers.handle_datagram(server, &query));
+            while let Some((server, query)) = resolvers.take_probe() {
+                if has_redirect || has_dns_server && server.ip() == RESOLVER {
+                    resolvers.handle_datagram(server, &query);
+                }
             }
             resolvers.is_exempt(&dependency)
         })
@@ -283,6 +300,28 @@ mod tests {
         ] {
             let actual =
                 list_exemptions(Scenario { events, has_dns_server, ..Scenario::default() });
+            assert_eq!(actual, [false, expected, expected], "events={events:?}");
+        }
+    }
+
+    #[test]
+    fn real_resolver_at_a_retired_address_leaves_the_tunnel() {
+        let events = &[ClientEvent::PeeringRefused {
+            target: PeerTarget::Address(RESOLVER),
+            reason: PeeringRefusal::AddressRetired,
+        }];
+        for has_dns_server in [false, true] {
+            let actual =
+                list_exemptions(Scenario { events, has_dns_server, ..Scenario::default() });
+            assert_eq!(actual, [false, has_dns_server, has_dns_server]);
+        }
+    }
+
+    #[test]
+    fn answer_through_a_dns_redirect_is_no_evidence() {
+        for (events, expected) in [(&[IS_NODE, REFUSAL][..], false), (&[REFUSAL], true)] {
+            let actual =
+                list_exemptions(Scenario { events, has_redirect: true, ..Scenario::default() });
             assert_eq!(actual, [false, expected, expected], "events={events:?}");
         }
     }
