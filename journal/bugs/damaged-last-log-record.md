@@ -14,5 +14,11 @@ the start of the next record is written at once. Damage to both copies is then a
 **Cost.** A commit writes two pages instead of one, and a transaction follows each 128 KiB instead of 256 KiB. The file keeps its
 size, and the copies have another key, so 0.3.0 ignores them.
 
-**Limits and rejected ideas.** A commit mark with its own fsync would double the latency of every write. The mark here reaches the
-disk with the next record. A power loss before that, together with damage to both copies, still looks like a torn write.
+**Limits and rejected ideas.** The mark reaches the disk with the next record. If it is lost, by a power loss or by the same damage,
+and both copies are damaged, the file equals one whose last write was torn. Such a log must open, or every power loss would need
+an operator. A mark with its own fsync would double the latency of every write, and only add a third place whose loss gives the
+same file. With several voters the recovery of R20 repairs this, as for any old disk; a sole voter loses that write.
+`a_last_record_survives_the_loss_of_both_copies_and_its_mark` is expected to fail.
+
+The binary of 0.3.0 writes a tail of 262,144 bytes, and this release reads one that it left after SIGKILL.
+The mark caused `obsolete-tail-record-replayed.md`.

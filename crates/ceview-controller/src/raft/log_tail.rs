@@ -17,6 +17,8 @@ use anyhow::{Result, ensure};
 
 pub const CAPACITY_BYTES: usize = 128 << 10;
 const FILE_BYTES: usize = 2 * CAPACITY_BYTES;
+/// The key, the size and the checksum.
+const HEADER_BYTES: usize = 8 + 4 + 8;
 
 pub type TailKey = [u8; 8];
 
@@ -43,12 +45,15 @@ impl LogTail {
     pub fn append(&mut self, body: &[u8]) -> io::Result<bool> {
         let size = (body.len() as u32).to_le_bytes();
         let record = [&self.key[..], &size, &compute_checksum(body), body].concat();
-        if self.offset + record.len() + self.key.len() > CAPACITY_BYTES {
+        // The zeros erase the header of any obsolete record at the next offset. Its checksum does not
+        // cover its key, so a write of the current key alone would make it valid.
+        let mut bytes = [&record[..], &[0; HEADER_BYTES]].concat();
+        if self.offset + bytes.len() > CAPACITY_BYTES {
             return Ok(false);
         }
-        self.file.write_all_at(&record, self.offset as u64)?;
-        let copy = [&invert_key(self.key), &record[self.key.len()..]].concat();
-        self.file.write_all_at(&copy, (CAPACITY_BYTES + self.offset) as u64)?;
+        self.file.write_all_at(&bytes, self.offset as u64)?;
+        bytes[..self.key.len()].copy_from_slice(&invert_key(self.key));
+        self.file.write_all_at(&bytes, (CAPACITY_BYTES + self.offset) as u64)?;
         self.file.sync_data()?;
         // The start of the next record shows that this one was complete, if both copies are damaged.
         self.file.write_all_at(&self.key, (self.offset + record.len()) as u64)?;
@@ -139,6 +144,33 @@ mod tests {
             }
             assert_eq!(parse_records(&torn, tail.key).unwrap(), BODIES[..1], "offset={offset}");
         }
+    }
+
+    #[test]
+    fn neither_the_mark_nor_a_torn_write_revives_a_record_of_an_earlier_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("tail");
+        let mut tail = LogTail::open(&path).unwrap();
+        BODIES.iter().for_each(|body| assert!(tail.append(body).unwrap()));
+        let mut tail = LogTail::open(&path).unwrap();
+        assert!(tail.append(b"later").unwrap());
+        let mut bytes = std::fs::read(&path).unwrap();
+        assert_eq!(parse_records(&bytes, tail.key).unwrap(), [b"later"]);
+        // Of the next record's copy, only the key has reached the disk.
+        bytes[CAPACITY_BYTES + tail.offset..][..8].copy_from_slice(&invert_key(tail.key));
+        assert_eq!(parse_records(&bytes, tail.key).unwrap(), [b"later"]);
+    }
+
+    /// A known issue: the file equals one whose last write was torn before its fsync.
+    #[test]
+    #[should_panic(expected = "an acknowledged record is missing")]
+    fn a_last_record_survives_the_loss_of_both_copies_and_its_mark() {
+        let (tail, [_, mut bytes]) = write_tail();
+        for start in [0, CAPACITY_BYTES] {
+            bytes[start + tail.offset - 1..][..1 + tail.key.len()].fill(0);
+        }
+        let is_lost = parse_records(&bytes, tail.key).is_ok_and(|bodies| bodies != BODIES);
+        assert!(!is_lost, "an acknowledged record is missing");
     }
 
     #[test]
