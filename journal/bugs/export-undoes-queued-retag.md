@@ -1,14 +1,21 @@
 # A fresh export undid a queued retag
 
-**Found by** a model tester, on unreleased code.
+**Found by** model testers, on unreleased code.
 
 **Symptom.** One operator's retag was queued. Another exported the inventory, edited another row and applied it. The node got its
 withdrawn tag back, without a refusal.
 
-**Cause.** An export has the tags in force, but `policy get` counts every queued change as read.
+**Cause.** An export had the tags in force, but `policy get` returns, and counts as read, every queued change.
 
-**Fix.** A row that restores the tags in force, against another operator's queued retag, counts as overwriting an unseen change.
+**Fix.** An export has the tags and users that the queue leaves, which the API gives in a node's field `queued`. From state version 5
+an import accepts those for an existing node, so an export still imports.
 
-**Test.** `exported_tags_do_not_undo_the_queued_retag_of_another_operator`.
+**Failed attempt.** The first fix refused a row that restores the tags in force against another operator's queued retag. It missed an
+operator's own retag, an edited row, `--if-match`, and a retag that started before the apply. The refusal stays, for an export that
+is older than the retag.
 
-**Cost.** Undoing such a retag on purpose needs `--force`. An operator's export still undoes that operator's own queued retag.
+**Tests.** `export_has_the_queued_retags_so_that_applying_or_importing_it_undoes_none` and
+`exported_tags_do_not_undo_the_queued_retag_of_another_operator`.
+
+**Cost.** One API field. Undoing another operator's queued retag with an inventory needs `--force`. A read is recorded by
+`policy get` alone, so a CSV from before that read can still undo a retag that has started.

@@ -37,6 +37,8 @@ pub struct Node {
     pub public_keys: Vec<String>,
     pub tags: Vec<String>,
     pub user: Option<String>,
+    /// What the queued rule changes leave. Null unless one of them retags the node.
+    pub queued: Option<QueuedIdentity>,
     /// The newest generation that the node has acknowledged.
     pub generation: u64,
     /// How many generations affect the node and are unacknowledged.
@@ -52,6 +54,12 @@ pub struct Node {
     pub proxy: Option<String>,
     /// Null unless the node has a tag in `proxy_tags`.
     pub proxy_service: Option<ProxyService>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct QueuedIdentity {
+    pub tags: Vec<String>,
+    pub user: Option<String>,
 }
 
 /// Where a proxy listens, as it last reported, and its load.

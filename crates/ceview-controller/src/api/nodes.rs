@@ -1,11 +1,14 @@
 //! Lists, shows, imports and revokes nodes.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use axum::response::Response;
 use ceview_api::{
     ConfirmDownRequest, DetailQuery, Inventory, InventoryRow, Node, NodeDetail, NodeFilter,
-    NodeState, Outcome, Page, PageQuery, ReadQuery, RenameRequest, WriteQuery,
+    NodeState, Outcome, Page, PageQuery, QueuedIdentity, ReadQuery, RenameRequest, WriteQuery,
 };
-use ceview_model::Identity;
+use ceview_model::{Identity, NodeId};
 use ceview_rollout::{self as rollout, Action, Mesh, Refusal, Reservation};
 use smol_str::SmolStr;
 use utoipa_axum::routes;
@@ -33,7 +36,12 @@ pub fn build_routes() -> Routes {
         .routes(routes!(import_inventory))
 }
 
-fn to_node(mesh: &Mesh, node: &rollout::Node, session_counts: &mut SessionCounts) -> Node {
+fn to_node(
+    mesh: &Mesh,
+    node: &rollout::Node,
+    queued: &BTreeMap<NodeId, Arc<Identity>>,
+    session_counts: &mut SessionCounts,
+) -> Node {
     let (record, state) = (&node.record, get_node_state(mesh, node));
     let keys = record.keys.iter().filter(|_| state != NodeState::Reserved);
     Node {
@@ -45,6 +53,10 @@ fn to_node(mesh: &Mesh, node: &rollout::Node, session_counts: &mut SessionCounts
         public_keys: keys.map(|key| key.to_string()).collect(),
         tags: record.identity.tags.iter().map(SmolStr::to_string).collect(),
         user: record.identity.user.as_deref().map(String::from),
+        queued: queued.get(&node.id()).map(|identity| QueuedIdentity {
+            tags: identity.tags.iter().map(SmolStr::to_string).collect(),
+            user: identity.user.as_deref().map(String::from),
+        }),
         generation: node.acked.0,
         agent_version: mesh.get_agent_version(node).map(String::from),
         lag: mesh.count_backlog(node.id()) as u64,
@@ -96,7 +108,8 @@ async fn list_nodes(
             });
             let session_counts = &mut SessionCounts::default();
             let page = build_page(&paging, Order::Ascending, nodes, |node| node)?;
-            Ok(encode_page(page, |node| to_node(mesh, node, session_counts)))
+            let queued = mesh.list_queued_identities();
+            Ok(encode_page(page, |node| to_node(mesh, node, &queued, session_counts)))
         })
         .await
 }
@@ -123,7 +136,7 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
     peers.sort_unstable();
     let cut_off = mesh.predict_cut_off(node.id());
     NodeDetail {
-        node: to_node(mesh, node, &mut SessionCounts::default()),
+        node: to_node(mesh, node, &mesh.list_queued_identities(), &mut SessionCounts::default()),
         cut_off_reason: match node.get_state(mesh.now()) {
             rollout::NodeState::CutOff(reason) => Some(reason.to_string()),
             _ => None,

@@ -62,6 +62,7 @@ impl Mesh {
         let excluded = requested.chain(held.keys().map(|&address| address.into()));
         let mut allocators =
             self.create_allocators(excluded.chain(self.list_named_nodes().networks).collect());
+        let queued = self.list_queued_identities();
         let mut added_count = 0;
         for Reservation { identity, address } in reservations {
             let identity = normalize_identity(identity)?;
@@ -81,7 +82,10 @@ impl Mesh {
                     Refusal::conflict(message).with_help("move it with `ceview renumber --map`")
                 );
             }
-            if *node.record.identity != identity {
+            // An export has the identity that the queued changes leave.
+            let is_queued = !self.common.version.precedes_version_5()
+                && queued.get(&node.id()).is_some_and(|it| **it == identity);
+            if *node.record.identity != identity && !is_queued {
                 return Err(Refusal::conflict(format!(
                     "{name} exists with other tags or another user"
                 ))

@@ -49,8 +49,14 @@ impl Mesh {
         &self,
         retags: &[Identity],
     ) -> Result<BTreeMap<NodeId, Arc<Identity>>, Refusal> {
-        let queued = self.policies.queue().iter().flat_map(|queued| queued.retags.iter().cloned());
-        Ok(queued.chain(self.resolve_retags(retags)?).collect())
+        let mut identities = self.list_queued_identities();
+        identities.extend(self.resolve_retags(retags)?);
+        Ok(identities)
+    }
+
+    /// Returns the new identity of each node that a queued change retags.
+    pub fn list_queued_identities(&self) -> BTreeMap<NodeId, Arc<Identity>> {
+        self.policies.queue().iter().flat_map(|queued| queued.retags.iter().cloned()).collect()
     }
 
     /// Lists each queued change, and then the prepared `request`, in the order in which they start.

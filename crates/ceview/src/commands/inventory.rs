@@ -21,7 +21,7 @@ pub enum Arguments {
         #[command(flatten)]
         preview: DryRunArguments,
     },
-    /// Print every node that is not revoked, as CSV that `import` reads
+    /// Print every node that is not revoked, with its queued tags, as CSV that `import` reads
     Export,
 }
 
@@ -39,11 +39,10 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         }
         Arguments::Export => options.run_with_client(async |client| {
             let nodes = client.list_nodes(&NodeFilter::default()).await?.into_iter();
-            let to_row = |Node { name, addresses, tags, user, .. }| InventoryRow {
-                name,
-                address: addresses.first().copied(),
-                tags,
-                user,
+            let to_row = |Node { name, addresses, tags, user, queued, .. }| {
+                // Like `policy get`, so that applying both undoes no queued change.
+                let (tags, user) = queued.map_or((tags, user), |it| (it.tags, it.user));
+                InventoryRow { name, address: addresses.first().copied(), tags, user }
             };
             let rows: Vec<_> =
                 nodes.filter(|node| node.state != NodeState::Revoked).map(to_row).collect();

@@ -307,3 +307,17 @@ fn tag_filter_ignores_letter_case_as_a_policy_does() {
     let cluster = Cluster::start_with_inventory();
     assert_eq!(cluster.get_json("node list --tag Server")[0]["name"], "server");
 }
+
+#[test]
+fn export_has_the_queued_retags_so_that_applying_or_importing_it_undoes_none() {
+    let cluster = Cluster::start_with_nodes();
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+    cluster.apply_grants(&[], "");
+    let retag = cluster.get_json("node tag scanner spare --user ada@example.com --wait saved");
+    assert_eq!(retag["state"], "queued");
+    cluster.write_file("export.csv", cluster.succeed("inventory export"));
+    cluster.succeed("inventory import export.csv");
+    cluster.succeed("policy apply policy.hujson --inventory export.csv --overlap");
+    let node = cluster.get_json("node show scanner");
+    assert_eq!((&node["tags"], &node["user"]), (&json!(["tag:spare"]), &json!("ada@example.com")));
+}

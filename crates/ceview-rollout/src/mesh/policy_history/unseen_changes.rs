@@ -38,7 +38,7 @@ impl Mesh {
                 previous_text = Some(version.previous_text);
             }
         }
-        // An export has the tags in force, so reading the policy does not show a queued retag.
+        // Reading the policy shows no queued retag, and an earlier export has the tags in force.
         let restored_ids = BTreeSet::from_iter(retags.iter().filter_map(|identity| {
             let node = self.find_node(&identity.name).ok()?;
             (normalize_identity(identity).ok()?.tags == node.record.identity.tags)
@@ -50,7 +50,7 @@ impl Mesh {
                 && queued.retags.iter().any(|(node_id, _)| restored_ids.contains(node_id))
             {
                 let change = describe_version(&queued.version, "by", &queued.version.actor);
-                descriptions.push(format!("{change}, which is queued and in no export yet"));
+                descriptions.push(format!("{change}, which is queued; a new export has it"));
             }
         }
         // A version that `actor` has seen was queued then, and so were those that it built on.
