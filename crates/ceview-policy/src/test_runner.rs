@@ -80,11 +80,15 @@ fn report_failures(
 ) -> Bounded<()> {
     let selectors = assertions.iter().flat_map(|item| [&item.source, &item.destination]);
     let rule_ends = rules.as_slice().iter().flat_map(|rule| [&rule.source, &rule.destination]);
+    let free_address = LazyCell::new(|| find_placeholder_address(nodes, rule_ends.clone()));
     // `required_end` gets index 0.
-    let subjects = nodes.required_end.iter().chain(nodes.subjects).copied();
+    let subjects = nodes.required_end.iter().chain(nodes.subjects).map(|&subject| {
+        // An import allocates the address of an inventory row that has none.
+        let has_address = !subject.address.is_unspecified();
+        if has_address { subject } else { Subject { address: *free_address, ..subject } }
+    });
     let mut subjects = deduplicate_subjects(selectors.clone().chain(rule_ends.clone()), subjects);
     let mut members = select_members(selectors, &subjects);
-    let free_address = LazyCell::new(|| find_placeholder_address(nodes, rule_ends));
     let mut placeholders = Vec::new();
     for (selector, nodes) in members.iter_mut().filter(|(_, nodes)| nodes.is_empty()) {
         let Some(placeholder) = build_placeholder(selector, *free_address) else { continue };
@@ -180,7 +184,15 @@ fn find_placeholder_address<'a>(
     rule_ends: impl Iterator<Item = &'a Selector>,
 ) -> Ipv4Addr {
     let addresses = nodes.subjects.iter().map(|it| it.address).filter(|it| !it.is_unspecified());
-    let Some(range) = nodes.range.or_else(|| infer_range(addresses.clone())) else {
+    let networks = Vec::from_iter(rule_ends.filter_map(|selector| match selector {
+        Selector::Network(network) => Some(*network),
+        _ => None,
+    }));
+    // If no node has an address, the rules tell the range: the network that is nearest to a /16.
+    let nearest = networks.iter().min_by_key(|it| it.prefix_len().abs_diff(16));
+    let range = nodes.range.or_else(|| infer_range(addresses.clone()));
+    let Some(range) = range.or_else(|| infer_range(nearest.map(Ipv4Net::network).into_iter()))
+    else {
         return Ipv4Addr::UNSPECIFIED;
     };
     let hosts = range.network().to_bits() + 1..=range.broadcast().to_bits() - 1;
@@ -188,12 +200,8 @@ fn find_placeholder_address<'a>(
         RangeInclusiveSet::from_iter(addresses.map(|it| it.to_bits()..=it.to_bits()));
     let find_gap = |set: &RangeInclusiveSet<u32>| set.gaps(&hosts).next().map(|gap| *gap.start());
     let first_free = find_gap(&excluded);
-    for selector in rule_ends {
-        if let Selector::Network(network) = selector
-            && !network.contains(&range)
-        {
-            excluded.insert(network.network().to_bits()..=network.broadcast().to_bits());
-        }
+    for network in networks.iter().filter(|network| !network.contains(&range)) {
+        excluded.insert(network.network().to_bits()..=network.broadcast().to_bits());
     }
     find_gap(&excluded).or(first_free).unwrap_or(*hosts.start()).into()
 }

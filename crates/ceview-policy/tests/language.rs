@@ -234,6 +234,25 @@ fn assumed_node_has_an_address_in_the_range() {
 }
 
 #[test]
+fn inventory_row_without_an_address_is_tested_with_one_in_the_range() {
+    for rows in ["db,10.10.0.5,db\nlaptop,,guest", "db,,db\nlaptop,,guest", "db,,db"] {
+        let inventory = read_inventory(&format!("name,address,tags\n{rows}\n")).unwrap();
+        for (source, is_allowed) in
+            [("10.10.0.0/16", true), ("10.0.0.0/8", true), ("10.10.0.0/24", false)]
+        {
+            for (key, is_expected) in [("accept", is_allowed), ("deny", !is_allowed)] {
+                let text = format!(
+                    r#"{{"grants": [{{"src": ["{source}"], "dst": ["tag:db"], "ip": ["tcp:1"]}}],
+                        "tests": [{{"src": "tag:guest", "{key}": ["tag:db:1"]}}]}}"#
+                );
+                let result = Policy::parse_and_check(&text, || inventory.list_subjects());
+                assert_eq!(result.is_ok(), is_expected, "rows={rows:?} text={text}");
+            }
+        }
+    }
+}
+
+#[test]
 fn input_over_a_limit_is_refused() {
     let names: Vec<_> = (0..1001).map(|index| format!("n{index}")).collect();
     let names = names.join("\", \"");
