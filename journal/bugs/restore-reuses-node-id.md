@@ -12,5 +12,16 @@ get the same check.
 
 **Tests.** `flow_reaches_no_node_that_gets_the_id_of_its_peer_after_a_restore` in `ceview-tunnel`.
 
-**Cost.** The connections to a node that the lost history both renamed and rotated can be reset. The address of a lost node
-is not quarantined, because the cluster does not know it.
+**Cost.** The connections to a node that the lost history both renamed and rotated can be reset.
+
+## The address of a lost node
+
+**Found by** a model tester. The first node that enrolled after a restore got the address of the first lost node, and with it
+whatever an application or a reapplied policy had for that address.
+
+The cluster does not know those addresses, but allocation is sequential. From state version 5 a restore moves the allocator past
+half of the unused addresses, 65,536 at most, which then come last. The test is
+`a_restored_cluster_skips_the_addresses_that_the_lost_history_allocated`.
+
+This cannot cover an address that the lost history imported or moved a node to, a history that used over half of the unused
+addresses, or the enrollments between two restores of one backup.

@@ -8,6 +8,9 @@ use ipnet::Ipv4Net;
 use super::{AddressPool, NetworkSet, get_host_bounds};
 use crate::Refusal;
 
+/// Bounds the work of [`AddressAllocator::skip_unused`].
+const MAX_SKIPPED_COUNT: usize = 1 << 16;
+
 /// Searches one range, which it scans at most twice however many addresses it returns. No address
 /// may be released while it exists.
 pub(crate) struct AddressAllocator {
@@ -31,7 +34,8 @@ impl AddressAllocator {
         pool: &mut AddressPool,
         range: Ipv4Net,
     ) -> Result<Ipv4Addr, Refusal> {
-        let unused = self.reusable.is_none().then(|| self.find_unused(pool, range)).flatten();
+        let unused =
+            self.reusable.is_none().then(|| self.iter_unused(pool, range).next()).flatten();
         let address = unused.or_else(|| self.find_reusable(pool, range)).ok_or_else(|| {
             Refusal::conflict(format!("range {range} has no free address that no rule names"))
                 .with_help("reserve an address with `ceview inventory import`, remove nodes, or move to a larger range with `ceview renumber`")
@@ -40,12 +44,19 @@ impl AddressAllocator {
         Ok(address)
     }
 
-    fn find_unused(&self, pool: &AddressPool, range: Ipv4Net) -> Option<Ipv4Addr> {
+    /// Moves the search in `range` past half of its unused addresses, which then come last.
+    pub fn skip_unused(&self, pool: &mut AddressPool, range: Ipv4Net) {
+        let unused = Vec::from_iter(self.iter_unused(pool, range).take(2 * MAX_SKIPPED_COUNT));
+        pool.cursors.extend(unused.get(unused.len() / 2).map(|&address| (range, address)));
+    }
+
+    /// Iterates in the order of allocation.
+    fn iter_unused(&self, pool: &AddressPool, range: Ipv4Net) -> impl Iterator<Item = Ipv4Addr> {
         let (first, last) = get_host_bounds(range);
         let cursor = pool.cursors.get(&range).map_or(first, |cursor| cursor.to_bits());
         let spans = [cursor..last + 1, first..cursor];
-        let mut candidates = spans.into_iter().flat_map(|span| self.excluded.iter_outside(span));
-        candidates.find(|&it| pool.get_owner(it).is_none() && !pool.is_quarantined(it))
+        let candidates = spans.into_iter().flat_map(|span| self.excluded.iter_outside(span));
+        candidates.filter(|&it| pool.get_owner(it).is_none() && !pool.is_quarantined(it))
     }
 
     fn find_reusable(&mut self, pool: &AddressPool, range: Ipv4Net) -> Option<Ipv4Addr> {

@@ -195,6 +195,7 @@ impl Mesh {
         if !common.version.precedes_version_5() {
             common.members.suspect_lost_nodes(now, &common.settings);
             common.members.suspect_lost_leases(now, &common.settings);
+            self.skip_lost_addresses();
         }
         self.rotations.start_recovery_epoch(generation);
         self.released_ranges = Arc::default();

@@ -28,6 +28,15 @@ impl Mesh {
         Allocators { target: AddressAllocator::new(excluded.into_iter().collect()), old }
     }
 
+    /// Skips the addresses that a lost history would have allocated next. Their nodes are unknown,
+    /// but an application or a lost policy can still have them (R21).
+    pub(super) fn skip_lost_addresses(&mut self) {
+        if let Some(range) = self.get_range() {
+            let allocators = self.create_allocators(self.list_named_nodes().networks);
+            allocators.target.skip_unused(&mut self.addresses, range);
+        }
+    }
+
     /// Returns `requested` or a free address for the new node `name`. During a renumber of the whole
     /// mesh, it adds one in the old range, and the move to the plan.
     pub(super) fn choose_addresses(

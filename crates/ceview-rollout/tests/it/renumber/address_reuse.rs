@@ -225,3 +225,28 @@ fn an_earlier_move_does_not_translate_the_address_of_a_removed_later_owner() {
     fleet.apply_grants(&grants);
     assert_eq!(*fleet.mesh.get_saved_policy().1.text, render_policy(&grants));
 }
+
+#[test]
+fn a_restored_cluster_skips_the_addresses_that_the_lost_history_allocated() {
+    let allocate_addresses = |fleet: &mut Fleet, prefix: &str| {
+        let names = Vec::from_iter((0..50).map(|index| format!("{prefix}-{index}")));
+        let rows = names.iter().map(|name| build_reservation(name, None)).collect();
+        fleet.operate(Action::ImportInventory(rows)).unwrap();
+        Vec::from_iter(names.iter().map(|name| fleet.get_record(name).addresses.active()))
+    };
+    let mut fleet = Fleet::with_range("10.10.0.0/23", &[]);
+    // Neither these addresses nor those that a rule names count as skipped.
+    for host in 1..=150 {
+        import_node(&mut fleet, &format!("server-{host}"), &format!("10.10.1.{host}")).unwrap();
+    }
+    fleet.apply_grants(&[("10.10.0.0/24", "tag:server", "tcp:22")]);
+    let backup = fleet.mesh.clone();
+    let lost = allocate_addresses(&mut fleet, "lost");
+
+    fleet.mesh = backup;
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    let restored = allocate_addresses(&mut fleet, "restored");
+    assert!(restored.iter().all(|it| !lost.contains(it)), "lost={lost:?} restored={restored:?}");
+    // The skipped addresses are used once the range has no other.
+    assert!(allocate_addresses(&mut fleet, "last").iter().any(|it| lost.contains(it)));
+}
