@@ -19,12 +19,16 @@ pub(super) struct CutOffs {
     responsive: BTreeSet<NodeId>,
     /// When the grace period ends for each node that a rotation has asked for keys in vain.
     keys_due_ms: BTreeMap<NodeId, u64>,
-    /// Those of them that have reported a full disk meanwhile.
-    with_full_disk: BTreeSet<NodeId>,
+    /// Those of them that have reported a full disk, or have had another fault meanwhile.
+    with_fault: BTreeSet<NodeId>,
     awaits_approval: bool,
 }
 
 impl CutOffs {
+    pub fn record_fault(&mut self, node_id: NodeId) {
+        self.with_fault.extend(self.keys_due_ms.contains_key(&node_id).then_some(node_id));
+    }
+
     /// `operation` is the one that the last entry applied, if any. `get_joined` returns the
     /// generation of a node's last enrollment or resync, whose snapshot is in no backlog.
     pub fn check_entry(
@@ -64,11 +68,10 @@ impl CutOffs {
         self.keys_due_ms =
             active().map(|node| node.id()).filter(owes_keys).map(with_due_time).collect();
         let has_full_disk = |node: &&Node| node.status.error.as_deref() == Some(FULL_DISK_ERROR);
-        self.with_full_disk.extend(active().filter(has_full_disk).map(Node::id));
-        self.with_full_disk.retain(|id| self.keys_due_ms.contains_key(id));
+        self.with_fault.extend(active().filter(has_full_disk).map(Node::id));
+        self.with_fault.retain(|id| self.keys_due_ms.contains_key(id));
         let are_keys_overdue = |id| {
-            self.with_full_disk.contains(&id)
-                && mesh.now().0 + MAX_ENTRY_MS >= self.keys_due_ms[&id]
+            self.with_fault.contains(&id) && mesh.now().0 + MAX_ENTRY_MS >= self.keys_due_ms[&id]
         };
         let responsive = active().filter(|node| {
             node.get_state(mesh.now()) == NodeState::Live

@@ -151,6 +151,11 @@ impl Oracle {
         self.restore = Restore::new(mesh);
     }
 
+    /// Records that a fault keeps `node_id` from reporting, which the mesh may not show yet.
+    pub fn record_control_fault(&mut self, node_id: NodeId) {
+        self.cut_offs.record_fault(node_id);
+    }
+
     /// Returns whether `node` has not followed the last restore.
     pub fn runs_lost_history(&self, node: &RunningNode) -> bool {
         self.restore.is_lost(node)

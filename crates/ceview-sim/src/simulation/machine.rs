@@ -441,6 +441,12 @@ impl Machine {
                     self.rejection = Some(Rejection::UnknownKey);
                     break;
                 }
+                // An isolated replica has missed the entry that started the epoch (R21).
+                Err(ClientError::ReplacedController { epoch })
+                    if epoch < cluster.mesh.head().epoch =>
+                {
+                    break;
+                }
                 Err(error) => bail!("P1: n{slot} refused a message: {error}"),
             }
             let Some(view) = process.node.client().view() else { bail!("n{slot} has no view") };

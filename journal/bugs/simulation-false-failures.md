@@ -1,0 +1,10 @@
+# The simulation failed on two correct behaviors
+
+**Found by** its seeds 2088960, 2010165 and 2012410, on unreleased code (414c202).
+
+| seed | what happened | why the check was wrong | correction |
+|---|---|---|---|
+| 2088960 | A node acknowledged a request for keys, lost its control link before it offered them, and was cut off after `grace` | R18 counts such a node as late. The oracle did so only for a full disk, and saw this one as connected | The simulation tells the oracle which nodes have a control fault while they owe keys. Any other node must still not be cut off |
+| 2010165, 2012410 | A node that had learned of a new epoch refused an isolated replica, which had missed that entry | R21 requires the refusal, and the simulation failed on any refused message | It accepts this refusal only for an epoch before that of the committed log |
+
+**Test.** None but seeds 2088960 and 2010165, which still reached these events and passed on the commit of the correction.
