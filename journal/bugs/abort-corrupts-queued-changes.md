@@ -15,3 +15,6 @@ the next policy. The refusal names the changes to abort first. Rebasing was not 
 **Test.** `abort_is_refused_while_a_later_change_depends_on_the_aborted_one`.
 
 **Cost.** Withdrawing a retag from the middle of a queue means aborting and submitting again the changes behind it, even unrelated ones.
+
+**A later lead.** A policy behind an aborted one keeps the aborted rules if its own file has them. That is its submitted text, as
+the command line's reference says. A retag cannot inherit them, because that abort is refused.

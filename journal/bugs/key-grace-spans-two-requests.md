@@ -9,6 +9,9 @@ the timer never restarted.
 
 **Fix.** The timer stores its request, and restarts for another one.
 
+**Failed attempt.** The first version changed the type of the stored timers, which snapshots of 414c202 have. The requests are now
+an added field.
+
 **Test.** `each_request_for_keys_has_its_own_grace_period`.
 
 **Cost.** One generation number for each node that owes keys.

@@ -21,3 +21,8 @@ A second model tester showed that a restore forgot the renewals of the lost hist
 **Cost.** A removal between two such nodes, and the revocation of a peer of one, completes one lease later unless an
 operator confirms, even if all are online. Two old disks are indistinguishable from a site that lost power, so nothing
 shorter is safe. Up to 32 small records for each such node.
+
+**A later lead.** A change stayed `enforced` after an upgrade from 0.3.0. Real clusters were upgraded with an open change of each
+kind, and with agents that were paused, stopped or killed. Every change completed, except removals between nodes in
+`offline_start_tags`: version 4 did not record the generation of a stored lease, so the upgrade suspects one for each such node.
+`change show` named them, and `confirm-down nodes~suspected` completed those changes.

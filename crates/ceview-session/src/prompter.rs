@@ -20,7 +20,7 @@ const FIRST_PROXIED_ROUND_INDEX: usize = 3;
 /// When a node that has not acknowledged a generation is prompted. The last is before the default
 /// `grace`, after which a deadline can cut the node off.
 const ACK_CHECKS: [AckCheck; 6] = [
-    AckCheck { delay_ms: 1000, is_urgent: false, recipients: Recipients::MeteredNearCutOff },
+    AckCheck { delay_ms: 1000, is_urgent: false, recipients: Recipients::NearCutOff },
     AckCheck { delay_ms: 1000, is_urgent: true, recipients: Recipients::Metered },
     AckCheck { delay_ms: 2500, is_urgent: true, recipients: Recipients::Metered },
     AckCheck { delay_ms: 3000, is_urgent: true, recipients: Recipients::All },
@@ -56,7 +56,7 @@ struct AckCheck {
 enum Recipients {
     Metered,
     /// An earlier fault has used up most of their `grace` (R18).
-    MeteredNearCutOff,
+    NearCutOff,
     /// A node that waits for a `Welcome` sends no heartbeat, and would stay for 4.5 s. At 3 s, a
     /// welcomed one leaves no sooner than its own heartbeat can make it.
     All,
@@ -67,8 +67,10 @@ impl Recipients {
         let is_metered = !node.path.has_frequent_heartbeats;
         match self {
             Self::Metered => is_metered,
-            Self::MeteredNearCutOff => {
-                is_metered && mesh.predict_grace_end(node) < mesh.now() + MIN_REMAINING_GRACE
+            Self::NearCutOff => {
+                // An unmetered node that is merely late has tested its connection by a heartbeat.
+                (is_metered || mesh.is_recovering(node))
+                    && mesh.predict_grace_end(node) < mesh.now() + MIN_REMAINING_GRACE
             }
             Self::All => true,
         }

@@ -437,3 +437,38 @@ fn a_metered_node_leaves_a_controller_that_has_not_received_its_endpoints() -> R
     simulation.machines[0].replica_blocked_until_ms[index] = u64::MAX;
     simulation.run_until(7 * SECOND, are_all_live)
 }
+
+#[test]
+fn an_unmetered_node_with_little_grace_left_leaves_an_unreachable_controller_in_time() -> Result<()>
+{
+    // The pauses cover the phases of the node's heartbeats.
+    for pause_ms in (2000..4500).step_by(250) {
+        let mut simulation = start_mesh(2, |_| {})?;
+        let until_ms = simulation.now_ms() + 7000;
+        simulation.machines[0].block_control(until_ms);
+        enforce_rule_change(&mut simulation, 10 * SECOND)?;
+        simulation.run_for(Duration::from_millis(pause_ms))?;
+        let index = simulation.machines[0].get_replica_index().unwrap();
+        simulation.machines[0].replica_blocked_until_ms[index] = u64::MAX;
+        simulation.operate(Operation::Rotate(None), Some(SECOND))?;
+        simulation.converge(10 * SECOND)?;
+        let mut events = simulation.mesh().iter_events_after(0);
+        assert!(events.all(|event| event.kind != EventKind::NodeCutOff), "pause_ms={pause_ms}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restarted_controller_prompts_a_metered_node_behind_nat_before_its_keepalive() -> Result<()> {
+    let mut simulation = start_mesh(1, |machine| {
+        (machine.is_metered, machine.attachment.is_behind_nat) = (true, true);
+    })?;
+    simulation.run_for(MINUTE)?;
+    let own_index = simulation.machines[0].get_replica_index().unwrap();
+    for index in (0..3).filter(|&index| index != own_index) {
+        simulation.crash_replica(index, 100)?;
+        simulation.run_for(SECOND / 2)?;
+    }
+    simulation.machines[0].replica_blocked_until_ms[own_index] = u64::MAX;
+    enforce_rule_change(&mut simulation, 4 * SECOND)
+}

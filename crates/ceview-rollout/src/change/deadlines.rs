@@ -9,7 +9,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::ChangeLog;
-use super::missing_keys::MissingKeys;
+use super::missing_keys::{MissingKeys, TimedRequests};
 use super::responsiveness::Responsiveness;
 use crate::common::Common;
 use crate::invariant::ensure;
@@ -44,6 +44,8 @@ pub(crate) struct Deadlines {
     pub responsiveness: Responsiveness,
     #[serde(with = "ceview_model::encoding::added")]
     pub missing_keys: MissingKeys,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub timed_requests: TimedRequests,
 }
 
 impl Deadlines {

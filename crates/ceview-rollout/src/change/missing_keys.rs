@@ -11,20 +11,29 @@ use crate::node_map::iter_ids;
 use crate::rotation::Rotations;
 use crate::{ClusterTime, Node};
 
-/// The request of each such node, and when the node was first seen with it acknowledged.
+/// When each such node was first seen with the request acknowledged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct MissingKeys(imbl::OrdMap<NodeId, (Generation, ClusterTime)>);
+pub(crate) struct MissingKeys(imbl::OrdMap<NodeId, ClusterTime>);
+
+/// The request that each entry of [`MissingKeys`] times.
+pub(crate) type TimedRequests = imbl::OrdMap<NodeId, Generation>;
 
 impl MissingKeys {
     /// Call once in each sweep.
-    pub fn update_nodes(&mut self, rotations: &Rotations, common: &Common) {
+    pub fn update_nodes(
+        &mut self,
+        requests: &mut TimedRequests,
+        rotations: &Rotations,
+        common: &Common,
+    ) {
         let find_start = |node_id| {
             let request = rotations.keys().get_phase(node_id).get_request()?;
             let now = (common.members[node_id].acked >= request).then_some(common.now());
-            let start = self.0.get(&node_id).filter(|it| it.0 == request).map(|it| it.1);
-            Some((node_id, (request, start.or(now)?)))
+            let start = self.0.get(&node_id).filter(|_| requests.get(&node_id) == Some(&request));
+            Some(((node_id, start.copied().or(now)?), (node_id, request)))
         };
-        self.0 = iter_ids(&rotations.list_generating_nodes()).filter_map(find_start).collect();
+        (self.0, *requests) =
+            iter_ids(&rotations.list_generating_nodes()).filter_map(find_start).unzip();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -33,7 +42,7 @@ impl MissingKeys {
 
     /// Returns when the grace period for the keys of `node` ends, if they are missing.
     pub fn get_grace_end(&self, node: &Node, common: &Common) -> Option<ClusterTime> {
-        let start = excuse_failover(node, self.0.get(&node.id())?.1, common);
+        let start = excuse_failover(node, *self.0.get(&node.id())?, common);
         Some(start + common.settings.grace.max(get_response_timeout(node, common)))
     }
 }

@@ -110,6 +110,10 @@ impl Responsiveness {
         self.by_node.remove(node_id);
     }
 
+    pub fn is_recovering(&self, node_id: NodeId) -> bool {
+        matches!(self.by_node.get(node_id), Some(Status::Recovering { .. }))
+    }
+
     /// Returns the nodes that have been unresponsive for at least `duration`.
     pub fn list_unresponsive(&self, duration: Duration, common: &Common) -> RoaringBitmap {
         let has_lasted = |status: &Status| match *status {

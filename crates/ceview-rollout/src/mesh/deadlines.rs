@@ -6,7 +6,7 @@ use ceview_model::{ChangeId, Generation, NodeId, Operation};
 use roaring::RoaringBitmap;
 
 use super::SWEEP_INTERVAL;
-use crate::change::{NO_DEADLINE, get_silence_start};
+use crate::change::{Deadlines, NO_DEADLINE, get_silence_start};
 use crate::events::format_quantity;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
@@ -110,6 +110,11 @@ impl Mesh {
         self.deadlines.responsiveness.predict_grace_end(node, &self.common)
     }
 
+    /// Returns whether `node` responds again, and its earlier unresponsive time still counts.
+    pub fn is_recovering(&self, node: &Node) -> bool {
+        self.deadlines.responsiveness.is_recovering(node.id())
+    }
+
     /// Returns the deadline of a change that no operator submitted, for which only leases cut
     /// nodes off. `None` leaves it at its default.
     pub(super) fn get_automatic_deadline(&self) -> Option<Duration> {
@@ -145,7 +150,8 @@ impl Mesh {
             self.suspend_renumber_deadline();
         }
         if !self.common.version.precedes_version_5() {
-            self.deadlines.missing_keys.update_nodes(&self.rotations, &self.common);
+            let Deadlines { missing_keys, timed_requests, .. } = &mut self.deadlines;
+            missing_keys.update_nodes(timed_requests, &self.rotations, &self.common);
         }
         let sweep = (!counts_lateness && !ids.is_empty()).then(|| self.build_sweep());
         for id in ids {

@@ -53,6 +53,7 @@ pub struct RelayServer {
     /// The frames that a stale directory would have rejected, with their arrival times. A failover
     /// brings a relay the first frames of many pairs, just as its controller applies many entries.
     deferred: VecDeque<(Hop, Box<[u8]>, Instant)>,
+    first_frame_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -73,7 +74,12 @@ struct Location {
 impl RelayServer {
     /// `private_key` need not be stored. Nodes fetch the new public key after a restart.
     pub fn new(private_key: PrivateKey) -> Self {
-        Self { private_key, clients: HashMap::default(), deferred: VecDeque::new() }
+        Self {
+            private_key,
+            clients: HashMap::default(),
+            deferred: VecDeque::new(),
+            first_frame_at: None,
+        }
     }
 
     /// Calls [`Self::handle_frame`] for a UDP datagram.
@@ -98,6 +104,7 @@ impl RelayServer {
         now: Instant,
         output: &mut Output,
     ) -> Option<NodeId> {
+        self.first_frame_at.get_or_insert(now);
         let (header, payload) = match Frame::decode(frame)? {
             Frame::Query { nonce } => {
                 let relay_key = self.private_key.public_key();
@@ -160,7 +167,13 @@ impl RelayServer {
         now: Instant,
         output: &mut Output,
     ) {
-        let published = || select_published_address(endpoints, Hop::Udp(local)).map(Hop::Udp);
+        // A restart loses the locations, but not the NAT mappings that their keepalives opened.
+        let has_restarted = self.first_frame_at.is_none_or(|it| now < it + ADDRESS_LIFETIME);
+        let public = || iter_permitted_addresses(endpoints, Hop::Udp(local)).next_back();
+        let published = || {
+            let address = select_published_address(endpoints, Hop::Udp(local));
+            address.or_else(|| has_restarted.then(public).flatten()).map(Hop::Udp)
+        };
         if let Some(hop) = self.find_location(node_id, now).map(|it| it.hop).or_else(published) {
             output.send_frame(hop, frame);
         }
@@ -294,10 +307,19 @@ fn deliver_payload(target: Hop, header: &Header, payload: &[u8], output: &mut Ou
     buffer[DELIVERY_HEADER_SIZE..].copy_from_slice(payload);
 }
 
-/// Returns the address of a directly reachable node, which sends no keepalives. Nodes publish any
-/// address they like, so those that only the controller's own machine can reach are skipped.
+/// Returns the address of a directly reachable node, which sends no keepalives.
 fn select_published_address(endpoints: &Endpoints, sender: Hop) -> Option<SocketAddr> {
-    let is_permitted = |address: &SocketAddr| {
+    let addresses = iter_permitted_addresses(endpoints, sender);
+    addresses.min_by_key(SocketAddr::is_ipv6).filter(|_| endpoints.relay.is_none())
+}
+
+/// Nodes publish any address they like, so those that only the controller's own machine can reach
+/// are skipped. The address that a relay has observed is the last.
+fn iter_permitted_addresses(
+    endpoints: &Endpoints,
+    sender: Hop,
+) -> impl DoubleEndedIterator<Item = SocketAddr> {
+    let is_permitted = move |address: &SocketAddr| {
         let ip = address.ip().to_canonical();
         let is_link_local = match ip {
             IpAddr::V4(ip) => ip.is_link_local(),
@@ -306,6 +328,5 @@ fn select_published_address(endpoints: &Endpoints, sender: Hop) -> Option<Socket
         let is_foreign_loopback = ip.is_loopback() && !sender.get_address().ip().is_loopback();
         !(is_link_local || is_foreign_loopback || ip.is_multicast() || ip.is_unspecified())
     };
-    let addresses = endpoints.direct.iter().copied().filter(is_permitted);
-    addresses.min_by_key(SocketAddr::is_ipv6).filter(|_| endpoints.relay.is_none())
+    endpoints.direct.iter().copied().filter(is_permitted)
 }
