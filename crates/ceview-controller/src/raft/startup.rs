@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use ceview_proto::FrameError;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -34,7 +34,7 @@ type Recovery = recovery::Recovery<Option<Vote>, Option<LogId>>;
 enum Contact {
     Probed(ControllerId, ProbeTicket, Box<ProbeResponse>),
     Fenced(ControllerId, LogId),
-    ProbeFailed(ControllerId, String),
+    ProbeFailed(ControllerId, anyhow::Error),
     FenceFailed,
 }
 
@@ -187,8 +187,12 @@ impl Replica {
                     let delay = if awaited.contains(&id) { Duration::ZERO } else { PROBE_INTERVAL };
                     contacts.push(self.contact_peer(id, delay, Some(recovery.get_ticket())));
                 }
-                Contact::ProbeFailed(id, cause) => {
-                    failures.insert(id, Some(cause));
+                Contact::ProbeFailed(id, error) => {
+                    failures.insert(id, Some(error.to_string()));
+                    let has_failed = |id| failures.get(id).is_some_and(Option::is_some);
+                    if is_unknown_authority_alert(&error) && contacted.iter().all(has_failed) {
+                        return Err(describe_retired_authority(self.id));
+                    }
                     contacts.push(self.contact_peer(
                         id,
                         PROBE_INTERVAL,
@@ -230,7 +234,7 @@ impl Replica {
         };
         match self.send_probe(id).await {
             Ok(response) => Contact::Probed(id, ticket, response),
-            Err(error) => Contact::ProbeFailed(id, error.to_string()),
+            Err(error) => Contact::ProbeFailed(id, error),
         }
     }
 
@@ -312,6 +316,15 @@ fn describe_awaited_voters(
         (id, failure.unwrap_or_else(|| format!("controller {id} has not answered yet")))
     };
     RecoveryPhase::Probing(recovery.find_awaited_voters().into_iter().map(describe).collect())
+}
+
+/// In either case no peer will accept its certificate again, so waiting cannot help.
+fn describe_retired_authority(id: ControllerId) -> anyhow::Error {
+    anyhow!(
+        "the other controllers have retired the authority of controller {id}, so it was removed or \
+         its disk predates `retire-ca`; to use this machine again, run `ceview controller join` with \
+         an empty data directory, and with `--replace {id}` if `controller status` still lists it"
+    )
 }
 
 fn describe_unconfirmed_copy(origin: &OriginFile) -> RecoveryPhase {

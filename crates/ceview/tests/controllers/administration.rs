@@ -1,3 +1,4 @@
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Stdio};
 
@@ -260,25 +261,28 @@ fn the_authority_rotates_while_a_node_and_a_controller_are_away() {
     wait_for_agent(&cluster);
 
     // A disk from before the rotation is no longer accepted by peers or operators.
-    cluster.kill(&[2]);
+    cluster.kill(&[0, 1, 2]);
     copy_directory(&cluster.get_path("stolen"), &cluster.get_data_directory(2));
     cluster.spawn(2);
-    wait_until("the recovery reports that it is blocked", || {
-        cluster.read_log(2).contains("UnknownCA").then_some(())
-    });
+    wait_until("the controller listens", || TcpStream::connect((cluster.get_ip(2), API_PORT)).ok());
     let error = cluster
         .runtime
         .block_on(cluster.connect(&[2]).with_timeout(SHORT_TIMEOUT).get_settings())
         .unwrap_err();
     assert!(error.to_string().contains("trust_anchors"), "{error}");
+    cluster.spawn(0);
+    assert_eq!(cluster.wait_for_exit(2), Some(1));
+    assert!(cluster.read_log(2).contains("its disk predates `retire-ca`"));
 }
 
 #[test]
 fn a_retirement_right_after_a_rotation_waits_for_the_new_certificates() {
     let cluster = Cluster::start(3);
-    for _ in 0..10 {
-        // An operator's file can open new connections for only six rotations.
-        cluster.run("controller refresh-config");
+    for rotation_count in 0..10 {
+        // An operator's file has to open new connections for six rotations, and no more.
+        if rotation_count == 6 {
+            cluster.run("controller refresh-config");
+        }
         let client = cluster.connect(&[0]);
         cluster.runtime.block_on(async {
             let replaces = client.get_cluster_status().await.unwrap().authority.name;

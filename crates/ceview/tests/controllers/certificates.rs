@@ -74,6 +74,9 @@ fn a_removed_controller_exits_although_its_authority_is_retired() {
     cluster.send_signal(2, rustix::process::Signal::CONT);
     assert_eq!(cluster.wait_for_exit(2), Some(1));
     assert!(cluster.read_log(2).contains("controller 3 was removed"));
+
+    cluster.spawn(2);
+    assert_eq!(cluster.wait_for_exit(2), Some(1));
 }
 
 #[test]
