@@ -9,8 +9,16 @@ exhaustion read "address retired".
 the error kind of a retired address.
 
 **Fix.** A node refuses an address that it knows as retired, from its peers or its stored ranges, unless a controller names a new
-owner within 0.5 s. Lookups wait for a lease only in the agent's first 8 s. Port exhaustion is `QuotaExceeded`.
+owner within 0.5 s and two round trips. Lookups wait for a lease only in the agent's first 8 s. Port exhaustion is `QuotaExceeded`.
 
-**Tests.** `refusals_wait_for_no_controller` and `port_exhaustion_is_a_quota_error`, which failed without the fix.
+**Tests.** `refusals_wait_for_no_controller`, `port_exhaustion_is_a_quota_error` and
+`retired_address_is_refused_only_once_a_controller_could_have_answered`, which failed without the fix.
 
-**Cost.** On a slow link, the first dial to the next owner of a retired address can be refused.
+**Failed attempts.** The first fix waited a fixed 0.5 s, in which no answer crosses a satellite link. The first dial to the next owner of a
+retired address was then always refused.
+
+**Cost.** That dial is still refused while no controller answers in time, as in an election.
+
+**Open.** In an agent's first 8 s, a dial waits for the lease. The node cannot tell a lease that is a few milliseconds or one election away
+from an outage, so an immediate refusal would fail the applications that start with it. `starting_agent_without_a_lease_refuses_immediately`
+is expected to fail.

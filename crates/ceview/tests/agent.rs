@@ -96,6 +96,21 @@ fn restarted_node_keeps_its_identity_and_waits_for_a_lease() {
     pair.connect().unwrap();
 }
 
+/// A known issue: a starting agent cannot tell a lease that is about to arrive from an outage.
+#[test]
+#[should_panic(expected = "the refusal waited for a lease")]
+fn starting_agent_without_a_lease_refuses_immediately() {
+    let mut pair = Pair::start(&[]);
+    pair.signal_controller(Signal::STOP);
+    pair.client.restart();
+    pair.client.wait_for_status(|status| status["stop_reason"] == "no_lease");
+    let stream = wait_until(|| TcpStream::connect(pair.forward), Result::is_ok).unwrap();
+    stream.set_read_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
+    let is_pending =
+        stream.peek(&mut [0]).is_err_and(|it| it.kind() == std::io::ErrorKind::WouldBlock);
+    assert!(!is_pending, "the refusal waited for a lease");
+}
+
 #[test]
 fn doctor_passes_while_a_peer_is_offline_and_names_the_cause_of_a_failure() {
     let mut pair = Pair::start(&[]);
