@@ -15,4 +15,8 @@ lifetime, and used up the six in seconds.
 
 **Cost.** A client with an earlier root trusts the keys between it and the current one until it is refreshed.
 
-**Limits and rejected ideas.** Cross-certificates of 0.3.0 keep their expiry, since the keys that signed them are gone.
+**Open.** A cross-certificate of 0.3.0 keeps its expiry, and a client that knows only the root before it is then locked out. No
+controller can repair that, because the rotation erased the key that signed it. A client could ignore the expiry of intermediates, but
+a node that has stayed away since that rotation normally still runs 0.3.0, and an operator's file is repaired by `refresh-config`. That
+gain did not justify replacing the library's path validation. `first_root_outlasts_a_cross_certificate_of_the_previous_release` is
+expected to fail.

@@ -216,6 +216,24 @@ mod tests {
         }
     }
 
+    /// A known issue: the key that could sign a replacement no longer exists.
+    #[test]
+    #[should_panic(expected = "Expired")]
+    fn first_root_outlasts_a_cross_certificate_of_the_previous_release() {
+        let lifetime = Duration::from_secs(1000);
+        let first = CertificateAuthority::generate(UNIX_EPOCH, lifetime).unwrap();
+        let mut second = first.rotate(first.get_expiry(), lifetime).unwrap();
+        // Release 0.3.0 gave it the expiry of the root that it certifies.
+        let (key_pair, issuer) = (second.load_key_pair().unwrap(), first.build_issuer().unwrap());
+        second.cross_certificates[0] =
+            second.build_root_params().signed_by(&key_pair, &issuer).unwrap().der().to_vec();
+        let third = second.rotate(second.get_expiry(), lifetime).unwrap();
+        let chain = third.issue_certificate(LeafKeyAlgorithm::Ed25519).unwrap().cert;
+        let (name, now) = (tls::get_controller_name(), Duration::from_secs(2500));
+        let now = UnixTime::since_unix_epoch(now);
+        build_verifier(&first).verify_server_cert(&chain[0], &chain[1..], &name, &[], now).unwrap();
+    }
+
     #[test]
     fn key_of_the_root_certifies_no_unrelated_host() {
         let authority = CertificateAuthority::generate(SystemTime::now(), MAX_LIFETIME).unwrap();
