@@ -12,8 +12,9 @@ the previous process has ended. From state version 5, another lock without a rel
 which delays `complete` of the removals that it could carry.
 
 **Tests.** `removal_waits_for_a_leased_process_that_held_another_lock` in `ceview-rollout`, and
-`lock_id_survives_only_a_restart_of_the_process` in `ceview-agent`. It was also run with real processes on two mounts of one
-ext4 image.
+`lock_id_survives_only_a_restart_of_the_process` in `ceview-agent`. `removal_is_not_complete_while_the_original_of_a_copied_machine_carries_it`
+runs real agents on an ext4 image and its copy, and shows that the original still connects. Without the lock's ID its removal was
+complete after 3 ms. The tester's script shared one directory between both agents, which the directory's lock now refuses.
 
 **Failed attempts.** The first version named the lock file. The promise check, which replaces the files of a stopped agent,
 then waited for a process that the lock of the directory had ruled out.
