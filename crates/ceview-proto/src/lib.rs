@@ -35,6 +35,8 @@ pub use node_tls::{
     NodeSideStream,
 };
 pub use record_stream::RecordStream;
+#[cfg(any(test, feature = "fuzzing"))]
+pub use record_stream::fuzz;
 pub use relay_tls::{
     FrameQueue, FrameSender, MAX_UNSENT_BYTES, RelayAcceptor, RelayStream, SEGMENT_PROBE,
     create_frame_queue,

@@ -150,3 +150,19 @@ async fn the_write_key_is_not_used_beyond_its_limit() {
     let error = send_bytes(&mut server, b"excess").await.unwrap_err();
     assert_eq!(error.to_string(), "the TLS key has protected limit=16777216 records");
 }
+
+proptest::proptest! {
+    #[test]
+    fn arbitrary_records_yield_only_authentic_data(
+        sizes: [u8; 2],
+        steps in proptest::collection::vec((0..8u8, 0..=u8::MAX, 0..40u8), 0..8),
+    ) {
+        let encode_step = |(operation, argument, length): (u8, u8, u8)| {
+            [operation, argument, length].into_iter().chain(0..length)
+        };
+        let input = Vec::from_iter(sizes.into_iter().chain(steps.into_iter().flat_map(encode_step)));
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        runtime.block_on(fuzz::check_handshake(&input));
+        runtime.block_on(fuzz::check_records(&input));
+    }
+}
