@@ -13,8 +13,23 @@ publishes no relay. Unanswered payloads cause such a query every 30 s.
 
 **Failed attempts.** With 1.5 s for every peer, the tunnel took 7.7 s.
 
-**Still open.** A tunnel in use pauses for 7.5 s when the site stops passing UDP, so
-`a_node_stays_reachable_when_its_site_stops_passing_udp` is expected to fail. Two versions that queried sooner passed it, but
-sent 140 and 120 queries in `leaves_of_an_absent_hub_test_their_relay_at_growing_intervals`, which is over its limit.
-
 **Cost.** Dials to a stopped relay while traffic waits for it, and one query in 30 s to each relay of a silent peer.
+
+## A site that stops passing UDP
+
+**Symptom.** A tunnel in use paused for up to 7.5 s.
+
+**Cause.** The dial waited for 1.5 s and then for the query's next round. A relay that the tunnel did not use got no query.
+
+**Fix.** A retry round queries the tunnel's relay and the peer's home, unless they were heard since the peer went silent. From the
+second round on, when failing over has not helped, a query that has been open for 0.5 s takes TLS at once. The gap is now 1.7 s or less
+at a round trip of 40 ms.
+
+**Failed attempts.** Two versions that queried every relay sooner sent 140 and 120 queries in
+`leaves_of_an_absent_hub_test_their_relay_at_growing_intervals`, which is over its limit.
+
+**Tests.** `a_node_stays_reachable_when_its_site_stops_passing_udp`, which was an expected failure, and
+`an_idle_node_is_reachable_after_its_site_stops_passing_udp`. `a_silent_relay_is_not_dialed_by_nodes_that_have_another_path` shows that
+the loss of a controller causes no dials by nodes whose tunnels fail over.
+
+**Cost.** One query to the home of a silent peer.

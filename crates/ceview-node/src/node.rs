@@ -188,6 +188,11 @@ impl Node {
         });
     }
 
+    /// See [`DataPlane::record_socket_backlog`].
+    pub fn record_socket_backlog(&mut self, now: Instant) {
+        self.data_plane.iter_mut().for_each(|plane| plane.record_socket_backlog(now));
+    }
+
     /// See [`DataPlane::set_scheduling_delay`].
     pub fn set_scheduling_delay(&mut self, delay: Duration) {
         self.data_plane.iter_mut().for_each(|plane| plane.set_scheduling_delay(delay));

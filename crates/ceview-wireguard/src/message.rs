@@ -99,6 +99,10 @@ pub struct TransportHeader {
 
 impl TransportHeader {
     pub const SIZE: usize = size_of::<Self>();
+
+    pub fn get_counter(self) -> u64 {
+        self.counter.get()
+    }
 }
 
 /// Returns the size of the transport message that carries `plaintext_size` bytes.

@@ -255,6 +255,9 @@ impl NodeTask {
         } else if limited_until.take_if(|deadline| *deadline <= now).is_some() {
             self.socket.limit_backlog(false);
         }
+        if reception.has_backlog {
+            self.node.record_socket_backlog(now);
+        }
         self.receive.shedder = reception.shedder;
         self.drops.overload += reception.shed_count;
         let Some(data_plane) = self.node.data_plane() else { return };

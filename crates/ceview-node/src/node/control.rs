@@ -169,7 +169,7 @@ impl Node {
                 }
             }
             ControllerMessage::Heartbeat if !self.link.is_awaiting_reply() => {
-                self.run_data_plane(now, output, DataPlane::check_public_address)
+                self.run_data_plane(now, output, DataPlane::handle_keepalive_request)
             }
             _ => {}
         }

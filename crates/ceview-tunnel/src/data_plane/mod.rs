@@ -230,6 +230,17 @@ impl DataPlane {
         self.poll_relays(context);
     }
 
+    /// Like [`Self::check_public_address`], because a peer has reported this node as silent.
+    pub fn handle_keepalive_request(&mut self, context: &mut Context<'_>) {
+        self.shared.relays.handle_keepalive_request(context.now);
+        self.poll_relays(context);
+    }
+
+    /// Must follow each read of the UDP socket that has left datagrams in it.
+    pub fn record_socket_backlog(&mut self, now: Instant) {
+        self.shared.relays.socket_backlog_at = Some(now);
+    }
+
     /// Must follow each message from a controller, whose relay then has no reason to be silent.
     pub fn record_controller_message(&mut self, context: &mut Context<'_>) {
         let packet_count = self.shared.counters.received_packet_count;

@@ -175,8 +175,13 @@ impl Tunnel {
         session.state = State::Keyed { pings: Backoff::default() };
         (session.created_at, session.keyed_order) = (now, keyed_order);
         session.set_cipher(context, cipher);
-        let arrival =
-            Arrival { path: received.path, is_newest: true, is_ping: false, is_traffic: true };
+        let arrival = Arrival {
+            path: received.path,
+            is_newest: true,
+            is_late: false,
+            is_ping: false,
+            is_traffic: true,
+        };
         self.reachability.record_receive(arrival, now);
         Ok(())
     }

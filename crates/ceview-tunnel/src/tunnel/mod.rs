@@ -6,6 +6,7 @@
 
 mod handshake;
 mod key_choice;
+mod lateness;
 pub(crate) mod message;
 mod path_mtu;
 mod reachability;

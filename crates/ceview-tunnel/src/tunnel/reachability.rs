@@ -5,6 +5,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use ceview_model::Peer;
 use smallvec::SmallVec;
 
 use super::message::TunnelMessage;
@@ -13,7 +14,7 @@ use super::session::{PathScope, State};
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
 use crate::packet_queue::QUEUE_TIMEOUT;
 use crate::path::Path;
-use crate::relay::{RelayCheck, RelayCheckResult};
+use crate::relay::{RelayCheck, RelayCheckResult, RelayClient};
 use crate::time::{Backoff, Deadline};
 
 /// A packet that is sent after this much unanswered traffic starts a probe of all paths.
@@ -44,6 +45,10 @@ const LOST_PATH_RELAY_DELAY: Duration = Duration::from_millis(700);
 /// no relay can be behind a NAT that it has not detected, where only the relay at its site reaches it.
 const RELAY_ROTATION_DELAY: Duration = Duration::from_secs(3);
 
+/// A peer that publishes no relay can have any controller, so this many retry rounds ask every relay
+/// to have it test UDP. Each later round asks one.
+const MAX_BROADCAST_ROUND_COUNT: u8 = 4;
+
 /// A relayed message does not replace a direct path that worked this recently.
 const DIRECT_PREFERENCE_TIME: Duration = Duration::from_millis(400);
 
@@ -62,7 +67,7 @@ pub(super) struct Reachability {
     /// Where the newest authentic message came from.
     pub path: Option<Path>,
     path_heard_at: Option<Instant>,
-    /// Like `path_heard_at`, without pings. See [`Arrival::is_ping`].
+    /// Like `path_heard_at`, without pings and late messages. See [`Arrival::is_ping`].
     path_confirmed_at: Option<Instant>,
     unanswered_since: Option<Instant>,
     /// The newest packet since the peer's last message that was no reply to that message.
@@ -79,6 +84,8 @@ pub(super) struct Reachability {
     has_relay_failed: bool,
     /// The retry rounds since the peer's silence reached `RELAY_ROTATION_DELAY`.
     relay_rotation_count: u8,
+    /// The calls of [`Self::handle_silence`] since `unanswered_since`.
+    silent_round_count: u8,
     hole_punches: Backoff,
     last_inbound_packet_at: Option<Instant>,
     /// When an inbound stream counts as stalled, which can mean that the local NAT has rebound.
@@ -89,6 +96,8 @@ pub(super) struct Arrival {
     pub path: Path,
     /// False for a reordered message, which must not move the tunnel back to an earlier address.
     pub is_newest: bool,
+    /// See [`LatenessFilter`](super::lateness::LatenessFilter).
+    pub is_late: bool,
     /// A ping can arrive on a path that works in one direction only. Any other message shows that
     /// the peer has received on that path.
     pub is_ping: bool,
@@ -214,11 +223,11 @@ impl Reachability {
 
     /// Records an authentic message. Returns whether the tunnel has entered or left a relay.
     pub fn record_receive(&mut self, arrival: Arrival, now: Instant) -> bool {
-        let Arrival { path, is_newest, is_ping, is_traffic } = arrival;
+        let Arrival { path, is_newest, is_late, is_ping, is_traffic } = arrival;
         let probe = self.probe.take();
         (self.unanswered_since, self.last_request_at, self.probes_at) = (None, None, None);
         let has_relay_failed = std::mem::take(&mut self.has_relay_failed);
-        (self.checks_relay_at, self.relay_rotation_count) = (None, 0);
+        (self.checks_relay_at, self.relay_rotation_count, self.silent_round_count) = (None, 0, 0);
         if let Some(probe) = probe.as_ref().filter(|probe| !probe.is_background) {
             self.is_traffic_one_way =
                 probe.pings.round <= 1 && self.path == Some(path) && !has_relay_failed;
@@ -238,7 +247,7 @@ impl Reachability {
             return false;
         }
         self.path_heard_at = Some(now);
-        if !is_ping {
+        if !is_ping && !is_late {
             self.path_confirmed_at = Some(now);
         }
         let was_relayed = self.path.replace(path).is_some_and(Path::is_relayed);
@@ -327,26 +336,54 @@ impl Reachability {
     pub fn handle_silence(&mut self, context: &mut TunnelContext<'_, '_>) {
         let (now, peer, shared) = (context.node.now, context.peer, &mut *context.shared);
         let silent_since = *self.unanswered_since.get_or_insert(now);
-        // The peer's controller asks it for a keepalive, in case its NAT has dropped its mappings.
-        if shared.relays.has_unknown_home(peer) {
-            shared.relays.request_lookup(now);
-            for relay in shared.relays.iter_relays().collect::<SmallVec<[_; 8]>>() {
-                let path = Path::Relayed { relay, peer_id: peer.record.id };
-                shared.send_datagram(context.node, path, &[]);
-            }
-        } else if let Some(path) = peer.endpoints.relay.and_then(|_| shared.get_relay_path(peer)) {
-            shared.send_datagram(context.node, path, &[]);
-        }
-        if self.is_silent_for(ROUTE_CHECK_DELAY, now) {
-            shared.relays.check_route_after_silence(silent_since, now);
-        }
+        self.silent_round_count = self.silent_round_count.saturating_add(1);
         self.relay_rotation_count = match self.is_silent_for(RELAY_ROTATION_DELAY, now) {
             true => self.relay_rotation_count.wrapping_add(1),
             false => 0,
         };
+        if shared.relays.has_unknown_home(peer) {
+            shared.relays.request_lookup(now);
+        }
+        // The peer's controller asks it for a keepalive, in case it has lost its NAT's mappings or UDP.
+        for relay in self.list_keepalive_relays(&shared.relays, peer, now) {
+            shared.send_datagram(
+                context.node,
+                Path::Relayed { relay, peer_id: peer.record.id },
+                &[],
+            );
+        }
+        // The previous round has tried every relay, so failing over has not helped.
+        let needs_tls = self.silent_round_count > 1;
+        let current = self.path.filter(|path| path.is_relayed()).map(Path::get_next_hop);
+        let home = peer.endpoints.relay.and_then(|_| shared.relays.select_relay(peer));
+        for relay in current.into_iter().chain(home) {
+            shared.relays.check_route_to_peer(relay, silent_since, needs_tls, now);
+        }
+        if self.is_silent_for(ROUTE_CHECK_DELAY, now) {
+            shared.relays.check_route_after_silence(silent_since, now);
+        }
         if self.is_silent_for(FAILURE_DELAY, now) {
             shared.relays.record_failure(peer.record.id, now);
         }
+    }
+
+    /// Lists the relays that this round asks for a keepalive from the silent `peer`.
+    fn list_keepalive_relays(
+        &self,
+        relays: &RelayClient,
+        peer: &Peer,
+        now: Instant,
+    ) -> SmallVec<[SocketAddr; 8]> {
+        let relay = match peer.endpoints.relay {
+            Some(_) if relays.has_unknown_home(peer) => return relays.iter_relays().collect(),
+            Some(_) => relays.select_relay(peer),
+            None if !self.is_silent_for(ROUTE_CHECK_DELAY, now) => None,
+            None if self.silent_round_count <= MAX_BROADCAST_ROUND_COUNT => {
+                return relays.iter_relays().collect();
+            }
+            None => relays.find_relay_after_home(self.relay_rotation_count.into()),
+        };
+        relay.into_iter().collect()
     }
 
     fn is_silent_for(&self, duration: Duration, now: Instant) -> bool {
@@ -439,7 +476,7 @@ impl Tunnel {
         let is_expired = deadline.has_passed(probe.started_at + PROBE_TIMEOUT);
         let Some(index) = index.filter(|_| !is_expired) else {
             (self.reachability.probe, self.reachability.unanswered_since) = (None, None);
-            self.reachability.has_relay_failed = false;
+            (self.reachability.has_relay_failed, self.reachability.silent_round_count) = (false, 0);
             return self.remove_sessions(context.shared, |old| is_expired && old.is_live());
         };
         let is_background = probe.is_background;

@@ -76,6 +76,7 @@ impl Tunnel {
             .ok_or(DropReason::InvalidDatagram)?;
         let packet_length = is_ip_packet(plaintext).then_some(plaintext.len());
         let message = TunnelMessage::decode(plaintext);
+        let is_late = session.lateness.record_counter(header.get_counter(), now);
 
         self.needs_poll |= std::mem::take(&mut session.is_suspect);
         // The less busy end keeps its backoff, because its peer may only be overloaded (R31).
@@ -84,8 +85,12 @@ impl Tunnel {
             self.needs_poll = true;
         }
         let is_ping = matches!(message, Some(TunnelMessage::Ping(_)));
-        let arrival = Arrival { path, is_newest, is_ping, is_traffic: packet_length.is_some() };
-        let has_switched_path = self.reachability.record_receive(arrival, now);
+        let is_traffic = packet_length.is_some();
+        let arrival = Arrival { path, is_newest, is_late, is_ping, is_traffic };
+        // A direct path that is far slower than the relay in use must attract neither end.
+        let is_path_ignored =
+            is_late && !path.is_relayed() && self.get_path().is_some_and(Path::is_relayed);
+        let has_switched_path = !is_path_ignored && self.reachability.record_receive(arrival, now);
         self.advance_sessions(context, index, path, is_ping);
         self.needs_poll |= has_switched_path;
         if has_switched_path && !path.is_relayed() {
@@ -97,7 +102,7 @@ impl Tunnel {
             self.needs_poll = true;
             return Err(DropReason::CutOff);
         }
-        if let Some(message) = message {
+        if let Some(message) = message.filter(|_| !(is_ping && is_path_ignored)) {
             self.handle_message(context, index, path, message);
         }
         let Some(length) = packet_length else { return Ok(Plaintext::Handled) };

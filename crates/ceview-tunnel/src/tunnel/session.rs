@@ -8,6 +8,7 @@ use ceview_wireguard::{
 };
 
 use super::TunnelContext;
+use super::lateness::LatenessFilter;
 use super::message::{MAX_MESSAGE_SIZE, TunnelMessage};
 use crate::handshake::InitiationDigest;
 use crate::local_keys::StaticKeys;
@@ -84,6 +85,7 @@ pub(super) struct Session {
     pub local_index: SessionIndex,
     /// `None` in `State::Initiated`.
     pub cipher: Option<Cipher>,
+    pub lateness: LatenessFilter,
     pub keys: StaticKeys,
     pub state: State,
     /// When the handshake started, and later when it derived the transport keys.
@@ -110,6 +112,7 @@ impl Session {
         Self {
             local_index,
             cipher: None,
+            lateness: LatenessFilter::default(),
             keys,
             state,
             created_at: context.node.now,

@@ -9,7 +9,7 @@ use ceview_tunnel::{Config, DEFAULT_MTU, DataPlane, Entropy};
 use crate::support::NatKind::Symmetric;
 use crate::support::packets::build_udp;
 use crate::support::{
-    Nat, Network, RELAY, RELAYS, build_rule, get_old_address, millis, seconds, to_ipv6,
+    Datagram, Nat, Network, RELAY, RELAYS, build_rule, get_old_address, millis, seconds, to_ipv6,
 };
 
 const SERVER: usize = 0;
@@ -183,22 +183,32 @@ fn a_node_is_reachable_although_the_relay_at_its_site_has_no_udp_either() {
     assert_connects_twice(network, (SERVER, GATEWAY));
 }
 
-/// An open bug: the gap is 7.5 s.
+/// The site holds the gateway and `RELAY`.
+fn is_crossing_site_boundary(sent: &Datagram) -> bool {
+    let ends = [sent.source, sent.destination];
+    let has_ip = |ip| ends.iter().any(|it| it.ip() == ip);
+    has_ip(GATEWAY_PUBLIC_IP) || (has_ip(SERVER_PUBLIC_IP) && ends.contains(&RELAY))
+}
+
 #[test]
-#[should_panic(expected = "no path: round=0")]
 fn a_node_stays_reachable_when_its_site_stops_passing_udp() {
     for pair in [(SERVER, GATEWAY), (GATEWAY, SERVER)] {
-        let network = &mut create_network(false, |network| {
-            add_two_nats(network);
-            network[GATEWAY].local_relay = Some(RELAY);
-        });
-        network.run_echoes(&[pair], millis(100), seconds(5), |_, _| {});
-        network.is_blocked = |sent| {
-            [sent.source, sent.destination].iter().any(|it| it.ip() == GATEWAY_PUBLIC_IP)
-                || (sent.source.ip() == SERVER_PUBLIC_IP && sent.destination == RELAY)
-                || (sent.source == RELAY && sent.destination.ip() == SERVER_PUBLIC_IP)
+        let measure_gap = |phase| {
+            let network = &mut create_network(false, |network| {
+                add_two_nats(network);
+                network[GATEWAY].local_relay = Some(RELAY);
+            });
+            network.run_echoes(&[pair], millis(100), seconds(2) + millis(900) * phase, |_, _| {});
+            network.is_blocked = is_crossing_site_boundary;
+            let gap = network.run_echoes(&[pair], millis(100), seconds(20), |_, _| {}).max_gap;
+            if phase == 0 {
+                assert_connects_twice(network, pair);
+            }
+            gap
         };
-        assert_connects_twice(network, pair);
+        let gap = (0..40).map(measure_gap).max().unwrap();
+        println!("pair={pair:?} gap={gap:?}");
+        assert!(gap < MAX_GAP, "pair={pair:?} gap={gap:?}");
     }
 }
 
@@ -231,6 +241,8 @@ fn a_relay_at_a_loopback_address_delivers_from_any_address_of_its_machine() {
         network.connect_controller(SERVER, home, &[home], false);
         network.connect_relay(GATEWAY);
         network.run_for(seconds(5));
+        // A request for a keepalive would also make the server send to `home`.
+        network[SERVER].has_controller = false;
         let datagrams = network.capture_datagrams(|network| {
             network.run_echoes(&[(GATEWAY, SERVER)], millis(100), millis(100), |_, _| {});
         });
@@ -362,4 +374,77 @@ fn a_relay_forwards_no_header_with_another_payload() {
     });
     let mut answers = datagrams.iter().filter(|sent| RELAYS.contains(&sent.source));
     assert!(answers.all(|sent| !sent.bytes.ends_with(&forged_payload)));
+}
+
+#[test]
+fn an_idle_public_node_is_reachable_after_it_loses_udp() {
+    // The pauses leave a session and a path in use, only a session, and neither.
+    for pause in [seconds(3), seconds(60), seconds(600)] {
+        for (is_metered, has_server_nat) in [(false, false), (false, true), (true, true)] {
+            let measure_gap = |phase| {
+                let network = &mut create_network(is_metered, |network| {
+                    network[SERVER].nat = has_server_nat.then(|| Nat::new(Symmetric, 2));
+                });
+                network.echo_for(seconds(1));
+                network.run_for(pause + seconds(phase));
+                block_udp(network);
+                network.echo_for(seconds(10)).max_gap
+            };
+            let gap = (0..31).map(measure_gap).max().unwrap();
+            let case = format!("pause={pause:?} is_metered={is_metered} nat={has_server_nat}");
+            println!("{case} gap={gap:?}");
+            assert!(gap < MAX_GAP, "{case} gap={gap:?}");
+        }
+    }
+}
+
+#[test]
+fn late_datagrams_on_a_direct_path_do_not_displace_a_working_relay() {
+    fn get_delay(sent: &Datagram, is_slow: bool) -> Duration {
+        let is_direct = ![sent.source, sent.destination].iter().any(|it| RELAYS.contains(it));
+        if is_direct && is_slow { seconds(5) } else { Duration::ZERO }
+    }
+    let delays: [fn(&Datagram) -> Duration; 3] = [
+        |sent| get_delay(sent, true),
+        |sent| get_delay(sent, sent.source.ip() == GATEWAY_PUBLIC_IP),
+        |sent| get_delay(sent, sent.source.ip() != GATEWAY_PUBLIC_IP),
+    ];
+    for (delay_index, get_extra_delay) in delays.into_iter().enumerate() {
+        for pair in [(GATEWAY, SERVER), (SERVER, GATEWAY)] {
+            for interval in [millis(20), millis(300)] {
+                let network = &mut create_network(false, add_nat);
+                network.run_echoes(&[pair], interval, seconds(3), |_, _| {});
+                network.get_extra_delay = get_extra_delay;
+                let case = format!("delay_index={delay_index} pair={pair:?} interval={interval:?}");
+                let report =
+                    network.run_echoes(&[pair], interval, seconds(80), |network, elapsed| {
+                        let is_relayed = network[pair.0].get_status(pair.1, network.now).is_relayed;
+                        assert!(is_relayed || elapsed < MAX_GAP, "{case} elapsed={elapsed:?}");
+                    });
+                assert!(report.max_gap < MAX_GAP, "{case} {report:?}");
+                network.get_extra_delay = |_| Duration::ZERO;
+                network.run_echoes(&[pair], interval, seconds(61), |_, _| {});
+                assert!(!network[pair.0].get_status(pair.1, network.now).is_relayed, "{case}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_idle_node_is_reachable_after_its_site_stops_passing_udp() {
+    for pause in [seconds(3), seconds(60), seconds(600)] {
+        for pair in [(SERVER, GATEWAY), (GATEWAY, SERVER)] {
+            for first_pair in [pair, (pair.1, pair.0)] {
+                let network = &mut create_network(false, |network| {
+                    add_two_nats(network);
+                    network[GATEWAY].local_relay = Some(RELAY);
+                });
+                network.run_echoes(&[first_pair], millis(100), seconds(2), |_, _| {});
+                network.run_for(pause);
+                network.is_blocked = is_crossing_site_boundary;
+                let gap = network.run_echoes(&[pair], millis(100), seconds(20), |_, _| {}).max_gap;
+                assert!(gap < MAX_GAP, "pause={pause:?} pair={pair:?} gap={gap:?}");
+            }
+        }
+    }
 }

@@ -136,3 +136,56 @@ fn leaves_of_an_absent_hub_test_their_relay_at_growing_intervals() {
     let query_count = queries.iter().filter(|datagram| datagram.bytes[0] == 0x81).count();
     assert!(query_count <= 5 * LEAF_COUNT, "query_count={query_count}");
 }
+
+fn count_dials(network: &Network) -> usize {
+    network.nodes.iter().map(|node| node.dial_count).sum()
+}
+
+#[test]
+fn a_silent_relay_is_not_dialed_by_nodes_that_have_another_path() {
+    let network = &mut Network::new_star(1, LEAF_COUNT + 1);
+    RELAYS.into_iter().for_each(|relay| network.restart_relay(relay));
+    for index in 0..=LEAF_COUNT {
+        network[index].nat = Some(Nat::new(NatKind::Symmetric, index as u8));
+        let home = if index == 0 { RELAY } else { RELAYS[1 + index % 2] };
+        network.connect_controller(index, home, &RELAYS, false);
+    }
+    network.run_for(seconds(1));
+    run_echoes(network, seconds(2));
+    network.relays.remove(&RELAY);
+    let pairs: Vec<_> = (1..=LEAF_COUNT).map(|leaf| (leaf, 0)).collect();
+    let report = network.run_echoes(&pairs, millis(100), seconds(60), |_, _| {});
+    assert!(report.max_gap < seconds(2), "{report:?}");
+    assert_eq!(count_dials(network), network[0].dial_count);
+}
+
+#[test]
+fn a_hub_whose_socket_overflows_stays_on_udp_when_peers_report_it_as_silent() {
+    let network = &mut create_network(Topology::Gateways);
+    network.is_blocked = |sent| sent.destination.port() == 10_000;
+    let pairs: Vec<_> = (1..=LEAF_COUNT).map(|leaf| (leaf, 0)).collect();
+    network.run_echoes(&pairs, millis(100), seconds(20), |network, _| {
+        let now = network.now;
+        network[0].data_plane.record_socket_backlog(now);
+        assert_eq!(count_dials(network), 0);
+    });
+}
+
+#[test]
+fn leaves_of_an_absent_hub_ask_every_relay_only_at_first() {
+    const FORWARD_TYPE: u8 = 0x83;
+    const HEADER_SIZE: usize = 32;
+    let network = &mut create_network(Topology::Public);
+    run_echoes(network, seconds(1));
+    network[0].is_reachable = false;
+    let pairs: Vec<_> = (1..=LEAF_COUNT).map(|leaf| (leaf, 0)).collect();
+    let datagrams = network.capture_datagrams(|network| {
+        network.run_echoes(&pairs, seconds(1), seconds(60), |_, _| {});
+    });
+    let requests =
+        datagrams.iter().filter(|it| it.bytes[0] == FORWARD_TYPE && it.bytes.len() == HEADER_SIZE);
+    let request_count = requests.count() / LEAF_COUNT;
+    println!("request_count={request_count} datagram_count={}", datagrams.len() / LEAF_COUNT);
+    assert!((12..90).contains(&request_count), "request_count={request_count}");
+    assert_eq!(count_dials(network), network[0].dial_count);
+}

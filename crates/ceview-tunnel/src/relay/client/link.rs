@@ -82,6 +82,8 @@ pub(super) struct Link {
     /// When an unchanged binding last answered a refusal, which leaves only the key as its cause.
     key_refused_at: Option<Instant>,
     redialed_at: Option<Instant>,
+    /// Since the open query started, a tunnel that needs this relay has found no other path.
+    pub is_required: bool,
     waiting: WaitingQueue,
     /// `None` if no frame has been sent under the current binding.
     last_sent_at: Option<Instant>,
@@ -108,6 +110,7 @@ impl Link {
             reset_at: None,
             key_refused_at: None,
             redialed_at: None,
+            is_required: false,
             waiting: WaitingQueue::default(),
             last_sent_at: None,
             last_used_at: now,
@@ -206,6 +209,15 @@ impl Link {
         } else if now >= self.selector.answered_at + MIN_CHECK_INTERVAL {
             self.selector.start_query();
         }
+    }
+
+    /// Tests UDP to the relay of a peer that has not answered since `silent_since`, unless the relay
+    /// has. With `needs_tls`, the test also takes TLS.
+    pub fn check_route_to_peer(&mut self, silent_since: Instant, needs_tls: bool, now: Instant) {
+        if self.selector.route != Route::Tls && self.heard_at <= Some(silent_since) {
+            self.selector.request_answer(now, Duration::ZERO);
+        }
+        self.is_required |= needs_tls && self.selector.is_querying();
     }
 
     /// One query serves the checks of all tunnels, and a delivery makes it unnecessary.
@@ -338,6 +350,7 @@ impl Link {
                     return false;
                 }
                 self.liveness.record_answer(queried_at, now);
+                self.is_required = false;
                 let previous = self.binding.replace(binding);
                 if previous != Some(binding) {
                     self.last_refusal_at = None;

@@ -38,6 +38,9 @@ const INBOUND_STALL_TIME: Duration = Duration::from_millis(1500);
 /// because its peers learn of the move later.
 const PREVIOUS_HOME_TIME: Duration = Duration::from_secs(120);
 
+/// A socket that had a backlog this recently still receives, and may delay or lose a relay's answer.
+const SOCKET_BACKLOG_TIME: Duration = Duration::from_millis(400);
+
 /// Between requests to resolve the controllers' names again.
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -65,6 +68,8 @@ pub(crate) struct RelayClient {
     pub health: Health,
     packet_count: u64,
     inbound_stalls_at: Option<Instant>,
+    /// When a read of the UDP socket last left datagrams behind.
+    pub socket_backlog_at: Option<Instant>,
     /// One for each relay in use: the node's own and those of peers.
     links: Vec<Link>,
     /// What was last announced, or `None` before the first `set_underlay`.
@@ -96,6 +101,7 @@ impl RelayClient {
             health: Health::default(),
             packet_count: 0,
             inbound_stalls_at: None,
+            socket_backlog_at: None,
             links: Vec::new(),
             endpoints: None,
             has_moved: false,
@@ -267,6 +273,24 @@ impl RelayClient {
         }
     }
 
+    /// Handles a peer's report that this node is silent.
+    pub fn handle_keepalive_request(&mut self, now: Instant) {
+        if self.is_behind_nat() {
+            self.expedite_keepalive();
+            return self.check_route(now);
+        }
+        // An overloaded hub is silent too, and would move all of its peers to a relay.
+        if self.socket_backlog_at.is_none_or(|at| now >= at + SOCKET_BACKLOG_TIME) {
+            // UDP can have failed just after the last test. The relay limits the rate of requests.
+            self.update_home_link(|link| {
+                link.selector.request_answer(now, Duration::ZERO);
+                // The first frame over TLS has to reach the relay before the peer's next retry.
+                link.request_key();
+            });
+            self.check_route(now);
+        }
+    }
+
     /// Tests the route to the home relay, because traffic fails and UDP may have stopped working.
     pub fn check_route(&mut self, now: Instant) {
         self.update_home_link(|link| link.check_route(now));
@@ -284,6 +308,18 @@ impl RelayClient {
         if is_due {
             self.check_route(now);
         }
+    }
+
+    /// See [`Link::check_route_to_peer`]. The primary relay has its own tests.
+    pub fn check_route_to_peer(
+        &mut self,
+        relay: SocketAddr,
+        silent_since: Instant,
+        needs_tls: bool,
+        now: Instant,
+    ) {
+        let relay = Some(relay).filter(|&relay| Some(relay) != self.get_primary());
+        self.update_link(relay, |link| link.check_route_to_peer(silent_since, needs_tls, now));
     }
 
     /// See [`Link::has_refused_key_since`].

@@ -219,6 +219,13 @@ impl RouteSelector {
             }
             return;
         };
+        // A query that may take TLS only now does not wait for its next round.
+        if options.worst_route == Route::Tls
+            && self.stream == Stream::Closed
+            && query.retries.round > FALLBACK_ROUND
+        {
+            query.retries.due_at = None;
+        }
         let round =
             query.retries.take_round(deadline, self.first_interval, options.max_query_interval);
         let Some(round) = round else { return };

@@ -14,9 +14,9 @@ pub(super) const DEFAULT_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A home relay that is silent for this long has had time to answer on every route.
 const HOME_FAILURE_DELAY: Duration = Duration::from_millis(1500);
-/// Retries to a peer that publishes no relay take the relays in turn. The dial to a silent one has to
-/// end before that retry's payload expires.
-const PUBLIC_PEER_DIAL_DELAY: Duration = Duration::from_millis(500);
+/// Replaces `HOME_FAILURE_DELAY` for a tunnel that has no other path. Retries to a peer that publishes
+/// no relay take the relays in turn, so the dial also has to end before that retry's payload expires.
+const URGENT_DIAL_DELAY: Duration = Duration::from_millis(500);
 
 struct Intervals {
     /// Between keepalives to one relay. The home and the standby relay take turns, so a new public
@@ -114,8 +114,8 @@ impl RelayClient {
             // Another relay that is silent while the home relay answers over UDP is down, unless a
             // firewall between the two sites passes no UDP. Only payloads justify a dial.
             let may_be_filtered = link.is_blocked_for(HOME_FAILURE_DELAY + backlog_delay, now)
-                || (link.is_blocked_for(PUBLIC_PEER_DIAL_DELAY + backlog_delay, now)
-                    && link.has_payload_for_public_peer(context.view));
+                || (link.is_blocked_for(URGENT_DIAL_DELAY + backlog_delay, now)
+                    && (link.is_required || link.has_payload_for_public_peer(context.view)));
             let may_use_tls = Some(relay) == primary
                 || (self.is_home_silent && Some(relay) == self.standby.relay)
                 || ((self.route == Route::Tls || may_be_filtered)

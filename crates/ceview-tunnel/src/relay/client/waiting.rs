@@ -44,8 +44,12 @@ impl WaitingQueue {
         self.payloads.is_empty()
     }
 
+    /// Skips the requests for a keepalive.
     pub fn iter_destinations(&self) -> impl Iterator<Item = NodeId> {
-        self.payloads.iter().map(|payload| payload.destination)
+        self.payloads
+            .iter()
+            .filter(|payload| !payload.bytes.is_empty())
+            .map(|payload| payload.destination)
     }
 
     /// Discards the oldest payloads if the queue is full.

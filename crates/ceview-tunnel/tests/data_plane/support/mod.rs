@@ -83,6 +83,8 @@ pub struct Network {
     /// Larger IP packets are dropped without an error.
     pub mtu: usize,
     pub is_blocked: fn(&Datagram) -> bool,
+    /// Added to `delay`.
+    pub get_extra_delay: fn(&Datagram) -> Duration,
     /// The virtual CPU time of one `step_handshake`.
     pub step_time: Duration,
     /// Every datagram that was sent, with its address after NAT, while this is `Some`.
@@ -162,6 +164,7 @@ impl Network {
             loss_rate: 0.0,
             mtu: 1500,
             is_blocked: |_| false,
+            get_extra_delay: |_| Duration::ZERO,
             step_time: Duration::from_micros(200),
             capture: None,
             capabilities: Capabilities::SUPPORTED,
@@ -281,7 +284,8 @@ impl Network {
             && packet_size <= self.mtu
             && source.is_ipv4() == destination.is_ipv4()
         {
-            let arrival = self.now + self.delay + self.jitter.mul_f64(self.rng.random());
+            let delay = self.delay + (self.get_extra_delay)(&datagram);
+            let arrival = self.now + delay + self.jitter.mul_f64(self.rng.random());
             self.datagram_count += 1;
             self.in_flight.insert((arrival, self.datagram_count), datagram);
         }
@@ -494,7 +498,7 @@ impl Network {
     fn wake(&mut self, index: usize) {
         let (now, step_time, node) = (self.now, self.step_time, &mut self.nodes[index]);
         if self.keepalive_requests.remove(&(now, index)) {
-            self.call(index, DataPlane::check_public_address);
+            self.call(index, DataPlane::handle_keepalive_request);
         } else if node.data_plane.has_handshake_work() && node.busy_until <= now {
             node.busy_until = now + step_time;
             self.call(index, DataPlane::step_handshake);

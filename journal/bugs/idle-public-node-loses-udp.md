@@ -1,0 +1,28 @@
+# An idle public node was unreachable after it lost UDP
+
+**Found by** a model tester.
+
+**Symptom.** UDP was blocked at a directly reachable node without traffic. A new flow to it started after 24 s, or over 40 s if the
+node was metered.
+
+**Cause.** Such a node sends no keepalives, and tests UDP every 30 s, or 600 s if metered. A silent peer caused a request for a
+keepalive only if it published a relay.
+
+**Fix.** After 0.4 s of silence from a peer that publishes no relay, up to four retry rounds send the request to every relay, because
+any controller can have the peer's connection. Each later round asks one. The peer then tests UDP, however recent its last test was.
+The flow now starts after 1.3 s.
+
+An overloaded hub is silent too, and can lose the relay's answer. On TLS it would move all of its peers to a relay, so a directly
+reachable node ignores the request within 0.4 s of a backlog in its socket.
+
+**Failed attempts.** The first version took 2.5 s in the test network, because the peer's retry reached the relay while the node
+still derived its frame key. The request now starts that derivation.
+
+**Tests.** In `ceview-tunnel`, `an_idle_public_node_is_reachable_after_it_loses_udp` failed without the fix.
+`leaves_of_an_absent_hub_ask_every_relay_only_at_first` and `a_hub_whose_socket_overflows_stays_on_udp_when_peers_report_it_as_silent`
+bound the cost. `a_relay_at_a_loopback_address_delivers_from_any_address_of_its_machine` now disconnects its server's controller,
+because it takes any datagram to the relay for an answer.
+
+**Cost.** With three controllers, traffic for an absent public peer adds 64 frames of 60 bytes in its first minute, and one for each
+later round. The first use of a relay costs a query and a key derivation at both ends. The peer pays a control message and a query for
+at most two requests a second. An idle node pays nothing.

@@ -1,0 +1,20 @@
+# Late datagrams on a direct path displaced a working relay
+
+**Found by** a model tester.
+
+**Symptom.** A direct path carried 1.6 kbit/s behind a queue of 5 s. The tunnel moved to a relay, and back with each datagram that
+left the queue. A TCP connection paused for up to 10 s.
+
+**Cause.** A relayed tunnel took any direct message but a ping as proof of a direct path, whatever its age. It also answered late
+pings, and their pongs moved the peer.
+
+**Fix.** A message is late if one with a higher counter arrived 250 to 500 ms earlier. While a tunnel is relayed, a late direct
+message is delivered, but changes no path, ends no probe and gets no pong. A late message does not keep a tunnel on a direct path
+either. The longest pause is now 1.3 s.
+
+**Rejected.** Requiring the highest counter would keep a busy tunnel from a direct path that is a millisecond slower than its relay.
+Requiring it only of packets would leave the pongs.
+
+**Tests.** `late_datagrams_on_a_direct_path_do_not_displace_a_working_relay` in `ceview-tunnel`, which failed without the fix.
+
+**Cost.** 32 bytes for each session. A busy tunnel stays relayed if its direct path is 250 ms slower than the relay.
