@@ -13,5 +13,11 @@ Test: `doctor_fails_only_for_a_host_firewall_that_drops_replies`.
 The first version missed a firewall that dropped only TCP. The check now also sends a SYN, which the node answers with a reset
 (`doctor_notices_a_host_firewall_that_drops_only_tcp`).
 
-Cost: each run causes one refused peering request, and counts as a drop in `ceview status`. An input chain that accepts some ports
-and no replies also fails the check, although those ports work.
+The second version failed a working node, as another model tester found: its input chain accepted only one peer's address, or only
+TCP. After a dropped UDP reply the check now tries TCP, and then a datagram from the addresses of up to 64 peers. If one passes, it
+only warns (`doctor_only_warns_of_a_host_firewall_that_admits_one_peer_or_only_tcp`).
+
+Cost: each run causes one refused peering request, and counts as a drop in `ceview status`. A failing check takes up to 3.5 s longer.
+
+Limits: probes cannot enumerate a firewall's exceptions. An input chain that drops replies and accepts only some ports, or only
+addresses that are not among those peers, still fails the check, although that traffic works.

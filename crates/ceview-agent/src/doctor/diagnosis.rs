@@ -319,6 +319,10 @@ fn check_firewall(measurements: &Measurements) -> Outcome {
             format!("this machine's firewall drops a new {protocol} flow into the --tun interface"),
             "accept that interface in the output chain, unless the chain lists the allowed flows",
         ),
+        Some(FirewallResult::Selective) => Outcome::warning(
+            "this machine's firewall admits only some peers or protocols from the --tun interface",
+            "accept that interface in the input chain, unless the chain lists the allowed flows",
+        ),
         Some(FirewallResult::ReplyDropped(protocol)) => Outcome::failed(
             format!(
                 "this machine's firewall drops packets from the --tun interface, even {protocol} replies"

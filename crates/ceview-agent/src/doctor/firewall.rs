@@ -19,6 +19,7 @@ use crate::{NodeHandle, PacketBatch, PacketSender};
 const DISCARD_PORT: u16 = 9;
 const ATTEMPT_COUNT: usize = 4;
 const REPLY_TIMEOUT: Duration = Duration::from_millis(700);
+const MAX_PROBED_PEER_COUNT: usize = 64;
 const TIME_TO_LIVE: u8 = 64;
 
 #[derive(Clone, Copy)]
@@ -27,6 +28,8 @@ pub(super) enum FirewallResult {
     /// Each has the name of the protocol.
     RequestDropped(&'static str),
     ReplyDropped(&'static str),
+    /// UDP replies were dropped, but TCP passed, or a datagram from the address of a peer.
+    Selective,
 }
 
 /// Takes the segments of the TCP probe from the node, since a reply needs their sequence number.
@@ -70,6 +73,12 @@ pub(super) async fn probe_firewall(node: &NodeHandle) -> Option<FirewallResult> 
     let local = addresses.iter().find(|&address| source == address)?;
     let result = match probe_udp(node, local, remote).await? {
         FirewallResult::Passed => probe_tcp(node, local, remote).await?,
+        failure @ FirewallResult::ReplyDropped(_) => {
+            let is_selective =
+                matches!(probe_tcp(node, local, remote).await, Some(FirewallResult::Passed))
+                    || probe_peer_sources(node, local).await?;
+            if is_selective { FirewallResult::Selective } else { failure }
+        }
         failure => failure,
     };
     is_forwarding().then_some(result)
@@ -133,6 +142,19 @@ async fn probe_udp(node: &NodeHandle, local: Ipv4Addr, remote: Ipv4Addr) -> Opti
         }
     }
     Some(FirewallResult::ReplyDropped("UDP"))
+}
+
+/// Returns whether a datagram from the address of a peer arrives, as with a list of allowed sources.
+async fn probe_peer_sources(node: &NodeHandle, local: Ipv4Addr) -> Option<bool> {
+    let list_addresses = |node: &ceview_node::Node| {
+        let peers = node.client().view().into_iter().flat_map(|view| view.peers.values());
+        Vec::from_iter(peers.map(|peer| peer.record.addresses.active()).take(MAX_PROBED_PEER_COUNT))
+    };
+    let socket = UdpSocket::bind((local, 0)).await.ok()?;
+    for source in node.read_node(list_addresses).await? {
+        send_reply(node, &build_reply(source, local, socket.local_addr().ok()?.port())).await?;
+    }
+    Some(timeout(REPLY_TIMEOUT, socket.recv_from(&mut [0])).await.is_ok())
 }
 
 fn build_reply(remote: Ipv4Addr, local: Ipv4Addr, local_port: u16) -> Vec<u8> {

@@ -144,6 +144,22 @@ fn doctor_notices_a_host_firewall_that_drops_only_tcp() {
 }
 
 #[test]
+#[ignore = "needs root and nftables"]
+fn doctor_only_warns_of_a_host_firewall_that_admits_one_peer_or_only_tcp() {
+    let (_testbed, client, server) = start_pair();
+    for condition in [format!("ip saddr {}", server.get_address()), "meta l4proto tcp".into()] {
+        client.run_script(&format!(
+            "nft 'add table ip host; delete table ip host; add table ip host
+                  add chain ip host rules {{ type filter hook input priority 0; }}
+                  add rule ip host rules iifname ceview0 {condition} accept
+                  add rule ip host rules iifname ceview0 drop'"
+        ));
+        connect_to_server(&client, &server);
+        assert_eq!(client.agent.run_check("firewall")["verdict"], "warning", "{condition}");
+    }
+}
+
+#[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn a_host_rule_that_marks_packets_keeps_the_direct_path_to_an_address_in_the_range() {
     for (chain, mark) in [
