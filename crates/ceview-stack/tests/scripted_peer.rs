@@ -215,3 +215,23 @@ async fn segment_of_another_connection_on_the_same_ports_gets_one_acknowledgemen
         assert_eq!(numbers, [(peer.ack_number, peer.seq_number)], "is_syn={is_syn}");
     }
 }
+
+/// The peer's only acknowledgement that arrives is in a segment from before the stack's window.
+#[tokio::test(start_paused = true)]
+async fn acknowledgement_in_a_repeated_fin_or_a_keepalive_releases_the_rest_of_the_stream() {
+    for control in [TcpControl::Fin, TcpControl::None] {
+        let (mut peer, mut stream) = Peer::connect().await;
+        stream.write_all(&[0; 50_000]).await.unwrap();
+        stream.shutdown().await.unwrap();
+        // One segment fills the window, as it fills the congestion window after a timeout.
+        let fin = TcpRepr { control: TcpControl::Fin, window_len: 500, ..peer.build_segment() };
+        peer.send_segment(fin);
+        let segments = peer.receive_segments(STEP).await;
+        peer.ack_number += segments.iter().map(Segment::segment_len).sum::<usize>();
+        peer.send_segment(TcpRepr { control, ack_number: Some(peer.ack_number), ..fin });
+        let segments = peer.receive_segments(60 * SECOND).await;
+        let has_next_segment =
+            segments.iter().any(|it| it.seq_number() == peer.ack_number && it.segment_len() > 0);
+        assert!(has_next_segment, "control={control:?}");
+    }
+}

@@ -173,9 +173,12 @@ impl SocketAdapter {
         }
         let previous_ack = self.last_received_ack;
         let corrected = self.correct_segment(segment, ack);
-        // smoltcp ignores the acknowledgement of data that is out of its window.
-        let is_in_order = segment.seq_number == self.get_receive_position() && sent_ack.window > 0;
-        if !segment.payload.is_empty() && !is_in_order && self.last_received_ack != previous_ack {
+        // smoltcp ignores the acknowledgement in a segment that is out of its window: old or early
+        // data, a repeated FIN or a keepalive. The window of a repeated SYN is unscaled.
+        let is_in_order = corrected.seq_number == self.get_receive_position()
+            && (corrected.payload.is_empty() || sent_ack.window > 0);
+        let is_syn = segment.control == TcpControl::Syn;
+        if !is_in_order && !is_syn && self.last_received_ack != previous_ack {
             self.feed_acknowledgement(ack, now);
         }
         if corrected == *segment {
