@@ -26,7 +26,7 @@ more in proportion to its open flows. It visits all flows once for each 50,000 n
 
 ## What no filter can tell
 
-**A flow without a record.** Release 0.3.0 stored none, and a full or read-only disk takes none. After both ends have restarted so, a
+**A flow without a record.** Release 0.3.0 stored none, a crash loses the newest, and a full or read-only disk takes none. After both ends have restarted so, a
 datagram from port 5060 to port 47808 is a client's first or a streaming server's next. Both nodes have the same state and see the
 same packets in either case, so any decision is wrong for one of them. Ports still decide, in favor of the streaming server.
 `unrecorded_datagram_flow_from_a_low_port_ends_with_its_rule` is expected to fail.

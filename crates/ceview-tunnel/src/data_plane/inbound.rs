@@ -189,7 +189,6 @@ impl DataPlane {
             peer: &peer.record,
             rule_version: &self.rule_version,
             origins: &self.origins,
-            archived_uses: &self.usage.peers,
             now,
         };
         let conflict = self.former_owners.get(&packet.source).map_or(Ok(()), |owners| {
@@ -200,7 +199,7 @@ impl DataPlane {
         let verdict = conflict.and_then(|()| {
             state.filter.check_packet(&filter_context, output, Direction::Inbound, &packet)
         });
-        state.filter.record_new_origin(&mut self.origins.log, peer_id, now);
+        state.filter.update_origin_log(&mut self.origins.log, peer_id, now);
         let (addresses, remote_port) = match verdict {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),

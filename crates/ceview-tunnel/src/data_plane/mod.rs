@@ -114,7 +114,7 @@ impl DataPlane {
         let shared = SharedState::new(&config, now);
         let mut data_plane = Self {
             ended_flows: EndedFlows::new(shared.hasher.clone()),
-            origins: ConnectionOrigins::new(shared.hasher.clone(), now),
+            origins: ConnectionOrigins::new(shared.hasher.clone()),
             shared,
             directory: Directory::default(),
             peers: HashMap::default(),

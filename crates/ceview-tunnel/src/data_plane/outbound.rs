@@ -213,12 +213,11 @@ impl DataPlane {
             peer: &peer.record,
             rule_version: &self.rule_version,
             origins: &self.origins,
-            archived_uses: &self.usage.peers,
             now,
         };
         let verdict =
             state.filter.check_packet(&filter_context, context.output, Direction::Outbound, packet);
-        state.filter.record_new_origin(&mut self.origins.log, peer_id, now);
+        state.filter.update_origin_log(&mut self.origins.log, peer_id, now);
         let (AddressPair { local: source, remote: destination }, remote_port) = match verdict {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),

@@ -149,6 +149,7 @@ impl DataPlane {
         let Some(mut peer) = self.suspensions.take_peer(peer_id) else { return };
         let former_addresses = &peer.addresses[..peer.former_count];
         self.ended_flows.end_flows(context, peer_id, &peer.filter, former_addresses);
+        peer.filter.close(&mut self.origins.log, peer_id, context.now);
         let drop_count = peer.outbound.take_packets().len();
         self.shared.counters.count_drops(DropReason::NoSession, drop_count);
     }

@@ -74,6 +74,7 @@ impl DataPlane {
         self.sweep_tunnels(context);
         self.sweep_revocations(context);
         self.scan_usage(now);
+        self.origins.log.expire_inherited_flows(now);
         self.rotate_origin_log(now);
         self.reset_expired_suspensions(context);
         let Self { shared, peerings, .. } = self;
@@ -123,6 +124,7 @@ impl DataPlane {
         let mut deadline = Deadline::new(now);
         state.tunnel.poll(&mut TunnelContext { node: context, shared, peer }, &mut deadline);
         state.filter.remove_expired(now);
+        state.filter.update_origin_log(&mut self.origins.log, peer_id, now);
         let counters = &mut shared.counters;
         counters.count_drops(DropReason::NoSession, state.outbound.remove_expired(now));
         counters
@@ -195,6 +197,7 @@ impl DataPlane {
         self.track_old_keys(context, peer_id);
         let Some(state) = self.peers.remove(&peer_id) else { return };
         self.usage.record_filter(peer_id, &state.filter, context.now);
+        state.filter.close(&mut self.origins.log, peer_id, context.now);
         for address in &state.former_addresses {
             if let Some(mut owners) = self.former_owners.remove(address) {
                 owners.retain(|owner| *owner != peer_id);
@@ -208,7 +211,7 @@ impl DataPlane {
 
     fn rotate_origin_log(&mut self, now: Instant) {
         let log = &mut self.origins.log;
-        if log.poll_timeout().is_some() {
+        if log.needs_rotation() {
             let active = self.peers.iter().map(|(&peer_id, state)| (peer_id, &state.filter));
             let filters = Vec::from_iter(active.chain(self.suspensions.iter_filters()));
             log.start_generation(filters.iter().map(|(_, filter)| filter.count_flows()).sum());
@@ -229,14 +232,8 @@ impl DataPlane {
             if let Some((state, peer)) = self.peers.get_mut(&peer_id).zip(view.peers.get(&peer_id))
             {
                 let (peer, rule_version) = (&peer.record, &self.rule_version);
-                let filter_context = FilterContext {
-                    view,
-                    peer,
-                    rule_version,
-                    origins: &self.origins,
-                    archived_uses: &self.usage.peers,
-                    now,
-                };
+                let filter_context =
+                    FilterContext { view, peer, rule_version, origins: &self.origins, now };
                 state.filter.reset_revoked(&filter_context, context.output);
             }
         }

@@ -27,10 +27,6 @@ impl ServiceHistory {
         self.entries.iter().copied()
     }
 
-    pub(super) fn has_service(&self, key: ServiceKey) -> bool {
-        self.entries.binary_search_by_key(&key, |entry| entry.0).is_ok()
-    }
-
     pub(super) fn record_flow(&mut self, ports: FlowPorts, flow: &Flow) {
         self.record_use(ports.to_service_key(flow.origin), flow.used_at);
     }

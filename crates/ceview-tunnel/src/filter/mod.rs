@@ -29,7 +29,7 @@ use translation::{FlowAddresses, TunnelAddresses};
 pub(crate) use version::RuleVersion;
 
 use crate::packet::{Packet, Payload, Port, Segment, SegmentKind};
-use crate::{Event, FlowRefusal, HashMap, Output, RefusalReason};
+use crate::{Event, FlowRefusal, Output, RefusalReason};
 
 /// Each peer gets an equal share of this many entries, within `FLOW_LIMIT_RANGE`.
 const NODE_FLOW_BUDGET: usize = 1 << 24;
@@ -74,8 +74,6 @@ pub(crate) struct FilterContext<'a> {
     pub peer: &'a NodeRecord,
     pub rule_version: &'a RuleVersion,
     pub origins: &'a ConnectionOrigins,
-    /// The history of each peer's earlier filters.
-    pub archived_uses: &'a HashMap<NodeId, ServiceHistory>,
     pub now: Instant,
 }
 
@@ -144,7 +142,7 @@ pub(crate) struct Filter {
     flows: FlowTable,
     fragments: FragmentTable,
     aliases: PortAliases,
-    /// The flow that the last packet opened, until [`Self::record_new_origin`] takes it.
+    /// The flow that the last packet opened, until [`Self::update_origin_log`] takes it.
     new_origin: Option<(FlowPorts, Direction)>,
 }
 
@@ -218,11 +216,18 @@ impl Filter {
         Ok((addresses.get_output(direction), output_ports.map(|ports| ports.remote_port)))
     }
 
-    /// Must follow each [`Self::check_packet`].
-    pub fn record_new_origin(&mut self, log: &mut OriginLog, peer: NodeId, now: Instant) {
+    /// Must follow each [`Self::check_packet`] and [`Self::remove_expired`].
+    pub fn update_origin_log(&mut self, log: &mut OriginLog, peer: NodeId, now: Instant) {
+        self.flows.take_ended_ports().into_iter().for_each(|ports| log.record_end(peer, ports));
         if let Some((ports, origin)) = self.new_origin.take() {
             log.record_origin(peer, ports, origin, now);
         }
+    }
+
+    /// Drops the filter, and records the end of its flows in `log`.
+    pub fn close(mut self, log: &mut OriginLog, peer: NodeId, now: Instant) {
+        self.flows.retain(|_, _| false);
+        self.update_origin_log(log, peer, now);
     }
 
     /// Adds every flow whose origin is known to `log`.
@@ -445,27 +450,25 @@ impl Filter {
         }
     }
 
-    /// Returns whether a datagram without an entry belongs to a flow that its receiver opened. Ports
-    /// decide only if that flow's record can be lost, and the rules allow it.
+    /// Returns whether a datagram without an entry belongs to a flow that its receiver opened. After
+    /// that flow has expired, or if its record can be lost, the ports and the rules must agree.
     fn is_reply_of_lost_flow(
         &self,
         context: &FilterContext<'_>,
         direction: Direction,
         ports: FlowPorts,
     ) -> bool {
-        let (origins, origin) = (context.origins, direction.reverse());
-        let has_restarted = context.now < origins.inherits_datagrams_until;
-        if let Some(recorded) = origins.log.find_origin(context.peer.id, ports) {
+        let (log, peer_id, origin) = (&context.origins.log, context.peer.id, direction.reverse());
+        let has_entry_on_other_addresses =
+            || self.flows.get(ports).iter().any(|flow| flow.expires_at > context.now);
+        let is_plausible = match log.find_origin(peer_id, ports) {
+            Some(recorded) if recorded != origin => false,
             // A revoked flow frees its ports by a pause, but not by a restart.
-            return recorded == origin && (has_restarted || context.allows(origin, ports));
-        }
-        let was_used = || {
-            let histories = [self.flows.history(), context.archived_uses.get(&context.peer.id)];
-            histories.into_iter().flatten().any(|it| it.has_service(ports.to_service_key(origin)))
+            Some(_) if log.is_inherited(peer_id, ports) => return true,
+            Some(_) => ports.is_from_server(direction) || has_entry_on_other_addresses(),
+            None => ports.is_from_server(direction) && log.lacks_inherited_flows(),
         };
-        ports.is_from_server(direction)
-            && (has_restarted && !origins.has_stored_log || origins.log.has_rotated() && was_used())
-            && context.allows(origin, ports)
+        is_plausible && context.allows(origin, ports)
     }
 
     fn open_flow(

@@ -2,16 +2,19 @@
 
 use std::time::Instant;
 
-use ceview_model::NodeId;
+use ceview_model::{NodeId, TCP};
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
-use super::{Direction, FlowPorts};
+use super::{DATAGRAM_TIMEOUT, Direction, FlowPorts};
 use crate::HashMap;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// A generation takes this many records, besides twice the flows that were in use at its start.
 const MIN_GENERATION_SIZE: usize = 50_000;
+/// The stored log is replaced once its appended records exceed this many generations' sizes. A
+/// datagram flow appends two.
+const MAX_APPEND_FACTOR: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct FlowKey {
@@ -27,16 +30,35 @@ impl FlowKey {
     }
 }
 
-/// The stored log is [`FORMAT_VERSION`] and a sequence of these. A later one replaces an earlier one.
+/// Whether a datagram flow still exists. The segments of a TCP connection show that themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum FlowState {
+    Open,
+    /// The flow was open at the end of the last run, and has had no packet since.
+    Inherited,
+    Ended,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Record {
+    origin: Direction,
+    state: FlowState,
+}
+
+/// The stored log is [`FORMAT_VERSION`], a byte that is 1 if the log is complete and closed, and a
+/// sequence of these. A later one replaces an earlier one.
 #[derive(Serialize, Deserialize)]
 struct StoredRecord {
     key: FlowKey,
     is_inbound: bool,
     is_current: bool,
+    is_open: bool,
 }
 
-fn append_record(bytes: &mut Vec<u8>, key: FlowKey, origin: Direction, is_current: bool) {
-    let record = StoredRecord { key, is_inbound: origin == Direction::Inbound, is_current };
+fn append_record(bytes: &mut Vec<u8>, key: FlowKey, record: Record, is_current: bool) {
+    let (is_inbound, is_open) =
+        (record.origin == Direction::Inbound, record.state != FlowState::Ended);
+    let record = StoredRecord { key, is_inbound, is_current, is_open };
     postcard::to_extend(&record, bytes).expect("a vector takes any write");
 }
 
@@ -51,13 +73,22 @@ pub enum OriginWrite {
 /// records of forgotten flows are evicted.
 #[derive(Debug)]
 pub struct OriginLog {
-    current: HashMap<FlowKey, Direction>,
-    previous: HashMap<FlowKey, Direction>,
+    current: HashMap<FlowKey, Record>,
+    previous: HashMap<FlowKey, Record>,
+    /// Every open datagram flow has a record. That is not so after a start without a complete log,
+    /// until the flows of the last run have expired.
+    is_complete: bool,
+    /// The run ends cleanly. A crash can lose the newest records.
+    is_closed: bool,
+    /// When the datagram flows of the last run expire, if that is still to come.
+    inherited_expire_at: Option<Instant>,
     max_current_count: usize,
     /// When `current` exceeded `max_current_count`.
     rotation_at: Option<Instant>,
     /// The records that the stored log lacks, or `None` if it has to be replaced.
     unsaved: Option<Vec<u8>>,
+    /// Counts from the last replacement of the stored log.
+    appended_count: usize,
 }
 
 impl OriginLog {
@@ -65,22 +96,35 @@ impl OriginLog {
         Self {
             current: HashMap::with_hasher(hasher.clone()),
             previous: HashMap::with_hasher(hasher),
+            is_complete: true,
+            is_closed: false,
+            inherited_expire_at: None,
             max_current_count: MIN_GENERATION_SIZE,
             rotation_at: None,
             unsaved: None,
+            appended_count: 0,
         }
     }
 
-    /// Adds the records of `bytes`, up to a truncated one. Returns false if `bytes` is no stored log.
-    pub(super) fn load_records(&mut self, bytes: &[u8]) -> bool {
-        let Some(mut bytes) = bytes.strip_prefix(&[FORMAT_VERSION]) else { return false };
+    /// Adds the records of the last run's log `bytes`, up to a truncated one. `bytes` is empty if
+    /// that run stored none.
+    pub(super) fn load_records(&mut self, bytes: &[u8]) {
+        self.is_complete = bytes.starts_with(&[FORMAT_VERSION, 1]);
+        let [FORMAT_VERSION, _, ref records @ ..] = *bytes else { return };
+        let mut bytes = records;
         while let Ok((record, remainder)) = postcard::take_from_bytes::<StoredRecord>(bytes) {
             let records = if record.is_current { &mut self.current } else { &mut self.previous };
             let origin = if record.is_inbound { Direction::Inbound } else { Direction::Outbound };
-            records.insert(record.key, origin);
+            let state = if record.is_open { FlowState::Inherited } else { FlowState::Ended };
+            records.insert(record.key, Record { origin, state });
             bytes = remainder;
         }
-        true
+    }
+
+    /// States that the node forwards from `now` and has run before, so its applications can have
+    /// datagram flows.
+    pub(super) fn record_restart(&mut self, now: Instant) {
+        self.inherited_expire_at = Some(now + DATAGRAM_TIMEOUT);
     }
 
     /// Returns what the driver has to store next.
@@ -88,13 +132,19 @@ impl OriginLog {
         if let Some(bytes) = self.unsaved.replace(Vec::new()) {
             return (!bytes.is_empty()).then_some(OriginWrite::Append(bytes));
         }
-        let mut bytes = vec![FORMAT_VERSION];
+        self.appended_count = 0;
+        let mut bytes = vec![FORMAT_VERSION, (self.is_complete && self.is_closed).into()];
         for (records, is_current) in [(&self.previous, false), (&self.current, true)] {
-            for (&key, &origin) in records {
-                append_record(&mut bytes, key, origin, is_current);
+            for (&key, &record) in records {
+                append_record(&mut bytes, key, record, is_current);
             }
         }
         Some(OriginWrite::Replace(bytes))
+    }
+
+    /// Marks the stored log as having every record. The driver has to finish its writes before it ends.
+    pub fn close(&mut self) {
+        (self.is_closed, self.unsaved) = (true, None);
     }
 
     /// Makes the next write replace the stored log.
@@ -102,13 +152,25 @@ impl OriginLog {
         self.unsaved = None;
     }
 
-    pub(super) fn find_origin(&self, peer: NodeId, ports: FlowPorts) -> Option<Direction> {
+    fn find_record(&self, peer: NodeId, ports: FlowPorts) -> Option<Record> {
         let key = FlowKey::new(peer, ports);
         self.current.get(&key).or_else(|| self.previous.get(&key)).copied()
     }
 
-    pub(super) fn has_rotated(&self) -> bool {
-        !self.previous.is_empty()
+    /// Returns the origin of the last flow on `ports`, which can have ended long ago.
+    pub(super) fn find_origin(&self, peer: NodeId, ports: FlowPorts) -> Option<Direction> {
+        self.find_record(peer, ports).map(|record| record.origin)
+    }
+
+    /// Returns whether the datagram flow on `ports` is open since the last run, without an entry.
+    pub(super) fn is_inherited(&self, peer: NodeId, ports: FlowPorts) -> bool {
+        self.inherited_expire_at.is_some()
+            && self.find_record(peer, ports).is_some_and(|it| it.state == FlowState::Inherited)
+    }
+
+    /// Returns whether a datagram flow of the last run can be open without a record.
+    pub(super) fn lacks_inherited_flows(&self) -> bool {
+        self.inherited_expire_at.is_some() && !self.is_complete
     }
 
     pub(super) fn record_origin(
@@ -118,28 +180,58 @@ impl OriginLog {
         origin: Direction,
         now: Instant,
     ) {
-        let key = FlowKey::new(peer, ports);
-        if self.current.insert(key, origin) != Some(origin)
-            && let Some(bytes) = &mut self.unsaved
-        {
-            append_record(bytes, key, origin, true);
-            // Bounds the buffer while a write hangs.
-            self.unsaved
-                .take_if(|it| it.len() > self.max_current_count * size_of::<StoredRecord>());
-        }
+        let state = if ports.protocol == TCP { FlowState::Ended } else { FlowState::Open };
+        self.insert_record(FlowKey::new(peer, ports), Record { origin, state });
         if self.current.len() > self.max_current_count {
             self.rotation_at.get_or_insert(now);
         }
     }
 
-    /// Returns when to call [`Self::start_generation`].
+    pub(super) fn record_end(&mut self, peer: NodeId, ports: FlowPorts) {
+        let key = FlowKey::new(peer, ports);
+        if let Some(&record) = self.current.get(&key) {
+            self.insert_record(key, Record { state: FlowState::Ended, ..record });
+        }
+    }
+
+    fn insert_record(&mut self, key: FlowKey, record: Record) {
+        if self.current.insert(key, record) != Some(record)
+            && let Some(bytes) = &mut self.unsaved
+        {
+            append_record(bytes, key, record, true);
+            self.appended_count += 1;
+            // Bounds the file, and the buffer while a write hangs.
+            if self.appended_count > MAX_APPEND_FACTOR * self.max_current_count {
+                self.unsaved = None;
+            }
+        }
+    }
+
+    /// Returns when to call [`Self::expire_inherited_flows`] and [`Self::needs_rotation`].
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        self.rotation_at
+        self.rotation_at.into_iter().chain(self.inherited_expire_at).min()
+    }
+
+    pub(crate) fn expire_inherited_flows(&mut self, now: Instant) {
+        if self.inherited_expire_at.take_if(|expire_at| *expire_at <= now).is_some() {
+            let records = self.current.values_mut().chain(self.previous.values_mut());
+            for record in records.filter(|record| record.state == FlowState::Inherited) {
+                record.state = FlowState::Ended;
+            }
+            (self.is_complete, self.unsaved) = (true, None);
+        }
+    }
+
+    /// Returns whether to call [`Self::start_generation`].
+    pub(crate) fn needs_rotation(&self) -> bool {
+        self.rotation_at.is_some()
     }
 
     /// Evicts the older generation. The caller then records its `flow_count` flows again.
     pub(crate) fn start_generation(&mut self, flow_count: usize) {
-        let previous = std::mem::replace(self, Self::new(self.current.hasher().clone())).current;
-        (self.previous, self.max_current_count) = (previous, MIN_GENERATION_SIZE + 2 * flow_count);
+        let empty = HashMap::with_hasher(self.current.hasher().clone());
+        self.previous = std::mem::replace(&mut self.current, empty);
+        self.max_current_count = MIN_GENERATION_SIZE + 2 * flow_count;
+        (self.rotation_at, self.unsaved) = (None, None);
     }
 }

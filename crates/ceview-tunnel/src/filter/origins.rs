@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use foldhash::fast::FixedState;
 
-use super::{DATAGRAM_TIMEOUT, Direction, OriginLog};
+use super::{Direction, OriginLog};
 
 /// Linux and the userspace stack give clients their ports from here on.
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
@@ -21,10 +21,6 @@ pub struct ConnectionOrigins {
     /// `None` without a kernel interface.
     pub listening_ports: Option<BTreeSet<u16>>,
     pub log: OriginLog,
-    /// `log` has the flows of the node's last run.
-    pub(super) has_stored_log: bool,
-    /// Until then, a datagram can belong to a flow that is older than the data plane.
-    pub(super) inherits_datagrams_until: Instant,
 }
 
 /// Returns whether `port` looks like a server's, and `other_port` like its client's.
@@ -33,25 +29,19 @@ pub(super) fn is_server_port(port: u16, other_port: u16) -> bool {
 }
 
 impl ConnectionOrigins {
-    pub(crate) fn new(hasher: FixedState, now: Instant) -> Self {
-        Self {
-            inherited: BTreeMap::new(),
-            listening_ports: None,
-            log: OriginLog::new(hasher),
-            has_stored_log: false,
-            inherits_datagrams_until: now,
-        }
+    pub(crate) fn new(hasher: FixedState) -> Self {
+        Self { inherited: BTreeMap::new(), listening_ports: None, log: OriginLog::new(hasher) }
     }
 
     /// Takes the result of the last run's [`OriginLog::take_write`] calls.
     pub fn load_log(&mut self, bytes: &[u8]) {
-        self.has_stored_log = self.log.load_records(bytes);
+        self.log.load_records(bytes);
     }
 
     /// States that the node forwards from `now` and has run before, so its applications can have
     /// datagram flows.
     pub fn record_restart(&mut self, now: Instant) {
-        self.inherits_datagrams_until = now + DATAGRAM_TIMEOUT;
+        self.log.record_restart(now);
     }
 
     /// Returns the directions in which an existing connection can have been opened, likeliest first.

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use ceview_model::TCP;
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
@@ -23,6 +24,8 @@ pub(super) struct FlowTable {
     next_sweep_at: Option<Instant>,
     /// The flows that have left the table.
     history: Option<Box<ServiceHistory>>,
+    /// The ports whose last datagram flow has left the table, until [`Self::take_ended_ports`].
+    ended_ports: Vec<FlowPorts>,
 }
 
 impl FlowTable {
@@ -32,6 +35,7 @@ impl FlowTable {
             flow_count: 0,
             next_sweep_at: None,
             history: None,
+            ended_ports: Vec::new(),
         }
     }
 
@@ -87,8 +91,15 @@ impl FlowTable {
         self.flows.retain(|&ports, flows| {
             retain_flows(flows, ports, &mut self.history, |flow| is_kept(ports, flow));
             self.flow_count += flows.len();
+            if flows.is_empty() && ports.protocol != TCP && ports.needs_origin() {
+                self.ended_ports.push(ports);
+            }
             !flows.is_empty()
         });
+    }
+
+    pub fn take_ended_ports(&mut self) -> Vec<FlowPorts> {
+        std::mem::take(&mut self.ended_ports)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

@@ -201,6 +201,7 @@ impl Network {
 
     /// Replaces the node's data plane, which loses its sessions and flows.
     pub fn restart(&mut self, index: usize) {
+        self[index].data_plane.get_origins_mut().log.close();
         let write = self[index].data_plane.get_origins_mut().log.take_write();
         let Some(ceview_tunnel::OriginWrite::Replace(bytes)) = write else {
             panic!("the first write={write:?} does not replace the log")
@@ -212,6 +213,7 @@ impl Network {
     /// Restarts a node whose last run stored no flow origins, as in an upgrade from release 0.3.0.
     pub fn restart_without_origins(&mut self, index: usize) {
         self.start_node(index);
+        self[index].data_plane.get_origins_mut().load_log(&[]);
         self.nodes[index].data_plane.get_origins_mut().record_restart(self.now);
     }
 

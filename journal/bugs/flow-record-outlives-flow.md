@@ -1,0 +1,35 @@
+# The record of a UDP flow's direction was trusted too far
+
+**Found by** a model tester, in five finds. Four are regressions of [that record](flow-direction-is-guessed.md) against 0.3.0.
+
+In each, a flow got the wrong direction. It then outlived its rule, or lost its replies with the other direction's rule.
+
+| how it showed | cause | fix |
+|---|---|---|
+| a new flow on the ports of one that had expired long ago | a record had no end | the log records the end of a flow. The next one follows its first sender |
+| after a restart, no replies although only one direction was allowed | the same: the old flow counted as revoked and alive | only a flow that was open at the stop is inherited, for 3 min of forwarding |
+| a second start after the upgrade from 0.3.0 | an empty log counted as complete, which turned off the guess by ports | a log is complete only once the flows from before it have expired |
+| the flows of the last 10 ms before a crash | the same | only a clean shutdown marks the log as complete |
+| a new flow from a low port, on a node that had opened 50,000 flows | an evicted record was replaced by a guess from the service's history | that guess is gone |
+
+| option that lost | why |
+|---|---|
+| a time of last use in each record | every active flow would write to the disk each minute, and a long stop would reopen a revoked flow |
+| write the record before the packet passes | each new flow would wait for the disk |
+
+**Tests.** These failed without the fix: `datagram_flow_follows_its_first_sender_after_a_reverse_flow_on_its_ports_has_expired`,
+`flow_that_expired_before_its_rule_blocks_no_reply_after_a_restart`, `ports_still_decide_after_a_second_start_that_follows_one_without_a_log`,
+`ports_decide_for_a_flow_whose_record_a_crash_has_lost` and
+`datagram_flow_from_a_low_port_follows_its_first_sender_on_a_node_that_has_evicted_records`.
+
+Two older tests required the opposite for the same packets, and changed: a flow with unusual ports, and one whose record was evicted, kept
+their direction through a pause of 400 s. The documented rule is that such a flow is forgotten after 3 min.
+
+**Cost.** A UDP flow appends a second record, and a clean shutdown rewrites the file. Its format is now version 2, and a file of version 1
+counts as missing. The end is recorded up to 1 min late. For 3 min after a crash, ports decide for a flow without a record.
+
+## What no filter can tell
+
+After a pause of over 3 min, a datagram from the former server is a late reply or the start of a new flow. Both look the same. If it goes
+from a port below 32,768 to the same port above that which had opened the flow, it counts as a reply, as for a subscription. Otherwise it opens
+a flow. `datagram_flow_from_a_low_port_to_its_former_client_ends_with_its_rule` is expected to fail.
