@@ -11,3 +11,6 @@
 **Test.** `a_userspace_agent_that_stops_resets_a_connection_whose_tunnel_has_no_session`.
 
 **Cost.** A stop takes 1 s longer while packets wait for an unreachable peer. A reset that the network loses is not repeated.
+
+**A regression,** found by a model tester: during that second the agent still accepted connections, and never reset them. The stack
+now refuses every connection after it has reset the open ones. `stack_opens_no_connection_after_it_has_reset_all` failed without that.

@@ -360,3 +360,15 @@ async fn wait_for_acknowledgement_includes_the_fin() {
     assert!(server.has_received_fin());
     assert_eq!(server.read(&mut [0]).await.unwrap(), 0);
 }
+
+/// A stopping agent keeps running until its resets have left.
+#[tokio::test(start_paused = true)]
+async fn stack_opens_no_connection_after_it_has_reset_all() {
+    let network = start_network();
+    let _listeners = [&network.client, &network.server].map(|stack| stack.listen(80).unwrap());
+    network.server.reset_connections().await;
+    let inbound = network.client.connect(SocketAddrV4::new(SERVER_ADDRESS, 80)).await;
+    assert_eq!(inbound.unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    let outbound = network.server.connect(SocketAddrV4::new(CLIENT_ADDRESS, 80)).await;
+    assert_eq!(outbound.unwrap_err().kind(), ErrorKind::NetworkDown);
+}

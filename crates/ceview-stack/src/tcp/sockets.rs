@@ -33,8 +33,8 @@ impl Stack {
         Ok(stream)
     }
 
-    /// Resets every connection, and returns once the driver has taken the resets. Peers of a node
-    /// that stops without this notice only when their next segment or keepalive goes unanswered.
+    /// Resets every connection, refuses new ones, and returns once the driver has taken the resets. Peers
+    /// of a node that stops without this notice only when their next segment or keepalive goes unanswered.
     pub async fn reset_connections(&self) {
         {
             let mut state = self.lock();

@@ -59,6 +59,8 @@ pub(crate) struct TcpTable {
     /// Connections that may have a packet to send, served in rotation.
     scheduled: VecDeque<ConnectionId>,
     timers: BTreeSet<(Instant, ConnectionId)>,
+    /// The node is stopping, and would never reset a connection that opened now.
+    is_closed: bool,
 }
 
 impl TcpTable {
@@ -75,7 +77,10 @@ impl TcpTable {
         });
         let id = match id {
             Some(id) => id,
-            None if is_open_request && self.listeners.contains_key(&tuple.local.port()) => {
+            None if is_open_request
+                && !self.is_closed
+                && self.listeners.contains_key(&tuple.local.port()) =>
+            {
                 // Over a limit the SYN is dropped, so that the peer retries.
                 let Some(id) = self.open_passively(tuple, outbox.mtu, now) else { return };
                 id
@@ -110,7 +115,9 @@ impl TcpTable {
         }
     }
 
+    /// Resets every connection, and refuses new ones.
     pub fn fail_all(&mut self, error: &SocketError) {
+        self.is_closed = true;
         for (id, entry) in &mut self.entries {
             entry.connection.abort(error.clone());
             if !std::mem::replace(&mut entry.is_scheduled, true) {
@@ -181,6 +188,9 @@ impl TcpTable {
         remote: SocketAddrV4,
         mtu: usize,
     ) -> io::Result<ConnectionId> {
+        if self.is_closed {
+            return Err(SocketError::new_stopped().into());
+        }
         let port = self.select_port(0)?;
         let tuple = Tuple { local: SocketAddrV4::new(source, port), remote };
         let id = self.insert_connection(tuple, Owner::Stream, mtu, Instant::now())?;
