@@ -9,6 +9,6 @@
 **Fix.** It carries the generation that its replica saw, and is refused as stale after such a rotation or removal.
 [Proposals that commit late or twice](../late-proposals.md) has the options and the cases that remain.
 
-**Tests.** Those in `late_proposals.rs` of `ceview-rollout`.
+**Tests.** Those in `late_proposals.rs` of `ceview-rollout`. The three that expect a stale enrollment fail without the check.
 
 **Cost.** Added fields in the log and the state, and one more dial after a stale enrollment.

@@ -8,7 +8,7 @@
 
 **Fix.** All sessions of a process share 32 MiB, and none may hold more than is still free.
 
-**Tests.** `stalled_sessions_queue_a_bounded_amount_and_leave_room_for_another`. It tests the new queue, so it was not run without
-the fix.
+**Tests.** `stalled_sessions_queue_a_bounded_amount_and_leave_room_for_another`. It fails without the byte limit: the
+sessions then queue 32,768 datagrams.
 
 **Cost.** A burst of large datagrams is cut at about 16 MiB for one client.

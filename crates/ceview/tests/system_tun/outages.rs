@@ -4,7 +4,7 @@ use std::io::{ErrorKind, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
-use crate::app_support::{IO_TIMEOUT, connect_tcp, read_array};
+use crate::app_support::{IO_TIMEOUT, connect_tcp, connect_udp, read_array};
 use crate::nat_support::{Namespace, run_script};
 use crate::support::wait_until;
 use crate::tun_support::{Host, Testbed};
@@ -164,7 +164,7 @@ fn a_removal_resets_more_idle_connections_than_the_packet_port_has_slots() {
 }
 
 #[test]
-#[ignore = "needs root, iproute2, nftables and dig"]
+#[ignore = "needs root, iproute2 and nftables"]
 fn a_held_address_leaves_the_interface_before_its_new_owner_is_resolved() {
     let (mut testbed, client, _server) = start_pair();
     let _successor = testbed.add_host("successor", "node");
@@ -183,8 +183,18 @@ fn a_held_address_leaves_the_interface_before_its_new_owner_is_resolved() {
     assert!(addresses.contains(" 10.10.0.1 "), "{addresses}");
     client.agent.wait_until_forwarding();
 
-    let route =
-        client.run_script("ip route get $(dig +short @127.0.0.1 successor.ceview.internal)");
+    // A periodic refresh also removes the address, so no process starts between answer and check.
+    let is_local = client.namespace.run(|| {
+        let query = b"\0\x01\x01\0\0\x01\0\0\0\0\0\0\x09successor\0\0\x01\0\x01";
+        let (resolver, mut response) = (connect_udp(([127, 0, 0, 1], 53)), [0; 512]);
+        resolver.send(query).unwrap();
+        let length = resolver.recv(&mut response).unwrap();
+        let is_local = UdpSocket::bind("10.10.0.1:0").is_ok();
+        assert!(response[..length].ends_with(&[10, 10, 0, 1]), "response={response:?}");
+        is_local
+    });
+    assert!(!is_local, "the resolved address is still the client's own");
+    let route = client.run_script("ip route get 10.10.0.1");
     assert!(route.starts_with("10.10.0.1 ") && route.contains("dev ceview0"), "{route}");
 }
 
