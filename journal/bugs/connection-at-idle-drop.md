@@ -17,3 +17,7 @@ use, which are reported but never dropped.
 run without the fix. `connection_on_a_peering_that_was_dropped_as_idle_needs_no_controller` is expected to fail.
 
 **Cost.** If such a peer was in fact revoked, its connections get their reset only when a controller answers.
+
+**A second review** found no small fix, and built none. A drop that is marked as idle would let a node keep a peering on which it has
+flows. The controllers would then have to go on sending that peer's keys, addresses and revocation, so the drop needs a second phase in the
+replicated state. Even then, a first packet that reaches a node just after its drop is a first contact, which needs a controller.

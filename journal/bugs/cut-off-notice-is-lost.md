@@ -16,3 +16,18 @@ it.
 
 **Cost.** None. A node that had no session at its cut-off, or lost that datagram, shares no key with a rotated peer, and
 learns only from a controller. `cut_off_node_without_a_session_is_told_by_a_peer_with_a_new_key` shows that, and is expected to fail.
+
+## An attempt at the rest
+
+A prototype let the peer authenticate a notice just before it erased its old key: one key agreement and one MAC for each cut-off node.
+It answered an initiation for an unknown key with that notice, in a new message type, and the cut-off node checked it with the keys that it
+had. The test above then got `cut_off`. The prototype was dropped:
+
+| problem | evidence |
+|---|---|
+| the peer cannot decrypt the initiation, so only its source address names the sender | a node that returned from another address still got no refusal |
+| the key agreements must precede the erasure, and so block the packet path | 390 ms for 9,999 cut-off peers, in the test profile on a shared machine |
+| the notices exist only in memory, and cannot be made again | a restart of the peer loses them |
+
+That is a new pause at hubs, and a new answer to unauthenticated datagrams, for a better error in some of the cases. A notice that a
+controller signs would cover a new address and a restart. It needs a signing key in each node's view, and was not built.
