@@ -20,6 +20,13 @@ controller, or 10 s if only it can name one. And a real resolver at a retired ad
 after a restart; a probe now decides there too. `answer_through_a_dns_redirect_is_no_evidence` and
 `real_resolver_at_a_retired_address_leaves_the_tunnel` failed before.
 
+**Fourth fix.** The agent's own request made a peer of a related node that had a real resolver's address. That ended the machine's DNS, and
+locked it out at its next restart. The request now follows the first probe by 0.5 s, and is omitted once the resolver has answered. A former
+peer that answers on the uplink leaves the tunnel while the agent has to resolve a controller.
+`agent_makes_no_peer_of_a_node_with_the_address_of_a_real_resolver` and
+`former_peer_leaves_the_tunnel_only_if_it_answers_and_a_controller_must_be_resolved` failed before. A resolver in the range costs two probes a
+minute. If the two nodes become peers for another reason, the peer still wins, and the machine loses that resolver while it has a controller.
+
 **What remains.** A resolver that enrolls after a controller has said that it is no node stays outside the tunnel until the next request, up
 to 60 s later (`node_is_told_when_its_resolver_enrolls`, expected to fail). No fix was built: it needs an index from resolvers to
 their reporters in the replicated state, or each enrollment would scan every report.

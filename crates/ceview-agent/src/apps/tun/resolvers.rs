@@ -51,7 +51,7 @@ pub struct ResolverContext<'a> {
     pub now: Instant,
 }
 
-/// A resolver in the mesh's ranges that has not been a peer.
+/// A resolver in the mesh's ranges that has not been a peer, or was one and is needed to find a controller.
 struct Candidate {
     changed_at: Instant,
     queried_at: Option<Instant>,
@@ -148,35 +148,39 @@ impl MeshResolvers {
             } else if is_peer(address) {
                 self.node_addresses.insert(address);
             }
-            if own.contains(address) || is_peer(address) || self.node_addresses.contains(&address) {
+            let was_peer = self.node_addresses.contains(&address);
+            if own.contains(address) || is_peer(address) || was_peer && !context.needs_dns {
                 continue;
             }
             let mut candidate = previous
                 .remove(&address)
                 .unwrap_or_else(|| Candidate::new(address, range, context));
+            let is_real = candidate.has_responded && !candidate.is_redirected;
+            // A peering would take a real resolver into the tunnel, so the first probe comes first.
             let is_query_due = match candidate.queried_at {
-                None => !(is_shared && is_retired),
-                Some(time) => !is_shared && !is_retired && now >= time + QUERY_INTERVAL,
+                _ if is_shared => candidate.queried_at.is_none() && !is_retired,
+                _ if is_real || was_peer => false,
+                None => now >= candidate.changed_at + PROBE_INTERVAL,
+                Some(time) => !is_retired && now >= time + QUERY_INTERVAL,
             };
             if is_query_due {
                 candidate.queried_at = Some(now);
                 queried.push(address);
             }
             let is_undecided = !candidate.is_refused || candidate.is_probing(now);
-            let probe_interval = if is_undecided { PROBE_INTERVAL } else { QUERY_INTERVAL };
-            let is_external = is_shared || candidate.has_responded && !candidate.is_redirected;
-            // The answer from `control_address` can be lost, so the probes for a node go on.
-            let needs_probe = !is_shared
-                && !candidate.is_redirected
-                && (!candidate.has_responded || candidate.is_node);
-            if needs_probe && candidate.probed_at.is_none_or(|time| now >= time + probe_interval) {
+            // The probes for a real resolver go on, because an answer from `control_address` can be lost.
+            let is_urgent =
+                if is_real { now < candidate.changed_at + PROBE_DURATION } else { is_undecided };
+            let probe_interval = if is_urgent { PROBE_INTERVAL } else { QUERY_INTERVAL };
+            let is_probe_due = candidate.probed_at.is_none_or(|time| now >= time + probe_interval);
+            if !is_shared && !candidate.is_redirected && is_probe_due {
                 candidate.probed_at = Some(now);
                 self.due_probes.extend([address, candidate.control_address]);
             }
-            candidate.is_exempt = is_external
-                || is_stranded
+            let may_be_real = is_stranded
                 || candidate.is_refused && !candidate.is_node
                 || candidate.was_exempt && is_undecided;
+            candidate.is_exempt = is_shared || is_real || may_be_real && !was_peer;
             self.candidates.insert(address, candidate);
         }
         queried
@@ -235,9 +239,9 @@ impl MeshResolvers {
 
     pub fn is_exempt(&self, dependency: &Dependency) -> bool {
         let address = dependency.network.addr();
+        let is_exempt = self.candidates.get(&address).map(|candidate| candidate.is_exempt);
         dependency.kind != DependencyKind::Resolver
-            || !self.node_addresses.contains(&address)
-                && self.candidates.get(&address).is_none_or(|candidate| candidate.is_exempt)
+            || is_exempt.unwrap_or(!self.node_addresses.contains(&address))
     }
 }
 
@@ -259,13 +263,16 @@ mod tests {
         has_dns_server: bool,
         has_redirect: bool,
         needs_dns: bool,
+        was_peer: bool,
+        /// A request makes the resolver a peer.
+        is_related_node: bool,
     }
 
     /// Returns whether `RESOLVER` is exempt at first, after the answers, and after all timeouts.
-    fn list_exemptions(
-        Scenario { installed, events, has_dns_server, has_redirect, needs_dns }: Scenario,
-    ) -> [bool; 3] {
-        let (mut resolvers, start) = (MeshResolvers::new(), Instant::now());
+    fn list_exemptions(scenario: Scenario) -> [bool; 3] {
+        let Scenario { installed, events, has_dns_server, has_redirect, needs_dns, .. } = scenario;
+        let (mut resolvers, start, mut is_peer) = (MeshResolvers::new(), Instant::now(), false);
+        resolvers.node_addresses.extend(scenario.was_peer.then_some(RESOLVER));
         let dependency = Dependency { kind: DependencyKind::Resolver, network: RESOLVER.into() };
         [Duration::ZERO, PROBE_INTERVAL, QUERY_INTERVAL].map(|elapsed| {
             let context = ResolverContext {
@@ -276,7 +283,8 @@ mod tests {
                 needs_dns,
                 now: start + elapsed,
             };
-            resolvers.update_resolvers(&context, |_| false);
+            let queried = resolvers.update_resolvers(&context, |_| is_peer);
+            is_peer |= scenario.is_related_node && queried.contains(&RESOLVER);
             for event in events {
                 resolvers.handle_event(event, context.now);
             }
@@ -314,6 +322,30 @@ mod tests {
             let actual =
                 list_exemptions(Scenario { events, has_dns_server, ..Scenario::default() });
             assert_eq!(actual, [false, has_dns_server, has_dns_server]);
+        }
+    }
+
+    #[test]
+    fn agent_makes_no_peer_of_a_node_with_the_address_of_a_real_resolver() {
+        for has_dns_server in [false, true] {
+            let scenario =
+                Scenario { is_related_node: true, has_dns_server, ..Scenario::default() };
+            assert_eq!(list_exemptions(scenario), [false, has_dns_server, has_dns_server]);
+        }
+    }
+
+    #[test]
+    fn former_peer_leaves_the_tunnel_only_if_it_answers_and_a_controller_must_be_resolved() {
+        for [has_dns_server, has_redirect, needs_dns, expected] in [
+            [true, false, true, true],
+            [true, false, false, false],
+            [false, false, true, false],
+            [false, true, true, false],
+        ] {
+            let scenario =
+                Scenario { has_dns_server, has_redirect, needs_dns, ..Scenario::default() };
+            let actual = list_exemptions(Scenario { was_peer: true, ..scenario });
+            assert_eq!(actual, [false, expected, expected]);
         }
     }
 
