@@ -9,7 +9,8 @@ that the node did not have.
 
 **Fix.** The list of retired ranges, which evicts nothing, refuses the literal even without a plan. The lookup starts at the
 plan that moved the address, and follows the later ones in order. From state version 5, plans are retained by their size: up
-to 1,024 small ones. When the plan of a move within the range is evicted, its old addresses stay in a bitmap.
+to 1,024 small ones. When the plan of a move within the range is evicted, its old addresses stay in a bitmap. A model
+tester showed that it must also be read after the range is retired, or the refusal suggests the address at the same offset.
 
 **Tests.** `a_retired_address_is_refused_with_the_address_that_its_node_has_now` and
 `an_address_that_a_move_retired_stays_refused_without_its_plan` in `ceview-rollout`.

@@ -241,15 +241,16 @@ impl AddressPool {
                 && (plan.is_within_range() || !is_in_range)
                 && plan.get_new(network.addr()).is_some()
         });
+        let find_range_index =
+            || plans().rposition(|plan| !is_in_range && overlaps(plan.old_range, network));
+        // The plan of a retired range would translate the address as if its node had never moved.
         if move_index.is_none()
-            && is_in_range
             && is_unowned
             && self.retired_addresses.contains(network.addr().to_bits())
+            && (is_in_range || find_range_index().is_some())
         {
             return Err(format!("{} was retired by a renumber", network.addr()));
         }
-        let find_range_index =
-            || plans().rposition(|plan| !is_in_range && overlaps(plan.old_range, network));
         let Some(index) = move_index.or_else(find_range_index) else { return Ok(network) };
         plans().skip(index).try_fold(network, |network, plan| plan.translate(network))
     }

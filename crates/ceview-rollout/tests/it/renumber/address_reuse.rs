@@ -180,6 +180,11 @@ fn an_address_that_a_move_retired_stays_refused_without_its_plan() {
     move_printer(&mut fleet, OLD_RANGE, 1100);
     fleet.mesh = Mesh::decode(&fleet.mesh.encode()).unwrap();
     assert!(get_policy_refusal(&fleet, "10.10.0.5").message.contains("10.10.0.5 was retired"));
+    let before_renumber = fleet.mesh.clone();
+    complete_renumber(&mut fleet, NEW_RANGE, &[]);
+    let refusal = get_policy_refusal(&fleet, "10.10.0.5");
+    assert!(!format!("{refusal:?}").contains("100.64.0.5"), "refusal={refusal:?}");
+    fleet.mesh = before_renumber;
     import_node(&mut fleet, "guest", "10.10.0.5").unwrap();
     fleet.apply_grants(&[("printer", "10.10.0.5", "tcp:443")]);
 }
