@@ -22,3 +22,7 @@ then waited for a process that the lock of the directory had ruled out.
 **Cost.** For one lease after a power loss, the revocation of a peer of that node stays open, and so does a removal whose
 other end is offline or suspected too. An agent of an earlier release names no lock, and a copy that includes the memory of
 the machine has the same one.
+
+**Still open.** A copy of an agent of 0.3.0 sends the same `Hello` as the original does when it reconnects. Suspecting every
+reconnect would keep each removal between such nodes open for a lease. The expected failure is
+`removal_waits_for_the_original_of_a_copy_without_a_lock`.

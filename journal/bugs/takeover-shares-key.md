@@ -26,3 +26,8 @@ owner has confirmed.
 
 **Cost.** One added state field. A copy that runs 0.3.0, that cannot write its disk, or that has the instance ID of the original, still
 shares the key.
+
+**Still open.** A copy with the instance ID of the original cannot be told from a reboot after a power loss. Fresh keys for each
+such reboot would make a whole site resync and change its keys after an outage.
+That was not tried. A copy that cannot write its disk cannot keep a new key at all. The expected failure is
+`copy_with_the_instance_id_of_the_original_gets_its_own_key`; `key rotate --node` separates the two machines.

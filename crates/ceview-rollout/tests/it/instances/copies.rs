@@ -177,3 +177,30 @@ fn removal_waits_for_a_stored_lease_that_the_lost_history_renewed() {
     assert!(!is_complete_after(&mut fleet, id, LEASE - SETTLE_TIME));
     assert!(is_complete_after(&mut fleet, id, LEASE));
 }
+
+/// A known issue: an agent of release 0.3.0 names no lock, so its copy looks like a reconnect.
+#[test]
+#[should_panic(expected = "the copy has acknowledged for the original")]
+fn removal_waits_for_the_original_of_a_copy_without_a_lock() {
+    let [keys, fresh_keys] = [0, 1].map(get_server_keys);
+    let mut fleet = build_site();
+    ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
+    connect_process(&mut fleet, (1, LockId::default().0), keys, fresh_keys).unwrap();
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    let is_complete = is_complete_after(&mut fleet, id, SETTLE_TIME);
+    assert!(!is_complete, "the copy has acknowledged for the original");
+}
+
+/// A known issue: such a copy looks like a reboot after a power loss, which must keep its keys.
+#[test]
+#[should_panic(expected = "the copy has the key of the original")]
+fn copy_with_the_instance_id_of_the_original_gets_its_own_key() {
+    let [keys, fresh_keys] = [0, 1].map(get_server_keys);
+    let mut fleet = build_site();
+    connect_process(&mut fleet, (1, 1), keys, fresh_keys).unwrap();
+    fleet.take_offline("server");
+    connect_process(&mut fleet, (1, 2), keys, fresh_keys).unwrap();
+    fleet.run_for(SETTLE_TIME);
+    let key = fleet.get_record("server").keys.active();
+    assert_ne!(key, keys.wireguard, "the copy has the key of the original");
+}
