@@ -10,3 +10,5 @@ removal offline, the second queued for up to a day, and its flow stayed open bet
 **Fix.** The runbook applies the lost rules and tags in one change. The queue itself is what P2 requires, and the command reports it.
 
 **Test.** None: only the document changed.
+
+A [later fix](third-rule-set-after-restore.md) can queue the first change too.

@@ -14,7 +14,8 @@ With `overlap=false`, a restore made the second rule change wait for every node 
 required the recovery to be finished. From version 5 it waits only for known pairs that lack a removal. `complete` still waits for
 the recovery. Two nodes that peered only in the lost history, and that both stay away, therefore do not hold the queue. Nor does a
 grant that only the lost history has, because the cluster cannot know it. `restore.toml` has such a grant. It failed with the new
-default, for which the checker expects the first change to wait, and now sets `overlap`, as it had before.
+default, for which the checker expects the first change to wait, and now sets `overlap`, as it had before. A
+[later fix](third-rule-set-after-restore.md) holds the queue for such a grant between known peers.
 
 A rename still starts at once. It changes no verdict, so it adds no rule set.
 

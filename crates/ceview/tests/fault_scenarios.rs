@@ -51,17 +51,6 @@ fn every_quick_fault_scenario_passes() {
     assert!(failures.is_empty(), "{} scenarios failed:\n{}", failures.len(), failures.join("\n"));
 }
 
-/// A known issue: the restored cluster cannot know the rules of the lost history.
-#[test]
-#[should_panic(expected = "Udp:7900): a probe sent at")]
-fn no_third_rule_set_is_in_force_after_a_restore() {
-    if let Some(failure) =
-        run_scenario(&get_scenario_path("known-issues/restore-third-rule-set.toml"))
-    {
-        panic!("{failure}");
-    }
-}
-
 #[test]
 fn every_long_fault_scenario_is_valid() {
     for path in list_scenarios("faults/long") {

@@ -3,6 +3,7 @@
 use ceview_model::{ChangeId, Generation, IdentityKey, InstanceId, NodeId};
 
 use crate::generations::Draft;
+use crate::node_map::iter_ids;
 use crate::{ChangeKind, ClusterTime, EventKind, Gate, Mesh, Node, PublicKeys, Refusal};
 
 impl Mesh {
@@ -119,13 +120,28 @@ impl Mesh {
         recovery.is_finished() && recovery.get_lost_lease_end(self.now()).is_none()
     }
 
+    /// Iterates over the nodes that may run a lost history, and have a peer that may too. Its rules
+    /// are unknown, so any flow of such a pair counts as one that the restore removed (R9).
+    pub(super) fn iter_lost_flow_ends(&self) -> impl Iterator<Item = NodeId> {
+        let (members, recovery) = (&self.common.members, self.common.members.recovery());
+        let is_lagging = move |node_id: &NodeId| {
+            recovery.awaited().contains(node_id.0)
+                && members.has_lagging_instance(*node_id, recovery.first_generation(), self.now())
+        };
+        let is_applicable = !self.common.version.precedes_version_5();
+        iter_ids(recovery.awaited()).take_while(move |_| is_applicable).filter(move |node_id| {
+            self.common.peerings.get(*node_id).keys().any(is_lagging) && is_lagging(node_id)
+        })
+    }
+
     /// If change `id` waits for `node` only because of an earlier instance, returns until when.
     pub fn find_earlier_instance_hold(&self, id: ChangeId, node: &Node) -> Option<ClusterTime> {
         let change = self.get_change(id).ok()?;
         let recovery = self.common.members.recovery().first_generation();
         let generation = match change.kind {
             ChangeKind::Policy | ChangeKind::Revocation => {
-                change.generation.or(self.get_awaited_generation(change))?.max(recovery)
+                let generation = change.generation.or(self.get_awaited_generation(change));
+                generation.map_or(recovery, |it| it.max(recovery))
             }
             ChangeKind::Renumber | ChangeKind::KeyRotation => recovery,
         };

@@ -56,8 +56,14 @@ impl Mesh {
             }
             ChangeKind::Revocation => progress.steps = enforce_step(),
         }
-        let unsynced = self.common.members.recovery().awaited();
-        if !unsynced.is_empty() && change.state != ChangeState::Queued {
+        let unsynced = &match (change.state, change.kind) {
+            (ChangeState::Queued, ChangeKind::Policy) if progress.hold.is_none() => {
+                self.iter_lost_flow_ends().map(|node_id| node_id.0).collect()
+            }
+            (ChangeState::Queued, _) => RoaringBitmap::new(),
+            _ => self.common.members.recovery().awaited().clone(),
+        };
+        if !unsynced.is_empty() {
             progress.hold.get_or_insert(Hold::LostHistory { node_count: unsynced.len() });
             let nodes = iter_ids(unsynced).filter_map(|node_id| self.get_node(node_id));
             progress.pending_responses.extend(nodes.map(|node| PendingResponse {

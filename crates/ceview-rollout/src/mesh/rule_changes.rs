@@ -145,12 +145,13 @@ impl Mesh {
     fn may_start_rule_change(&self) -> bool {
         let are_flows_closed = || {
             let open_count = self.rule_changes.iter().count();
-            // A node that has not resynced after a restore delays only `complete` (R21). It holds
-            // the queue as any other does, with a peer that lacks the same removal.
+            // From version 5, a node that has not resynced holds the queue only with a peer (R21).
             let awaits_recovery = self.common.version.precedes_version_5()
                 && open_count > 0
                 && !self.common.members.recovery().is_finished();
-            self.rule_changes.are_known_flows_closed(&self.common) && !awaits_recovery
+            self.rule_changes.are_known_flows_closed(&self.common)
+                && !awaits_recovery
+                && self.iter_lost_flow_ends().next().is_none()
         };
         !self.policies.queue().is_empty()
             && (self.may_overlap() || Gate::PreviousRuleChange.is_open(are_flows_closed()))

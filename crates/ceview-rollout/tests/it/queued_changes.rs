@@ -80,6 +80,49 @@ fn after_a_restore_only_a_pair_with_a_removed_flow_holds_the_queue() {
 }
 
 #[test]
+fn after_a_restore_two_peers_that_have_not_resynced_hold_the_queue() {
+    let remedies: [fn(&mut Fleet); 3] = [
+        |fleet| fleet.load_snapshot("server-1"),
+        |fleet| _ = fleet.operate(Action::ConfirmDown("server-1".into())).unwrap(),
+        |fleet| {
+            let request = PolicyRequest { is_overlapping: true, ..PolicyRequest::default() };
+            fleet.submit(Action::ApplyPolicy(request));
+        },
+    ];
+    for remedy in remedies {
+        let mut fleet = Fleet::new_site();
+        fleet.enroll("printer").unwrap();
+        fleet.views.clear();
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
+        fleet.load_snapshot("scanner-2");
+        let id = fleet.apply_grants(ONLY_HTTPS);
+        fleet.run_for(Duration::from_secs(3));
+        assert_eq!(fleet.get_state(id), ChangeState::Queued);
+        assert_eq!(fleet.list_awaited(id), ["server-1", "scanner-1"]);
+
+        remedy(&mut fleet);
+        assert!(fleet.get_state(id) > ChangeState::Queued);
+    }
+}
+
+/// A known issue: the restored cluster cannot know the peerings of the lost history.
+#[test]
+#[should_panic(expected = "a third rule set has started")]
+fn a_peering_that_only_the_lost_history_has_holds_the_queue() {
+    let mut fleet = Fleet::new_site();
+    let backup = fleet.mesh.clone();
+    fleet.apply_grants(&[("scanner-1", "scanner-2", "tcp:22")]);
+    fleet.request_peering("scanner-1", "scanner-2");
+    assert!(fleet.mesh.are_peered(fleet.get_id("scanner-1"), fleet.get_id("scanner-2")));
+    fleet.views.clear();
+    fleet.mesh = backup;
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    fleet.load_snapshot("server-1");
+    let id = fleet.apply_grants(ONLY_HTTPS);
+    assert_eq!(fleet.get_state(id), ChangeState::Queued, "a third rule set has started");
+}
+
+#[test]
 fn rollback_to_the_newest_change_releases_the_queue_although_a_named_node_was_removed() {
     let mut fleet = build_blocked_site();
     let id = fleet.apply_grants(&[("scanner-2", "tag:server", "tcp:80")]);

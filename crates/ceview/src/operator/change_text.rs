@@ -143,9 +143,17 @@ pub fn render_lagging_nodes(ChangeDetail { change, lagging_nodes, .. }: &ChangeD
 }
 
 /// Says which pairs of the open change `cause` keep rule change `id` queued, and what releases it.
+/// If a restore is the cause, `cause` is the queued change itself.
 pub fn render_queue_cause(id: u64, cause: &ChangeDetail) -> String {
     let mut steps = Vec::from_iter(suggest_confirm_down(&cause.stragglers));
     steps.extend(list_queue_commands(id));
+    if cause.change.id == id {
+        return format!(
+            "change {id} is queued, and starts once no two peers can run the rules that a restore lost\n{}{}",
+            render_stragglers("Waits for", &cause.stragglers),
+            render_commands(steps),
+        );
+    }
     format!(
         "change {id} is queued behind change {}, and starts once no flow that it removed can pass\n{}{}",
         cause.change.id,

@@ -182,10 +182,11 @@ pub async fn note_queue_cause(client: &Client, change: &Change) {
     let fetch_cause = async {
         let detail = client.get_change(change.id, 0).await.ok()?;
         let hold = detail.hold.filter(|_| detail.change.state == ChangeState::Queued)?;
-        client.get_change(hold.change?, MAX_QUEUE_FLOW_COUNT).await.ok()
+        client.get_change(hold.change.unwrap_or(change.id), MAX_QUEUE_FLOW_COUNT).await.ok()
     };
     if let Ok(Some(cause)) = tokio::time::timeout(QUEUE_QUERY_TIMEOUT, fetch_cause).await
         && cause.change.state < ChangeState::Complete
+        && (cause.change.id != change.id || cause.change.state == ChangeState::Queued)
     {
         note(render_queue_cause(change.id, &cause).trim_end());
     }
