@@ -14,6 +14,7 @@ use openraft::raft::ClientWriteResponse;
 use openraft::{ChangeMembers, Instant as _, Precondition, ReadPolicy};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::disk_health::HANG_TIMEOUT;
 use super::messages::{AdminError, LeaderRequest, LeaderResponse};
 use super::planning::{
     plan_addition, plan_address_change, plan_removal, plan_retirement, plan_rotation,
@@ -234,21 +235,33 @@ impl Replica {
         if !cluster.membership.voter_ids().any(|voter| voter == id) {
             return Err(Refusal::invalid(format!("controller {id} is not a voter")).into());
         }
-        let status = self
-            .fetch_status(id)
-            .await
-            .filter(|_| find_current_controllers(raft).contains_key(&id));
-        if !status.is_some_and(|(_, it)| {
-            it.blocked_reason.is_none() && !self.is_lagging_at(it.applied_index)
-        }) {
-            return Err(
-                Refusal::conflict(format!("controller {id} is unreachable or behind")).into()
-            );
+        let refusal = || Refusal::conflict(format!("controller {id} is unreachable or behind"));
+        let fetch_status = async || {
+            let status = self.fetch_status(id).await.filter(|(_, it)| it.blocked_reason.is_none());
+            status.map(|(_, status)| status).ok_or_else(refusal)
+        };
+        fetch_status().await?;
+        // A successor whose log is not on its disk within 300 ms ignores the transfer, which leaves
+        // the cluster without a leader. So proposals pause until it has stored every entry.
+        let pause = self.leader.last_proposal.lock().await;
+        let deadline = Instant::now() + HANG_TIMEOUT;
+        // This also waits for the queued proposals to enter the log.
+        get_read_log_id(raft).await?;
+        while find_current_controllers(raft).get(&id) != Some(&self.log.get_last_log_id()) {
+            if Instant::now() >= deadline {
+                return Err(refusal().into());
+            }
+            sleep(STORAGE_POLL_INTERVAL).await;
         }
+        if self.is_lagging_at(fetch_status().await?.applied_index) {
+            return Err(refusal().into());
+        }
+        self.defer_to_successor(id);
         raft.trigger()
             .transfer_leader(id)
             .await
             .map_err(|error| AdminError::NotSaved(error.to_string()))?;
+        drop(pause);
         timeout(TRANSFER_TIMEOUT, wait_for_other_leader(raft, self.id)).await.ok();
         // The requester repeats the request, until `id` itself confirms that it leads.
         Err(AdminError::OutcomeUnknown(format!("controller {id} has not taken over")))

@@ -11,11 +11,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::disk_health::HANG_TIMEOUT;
 use super::leader::find_current_controllers;
 use super::replica::{Raft, Replica, get_leader_silence};
+use super::types::ControllerId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A controller lags if it has not applied an entry that was committed this long ago.
@@ -66,9 +67,12 @@ impl Replica {
             }
             let applied = self.machine.read_cluster().last_applied;
             let is_election_over = applied.map(|it| it.leader_id) == vote.map(|it| it.leader_id)
-                || voted_at.elapsed() >= self.estimate_election_time();
+                || voted_at.elapsed() >= self.estimate_election_time(self.log.get_write_latency());
             raft.runtime_config().elect(
-                self.may_campaign() && is_election_over && (!self.is_lagging() || is_last_resort),
+                self.may_campaign()
+                    && is_election_over
+                    && self.pending_transfer_count.load(Ordering::Relaxed) == 0
+                    && (!self.is_lagging() || is_last_resort),
             );
             sleep(POLL_INTERVAL).await;
         }
@@ -76,14 +80,37 @@ impl Replica {
 
     /// Returns for how long after a vote a slow disk can keep that election going. Another campaign
     /// in that time would end it, and so would the next.
-    fn estimate_election_time(&self) -> Duration {
-        let (latency, timeout) = (self.log.get_write_latency(), self.options.election_timeout);
+    fn estimate_election_time(&self, latency: Duration) -> Duration {
+        let timeout = self.options.election_timeout;
         if latency < timeout / 3 {
             return Duration::ZERO;
         }
         // Each end stores the vote twice. The leader's lease has then expired, so it sends nothing
         // for `quorum_loss_probe_interval`.
         4 * latency.min(HANG_TIMEOUT) + 3 * timeout
+    }
+
+    /// Starts no campaign while `successor` answers and its own is in progress. A transfer ends the
+    /// leader's lease, so another voter would campaign before a slow disk has stored the first vote.
+    pub(super) fn defer_to_successor(&self, successor: ControllerId) {
+        let (replica, term) = (self.clone(), self.get_status().term);
+        self.pending_transfer_count.fetch_add(1, Ordering::Relaxed);
+        self.runtime.spawn(async move {
+            let is_campaigning = async || {
+                let applied = replica.machine.read_cluster().last_applied;
+                applied.is_none_or(|log_id| log_id.leader_id.term <= term)
+                    && (replica.fetch_status(successor).await)
+                        .is_some_and(|(_, it)| it.term > term && it.blocked_reason.is_none())
+            };
+            let wait_for_election = async {
+                sleep(replica.options.election_timeout / 3).await;
+                while is_campaigning().await {
+                    sleep(4 * POLL_INTERVAL).await;
+                }
+            };
+            timeout(replica.estimate_election_time(HANG_TIMEOUT), wait_for_election).await.ok();
+            replica.pending_transfer_count.fetch_sub(1, Ordering::Relaxed);
+        });
     }
 
     async fn hand_over_while_unfit(&self, raft: &Raft) -> Result<()> {
@@ -130,6 +157,7 @@ impl Replica {
             return false;
         };
         tracing::info!(%successor, is_lagging = self.is_lagging(), "handing over the leadership");
+        self.defer_to_successor(successor);
         raft.trigger().transfer_leader(successor).await.is_ok()
     }
 }

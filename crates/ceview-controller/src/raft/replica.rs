@@ -100,6 +100,8 @@ pub struct ReplicaState {
     pub(super) is_detached: AtomicBool,
     /// A controller that has not applied this index lags.
     pub(super) due_index: AtomicU64,
+    /// The transfers of the leadership to another controller whose election is in progress.
+    pub(super) pending_transfer_count: AtomicU64,
     /// Ends the peer server, so that no message reaches a stopped Raft.
     pub(super) stopping: CancellationToken,
     pub(super) started_read_count: AtomicU64,
@@ -157,6 +159,7 @@ impl Replica {
             working_leader: watch::Sender::new(None),
             is_detached: true.into(),
             due_index: AtomicU64::new(0),
+            pending_transfer_count: AtomicU64::new(0),
             stopping: CancellationToken::new(),
             started_read_count: AtomicU64::new(0),
             last_read: (0, Ok(None)).into(),

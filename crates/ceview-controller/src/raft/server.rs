@@ -164,6 +164,9 @@ async fn handle_request(
         Request::TransferLeader(request) => {
             let raft = wait_for_participation(replica).await?;
             ensure!(replica.may_campaign(), "it has not caught up since its restart");
+            if *request.to_node_id() != replica.id {
+                replica.defer_to_successor(*request.to_node_id());
+            }
             Response::TransferLeader(raft.handle_transfer_leader(request).await?)
         }
         Request::SnapshotChunk(chunk) => {

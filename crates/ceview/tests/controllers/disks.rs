@@ -53,22 +53,23 @@ fn a_stall_of_the_disks_that_has_ended_delays_no_election() {
     cluster.try_save_policy(&client, build_policy(1)).unwrap();
 }
 
-/// A library that makes each fsync of `log.tail`, which it recognizes by its size, take 2.1 s once
-/// the file `slow` exists.
+/// A library that makes each fsync of `log.tail`, which it recognizes by its size, take `DELAY_MS`
+/// once the file `slow` exists.
 const SLOW_DISK_SOURCE: &str = r#"
 #include <sys/stat.h>
 #include <unistd.h>
 int fdatasync(int descriptor) {
     struct stat status = {0};
     fstat(descriptor, &status);
-    return status.st_size == 256 << 10 && !access("slow", F_OK) ? usleep(2100000) : fsync(descriptor);
+    return status.st_size == 256 << 10 && !access("slow", F_OK) ? usleep(DELAY_MS * 1000) : fsync(descriptor);
 }"#;
 
-#[test]
-fn two_voters_with_slow_disks_elect_a_leader() {
+/// Returns three voters with `SLOW_DISK_SOURCE`, whose disks are not slow yet. Controller 3 leads.
+fn start_with_slow_disk_library(delay_ms: u32) -> Cluster {
     let mut cluster = Cluster::new();
     std::fs::write(cluster.get_path("slow.c"), SLOW_DISK_SOURCE).unwrap();
     let mut compiler = Command::new("cc");
+    compiler.arg(format!("-DDELAY_MS={delay_ms}"));
     compiler.args(["-shared", "-fPIC", "-o", "slow.so", "slow.c"]).current_dir(&cluster.directory);
     assert!(compiler.status().unwrap().success());
     let library = cluster.get_path("slow.so");
@@ -80,6 +81,20 @@ fn two_voters_with_slow_disks_elect_a_leader() {
     }
     cluster.wait_until_healthy();
     cluster.run("controller transfer-leader 3");
+    cluster
+}
+
+#[test]
+fn the_leadership_moves_to_a_voter_although_every_disk_is_slow() {
+    let cluster = start_with_slow_disk_library(700);
+    std::fs::write(cluster.get_path("slow"), "").unwrap();
+    // Of the candidates of one term, the one with the highest ID wins.
+    cluster.run("controller transfer-leader 1 --timeout 60s");
+}
+
+#[test]
+fn two_voters_with_slow_disks_elect_a_leader() {
+    let mut cluster = start_with_slow_disk_library(2100);
     let first_term = cluster.wait_for_status(0, 1, |it| it.leader == Some(3)).term;
     std::fs::write(cluster.get_path("slow"), "").unwrap();
     cluster.kill(&[2]);
