@@ -102,6 +102,10 @@ pub struct JoinRequest {
     pub is_voting: bool,
     /// Random for each new data directory. A repeated key returns the same ID.
     pub join_key: u64,
+    /// The newest version of the mesh state that the new controller reads. Release 0.3.0 sends none,
+    /// and reads version 4.
+    #[serde(default)]
+    pub max_mesh_version: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ceview_api::controllers::{JoinRequest, RotateAuthorityRequest};
 use ceview_model::encoding::Encoding;
-use ceview_rollout::{Command, Refusal, Reply};
+use ceview_rollout::{Command, FormatVersion, Refusal, Reply};
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -107,7 +107,17 @@ impl Replica {
     /// Adds a learner under a new ID. The leader promotes a voting one once it has caught up.
     /// The caller validates the addresses.
     pub async fn add_controller(&self, request: JoinRequest) -> Result<ControllerId, AdminError> {
-        let JoinRequest { addresses, is_voting, join_key } = request;
+        let JoinRequest { addresses, is_voting, join_key, max_mesh_version } = request;
+        let (version, max_version) =
+            (self.get_format_version(), max_mesh_version.map_or(FormatVersion::V4, FormatVersion));
+        if max_version < version {
+            let message = format!(
+                "the mesh state has version {version}, and the new controller reads only up to \
+                 max_mesh_version={max_version}"
+            );
+            let help = "upgrade `ceview` on its machine, and join again";
+            return Err(Refusal::conflict(message).with_help(help).into());
+        }
         self.submit(LeaderRequest::AddController(Member { addresses, is_voting, join_key }), true)
             .await?;
         let cluster = self.machine.read_cluster();

@@ -134,3 +134,22 @@ fn a_cluster_of_release_0_1_0_migrates_once_every_controller_runs_this_release()
     cluster.assert_policy(&[0, 1, 2], 3);
     wait_for_dock_agent(&cluster);
 }
+
+#[test]
+fn a_join_of_release_0_3_0_is_refused_once_it_cannot_read_the_mesh_state() {
+    let cluster = Cluster::start(1);
+    let format_address = |port: u16| format!("{}:{port}", cluster.get_ip(1));
+    let request = json!({
+        "addresses": {
+            "node_address": format_address(7100),
+            "peer_address": format_address(7101),
+            "api_address": format_address(7102),
+        },
+        "is_voting": true,
+        "join_key": 1,
+    });
+    let (client, request) = (cluster.connect(&[0]), serde_json::from_value(request).unwrap());
+    let error = cluster.runtime.block_on(client.add_controller(&request)).unwrap_err();
+    assert!(error.to_string().contains("the mesh state has version 5"), "{error}");
+    assert_eq!(cluster.wait_until_healthy().controllers.len(), 1);
+}

@@ -123,6 +123,7 @@ pub fn join(arguments: JoinArguments, options: &GlobalOptions) -> Result<()> {
         addresses: config.get_addresses(),
         is_voting: !arguments.non_voting,
         join_key: rand::random(),
+        max_mesh_version: Some(ceview_rollout::FormatVersion::LATEST.0),
     };
     let id = options.run_with_client(async |client| {
         let id = match arguments.replace {
