@@ -16,5 +16,20 @@ no state in which its ID has another `join_key`.
 
 **Cost.** About 100 bytes for each peer connection.
 
-**Limits.** Both sides have saved changes, and nothing in their states says which is the original, so neither stops: the operator
-chooses. Until then the fork serves any client that reaches it and whose stamp it has caught up with.
+**Second fix.** The fork still answered operators and nodes of the original cluster: its stamp had the same numbers, and a
+controller with three voters refused nobody. The stamp now has the ID and `join_key` of the newest member. A controller that gave
+that ID to another key refuses the client. One with any number of voters also refuses a client that is still ahead after a
+linearizable read. `a_fork_that_has_grown_refuses_the_operators_and_nodes_of_the_original_cluster` shows both. The first test had
+read the fork with the original's operator file, and now uses the fork's.
+
+That costs about 11 bytes in each `Hello`, and one read for a client that is ahead. Each side now refuses the other's clients, so
+nodes that have followed the abandoned side return only after a restore of the other. That already held once it had sent them a
+generation.
+
+**What remains.** A client that knows no member from after the divergence is served by both sides. Neither side can stop: each is
+a valid continuation of one disk, and if the image was taken between two processes, exchanging the words "original" and "fork"
+changes no state. Stopping both would let an old image stop the real cluster, as in `fork-displaces-current-controllers.md`.
+`a_grown_fork_gives_no_stale_read_once_the_original_cluster_reaches_it` is expected to fail.
+
+Both checks need a history that reaches back far enough, about 500 elections: the one between controllers to the fork's last
+command, and the one of a client to the join of a member that has been removed since. Any bound on a snapshot's size has such a limit.

@@ -25,3 +25,14 @@ format, because agents of 0.3.0 refuse any other; their list of controllers is t
 the whole disk that no later controller reaches has the inputs of a real single controller, so it confirms requests to a
 client that knows no later membership. For a fork that such a client grows with `join`, see `grown-fork-mixes-histories.md`.
 `fork-displaces-current-controllers.md` has the faults of the first version.
+
+**Second fix.** A model developer checked that argument, and found it too wide. Only `refresh-config` and the membership commands
+wrote the stamp, so an operator file that had saved changes in the grown cluster for months knew nothing. Now a successful response
+names a later membership, the client sends it from then on, and the command line keeps it in `FILE.membership`. Rewriting the
+operator file instead would drop its comments, and race with `refresh-config`. The test is
+`an_isolated_image_refuses_an_old_operator_file_that_the_grown_cluster_has_answered`. It costs one file, written once for each membership.
+
+**What is impossible.** Take one run in which a cluster of one restarts, and one in which its image starts after a growth. The
+disk is the same, no later controller reaches it, and the client has stored nothing from the grown cluster. Every input is then
+equal, and the first run must answer. Such a client is one that the grown cluster has never answered, the command line of 0.3.0, one
+whose directory is read-only, or an HTTP client that does not return the header.

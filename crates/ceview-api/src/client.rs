@@ -82,6 +82,11 @@ impl Client {
         self.has_saved_write.load(Ordering::Relaxed)
     }
 
+    /// Returns the newest [`Config::membership`] that this client or a clone has been told.
+    pub fn get_membership(&self) -> Option<String> {
+        Some(self.transport.membership.lock().as_ref()?.to_str().ok()?.into())
+    }
+
     pub fn get_known_policy(&self) -> KnownPolicy {
         self.known_policy.lock().clone()
     }

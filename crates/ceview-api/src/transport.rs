@@ -56,7 +56,8 @@ pub(crate) enum Failure {
 pub(crate) struct Transport {
     pub addresses: Vec<Authority>,
     authorization: HeaderValue,
-    membership: Option<HeaderValue>,
+    /// Starts as that of the configuration, and follows the responses.
+    pub membership: Mutex<Option<HeaderValue>>,
     pool: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
 }
 
@@ -98,7 +99,7 @@ impl Transport {
         Ok(Self {
             addresses: addresses.collect::<Result<_, _>>()?,
             authorization,
-            membership,
+            membership: membership.into(),
             pool,
         })
     }
@@ -113,7 +114,8 @@ impl Transport {
         if let Some(key) = call.idempotency_key {
             builder = builder.header(IDEMPOTENCY_KEY_HEADER, format!("{key:032x}"));
         }
-        if let Some(membership) = &self.membership {
+        let membership = self.membership.lock().clone();
+        if let Some(membership) = &membership {
             builder = builder.header(MEMBERSHIP_HEADER, membership);
         }
         if is_final {
@@ -131,6 +133,13 @@ impl Transport {
                 (false, _) => Failure::InDoubt(cause),
             }
         })?;
+        if let Some(later) = response.headers().get(MEMBERSHIP_HEADER) {
+            let mut known = self.membership.lock();
+            // The controller has compared it only with the one in this request.
+            if *known == membership {
+                *known = Some(later.clone());
+            }
+        }
         let status = response.status();
         let refusal_code = (response.headers().get(ATTEMPT_REFUSAL_HEADER))
             .and_then(|value| ProblemCode::from_http_status(value.to_str().ok()?.parse().ok()?));

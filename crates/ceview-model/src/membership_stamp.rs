@@ -15,6 +15,10 @@ pub struct MembershipStamp {
     pub settled_count: u64,
     /// The highest controller ID that was issued.
     pub max_controller_id: u64,
+    /// The ID and the random `join_key` of the member with the highest ID. A fork issues the same IDs
+    /// with other keys.
+    #[serde(with = "crate::encoding::added")]
+    pub newest_member: Option<(u64, u64)>,
 }
 
 impl MembershipStamp {
@@ -35,7 +39,8 @@ impl MembershipStamp {
 impl fmt::Display for MembershipStamp {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let cluster_id = self.cluster_id.unwrap_or(0);
-        write!(formatter, "{cluster_id:016x}-{}-{}", self.settled_count, self.max_controller_id)
+        write!(formatter, "{cluster_id:016x}-{}-{}", self.settled_count, self.max_controller_id)?;
+        self.newest_member.map_or(Ok(()), |(id, key)| write!(formatter, "-{id}-{key:016x}"))
     }
 }
 
@@ -43,12 +48,16 @@ impl FromStr for MembershipStamp {
     type Err = std::num::ParseIntError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut parts = text.splitn(3, '-');
-        let mut parse_next = |radix| u64::from_str_radix(parts.next().unwrap_or_default(), radix);
+        let parts = Vec::from_iter(text.splitn(5, '-'));
+        let parse_part = |index, radix| {
+            u64::from_str_radix(parts.get(index).copied().unwrap_or_default(), radix)
+        };
+        let parse_member = || Ok((parse_part(3, 10)?, parse_part(4, 16)?));
         Ok(Self {
-            cluster_id: Some(parse_next(16)?),
-            settled_count: parse_next(10)?,
-            max_controller_id: parse_next(10)?,
+            cluster_id: Some(parse_part(0, 16)?),
+            settled_count: parse_part(1, 10)?,
+            max_controller_id: parse_part(2, 10)?,
+            newest_member: (parts.len() > 3).then(parse_member).transpose()?,
         })
     }
 }

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::exit::Failure;
 use crate::logging::LogFormat;
+use crate::operator::membership_cache::MembershipCache;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -65,11 +66,15 @@ impl GlobalOptions {
         &self,
         command: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let client = Client::new(&self.load_config()?)?
+        let mut config = self.load_config()?;
+        let cache = MembershipCache::load(&self.get_config_path()?, &mut config);
+        let client = Client::new(&config)?
             .with_timeout(self.timeout.unwrap_or(Client::DEFAULT_TIMEOUT))
             .with_stale_reads(self.stale);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result = runtime.block_on(command(&client));
+        // The directory of the configuration can be read-only.
+        cache.and_then(|cache| cache.save(&client).ok());
         if client.has_saved_write() {
             crate::exit::record_saved_write();
         }

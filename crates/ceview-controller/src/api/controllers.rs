@@ -96,9 +96,9 @@ impl From<AdminError> for ApiError {
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
-struct StatusQuery {
+pub(super) struct StatusQuery {
     /// With `false`, the controller first confirms its state with a majority.
-    stale: Option<bool>,
+    pub stale: Option<bool>,
 }
 
 /// Get the status of every controller. Needs no majority

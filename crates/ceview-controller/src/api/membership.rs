@@ -1,10 +1,14 @@
-//! Refuses a client that knows a membership which this controller's disk predates (R20).
+//! Refuses a client that knows a membership which this controller's history lacks, and tells the
+//! others of a later one (R20).
 
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
+use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::Response;
 use ceview_api::{MEMBERSHIP_HEADER, ProblemCode};
+use ceview_model::MembershipStamp;
 
+use super::controllers::StatusQuery;
 use super::error::ApiError;
 use crate::raft::Replica;
 
@@ -13,18 +17,36 @@ pub async fn check_membership(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    if let Some(header) = request.headers().get(MEMBERSHIP_HEADER) {
-        let stamp = header.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
-            ApiError::invalid(format!("membership={header:?} is not from `GET /v1/controllers`"))
-                .with_help("delete `membership` from the configuration file")
-        })?;
-        if replica.lacks_membership(&stamp) {
-            let message = format!(
-                "this controller lacks membership={stamp} of the client's configuration, so its \
-                 disk may be from before the cluster grew"
-            );
-            return Err(ApiError::new(ProblemCode::Unavailable, message));
-        }
+    let known = request.headers().get(MEMBERSHIP_HEADER).map(parse_stamp).transpose()?;
+    if let Some(stamp) = known
+        && replica.must_refuse_client(&stamp, needs_majority(&request)).await
+    {
+        let message = format!(
+            "this controller lacks membership={stamp} of the client's configuration, so it is \
+             behind, or one of the two has continued from an old disk"
+        );
+        return Err(ApiError::new(ProblemCode::Unavailable, message));
     }
-    Ok(next.run(request).await)
+    let mut response = next.run(request).await;
+    let later = (replica.get_published_stamp())
+        .filter(|own| known.is_none_or(|known| known != *own && !known.is_ahead_of(own)));
+    if let Some(value) = later.and_then(|stamp| stamp.to_string().try_into().ok())
+        && response.status().is_success()
+    {
+        response.headers_mut().insert(MEMBERSHIP_HEADER, value);
+    }
+    Ok(response)
+}
+
+fn parse_stamp(header: &HeaderValue) -> Result<MembershipStamp, ApiError> {
+    header.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+        ApiError::invalid(format!("membership={header:?} is not from `GET /v1/controllers`"))
+            .with_help("delete `membership` from the configuration file")
+    })
+}
+
+fn needs_majority(request: &Request) -> bool {
+    let stale = Query::<StatusQuery>::try_from_uri(request.uri()).ok().and_then(|it| it.stale);
+    let is_local = matches!(request.uri().path(), "/v1/controllers" | "/metrics");
+    request.method() != Method::GET || !stale.unwrap_or(is_local)
 }

@@ -70,8 +70,10 @@ async fn run_negotiation<S: SessionSocket>(
 ) -> anyhow::Result<ConnectionTask<S>> {
     let mut permit = Some(permit);
     let mut step = NegotiationStep::Admit;
-    let missing = negotiation.request().get_membership();
-    let missing = missing.filter(|stamp| server.replica.lacks_membership(stamp));
+    let missing = match negotiation.request().get_membership() {
+        Some(stamp) if server.replica.must_refuse_client(&stamp, true).await => Some(stamp),
+        _ => None,
+    };
     loop {
         step = match step {
             NegotiationStep::Admit if missing.is_some_and(|stamp| stamp.cluster_id.is_some()) => {

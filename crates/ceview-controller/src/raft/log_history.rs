@@ -103,6 +103,14 @@ impl LogHistory {
         None
     }
 
+    /// Returns the `join_key` of controller `id`, if this history reaches back to its join.
+    pub fn find_join_key(&self, id: u64) -> Option<u64> {
+        self.segments.iter().find_map(|segment| {
+            let SegmentKind::Membership(stamp) = segment.kind else { return None };
+            stamp.newest_member.filter(|member| member.0 == id).map(|member| member.1)
+        })
+    }
+
     /// Finds the first membership that `is_missing`, and returns the `clock_id` of the last command
     /// that its leader proposed before it.
     pub fn find_proposer(&self, is_missing: impl Fn(&MembershipStamp) -> bool) -> Option<u64> {

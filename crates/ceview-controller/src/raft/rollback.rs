@@ -24,6 +24,7 @@ use super::data_file::write_data_file;
 use super::log_history::{LogHistory, LogSegment};
 use super::log_store::LogStore;
 use super::messages::{MAX_SNAPSHOT_BYTES, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES};
+use super::planning::get_published_stamp;
 use super::replica::{RecoveryPhase, Replica};
 use super::snapshot::{ClusterState, decode_snapshot};
 use super::state_machine::{StateMachine, apply_to_cluster};
@@ -157,10 +158,32 @@ impl Replica {
         self.rollback.reporter.build_report()
     }
 
-    /// Returns whether a client that knows `stamp` must be refused, because the voters that this
-    /// controller relies on could all have old disks.
-    pub(crate) fn lacks_membership(&self, stamp: &MembershipStamp) -> bool {
+    /// Returns whether the voters that this controller relies on could all predate `stamp`.
+    fn lacks_membership(&self, stamp: &MembershipStamp) -> bool {
         self.report_membership().lacks_membership(stamp)
+    }
+
+    /// Returns whether a client that knows `stamp` must be refused: this controller may be part of a
+    /// fork, or the client has used one. A request that `needs_majority` can wait for one here.
+    pub(crate) async fn must_refuse_client(
+        &self,
+        stamp: &MembershipStamp,
+        needs_majority: bool,
+    ) -> bool {
+        let is_ahead = || stamp.is_ahead_of(&self.machine.read_cluster().get_membership_stamp());
+        // A fork can have any number of voters, but unlike a lagging controller it never catches up.
+        self.lacks_membership(stamp)
+            || (needs_majority
+                && stamp.cluster_id.is_some()
+                && is_ahead()
+                && (self.ensure_linearizable().await.is_err() || is_ahead()))
+            || self.machine.read_cluster().contradicts_stamp(stamp)
+    }
+
+    /// Returns the stamp that clients should send from now on.
+    pub(crate) fn get_published_stamp(&self) -> Option<MembershipStamp> {
+        let version = self.get_format_version();
+        get_published_stamp(&self.machine.read_cluster(), version)
     }
 
     /// Stops this controller if `report`, or the ID of `peer`, shows that its disk is old. Otherwise
@@ -401,6 +424,7 @@ mod tests {
             cluster_id: Some(7),
             settled_count,
             max_controller_id: 3,
+            newest_member: None,
         };
         let build_report = |count| MembershipReport {
             upper_bound: Some(build_stamp(count)),

@@ -53,7 +53,17 @@ impl ClusterState {
             cluster_id: Some(self.cluster_id),
             settled_count: max_id.0.saturating_sub(pending_count as u64),
             max_controller_id: max_id.0,
+            newest_member: membership.nodes().map(|(id, member)| (id.0, member.join_key)).max(),
         }
+    }
+
+    /// Returns whether this state has issued the ID of the newest member of `stamp` to another
+    /// controller, so that one of the two is from a fork.
+    pub fn contradicts_stamp(&self, stamp: &MembershipStamp) -> bool {
+        let Some((id, join_key)) = stamp.newest_member else { return false };
+        let member = self.membership.get_node(&ControllerId(id));
+        let own_key = member.map(|it| it.join_key).or_else(|| self.history.find_join_key(id));
+        stamp.cluster_id == Some(self.cluster_id) && own_key.is_some_and(|key| key != join_key)
     }
 }
 

@@ -14,7 +14,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, ServerState};
 
 use super::messages::{Request, Response, STATUS_TIMEOUT};
-use super::planning::{describe_cluster_at, get_published_stamp, is_in_last_fraction};
+use super::planning::{describe_cluster_at, is_in_last_fraction};
 use super::replica::{RecoveryPhase, Replica, get_leader_silence};
 use super::state_machine::StateMachine;
 use super::types::{ControllerId, LogId, StoredMembership, is_joint, to_unix_ms};
@@ -117,11 +117,7 @@ impl Replica {
             leader,
             is_healthy,
             controllers,
-            membership: get_published_stamp(
-                &self.machine.read_cluster(),
-                self.get_format_version(),
-            )
-            .map(|stamp| stamp.to_string()),
+            membership: self.get_published_stamp().map(|stamp| stamp.to_string()),
             authority: installed,
             trust_anchors: anchors.iter().map(|anchor| STANDARD.encode(anchor)).collect(),
             warnings,

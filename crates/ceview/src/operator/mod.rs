@@ -4,6 +4,7 @@ pub mod change_text;
 pub mod confirmation;
 pub mod format;
 pub mod input;
+pub mod membership_cache;
 pub mod old_addresses_text;
 pub mod policy_cache;
 pub mod preview_text;

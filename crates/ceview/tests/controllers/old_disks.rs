@@ -99,13 +99,7 @@ fn a_fork_admits_no_node_and_refuses_no_token_of_the_grown_cluster() {
         cluster.grow_to(3);
         (cluster, old_config)
     };
-    let agent = start_live_agent(&cluster, "truck", "");
-    let address = format!("{}:", cluster.get_ip(2)).into_bytes();
-    wait_until("the node has stored the controllers", || {
-        let bytes = std::fs::read(cluster.get_path("truck/nodes.redb")).ok()?;
-        bytes.windows(address.len()).any(|window| window == address).then_some(())
-    });
-    stop_agent(agent);
+    run_agent_until_it_stores_address(&cluster, "truck", 2);
     let token = cluster.run("token create --tag tag:gateway");
     cluster.kill(&[0, 1, 2]);
     start_from_old_image(&mut cluster, 0);
@@ -122,6 +116,75 @@ fn a_fork_admits_no_node_and_refuses_no_token_of_the_grown_cluster() {
     for (name, _) in &agents {
         wait_until("the node forwards", || is_forwarding(&cluster, name).then_some(()));
     }
+}
+
+fn run_agent_until_it_stores_address(cluster: &Cluster, name: &str, machine: usize) {
+    let agent = start_live_agent(cluster, name, "");
+    let address = format!("{}:", cluster.get_ip(machine)).into_bytes();
+    wait_until("the node has stored the controllers", || {
+        let bytes = std::fs::read(cluster.get_path(&format!("{name}/nodes.redb"))).ok()?;
+        bytes.windows(address.len()).any(|window| window == address).then_some(())
+    });
+    stop_agent(agent);
+}
+
+/// Starts machine 0 from its old image, and grows that fork to three voters with machines 3 and 4.
+fn start_grown_fork(cluster: &mut Cluster, old_config: &Config) {
+    start_from_old_image(cluster, 0);
+    wait_for_fork(cluster, old_config);
+    old_config.save(&cluster.get_path("fork.toml")).unwrap();
+    for machine in 3..5 {
+        cluster.create(machine, "join --config fork.toml");
+        cluster.spawn(machine);
+    }
+    cluster.run("controller status --wait --timeout 60s --config fork.toml");
+}
+
+#[test]
+fn a_fork_that_has_grown_refuses_the_operators_and_nodes_of_the_original_cluster() {
+    let mut cluster = Cluster::start(1);
+    let (names, old_config) = (["truck", "dock"], cluster.load_config());
+    for name in names {
+        let token = cluster.run("token create --tag tag:gateway");
+        stop_agent(start_live_agent(&cluster, name, &format!("--token {token}")));
+    }
+    cluster.kill(&[0]);
+    copy_directory(&cluster.get_data_directory(0), &cluster.get_path("old-0"));
+    // The first clients know as many IDs as the fork will have, and the second ones know more.
+    cluster.grow_to(3);
+    cluster.run("controller refresh-config");
+    let first_config = cluster.load_config();
+    run_agent_until_it_stores_address(&cluster, "truck", 2);
+    cluster.create(5, "join --non-voting");
+    run_agent_until_it_stores_address(&cluster, "dock", 5);
+    cluster.kill(&[0, 1, 2]);
+    start_grown_fork(&mut cluster, &old_config);
+
+    let _agents = names.map(|name| spawn_agent(&cluster, name, ""));
+    for config in [first_config, cluster.load_config()] {
+        let client = Client::new(&config).unwrap().with_timeout(SHORT_TIMEOUT / 2);
+        let error = cluster.runtime.block_on(client.get_policy()).unwrap_err();
+        assert!(error.to_string().contains("lacks membership="), "{error}");
+        cluster.try_save_policy(&client, build_policy(2)).unwrap_err();
+    }
+    for name in names {
+        assert!(!is_forwarding(&cluster, name), "name={name} has a lease from the fork");
+    }
+}
+
+#[test]
+fn an_isolated_image_refuses_an_old_operator_file_that_the_grown_cluster_has_answered() {
+    let (mut cluster, old_config) = grow_cluster(1, 3);
+    old_config.save(&cluster.get_path("old.toml")).unwrap();
+    cluster.run("node list --config old.toml");
+    let client = Client::new(&old_config).unwrap();
+    cluster.try_save_policy(&client, build_policy(2)).unwrap();
+    cluster.kill(&[0, 1, 2]);
+    start_from_old_image(&mut cluster, 0);
+    wait_for_fork(&cluster, &old_config);
+
+    cluster.assert_fails("policy get --config old.toml --timeout 2s", 1, "lacks membership=");
+    cluster.runtime.block_on(client.with_timeout(SHORT_TIMEOUT).get_policy()).unwrap_err();
 }
 
 pub fn spawn_agent(cluster: &Cluster, name: &str, options: &str) -> Agent {
@@ -313,14 +376,8 @@ fn a_fork_that_has_grown_exchanges_no_entry_with_the_original_cluster() {
         |cluster: &Cluster, signal| (1..3).for_each(|machine| cluster.send_signal(machine, signal));
     cluster.kill(&[0]);
     signal_originals(&cluster, rustix::process::Signal::STOP);
-    start_from_old_image(&mut cluster, 0);
-    let fork_client = wait_for_fork(&cluster, &old_config);
-    old_config.save(&cluster.get_path("fork.toml")).unwrap();
-    for machine in 3..5 {
-        cluster.create(machine, "join --config fork.toml");
-        cluster.spawn(machine);
-    }
-    cluster.run("controller status --wait --timeout 60s --config fork.toml");
+    start_grown_fork(&mut cluster, &old_config);
+    let fork_client = Client::new(&old_config).unwrap();
     cluster.try_save_policy(&fork_client, build_policy(2)).unwrap();
 
     signal_originals(&cluster, rustix::process::Signal::CONT);
@@ -328,7 +385,14 @@ fn a_fork_that_has_grown_exchanges_no_entry_with_the_original_cluster() {
     cluster.save_policy(&[1, 2], 3);
     let status = cluster.runtime.block_on(cluster.connect(&[1]).get_cluster_status()).unwrap();
     assert_eq!(status.controllers[0].role, ControllerRole::Unreachable);
-    cluster.assert_policy(&[0, 3, 4], 2);
+    let fork_config = Config::load(&cluster.get_path("fork.toml")).unwrap();
+    assert_eq!(fork_config.controllers.len(), 3);
+    for address in &fork_config.controllers {
+        let mut config = fork_config.clone();
+        config.controllers = vec![address.clone()];
+        let policy = cluster.runtime.block_on(Client::new(&config).unwrap().get_policy());
+        assert_eq!(policy.unwrap().text, build_policy(2), "address={address}");
+    }
     // Controller 1 belongs to the fork, so it gives controller 2 no majority.
     cluster.kill(&[2, 3, 4]);
     let client = cluster.connect(&[1]).with_timeout(3 * SHORT_TIMEOUT);
@@ -420,6 +484,21 @@ fn an_isolated_image_gives_no_stale_read_to_an_operator_file_from_before_the_gro
     let (mut cluster, old_config) = grow_cluster(1, 3);
     cluster.kill(&[0, 1, 2]);
     start_from_old_image(&mut cluster, 0);
+    let policy = cluster.runtime.block_on(Client::new(&old_config).unwrap().get_policy());
+    assert!(policy.ok().is_none_or(|it| it.text == build_policy(1)), "a read lacks a saved change");
+}
+
+/// A known issue: the states of the two sides do not show which one is the original.
+#[test]
+#[should_panic(expected = "a read lacks a saved change")]
+fn a_grown_fork_gives_no_stale_read_once_the_original_cluster_reaches_it() {
+    let (mut cluster, old_config) = grow_cluster(1, 3);
+    cluster.kill(&[0, 1, 2]);
+    start_grown_fork(&mut cluster, &old_config);
+    cluster.spawn(1);
+    cluster.wait_for_status(1, 2, |status| {
+        status.blocked_reason.as_ref().is_some_and(|it| it.contains("different histories"))
+    });
     let policy = cluster.runtime.block_on(Client::new(&old_config).unwrap().get_policy());
     assert!(policy.ok().is_none_or(|it| it.text == build_policy(1)), "a read lacks a saved change");
 }

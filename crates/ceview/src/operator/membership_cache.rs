@@ -1,0 +1,34 @@
+//! Keeps the newest membership that a controller has named in a file beside the configuration, so
+//! that a configuration which nobody refreshes is also safe from an old disk (R20).
+
+use std::path::{Path, PathBuf};
+
+use ceview_api::{Client, Config};
+
+pub struct MembershipCache {
+    path: PathBuf,
+    /// Starts the file. A new token or `membership` in the configuration makes the file obsolete.
+    key: String,
+    loaded: Option<String>,
+}
+
+impl MembershipCache {
+    /// Gives `config` the cached membership. Returns `None` if `config_path` is not a regular file.
+    pub fn load(config_path: &Path, config: &mut Config) -> Option<Self> {
+        let path = config_path.is_file().then(|| config_path.with_added_extension("membership"))?;
+        let source = [&config.token, config.membership.as_deref().unwrap_or_default()].concat();
+        let key = format!("{} ", blake3::hash(source.as_bytes()));
+        let text = std::fs::read_to_string(&path).unwrap_or_default();
+        if let Some(membership) = text.strip_prefix(&key) {
+            config.membership = Some(membership.trim().into());
+        }
+        Some(Self { path, key, loaded: config.membership.clone() })
+    }
+
+    pub fn save(self, client: &Client) -> std::io::Result<()> {
+        let later = client.get_membership().filter(|it| Some(it) != self.loaded.as_ref());
+        later.map_or(Ok(()), |membership| {
+            ceview_proto::write_secret_file(&self.path, (self.key + &membership + "\n").as_bytes())
+        })
+    }
+}
