@@ -229,9 +229,12 @@ impl Replica {
             false => self.fetch_probe(id).await.ok().map(|response| response.report),
         };
         let voters = Vec::from_iter(self.get_membership().voter_ids().filter(|&id| id != self.id));
+        // After a recovery with later voters, the log can end at an earlier time as it catches up.
+        let is_replaying =
+            self.rollback.recovery.get().is_some_and(|it| !it.0.lacks_membership(&missing));
         // Release 0.3.0 names no cluster in a report, and has no history.
         let mut verdict = Ok(None);
-        if !voters.is_empty() && missing.cluster_id.is_some() {
+        if (is_replaying || !voters.is_empty()) && missing.cluster_id.is_some() {
             verdict = self.compare_histories(missing, peer, peer_report).await;
             if matches!(verdict, Ok(None)) && self.rollback.recovery.initialized() {
                 return verdict;
@@ -241,7 +244,9 @@ impl Replica {
         if !self.lacks_membership(&missing) {
             return Ok(None);
         }
-        if reports.iter().all(|it| it.is_some_and(|it| it.lacks_membership(&missing))) {
+        if !is_replaying
+            && reports.iter().all(|it| it.is_some_and(|it| it.lacks_membership(&missing)))
+        {
             return Ok(Some(RollbackVerdict::DiscardState { missing, is_certain: true }));
         }
         // A snapshot from a voter of release 0.3.0 explains a short history.

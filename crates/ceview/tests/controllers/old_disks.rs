@@ -460,6 +460,31 @@ fn a_forked_voter_discards_its_log_although_the_other_voter_is_unreachable() {
 }
 
 #[test]
+fn a_recovered_voter_keeps_its_state_while_it_replays_a_time_as_the_only_voter() {
+    let (mut cluster, _) = grow_cluster(3, 3);
+    for command in ["status --wait", "transfer-leader 1", "remove 2", "remove 3"] {
+        cluster.run(&format!("controller {command}"));
+    }
+    // The logs of the new controllers start at a snapshot in which controller 1 is the only voter.
+    for machine in 3..5 {
+        cluster.create(machine, "join");
+    }
+    (3..5).for_each(|machine| cluster.spawn(machine));
+    cluster.wait_until_healthy();
+    cluster.run("controller transfer-leader 4");
+    cluster.save_policy(&[3], 2);
+    cluster.kill(&[0]);
+    start_from_old_image(&mut cluster, 0);
+    let is_stopped = || cluster.read_log(0).contains("before the cluster grew");
+    let client = cluster.connect(&[0]).with_timeout(SHORT_TIMEOUT);
+    wait_until("controller 1 has caught up or stopped", || {
+        (is_stopped() || cluster.runtime.block_on(client.get_policy()).is_ok()).then_some(())
+    });
+    assert!(!is_stopped(), "it took itself for a fork");
+    cluster.assert_policy(&[0], 2);
+}
+
+#[test]
 fn a_restored_cluster_refuses_a_token_of_the_lost_history_for_good() {
     let mut cluster = Cluster::start(1);
     cluster.run("controller backup backup");
