@@ -65,6 +65,9 @@ pub(crate) struct Renumber {
     /// The last wave left out nodes that were ready to switch. The next entry continues with them.
     #[serde(with = "ceview_model::encoding::added")]
     has_due_wave: bool,
+    /// It started before state version 5, which could turn a part of the old range into all of the new one.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub may_have_widened_rules: bool,
 }
 
 impl Renumber {
@@ -103,6 +106,7 @@ impl Renumber {
             services: BoundServices::default(),
             reverted: RoaringBitmap::new(),
             has_due_wave: false,
+            may_have_widened_rules: false,
             participants,
             accept: common.generations.get_next_generation(),
             waves: Vec::new(),
@@ -181,6 +185,12 @@ impl Renumber {
     /// Gives a drain that has started the `current` duration in place of the `previous` one.
     pub fn resize_drain(&mut self, previous: Duration, current: Duration) {
         self.drain_ends_at = self.drain_ends_at.map(|ends_at| ends_at + current - previous);
+    }
+
+    /// Also restarts a drain, because version 4 kept neither its start nor a later setting.
+    pub fn upgrade_to_version_5(&mut self, common: &Common) {
+        self.may_have_widened_rules = true;
+        self.drain_ends_at = self.drain_ends_at.map(|_| common.now() + common.settings.drain);
     }
 
     /// Adds the move of a new node.

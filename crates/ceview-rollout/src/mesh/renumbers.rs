@@ -110,6 +110,7 @@ impl Mesh {
         };
         self.get_open_renumber().validate_abort(&self.common)?;
         self.validate_reversed_literals(&plan, origin)?;
+        self.validate_reversed_range(&plan, origin)?;
         let plan = Arc::new(plan);
         let policies = self.translate_policies(&plan, id, "abort the renumber", origin)?;
         let renumber = self.renumber.as_mut().expect("an open renumber has state");
@@ -143,6 +144,29 @@ impl Mesh {
                 return Err(Refusal::conflict(message)
                     .with_help("remove that address from the policy, and try again"));
             }
+        }
+        Ok(())
+    }
+
+    /// Refuses an abort that would rewrite the whole range to a larger one, if that literal may have
+    /// been only a part of the larger one (R10).
+    fn validate_reversed_range(&self, plan: &AddressPlan, origin: &Request) -> Result<(), Refusal> {
+        let (before, after) = (plan.old_range, plan.new_range);
+        if self.get_open_renumber().may_have_widened_rules
+            && before.prefix_len() > after.prefix_len()
+            && origin
+                .translation
+                .as_ref()
+                .is_some_and(|it| it.networks.get(&before) == Some(&after))
+        {
+            let message = format!(
+                "the abort would rewrite {before} to all of {after}, and release 0.3.0 may have \
+                 made it from only a part of that"
+            );
+            let help = format!(
+                "replace {before} in the policy by its two halves or by `*`, and try again"
+            );
+            return Err(Refusal::conflict(message).with_help(help));
         }
         Ok(())
     }

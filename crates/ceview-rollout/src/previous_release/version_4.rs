@@ -1,6 +1,7 @@
 //! State version 4, that of release 0.3.0, and the upgrade from it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ceview_model::Capability;
 
@@ -31,6 +32,15 @@ impl Mesh {
                 now,
                 &self.common.settings,
             );
+        }
+        // Version 4 suspected no node after a restore, whose time only the epoch records.
+        if let epoch @ 1.. = self.head().epoch {
+            let age =
+                Duration::from_secs((self.common.clock.unix_ms() / 1000).saturating_sub(epoch));
+            self.common.members.suspect_lost_nodes(now - age, &self.common.settings);
+        }
+        if let Some(renumber) = &mut self.renumber {
+            renumber.upgrade_to_version_5(&self.common);
         }
         // Version 4 stored its default, which cannot be told from an operator's choice.
         Arc::make_mut(&mut self.common.settings).is_overlapping = false;

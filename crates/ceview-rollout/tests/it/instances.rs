@@ -404,6 +404,23 @@ fn removal_after_a_restore_waits_for_the_nodes_that_the_backup_may_lack() {
 }
 
 #[test]
+fn upgrade_suspects_the_lost_nodes_of_a_restore_until_their_leases_have_ended() {
+    for (age, expected) in [(LEASE / 3, false), (2 * LEASE, true)] {
+        let mut fleet = build_site();
+        fleet.run_for(SETTLE_TIME);
+        fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+        ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
+        ["scanner", "server"].iter().for_each(|name| fleet.load_snapshot(name));
+        fleet.run_for(age);
+        fleet.operate(Action::UpgradeToVersion5).unwrap();
+        let id = fleet.apply_grants(&KEEP_HTTPS);
+        assert_eq!(is_complete_after(&mut fleet, id, SETTLE_TIME), expected, "age={age:?}");
+        assert!(is_complete_after(&mut fleet, id, LEASE * 3 / 4));
+    }
+}
+
+#[test]
 fn removal_waits_for_a_stored_lease_after_an_acknowledgement_or_a_confirm_down() {
     let remedies: [fn(&mut Fleet); 3] = [
         |fleet| confirm_down(fleet, "server~earlier"),

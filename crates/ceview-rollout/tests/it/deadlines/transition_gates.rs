@@ -114,6 +114,19 @@ fn dropped_peerings_do_not_restart_the_drain() {
 }
 
 #[test]
+fn a_drain_follows_a_setting_from_before_the_upgrade() {
+    let mut fleet = Fleet::new_site();
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+    fleet.edit_settings(|settings| settings.drain = 5 * SECOND);
+    let id = start_renumber(&mut fleet, |_| {});
+    fleet.run_for(2 * SECOND);
+    fleet.edit_settings(|settings| settings.drain = 3600 * SECOND);
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    fleet.run_for(10 * SECOND);
+    assert_eq!(fleet.get_state(id), ChangeState::Enforced);
+}
+
+#[test]
 fn a_running_drain_follows_the_setting() {
     let mut fleet = Fleet::new_site();
     let id = start_renumber(&mut fleet, |_| {});

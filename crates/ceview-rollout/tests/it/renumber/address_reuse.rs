@@ -63,6 +63,24 @@ fn no_translation_turns_a_part_of_the_range_into_all_of_it() {
 }
 
 #[test]
+fn an_abort_widens_no_rule_that_may_have_named_a_subnet_before_the_upgrade() {
+    for is_upgraded in [false, true] {
+        let mut fleet = Fleet::new_site();
+        fleet.apply_grants(&[(OLD_RANGE, "tag:server", "*")]);
+        let id = start_staged(&mut fleet, "100.64.0.0/24", &[]);
+        if is_upgraded {
+            // Release 0.3.0 has the same state after a rule for 10.10.0.0/24.
+            fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+            fleet.operate(Action::UpgradeToVersion5).unwrap();
+            let refusal = fleet.operate(Action::Abort(id)).unwrap_err();
+            assert!(refusal.message.contains("all of 10.10.0.0/16"), "{refusal:?}");
+            fleet.apply_grants(&[("100.64.0.0/25", "tag:server", "*")]);
+        }
+        fleet.submit(Action::Abort(id));
+    }
+}
+
+#[test]
 fn an_open_move_keeps_both_addresses_of_a_removed_node() {
     let mut fleet = Fleet::with_range("10.10.0.0/30", &["admin"]);
     let id = start_staged(&mut fleet, "10.10.0.0/30", &[("admin", "10.10.0.2")]);

@@ -1,0 +1,16 @@
+# Fixed bugs returned for state that was open at the upgrade
+
+**Found by.** A model tester, who ran the regression tests with an upgrade from 0.3.0 just before their last write.
+
+| symptom | cause | fix | cost |
+|---|---|---|---|
+| After a restore by 0.3.0, a removal was `complete` while lost nodes carried it | only a restore suspected them | the upgrade does, from the time in the epoch | removals wait for the rest of that lease |
+| An abort widened a rule for a /24 to the /16 | 0.3.0 had rewritten it to the whole new range, which version 5 refuses | the abort of such a renumber refuses to rewrite the whole range to a larger one | also refused if the rule did name the whole range: edit the policy first |
+| Addresses were retired before a `drain` that 0.3.0 had raised | the upgrade kept the drain's end | the upgrade restarts the drain | up to one `drain` |
+
+**Tests.** `upgrade_suspects_the_lost_nodes_of_a_restore_until_their_leases_have_ended`,
+`an_abort_widens_no_rule_that_may_have_named_a_subnet_before_the_upgrade` and `a_drain_follows_a_setting_from_before_the_upgrade`.
+
+**Limits and rejected ideas.** The age of the restore comes from two wall clocks, because version 4 has no other record. Ignoring it
+would hold the removals of every mesh that was ever restored. A listener hold that 0.3.0 has dropped, and an address that it gave to
+a node that enrolled during a renumber, leave nothing to repair from. The changelog says to finish renumbers first.
