@@ -13,5 +13,11 @@ Test: `only_a_new_token_makes_a_node_trust_a_retired_authority_again`.
 Cost: one more file in the data directory. The start that creates it counts its token as seen, so an agent that is upgraded only
 after such a restore needs a second token. An old token that the agent has never seen counts as new.
 
-Open: if the restore also has only new addresses, the node cannot tell its token from that of another cluster, and must be replaced. The test
-`a_new_token_makes_a_node_trust_a_retired_authority_at_a_new_address` is expected to fail.
+At first this needed one old address, because a token with only new ones could be another mesh's. Its controllers would reject the
+node, and after a restore of their own would stop it for good. Now every new token adds its anchors. If it lists no known controller,
+the node ignores rejections from addresses outside its list, until a controller that knows its key has sent a new description.
+Remembering retired anchors instead would miss a node that was offline for an authority's whole life, and agents of 0.3.0.
+
+Tests: `a_new_token_makes_a_node_trust_a_retired_authority_at_a_new_address` and
+`the_token_of_another_restored_cluster_does_not_stop_an_enrolled_node`. The cost is one added field in `nodes.redb`. A node that such
+a restore lacks or has revoked keeps its lease, as it did while it could not connect.

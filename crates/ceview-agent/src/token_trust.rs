@@ -35,19 +35,20 @@ pub(crate) async fn trust_new_token(host: &Host, token: Option<&str>) -> anyhow:
         if image.0.checkpoint.is_some()
             && let Some(cluster) = add_trust_anchors(&image.0.header.cluster, &token)
         {
-            image.0.header.cluster = Arc::new(cluster);
+            let header = &mut image.0.header;
+            header.has_unconfirmed_anchors |=
+                !token.controllers.iter().any(|it| cluster.controllers.contains(it));
+            header.cluster = Arc::new(cluster);
             host.import_disk(&name, image).await?;
         }
     }
     Ok(write_secret_file(&path, (seen_lines + &line).as_bytes())?)
 }
 
-/// Returns `None` if `cluster` has an anchor of `token`, or none of its controllers. Such a token
-/// may be another mesh's, whose controllers would reject the node.
+/// Returns `None` if `cluster` has an anchor of `token`.
 fn add_trust_anchors(cluster: &ClusterInfo, token: &EnrollmentToken) -> Option<ClusterInfo> {
-    let has_controller = token.controllers.iter().any(|it| cluster.controllers.contains(it));
     let has_anchor = token.trust_anchors.iter().any(|it| cluster.trust_anchors.contains(it));
-    (has_controller && !has_anchor).then(|| ClusterInfo {
+    (!has_anchor).then(|| ClusterInfo {
         // The lower version makes the next controller send its own description.
         version: cluster.version.saturating_sub(1),
         trust_anchors: [&cluster.trust_anchors[..], &token.trust_anchors].concat(),
@@ -81,11 +82,11 @@ mod tests {
     }
 
     #[test]
-    fn only_a_token_for_a_known_controller_adds_anchors() {
+    fn only_a_token_without_a_known_anchor_adds_anchors() {
         let EnrollmentToken { controllers, trust_anchors, .. } = build_token("one:7100", 1);
         let cluster = ClusterInfo { version: 5, controllers, trust_anchors, membership: None };
         assert_eq!(add_trust_anchors(&cluster, &build_token("one:7100", 1)), None);
-        assert_eq!(add_trust_anchors(&cluster, &build_token("other:7100", 2)), None);
+        assert_eq!(add_trust_anchors(&cluster, &build_token("other:7100", 1)), None);
         let extended = add_trust_anchors(&cluster, &build_token("one:7100", 2)).unwrap();
         assert_eq!((extended.version, extended.trust_anchors), (4, vec![vec![1], vec![2]]));
     }

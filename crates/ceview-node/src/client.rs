@@ -92,6 +92,7 @@ pub struct ControlClient {
     config: ClientConfig,
     state: Option<Checkpoint>,
     cluster: Arc<ClusterInfo>,
+    has_unconfirmed_anchors: bool,
     ranges: Arc<[Ipv4Net]>,
     lost_ranges: BTreeSet<Ipv4Net>,
     node_resolvers: BTreeSet<Ipv4Addr>,
@@ -143,6 +144,7 @@ impl ControlClient {
         Ok(Self {
             state: stored.checkpoint,
             cluster: stored.header.cluster,
+            has_unconfirmed_anchors: stored.header.has_unconfirmed_anchors,
             ranges: stored.header.ranges,
             min_epoch: stored.header.min_epoch,
             lock_id: LockId::default(),
@@ -306,6 +308,7 @@ impl ControlClient {
         Some(self.persistence.start_write(self.state.as_ref(), || Header {
             keys: self.key_ring.get_all().to_vec(),
             cluster: self.cluster.clone(),
+            has_unconfirmed_anchors: self.has_unconfirmed_anchors,
             ranges: self.ranges.clone(),
             min_epoch: self.min_epoch,
             lost_ranges: self.lost_ranges.clone(),
@@ -337,9 +340,15 @@ impl ControlClient {
     pub fn set_cluster(&mut self, cluster: Arc<ClusterInfo>) {
         let is_usable = !cluster.controllers.is_empty() && !cluster.trust_anchors.is_empty();
         if is_usable && self.cluster != cluster {
-            self.cluster = cluster;
+            (self.cluster, self.has_unconfirmed_anchors) = (cluster, false);
             self.persistence.mark_header_dirty();
         }
+    }
+
+    /// Returns whether the controller at `address` may be that of another mesh, whose rejection must
+    /// not stop the node.
+    pub(crate) fn is_controller_unconfirmed(&self, address: &String) -> bool {
+        self.has_unconfirmed_anchors && !self.cluster.controllers.contains(address)
     }
 
     /// Names the lock that keeps other processes out of the data directory.

@@ -41,6 +41,9 @@ pub struct Header {
     /// The machine's resolvers that are or were nodes.
     #[serde(with = "ceview_model::encoding::added")]
     pub node_resolvers: BTreeSet<Ipv4Addr>,
+    /// `cluster` also has the trust anchors of a token that may belong to another mesh.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub has_unconfirmed_anchors: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

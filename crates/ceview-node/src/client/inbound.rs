@@ -64,6 +64,8 @@ pub enum ClientError {
     ObsoleteController(SmolStr),
     #[error("refused a controller at epoch={epoch}, because a restored cluster has replaced it")]
     ReplacedController { epoch: u64 },
+    #[error("ignored the token's controller, which may belong to another mesh: {0}")]
+    UnconfirmedController(Rejection),
 }
 
 impl ControlClient {

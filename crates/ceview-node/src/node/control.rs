@@ -185,7 +185,16 @@ impl Node {
         self.update_forwarding(now, output);
         let was_established = self.client.is_established();
         let previous_cluster = Arc::as_ptr(self.client.cluster());
-        let result = self.client.handle_message(message);
+        let is_unconfirmed = |address| self.client.is_controller_unconfirmed(address);
+        let result = match message {
+            ControllerMessage::Reject(rejection)
+                if rejection != Rejection::Unavailable
+                    && self.link.get_controller().is_some_and(is_unconfirmed) =>
+            {
+                Err(ClientError::UnconfirmedController(rejection))
+            }
+            message => self.client.handle_message(message),
+        };
         match &result {
             Ok(event) => {
                 self.link.record_received(&self.client, kind, now.instant);

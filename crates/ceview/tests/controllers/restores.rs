@@ -130,9 +130,7 @@ fn a_node_that_the_lost_history_revoked_returns_from_another_endpoint() {
     assert_ne!(status["stop_reason"], "revoked", "the agent still takes itself for revoked");
 }
 
-/// A known issue: nothing tells such a token from that of another cluster.
 #[test]
-#[should_panic(expected = "not issued by this cluster's authority")]
 fn a_new_token_makes_a_node_trust_a_retired_authority_at_a_new_address() {
     let mut cluster = Cluster::start(1);
     let agent = Agent::enroll(&cluster);
@@ -149,4 +147,22 @@ fn a_new_token_makes_a_node_trust_a_retired_authority_at_a_new_address() {
         status["stop_reason"].is_null() || status["error"].to_string().contains("authority")
     });
     assert!(status["stop_reason"].is_null(), "{}", status["error"]);
+}
+
+#[test]
+fn the_token_of_another_restored_cluster_does_not_stop_an_enrolled_node() {
+    let mut cluster = Cluster::start(1);
+    drop(Agent::enroll(&cluster));
+    cluster.kill(&[0]);
+    let mut other = Cluster::new();
+    other.create(1, "init --range 10.10.0.0/16 --config first.toml");
+    other.create(0, "restore data-1 --accept-loss");
+    other.grow_to(1);
+    let token = other.run("token create --tag gateway");
+    let _agent = Agent::spawn(&cluster, &format!("--token {token}"));
+    wait_for_json(&cluster, "status --data-dir agent", |status| {
+        status["error"].to_string().contains("may belong to another mesh")
+    });
+    cluster.spawn(0);
+    wait_for_agent(&cluster);
 }
