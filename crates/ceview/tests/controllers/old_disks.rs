@@ -465,6 +465,7 @@ fn a_recovered_voter_keeps_its_state_while_it_replays_a_time_as_the_only_voter()
     for command in ["status --wait", "transfer-leader 1", "remove 2", "remove 3"] {
         cluster.run(&format!("controller {command}"));
     }
+    (1..3).for_each(|machine| assert_eq!(cluster.wait_for_exit(machine), Some(1)));
     // The logs of the new controllers start at a snapshot in which controller 1 is the only voter.
     for machine in 3..5 {
         cluster.create(machine, "join");
