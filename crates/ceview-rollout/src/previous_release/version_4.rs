@@ -23,16 +23,8 @@ impl Mesh {
         }
         self.upgrade_to_version_4(observer);
         self.common.version = FormatVersion::V5;
-        let (now, members) = (self.now(), &mut self.common.members);
-        for node_id in Vec::from_iter(members.iter_ids()) {
-            // Version 4 did not record from which generation a stored lease dates.
-            members.suspect_stored_lease(
-                node_id,
-                ceview_model::Generation(0),
-                now,
-                &self.common.settings,
-            );
-        }
+        let now = self.now();
+        self.common.members.suspect_unrecorded_stored_leases(now, &self.common.settings);
         // Version 4 suspected no node after a restore, whose time only the epoch records.
         if let epoch @ 1.. = self.head().epoch {
             let age =

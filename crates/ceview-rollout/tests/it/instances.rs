@@ -404,6 +404,19 @@ fn removal_after_a_restore_waits_for_the_nodes_that_the_backup_may_lack() {
 }
 
 #[test]
+fn upgrade_suspects_the_stored_lease_of_a_node_that_was_confirmed_down() {
+    let mut fleet = build_site();
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+    fleet.edit_settings(|it| it.offline_start_tags = ["tag:server".into()].into());
+    fleet.bring_online("server");
+    ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
+    confirm_down(&mut fleet, "server");
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    assert_only_completion_waits(&mut fleet, id);
+}
+
+#[test]
 fn upgrade_suspects_the_lost_nodes_of_a_restore_until_their_leases_have_ended() {
     for (age, expected) in [(LEASE / 3, false), (2 * LEASE, true)] {
         let mut fleet = build_site();

@@ -41,6 +41,19 @@ impl Members {
         }
     }
 
+    /// Suspects each disk that can hold a lease. Version 4 did not record from which generation it
+    /// dates, and kept no suspicion of a node that was confirmed down.
+    pub fn suspect_unrecorded_stored_leases(&mut self, now: ClusterTime, settings: &Settings) {
+        for node_id in Vec::from_iter(self.iter_ids()) {
+            let node = &self.nodes[node_id];
+            if now < node.lease.expires_at
+                && settings.get_lease_terms(&node.record.identity).allows_offline_start
+            {
+                suspect_instance(&mut self.nodes[node_id], Generation(0), now);
+            }
+        }
+    }
+
     /// Records that no copy or old disk of `node_id` from before now will run.
     pub fn end_suspected_instances(
         &mut self,
