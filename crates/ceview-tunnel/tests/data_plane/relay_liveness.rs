@@ -448,3 +448,25 @@ fn an_idle_node_is_reachable_after_its_site_stops_passing_udp() {
         }
     }
 }
+
+#[test]
+fn a_sender_without_udp_survives_the_loss_of_its_mappings_and_of_a_relay() {
+    let mut gaps = Vec::new();
+    for (is_metered, relay) in [false, true].into_iter().flat_map(|it| RELAYS.map(|r| (it, r))) {
+        let measure_gap = |phase| {
+            let network = &mut create_network(is_metered, block_udp);
+            let pairs = [(GATEWAY, SERVER)];
+            network.run_echoes(&pairs, millis(20), seconds(3) + millis(630) * phase, |_, _| {});
+            network.relays.remove(&relay);
+            // The second loss finds a connection to every running relay.
+            let measure_loss = |_| {
+                stall_streams(network);
+                network.run_echoes(&pairs, millis(20), seconds(5), |_, _| {}).max_gap
+            };
+            (0..2).map(measure_loss).max().unwrap()
+        };
+        gaps.push((0..20).map(measure_gap).max().unwrap());
+    }
+    println!("gaps={gaps:?}");
+    assert!(gaps.iter().all(|&gap| gap < MAX_GAP), "gaps={gaps:?}");
+}

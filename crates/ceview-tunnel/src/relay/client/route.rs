@@ -17,8 +17,8 @@ pub(super) const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(120);
 /// From this round on, a query also takes the routes that are worse than the current one. One lost
 /// datagram therefore costs no TLS handshake.
 const FALLBACK_ROUND: u32 = 2;
-/// A TLS connection is replaced by each round after this many first intervals in which
-/// a query is open and nothing arrives. That starts with the fourth round of a new query.
+/// A TLS connection is replaced after this many first intervals in which a query is open and nothing
+/// arrives, and by each later round.
 const RECONNECT_INTERVAL_COUNT: u32 = 5;
 /// A connection is closed if neither it nor a successor has answered for this long. The next dials
 /// also try the other address family.
@@ -52,6 +52,7 @@ struct Query {
     retries: Backoff,
     first_sent_at: Option<Instant>,
     last_sent_at: Option<Instant>,
+    has_requested_successor: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -179,12 +180,14 @@ impl RouteSelector {
         let Some(route) = route.filter(|&route| self.is_querying() || route < self.route) else {
             return false;
         };
-        if let Some(sent_at) = self.query.take().and_then(|query| query.first_sent_at) {
+        // The time of a TLS handshake or of an outage is no sample of the round trip.
+        let has_dialed = route == Route::Tls && !self.has_open_stream();
+        if let Some(sent_at) = self.query.take().and_then(|query| query.first_sent_at)
+            && !has_dialed
+        {
             let timeout = FIRST_QUERY_INTERVAL.max((now - sent_at) * 5 / 4);
             self.first_interval = timeout.min(MAX_URGENT_QUERY_INTERVAL / 2);
-            // The time of a TLS handshake or of an outage is no sample of the round trip.
-            let has_dialed = route == Route::Tls && !self.has_open_stream();
-            if !has_dialed && timeout <= MAX_URGENT_QUERY_INTERVAL {
+            if timeout <= MAX_URGENT_QUERY_INTERVAL {
                 self.answer_timeout = timeout;
             }
         }
@@ -226,6 +229,15 @@ impl RouteSelector {
         {
             query.retries.due_at = None;
         }
+        let silence_timeout =
+            RECONNECT_INTERVAL_COUNT * self.first_interval + options.backlog_delay;
+        if let (Stream::Open { heard_at }, Some(sent_at)) = (self.stream, query.first_sent_at)
+            && !query.has_requested_successor
+            && deadline.has_passed(heard_at.max(sent_at) + silence_timeout)
+        {
+            query.has_requested_successor = true;
+            output.replace_stream(self.stream_address);
+        }
         let round =
             query.retries.take_round(deadline, self.first_interval, options.max_query_interval);
         let Some(round) = round else { return };
@@ -233,8 +245,6 @@ impl RouteSelector {
         if query.last_sent_at.replace(now).is_none() {
             self.nonce = Some(generate_nonce());
         }
-        let silence_timeout =
-            RECONNECT_INTERVAL_COUNT * self.first_interval + options.backlog_delay;
         if let Stream::Connecting { since: at } | Stream::Open { heard_at: at } = self.stream {
             let silence = now - at.max(first_sent_at);
             if silence >= MAX_STREAM_SILENCE {
