@@ -6,6 +6,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
+use ceview_proto::BoundedStream;
 pub use ceview_proto::{SegmentSize, StreamStatistics};
 pub use ceview_tunnel::Transmit;
 use futures::future::BoxFuture;
@@ -97,7 +98,7 @@ impl Platform for OperatingSystem {
                 setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
                 socket.bind(SocketAddr::new(source, 0))?;
             }
-            Ok(Box::new(socket.connect(remote).await?) as Box<dyn ByteStream>)
+            Ok(Box::new(BoundedStream::new(socket.connect(remote).await?)) as Box<dyn ByteStream>)
         })
     }
 
@@ -120,6 +121,16 @@ impl StreamListener for TcpListener {
             stream.set_nodelay(true)?;
             Ok((Box::new(stream) as Box<dyn ByteStream>, source))
         })
+    }
+}
+
+impl ByteStream for BoundedStream {
+    fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.get_socket().get_local_address()
+    }
+
+    fn read_statistics(&self) -> io::Result<StreamStatistics> {
+        self.get_socket().read_statistics()
     }
 }
 

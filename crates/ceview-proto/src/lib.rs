@@ -5,6 +5,7 @@
 
 mod address_race;
 mod authority;
+mod bounded_stream;
 mod client_kind;
 mod file_lock;
 mod frame;
@@ -24,6 +25,7 @@ mod udp_listener;
 
 pub use address_race::{connect_any_address, interleave_families, is_no_route};
 pub use authority::{AuthorityError, CertificateAuthority, LeafKeyAlgorithm};
+pub use bounded_stream::BoundedStream;
 pub use client_kind::ClientKind;
 pub use file_lock::retry_while_locked;
 pub use frame::{FrameError, MessageStream, StreamEvent, encode_frame};

@@ -24,9 +24,9 @@ use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::stream_age::AgeFilter;
+use crate::stream_age::{AgeFilter, MAX_FRAME_AGE};
 use crate::tls::{self, ReplaceableCertificate};
-use crate::{HandshakeError, SegmentSize};
+use crate::{BoundedStream, HandshakeError, SegmentSize};
 
 pub(crate) const RELAY_PROTOCOL: &str = "ceview-relay/1";
 
@@ -41,10 +41,17 @@ pub const MAX_UNSENT_BYTES: u32 = 8 << 10;
 
 /// A frame that has waited this long is dropped, so that the flows inside a slow connection see loss.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+/// Frames up to this size hold acknowledgements, short requests, handshakes and probes. They outlive
+/// [`MAX_QUEUE_DELAY`], so that a transfer which saturates the connection causes them no loss.
+const MAX_SMALL_FRAME_SIZE: usize = 320;
+/// Leaves half of each write to the current frames.
+const MAX_EXPIRED_BYTES: usize = MAX_UNSENT_BYTES as usize / 2;
 /// Stale frames are discarded only if a current one follows within this time. Otherwise the delay is
 /// the link's, and discarding behind that would shorten no queue.
 const STALE_FRAME_HOLD_TIME: Duration = Duration::from_millis(250);
 const MAX_QUEUE_LENGTH: usize = 512;
+/// Only small frames take these further entries.
+const SMALL_FRAME_QUEUE_LENGTH: usize = 64;
 /// Each queue may hold this many frames. Further ones count against [`SHARED_CAPACITY`].
 const RESERVED_QUEUE_LENGTH: usize = 16;
 /// Bounds the frames that all stalled connections of a process hold.
@@ -63,8 +70,9 @@ impl RelayAcceptor {
     }
 
     /// The caller applies a timeout.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<RelayStream<TcpStream>> {
-        let mut stream = Box::new(TlsStream::from(self.0.accept(socket).await?));
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<RelayStream<BoundedStream>> {
+        let mut stream =
+            Box::new(TlsStream::from(self.0.accept(BoundedStream::new(socket)).await?));
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         stream.write_u64(unix_time.as_millis() as u64).await?;
         stream.flush().await?;
@@ -203,7 +211,7 @@ pub struct FrameQueue {
 }
 
 pub fn create_frame_queue() -> (FrameSender, FrameQueue) {
-    let (sender, rest) = mpsc::channel(MAX_QUEUE_LENGTH);
+    let (sender, rest) = mpsc::channel(MAX_QUEUE_LENGTH + SMALL_FRAME_QUEUE_LENGTH);
     (FrameSender(sender), FrameQueue { first: None, rest })
 }
 
@@ -215,7 +223,11 @@ impl FrameSender {
 
     /// Queues `frame` without waiting. Returns false if it was dropped.
     pub fn send_frame(&self, frame: &[u8]) -> bool {
-        let needs_permit = MAX_QUEUE_LENGTH - self.0.capacity() >= RESERVED_QUEUE_LENGTH;
+        let length = self.0.max_capacity() - self.0.capacity();
+        if length >= MAX_QUEUE_LENGTH && frame.len() > MAX_SMALL_FRAME_SIZE {
+            return false;
+        }
+        let needs_permit = length >= RESERVED_QUEUE_LENGTH;
         let Ok(_permit) = needs_permit.then(|| SHARED_CAPACITY.try_acquire()).transpose() else {
             return false;
         };
@@ -235,20 +247,30 @@ impl FrameQueue {
         self.first.is_some()
     }
 
-    /// Drops the frames that have waited for [`MAX_QUEUE_DELAY`].
-    fn remove_expired(&mut self) {
-        let mut frames = std::iter::from_fn(|| self.pop_frame());
-        self.first = frames.find(|frame| frame.queued_at.elapsed() < MAX_QUEUE_DELAY);
+    /// Removes the frames that have waited for [`MAX_QUEUE_DELAY`], and appends small ones to `batch`.
+    fn take_expired(&mut self, batch: &mut Vec<u8>) {
+        while let Some(frame) = self.pop_frame() {
+            let (age, size) = (frame.queued_at.elapsed(), frame.bytes.len());
+            if age < MAX_QUEUE_DELAY {
+                return self.first = Some(frame);
+            }
+            if size <= MAX_SMALL_FRAME_SIZE
+                && age < MAX_FRAME_AGE
+                && batch.len() < MAX_EXPIRED_BYTES
+            {
+                append_frame(batch, &frame.bytes);
+            }
+        }
     }
 
     /// Encodes the next frames. The time before `connected_at` does not count as delay.
     fn take_batch(&mut self, connected_at: Instant, has_timestamp: bool) -> Vec<u8> {
-        if connected_at.elapsed() >= MAX_QUEUE_DELAY {
-            self.remove_expired();
-        }
         let mut batch = Vec::new();
         if has_timestamp {
             append_frame(&mut batch, &(read_boot_time().as_millis() as u32).to_be_bytes());
+        }
+        if connected_at.elapsed() >= MAX_QUEUE_DELAY {
+            self.take_expired(&mut batch);
         }
         while batch.len() < MAX_UNSENT_BYTES as usize
             && let Some(frame) = self.pop_frame()
@@ -266,4 +288,46 @@ impl FrameQueue {
 fn append_frame(batch: &mut Vec<u8>, frame: &[u8]) {
     batch.extend((frame.len() as u16).to_be_bytes());
     batch.extend_from_slice(frame);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the sizes of the frames in the next write, if each queued one has this size and age.
+    fn list_written_sizes(frames: impl IntoIterator<Item = (usize, Duration)>) -> Vec<usize> {
+        let (sender, mut queue) = create_frame_queue();
+        for (size, age) in frames {
+            let (bytes, queued_at) = (vec![0; size].into(), Instant::now() - age);
+            assert!(sender.0.try_send(QueuedFrame { bytes, queued_at, _permit: None }).is_ok());
+        }
+        let batch = queue.take_batch(Instant::now() - MAX_FRAME_AGE, false);
+        let mut rest = &batch[..];
+        let take_size = || {
+            let size = usize::from(u16::from_be_bytes(*rest.first_chunk()?));
+            rest = &rest[2 + size..];
+            Some(size)
+        };
+        std::iter::from_fn(take_size).collect()
+    }
+
+    #[test]
+    fn small_frames_outlive_the_large_ones_of_a_saturated_connection() {
+        let (expired, current) = (MAX_QUEUE_DELAY, Duration::ZERO);
+        let frames = [(90, MAX_FRAME_AGE), (1300, expired), (100, expired), (1301, current)];
+        assert_eq!(list_written_sizes(frames), [100, 1301]);
+    }
+
+    #[test]
+    fn a_flood_of_small_frames_leaves_room_for_large_ones() {
+        let flood = [(100, MAX_QUEUE_DELAY); 500].into_iter();
+        assert_eq!(list_written_sizes(flood.chain([(1300, Duration::ZERO)])).last(), Some(&1300));
+    }
+
+    #[test]
+    fn a_queue_that_large_frames_have_filled_takes_a_small_one() {
+        let (sender, _queue) = create_frame_queue();
+        while sender.send_frame(&[0; 1300]) {}
+        assert!(sender.send_frame(&[0; 100]));
+    }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// A frame that is this much later than those of an empty connection is stale.
-const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
+pub(crate) const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
 /// The sender's clock may be slow by one part in this many.
 const DRIFT_DIVISOR: u32 = 1000;
 

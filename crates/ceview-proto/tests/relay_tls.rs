@@ -25,7 +25,7 @@ async fn connect_sockets() -> (TcpStream, TcpStream) {
     (client, listener.accept().await.unwrap().0)
 }
 
-async fn connect_raw_client() -> (TlsStream<TcpStream>, RelayStream<TcpStream>) {
+async fn connect_raw_client() -> (TlsStream<TcpStream>, RelayStream<BoundedStream>) {
     let ((acceptor, anchors), (client, server)) =
         (build_acceptor(SystemTime::now()), connect_sockets().await);
     let config = tls::build_client_config(&anchors, "ceview-relay/1").unwrap();

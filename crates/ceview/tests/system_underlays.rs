@@ -118,6 +118,39 @@ fn relayed_traffic_passes_a_path_that_drops_full_segments_in_one_direction() {
     }
 }
 
+/// An open bug: `journal/bugs/saturated-relay-connection.md`.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "an echo exceeds the limit")]
+fn a_saturated_link_without_udp_delays_no_other_connection_beyond_the_limit() {
+    let (cluster, _controllers) = start_controllers(3);
+    let site = Site::create(1, SYMMETRIC);
+    site.block_udp();
+    let _agents = start_agents(&cluster, &Namespace::open_current(), &site, &[]);
+    let mut connection = TcpStream::connect(FORWARD_ADDRESS).unwrap();
+    exchange_echo(&connection).unwrap();
+    // Each direction queues 0.5 s.
+    let shaper = "root tbf rate 128kbit burst 1600 limit 8000";
+    let script = format!("tc qdisc add dev wan {shaper}\ntc qdisc add dev lan {shaper}");
+    site.router.run(|| run_script(&script));
+    for _ in 0..2 {
+        let mut sink = TcpStream::connect(FORWARD_ADDRESS).unwrap();
+        let mut source = sink.try_clone().unwrap();
+        std::thread::spawn(move || while sink.write_all(&[0; 8192]).is_ok() {});
+        std::thread::spawn(move || std::io::copy(&mut source, &mut std::io::sink()));
+    }
+    connection.set_read_timeout(Some(MAX_GAP)).unwrap();
+    let started_at = Instant::now();
+    while started_at.elapsed() < Duration::from_secs(120) {
+        connection.write_all(&[0]).unwrap();
+        let result = connection.read_exact(&mut [0]);
+        let is_late =
+            matches!(&result, Err(error) if error.kind() == std::io::ErrorKind::WouldBlock);
+        assert!(!is_late, "an echo exceeds the limit at elapsed={:?}", started_at.elapsed());
+        result.unwrap();
+    }
+}
+
 #[tokio::test]
 #[ignore = "needs root and iproute2"]
 async fn datagrams_for_absent_hosts_leave_the_tunnel_socket_usable() {

@@ -1,0 +1,42 @@
+# A saturated relay connection pauses other flows
+
+**Found by** a model tester.
+
+**Symptom.** A node without UDP had a link of 128 kbit/s that other traffic saturated. A TCP connection with short requests paused for
+26 s.
+
+**Causes.**
+
+1. Every 0.5 s or more, the queue dropped all frames that had expired, with the requests, acknowledgements and probes among them. The
+   connection's retransmission timeout doubled with each loss.
+2. `TCP_NOTSENT_LOWAT` did not bound the backlog. Linux checks it only for a new buffer, and appends up to 64 KiB to the last one. A relay's
+   socket held 88 kB, or 5 s.
+3. A backlog looks like a failed relay. The tunnel moves, and the link then carries a backlog from each relay. Each loss in one of those
+   connections holds its frames back for a round trip of over 1 s.
+
+**Fix.** Frames of up to 320 bytes expire after 2 s, may take half of a write, and have 64 more entries in the queue. Their order stays.
+Writes end with `MSG_EOR` once in 2 KiB.
+
+The table has the longest echo in seconds, in runs of 60 s with three controllers, on a busy machine. The link queued 1 s.
+
+| other traffic | before, two runs | after, one run | over UDP, one run |
+|---|---|---|---|
+| one upload | 3.8 to 6.0 | 2.5 | 2.0 |
+| four uploads | 12 to 23 | 2.9 | 2.8 |
+| 200 kbit/s of UDP, outbound | 28 to over 40 | 9.7 | 14 |
+| one download | 4.1 to 4.7 | 6.7 | 1.2 |
+| four downloads | 11 to 36 | 12 | 2.5 |
+| 200 kbit/s of UDP, inbound | 37 to 38 | 12 | 2.6 |
+
+**Still open.** The third cause remains, so `a_saturated_link_without_udp_delays_no_other_connection_beyond_the_limit` is expected to
+fail. With UDP, the same test saw no late echo in 40 s.
+
+**Failed attempts.** A tunnel ignored probes through another relay while its own had delivered within 400 ms, and answered them on its own
+relay first. In downloads it still moved 12 to 29 times a minute, with pauses of up to 22 s, because the stalls last longer than that. A
+longer preference would delay the failover from a failed relay beyond 2 s. Neither change was kept.
+
+**Tests.** In `ceview-proto`, these failed without the fix: `small_frames_outlive_the_large_ones_of_a_saturated_connection`,
+`a_queue_that_large_frames_have_filled_takes_a_small_one` and `a_stalled_connection_holds_few_unsent_bytes`.
+
+**Cost.** A backlog has up to one partly filled segment for each 2 KiB, also on an agent's other connections. The rate on a fast link was
+not measured.
