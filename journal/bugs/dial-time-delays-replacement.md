@@ -10,6 +10,10 @@ from the first query, whose time included the fallback and the TLS handshake. Th
 
 **Fix.** An answer that needed a dial is no sample, and the first replacement has its own timer. The gap is now 1.7 s.
 
+**Limits.** On real processes and a busy machine, a controller's power loss together with the loss of the sender's mappings cost 1.7 s
+instead of 2.1 s. When the receiver lost its mappings too, 15 s after another controller had returned from a power loss, two of
+six flows paused for 2.3 and 2.4 s. That was not traced.
+
 **Failed attempts.** The timer alone changed nothing.
 
 **Tests.** `a_sender_without_udp_survives_the_loss_of_its_mappings_and_of_a_relay` in `ceview-tunnel`, which failed without the fix.

@@ -32,6 +32,8 @@ pub(crate) enum TunnelMessage {
         size: u16,
         path_number: u8,
     },
+    /// Answers a direct `Ping` that has arrived long after a later message through a relay.
+    LatePong,
 }
 
 /// What one end says about itself. Padding makes a field that the sender lacks read as zero.

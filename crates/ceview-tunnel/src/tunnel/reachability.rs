@@ -140,6 +140,11 @@ impl Reachability {
         self.last_request_at.is_some_and(|at| now < at + QUEUE_TIMEOUT)
     }
 
+    /// Returns whether the first round of a probe is unanswered.
+    pub fn is_probe_unanswered(&self) -> bool {
+        self.probe.as_ref().is_some_and(|probe| probe.pings.round > 1)
+    }
+
     /// Returns whether several rounds of a probe are unanswered.
     pub fn is_peer_absent(&self) -> bool {
         self.probe.as_ref().is_some_and(|probe| probe.pings.round >= PERSISTENT_FAILURE_ROUND)

@@ -87,9 +87,12 @@ impl Tunnel {
         let is_ping = matches!(message, Some(TunnelMessage::Ping(_)));
         let is_traffic = packet_length.is_some();
         let arrival = Arrival { path, is_newest, is_late, is_ping, is_traffic };
-        // A direct path that is far slower than the relay in use must attract neither end.
-        let is_path_ignored =
-            is_late && !path.is_relayed() && self.get_path().is_some_and(Path::is_relayed);
+        // A direct path that is far slower than the relay in use attracts only an end that the relay
+        // brings no answer. The other end cannot tell, because a relay can fail in one direction.
+        let is_path_ignored = (is_late || message == Some(TunnelMessage::LatePong))
+            && !path.is_relayed()
+            && self.get_path().is_some_and(Path::is_relayed)
+            && !self.reachability.is_probe_unanswered();
         let has_switched_path = !is_path_ignored && self.reachability.record_receive(arrival, now);
         self.advance_sessions(context, index, path, is_ping);
         self.needs_poll |= has_switched_path;
@@ -102,7 +105,9 @@ impl Tunnel {
             self.needs_poll = true;
             return Err(DropReason::CutOff);
         }
-        if let Some(message) = message.filter(|_| !(is_ping && is_path_ignored)) {
+        if is_ping && is_path_ignored {
+            self.sessions[index].send_message(context, path, TunnelMessage::LatePong);
+        } else if let Some(message) = message {
             self.handle_message(context, index, path, message);
         }
         let Some(length) = packet_length else { return Ok(Plaintext::Handled) };
@@ -198,6 +203,7 @@ impl Tunnel {
                 self.sessions[index].send_message(context, path, pong);
             }
             TunnelMessage::Pong(announcement) => self.record_announcement(announcement),
+            TunnelMessage::LatePong => {}
             TunnelMessage::MtuProbe { size, path_number } => {
                 let ack = TunnelMessage::MtuProbeAck { size, path_number };
                 self.sessions[index].send_message(context, path, ack);

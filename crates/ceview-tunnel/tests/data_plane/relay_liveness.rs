@@ -470,3 +470,28 @@ fn a_sender_without_udp_survives_the_loss_of_its_mappings_and_of_a_relay() {
     println!("gaps={gaps:?}");
     assert!(gaps.iter().all(|&gap| gap < MAX_GAP), "gaps={gaps:?}");
 }
+
+#[test]
+fn a_slow_direct_path_replaces_a_relay_that_fails_in_one_direction() {
+    fn is_direct(sent: &Datagram) -> bool {
+        ![sent.source, sent.destination].iter().any(|it| RELAYS.contains(it))
+    }
+    for pair in [(GATEWAY, SERVER), (SERVER, GATEWAY)] {
+        for relayed_time in [seconds(4), seconds(12), seconds(40)] {
+            let network = &mut create_network(false, |_| {});
+            network.is_blocked = is_direct;
+            network.run_echoes(&[pair], millis(50), relayed_time, |_, _| {});
+            network.get_extra_delay = |sent| millis(if is_direct(sent) { 600 } else { 0 });
+            network.is_blocked = |sent| {
+                sent.source.port() == 10_000 + SERVER as u16 && RELAYS.contains(&sent.destination)
+            };
+            network[SERVER].has_controller = false;
+            let report = network.run_echoes(&[pair], millis(50), seconds(30), |network, _| {
+                network[SERVER].streams.values_mut().for_each(|stream| stream.is_stalled = true);
+            });
+            println!("pair={pair:?} {report:?}");
+            // The direct path needs 1.24 s for the probe, and again for the first echo.
+            assert!(report.max_gap < MAX_GAP + 2 * millis(1240), "pair={pair:?} {report:?}");
+        }
+    }
+}
