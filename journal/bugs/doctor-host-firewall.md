@@ -14,10 +14,11 @@ The first version missed a firewall that dropped only TCP. The check now also se
 (`doctor_notices_a_host_firewall_that_drops_only_tcp`).
 
 The second version failed a working node, as another model tester found: its input chain accepted only one peer's address, or only
-TCP. After a dropped UDP reply the check now tries TCP, and then a datagram from the addresses of up to 64 peers. If one passes, it
-only warns (`doctor_only_warns_of_a_host_firewall_that_admits_one_peer_or_only_tcp`).
+TCP. After a dropped UDP reply the check now tries TCP, also with the addresses of up to 16 peers. If one reply passes, it
+only warns (`doctor_only_warns_of_a_host_firewall_that_admits_one_peer_or_only_tcp`). The first attempt wrote an unsolicited datagram
+from each peer instead. A model tester showed that it passed a chain which accepts new flows and no replies, through which nothing works.
 
-Cost: each run causes one refused peering request, and counts as a drop in `ceview status`. A failing check takes up to 3.5 s longer.
+Cost: each run causes one refused peering request, and counts as a drop in `ceview status`. A failing check takes 2.8 s longer.
 
 Limits: probes cannot enumerate a firewall's exceptions. An input chain that drops replies and accepts only some ports, or only
 addresses that are not among those peers, still fails the check, although that traffic works.

@@ -8,6 +8,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
+use futures::future::join_all;
 use tokio::net::{TcpSocket, UdpSocket};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -19,7 +20,7 @@ use crate::{NodeHandle, PacketBatch, PacketSender};
 const DISCARD_PORT: u16 = 9;
 const ATTEMPT_COUNT: usize = 4;
 const REPLY_TIMEOUT: Duration = Duration::from_millis(700);
-const MAX_PROBED_PEER_COUNT: usize = 64;
+const MAX_PROBED_PEER_COUNT: usize = 16;
 const TIME_TO_LIVE: u8 = 64;
 
 #[derive(Clone, Copy)]
@@ -28,7 +29,7 @@ pub(super) enum FirewallResult {
     /// Each has the name of the protocol.
     RequestDropped(&'static str),
     ReplyDropped(&'static str),
-    /// UDP replies were dropped, but TCP passed, or a datagram from the address of a peer.
+    /// UDP replies were dropped, but TCP replies passed, at least from the address of a peer.
     Selective,
 }
 
@@ -74,9 +75,7 @@ pub(super) async fn probe_firewall(node: &NodeHandle) -> Option<FirewallResult> 
     let result = match probe_udp(node, local, remote).await? {
         FirewallResult::Passed => probe_tcp(node, local, remote).await?,
         failure @ FirewallResult::ReplyDropped(_) => {
-            let is_selective =
-                matches!(probe_tcp(node, local, remote).await, Some(FirewallResult::Passed))
-                    || probe_peer_sources(node, local).await?;
+            let is_selective = probe_tcp_sources(node, local, remote).await?;
             if is_selective { FirewallResult::Selective } else { failure }
         }
         failure => failure,
@@ -144,17 +143,16 @@ async fn probe_udp(node: &NodeHandle, local: Ipv4Addr, remote: Ipv4Addr) -> Opti
     Some(FirewallResult::ReplyDropped("UDP"))
 }
 
-/// Returns whether a datagram from the address of a peer arrives, as with a list of allowed sources.
-async fn probe_peer_sources(node: &NodeHandle, local: Ipv4Addr) -> Option<bool> {
+/// Returns whether a TCP reply arrives from `remote` or from the address of a peer, as with a list of
+/// allowed protocols or sources. No segment leaves the machine.
+async fn probe_tcp_sources(node: &NodeHandle, local: Ipv4Addr, remote: Ipv4Addr) -> Option<bool> {
     let list_addresses = |node: &ceview_node::Node| {
         let peers = node.client().view().into_iter().flat_map(|view| view.peers.values());
         Vec::from_iter(peers.map(|peer| peer.record.addresses.active()).take(MAX_PROBED_PEER_COUNT))
     };
-    let socket = UdpSocket::bind((local, 0)).await.ok()?;
-    for source in node.read_node(list_addresses).await? {
-        send_reply(node, &build_reply(source, local, socket.local_addr().ok()?.port())).await?;
-    }
-    Some(timeout(REPLY_TIMEOUT, socket.recv_from(&mut [0])).await.is_ok())
+    let sources = node.read_node(list_addresses).await?.into_iter().chain([remote]);
+    let results = join_all(sources.map(|source| probe_tcp(node, local, source))).await;
+    Some(results.iter().any(|result| matches!(result, Some(FirewallResult::Passed))))
 }
 
 fn build_reply(remote: Ipv4Addr, local: Ipv4Addr, local_port: u16) -> Vec<u8> {

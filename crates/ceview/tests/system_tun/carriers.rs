@@ -121,9 +121,11 @@ fn doctor_fails_only_for_a_host_firewall_that_drops_replies() {
 #[test]
 #[ignore = "needs root and nftables"]
 fn doctor_notices_a_host_firewall_that_drops_only_tcp() {
-    let (testbed, client, _server) = start_pair();
+    let (testbed, client, server) = start_pair();
+    connect_to_server(&client, &server);
     for (hook, rule, expected) in [
         ("input", "iifname ceview0 meta l4proto tcp drop", "failed"),
+        ("input", "iifname ceview0 ct state != new drop", "failed"),
         ("input", "iifname ceview0 ct state != established drop", "ok"),
         ("output", "oifname ceview0 meta l4proto tcp drop", "warning"),
         ("output", "oifname ceview0 meta l4proto tcp reject with tcp reset", "warning"),
@@ -136,7 +138,8 @@ fn doctor_notices_a_host_firewall_that_drops_only_tcp() {
         if expected == "failed" {
             let directory = client.agent.data_directory.display();
             let error = testbed.run_refused(&format!("doctor --data-dir {directory}"));
-            assert!(error.contains("even TCP replies"), "error={error}");
+            let protocol = if rule.contains("tcp") { "TCP" } else { "UDP" };
+            assert!(error.contains(&format!("even {protocol} replies")), "error={error}");
         } else {
             assert_eq!(client.agent.run_check("firewall")["verdict"], expected, "rule={rule}");
         }
