@@ -15,7 +15,9 @@ owner within 0.5 s and two round trips. Lookups wait for a lease only in the age
 `retired_address_is_refused_only_once_a_controller_could_have_answered`, which failed without the fix.
 
 **Failed attempts.** The first fix waited a fixed 0.5 s, in which no answer crosses a satellite link. The first dial to the next owner of a
-retired address was then always refused.
+retired address was then always refused. It also covered only lookups. A packet, as from `--tun`, still waited for a controller unless its address was a peer's
+in the last renumber, and an allowance of the black-box check hid that. The node now refuses packets for a retired range after the same
+time (`a_connection_to_a_retired_range_is_refused_without_a_controller`).
 
 **Cost.** That dial is still refused while no controller answers in time, as in an election.
 

@@ -4,7 +4,7 @@ mod addresses;
 mod control;
 mod idle;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -72,6 +72,8 @@ pub struct Node {
     /// The open connection has carried `proxy_state`.
     is_proxy_state_sent: bool,
     saves_timestamp_at: Option<Instant>,
+    /// The requested addresses in retired ranges, oldest first, each with the time of its refusal.
+    retired_requests: VecDeque<(Instant, Ipv4Addr)>,
     /// Built on the first lookup by name. Entries of former peers are removed.
     peers_by_name: Option<HashMap<SmolStr, NodeId>>,
 }
@@ -108,6 +110,7 @@ impl Node {
             proxy_state: None,
             is_proxy_state_sent: false,
             saves_timestamp_at: None,
+            retired_requests: VecDeque::new(),
             peers_by_name: None,
         };
         node.create_data_plane(now);
@@ -271,6 +274,7 @@ impl Node {
         }
         self.link.handle_timeout(&mut self.client, now.instant);
         self.run_data_plane(now, output, DataPlane::handle_timeout);
+        self.expire_retired_requests(now, output);
         self.update_address_report(now.instant);
         if self.saves_timestamp_at.is_some_and(|deadline| deadline <= now.instant) {
             self.save_timestamp();
@@ -289,6 +293,7 @@ impl Node {
             link_deadline,
             self.address_reporter.poll_timeout(),
             self.saves_timestamp_at,
+            self.retired_requests.front().map(|&(deadline, _)| deadline),
         ]
         .into_iter()
         .flatten()
@@ -326,9 +331,7 @@ impl Node {
             .set_network_fault(self.data_plane.as_ref().and_then(DataPlane::get_network_fault));
         for event in output.events.extract_if(.., |event| is_for_client(event)) {
             match event {
-                Event::PeeringNeeded(address) => {
-                    self.client.request_peering(PeerTarget::Address(address))
-                }
+                Event::PeeringNeeded(address) => self.request_address_owner(address, now.instant),
                 Event::PeeringNeededByName(peer) => {
                     self.client.request_peering(PeerTarget::Name(peer.name.clone()))
                 }

@@ -16,9 +16,6 @@ use crate::wakers::Source;
 const MAX_PACKETS_PER_TURN: usize = 128;
 /// Longer than a failover from a silent leader.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a controller has to name a new owner of an address that the node knows as retired,
-/// besides two round trips.
-const RETIRED_LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_LOOKUP_COUNT: usize = 1 << 14;
 /// How long a clean shutdown waits for the release of the lease.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -65,8 +62,9 @@ impl NodeTask {
             Command::Resolve(target, reply) => {
                 let is_retired =
                     matches!(target, PeerTarget::Address(it) if self.node.is_retired(it));
-                let timeout = if is_retired { self.get_retired_timeout() } else { LOOKUP_TIMEOUT };
-                let deadline = turn.now.instant + timeout;
+                let timeout =
+                    if is_retired { self.node.get_new_owner_timeout() } else { LOOKUP_TIMEOUT };
+                let deadline = turn.now.instant + timeout.min(LOOKUP_TIMEOUT);
                 self.answer_lookup(
                     Lookup { target, reply, is_requested: false, is_retired, deadline },
                     turn.now,
@@ -105,11 +103,6 @@ impl NodeTask {
             }
             Command::Crash => self.exit = Some(Ok(())),
         }
-    }
-
-    fn get_retired_timeout(&self) -> Duration {
-        let round_trip_time = self.node.get_connection().map(|it| it.round_trip_time);
-        (RETIRED_LOOKUP_TIMEOUT + 2 * round_trip_time.unwrap_or_default()).min(LOOKUP_TIMEOUT)
     }
 
     /// Answers the lookups that have a result or have timed out. The rest stay ordered by deadline.

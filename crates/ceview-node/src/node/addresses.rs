@@ -2,13 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use ceview_model::control::{PeerTarget, PeeringRefusal};
 use ceview_model::{FlowSummary, InterfaceReport};
-use ceview_tunnel::{ConnectionOrigins, DataPlane, OldFlowScan};
+use ceview_tunnel::{ConnectionOrigins, DataPlane, OldFlowScan, Output};
 use smol_str::SmolStr;
 
 use super::Node;
+use crate::suspend::Now;
+
+const BASE_NEW_OWNER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Node {
     /// Describes the node's kernel interface. After a step of a renumber, the caller does so before
@@ -53,14 +57,42 @@ impl Node {
     /// Returns whether `address` is retired, as far as this node knows. One that is no peer may have
     /// got it since.
     pub fn is_retired(&self, address: Ipv4Addr) -> bool {
-        let (Some(data_plane), Some(view)) = (&self.data_plane, self.client.view()) else {
-            return false;
-        };
+        self.data_plane.as_ref().is_some_and(|plane| plane.is_retired(address))
+            || self.is_in_retired_range(address)
+    }
+
+    /// Returns how long a controller has to name a new owner of an address that [`Self::is_retired`].
+    pub fn get_new_owner_timeout(&self) -> Duration {
+        let round_trip_time = self.get_connection().map(|it| it.round_trip_time);
+        BASE_NEW_OWNER_TIMEOUT + 2 * round_trip_time.unwrap_or_default()
+    }
+
+    fn is_in_retired_range(&self, address: Ipv4Addr) -> bool {
+        let Some(view) = self.client.view() else { return false };
         // A node has an address in every range that is in use.
         let mut ranges = self.client.get_ranges().iter().filter(|range| range.contains(&address));
-        data_plane.is_retired(address)
-            || ranges.clone().next().is_some()
-                && !ranges.any(|range| view.local.addresses.iter().any(|own| range.contains(&own)))
+        ranges.clone().next().is_some()
+            && !ranges.any(|range| view.local.addresses.iter().any(|own| range.contains(&own)))
+    }
+
+    /// Requests the peering for which the data plane holds packets to `address`.
+    pub(super) fn request_address_owner(&mut self, address: Ipv4Addr, now: Instant) {
+        self.client.request_peering(PeerTarget::Address(address));
+        if self.is_in_retired_range(address) {
+            self.retired_requests.push_back((now + self.get_new_owner_timeout(), address));
+        }
+    }
+
+    /// Refuses the packets that still wait for an owner in a retired range, as a controller would.
+    pub(super) fn expire_retired_requests(&mut self, now: Now, output: &mut Output) {
+        while let Some((_, address)) = self.retired_requests.pop_front_if(|it| it.0 <= now.instant)
+        {
+            if self.is_in_retired_range(address) {
+                self.run_data_plane(now, output, |plane, context| {
+                    plane.handle_peering_refusal(context, address, PeeringRefusal::AddressRetired)
+                });
+            }
+        }
     }
 
     pub(super) fn update_address_report(&mut self, now: Instant) {

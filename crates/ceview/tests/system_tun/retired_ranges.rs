@@ -1,5 +1,9 @@
 //! A retired range stays unreachable, and attempts are reported, until it is released.
 
+use std::io::ErrorKind;
+use std::net::TcpStream;
+use std::time::Duration;
+
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use serde_json::json;
 
@@ -34,6 +38,22 @@ fn a_retired_range_is_unreachable_until_it_is_released() {
         wait_until(|| is_leaked(host, "10.10.9.9"), |&is_leaked| is_leaked);
         assert!(!is_leaked(host, "100.64.9.9"));
     }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_connection_to_a_retired_range_is_refused_without_a_controller() {
+    let (testbed, client, _server) = start_pair();
+    testbed.run_json("renumber 100.64.0.0/10 --wait complete");
+    wait_for_echo(&client.namespace, "100.64.0.2:7");
+    client.run_script(
+        "nft 'add table ip host; add chain ip host output { type filter hook output priority 0; }
+              add rule ip host output oifname eth0 meta l4proto tcp drop'",
+    );
+    // No peer had this address, so the node knows only that its range is retired.
+    let (address, timeout) = ("10.10.9.9:7".parse().unwrap(), Duration::from_secs(5));
+    let result = client.namespace.run(|| TcpStream::connect_timeout(&address, timeout));
+    assert_ne!(result.unwrap_err().kind(), ErrorKind::TimedOut);
 }
 
 #[test]
