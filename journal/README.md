@@ -95,6 +95,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [history-checker](history-checker.md): judging a recorded run
 - [fault-scenarios](fault-scenarios.md): faults on real processes
 - [promise-check](promise-check.md): an independent check of the promises
+- [loosened-checks](loosened-checks.md): which allowances of the checks were removed, and why the others stay
 - [code-review](code-review.md): what reviews by models found
 
 ## The lab and measurements

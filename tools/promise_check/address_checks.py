@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from math import inf
 from typing import NamedTuple
 
-from .fleet import FLOWS, TUN_NODES
+from .fleet import FLOWS, PREVIOUS_RELEASE_NODE, TUN_NODES
 from .history import Dial, Violation
 from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS, list_proxy_faults
 from .timeline import Timeline
@@ -68,10 +68,29 @@ def check_dials(timeline: Timeline) -> Iterator[Violation]:
 def _is_refusal_late(timeline: Timeline, dial: Dial) -> bool:
     """A node asks a controller about an address that it does not remember."""
     duration = dial.end - dial.start
-    if duration <= MAX_GAP_SECONDS or timeline.has_outage(dial.start, dial.end):
+    if duration <= MAX_GAP_SECONDS:
         return False
+    if timeline.has_outage(dial.start, dial.end):
+        return duration > PROPAGATION_TIMEOUT_SECONDS and _has_left_range(timeline, dial)
     is_proxy_faulty = list_proxy_faults(timeline, dial.source, dial.start, dial.end)
     return duration > PROPAGATION_TIMEOUT_SECONDS or not is_proxy_faulty
+
+
+def _has_left_range(timeline: Timeline, dial: Dial) -> bool:
+    """Whether the source had an address in the dialed /24 before, and none during the dial. It then
+    needs no controller for the refusal, unless it runs the previous release."""
+    prefix = dial.address.rpartition(".")[0] + "."
+    reads = [
+        (status.end < dial.start, any(it.startswith(prefix) for it in status.value["addresses"]))
+        for status in timeline.observations[dial.source]
+        if status.start < dial.end
+    ]
+    earlier = [is_in_range for is_earlier, is_in_range in reads if is_earlier]
+    return (
+        dial.source != PREVIOUS_RELEASE_NODE
+        and any(earlier)
+        and not any(is_in_range for _, is_in_range in reads[len(earlier) - 1 :])
+    )
 
 
 def _is_address_valid(timeline: Timeline, dial: Dial) -> bool:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from .fleet import FLOWS, NODES, RELAYED_NODE, STABLE_PAIRS, get_fixed_tags
 from .history import Fault, Observation, Violation
 from .network import get_node_host
-from .timeline import Timeline, has_overlap
+from .timeline import Timeline, Version, has_overlap
 
 PROPAGATION_TIMEOUT_SECONDS = 5
 
@@ -74,7 +74,9 @@ def check_enforcement(timeline: Timeline) -> Iterator[Violation]:
         verdicts = zip(FLOWS, before.verdicts, after.verdicts, strict=True)
         # The ends of another pair may not be peered, and then a retag affects only one of them.
         pairs = {flow[:2] for flow, old, new in verdicts if old != new} & set(STABLE_PAIRS)
-        for node in sorted({node for pair in pairs for node in pair}):
+        # A revocation has ended the peerings of its node, so no later change affects them.
+        revoked = _list_revoked_nodes(timeline, after)
+        for node in sorted({node for pair in pairs if revoked.isdisjoint(pair) for node in pair}):
             start = enforced_at.get(after.change_id, inf)
             for _, time, end, status in _list_statuses(timeline, node, start, inf):
                 if status["generation"] >= after.generation:
@@ -84,6 +86,22 @@ def check_enforcement(timeline: Timeline) -> Iterator[Violation]:
                 ):
                     message = f"lacks change {after.change_id} at {time:.2f} s"
                     yield Violation("P5", f"{node}: {message}, enforced at {start:.2f} s")
+
+
+def _list_revoked_nodes(timeline: Timeline, version: Version) -> set[str]:
+    """Returns the nodes that were revoked before `version`, and not yet replaced."""
+    return {
+        request.arguments[-1]
+        for request in timeline.history.submissions
+        if request.kind == "revocation"
+        and request.change_id is not None
+        and timeline.changes[request.change_id]["generation"] < version.generation
+        and not any(
+            fault[:2] == (request.arguments[-1], "replace")
+            and request.start < fault.end < version.earliest_start
+            for fault in timeline.history.faults
+        )
+    }
 
 
 def check_revoked_proxies(timeline: Timeline) -> Iterator[Violation]:

@@ -378,7 +378,7 @@ fn a_dial_that_a_proxy_delays_ends_when_its_key_is_retired() -> Result<()> {
     simulation.operate(Operation::Rotate(Some(1)), None)?;
     simulation.run_until(2 * SECOND, |it| it.mesh().iter_open_changes().next().is_none())?;
     simulation.run_until(5 * SECOND, |it| it.machines[1].get_proxy_slot().is_some())?;
-    simulation.converge(5 * SECOND)
+    simulation.converge(SECOND)
 }
 
 #[test]
