@@ -25,6 +25,9 @@ In each, a flow got the wrong direction. It then outlived its rule, or lost its 
 Two older tests required the opposite for the same packets, and changed: a flow with unusual ports, and one whose record was evicted, kept
 their direction through a pause of 400 s. The documented rule is that such a flow is forgotten after 3 min.
 
+A model tester then found that the mark outlived a downgrade, because 0.3.0 leaves the file alone. The mark now holds the node's stored
+handshake timestamp, which a run of either release advances. `ports_decide_for_a_flow_of_a_run_that_left_an_earlier_log_in_place` tests that.
+
 **Cost.** A UDP flow appends a second record, and a clean shutdown rewrites the file. Its format is now version 2, and a file of version 1
 counts as missing. The end is recorded up to 1 min late. For 3 min after a crash, ports decide for a flow without a record.
 

@@ -28,3 +28,6 @@ That check caused a third, which a model tester found: `node rename` ended an op
 Only another owner of the name ends the flow now. While its peer lacks the name, the flow looks it up once a second and waits at
 most 0.1 s, so it can reach its old peer for about 1 s after another node has taken the name.
 `socks_flow_outlasts_the_rename_of_its_peer_and_needs_no_controller` failed without the fix.
+
+A model tester showed that the flow also stays if no rule relates the client to the name's new owner. That is intended: such a node
+appears not to exist, so the client sees only the rename.

@@ -150,8 +150,10 @@ impl Host {
             fallback_controllers,
             seed: rand::random(),
         };
+        let state_timestamp = client.get_handshake_unix_ms();
         let mut node = Node::new(client, link, Entropy::System, read_now(), read_clocks().unix_ms);
         if let Some(origins) = node.get_origins_mut() {
+            origins.log.state_timestamp = state_timestamp;
             origins.load_log(&stored_origins);
         }
         let task = Box::new(NodeTask::new(

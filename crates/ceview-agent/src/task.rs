@@ -240,7 +240,9 @@ impl NodeTask {
             self.send_messages(turn.now);
         }
         self.schedule_crypto();
+        let state_timestamp = self.node.client().get_handshake_unix_ms();
         if let Some((file, origins)) = self.origin_file.as_mut().zip(self.node.get_origins_mut()) {
+            origins.log.state_timestamp = state_timestamp;
             file.poll_writes(&mut self.wakers.get_context(Source::Store), &mut origins.log);
         }
         if let Some(deadline) = self.shutdown_deadline {

@@ -199,4 +199,9 @@ fn only_a_clean_shutdown_marks_the_flow_log_as_complete() {
     assert_eq!(read_mark(), Some(1));
     mesh.client.restart();
     wait_until(read_mark, |&mark| mark == Some(0));
+    mesh.client.wait_until_forwarding();
+    // A run that had not accepted the mark could not renew it in its first 3 min.
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    mesh.client.wait_for_exit();
+    assert_eq!(read_mark(), Some(1));
 }

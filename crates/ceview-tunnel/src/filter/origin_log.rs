@@ -45,8 +45,8 @@ struct Record {
     state: FlowState,
 }
 
-/// The stored log is [`FORMAT_VERSION`], a byte that is 1 if the log is complete and closed, and a
-/// sequence of these. A later one replaces an earlier one.
+/// The stored log is [`FORMAT_VERSION`], an optional [`OriginLog::state_timestamp`] that marks it as
+/// complete and closed, and a sequence of these. A later one replaces an earlier one.
 #[derive(Serialize, Deserialize)]
 struct StoredRecord {
     key: FlowKey,
@@ -80,6 +80,9 @@ pub struct OriginLog {
     is_complete: bool,
     /// The run ends cleanly. A crash can lose the newest records.
     is_closed: bool,
+    /// A value in the node's stored state that every run changes. It shows whether another run, as of
+    /// release 0.3.0, came after the one that closed the log.
+    pub state_timestamp: u64,
     /// When the datagram flows of the last run expire, if that is still to come.
     inherited_expire_at: Option<Instant>,
     max_current_count: usize,
@@ -98,6 +101,7 @@ impl OriginLog {
             previous: HashMap::with_hasher(hasher),
             is_complete: true,
             is_closed: false,
+            state_timestamp: 0,
             inherited_expire_at: None,
             max_current_count: MIN_GENERATION_SIZE,
             rotation_at: None,
@@ -109,9 +113,10 @@ impl OriginLog {
     /// Adds the records of the last run's log `bytes`, up to a truncated one. `bytes` is empty if
     /// that run stored none.
     pub(super) fn load_records(&mut self, bytes: &[u8]) {
-        self.is_complete = bytes.starts_with(&[FORMAT_VERSION, 1]);
-        let [FORMAT_VERSION, _, ref records @ ..] = *bytes else { return };
-        let mut bytes = records;
+        self.is_complete = false;
+        let header = postcard::take_from_bytes::<(u8, Option<u64>)>(bytes);
+        let Ok(((FORMAT_VERSION, mark), mut bytes)) = header else { return };
+        self.is_complete = mark == Some(self.state_timestamp);
         while let Ok((record, remainder)) = postcard::take_from_bytes::<StoredRecord>(bytes) {
             let records = if record.is_current { &mut self.current } else { &mut self.previous };
             let origin = if record.is_inbound { Direction::Inbound } else { Direction::Outbound };
@@ -133,7 +138,9 @@ impl OriginLog {
             return (!bytes.is_empty()).then_some(OriginWrite::Append(bytes));
         }
         self.appended_count = 0;
-        let mut bytes = vec![FORMAT_VERSION, (self.is_complete && self.is_closed).into()];
+        let mark = (self.is_complete && self.is_closed).then_some(self.state_timestamp);
+        let mut bytes = Vec::new();
+        postcard::to_extend(&(FORMAT_VERSION, mark), &mut bytes).expect("a vector takes any write");
         for (records, is_current) in [(&self.previous, false), (&self.current, true)] {
             for (&key, &record) in records {
                 append_record(&mut bytes, key, record, is_current);

@@ -297,12 +297,25 @@ fn ports_still_decide_after_a_second_start_that_follows_one_without_a_log() {
 
 #[test]
 fn ports_decide_for_a_flow_whose_record_a_crash_has_lost() {
+    check_flow_that_is_newer_than_the_stored_log(false);
+}
+
+#[test]
+fn ports_decide_for_a_flow_of_a_run_that_left_an_earlier_log_in_place() {
+    check_flow_that_is_newer_than_the_stored_log(true);
+}
+
+fn check_flow_that_is_newer_than_the_stored_log(is_closed: bool) {
     for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
         let resume_at_server = |network: &mut Network| {
+            if is_closed {
+                network[1].data_plane.get_origins_mut().log.close();
+            }
             let write = network[1].data_plane.get_origins_mut().log.take_write();
             let Some(OriginWrite::Replace(stored)) = write else { panic!("write={write:?}") };
             assert_passes(network, 0, &build_udp(get_client(), get_server(), b"request"));
             network.restart_without_origins(1);
+            network[1].data_plane.get_origins_mut().log.state_timestamp = is_closed.into();
             network[1].data_plane.get_origins_mut().load_log(&stored);
             assert_passes(network, 1, &build_udp(get_server(), get_client(), b"reply"));
         };
