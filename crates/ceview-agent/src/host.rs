@@ -120,9 +120,9 @@ impl Host {
         }
         let origin_file = (config.platform.stores_flow_origins())
             .then(|| Box::new(OriginFile::new(self.data_directory(), &name)));
-        let stored_origins = match origin_file.as_ref().map(|file| file.read_log()) {
+        let (stored_origins, origins_age) = match origin_file.as_ref().map(|file| file.read_log()) {
             Some(read) => read.await.unwrap_or_default(),
-            None => Vec::new(),
+            None => Default::default(),
         };
         let socket = config.platform.bind_udp(config.listen, stored.header.listen_port).map_err(
             |error| AgentError::Bind { address: config.listen, cause: error.to_string() },
@@ -155,6 +155,7 @@ impl Host {
         if let Some(origins) = node.get_origins_mut() {
             origins.log.state_timestamp = state_timestamp;
             origins.load_log(&stored_origins);
+            origins.log.set_stored_age(origins_age, read_now().instant);
         }
         let task = Box::new(NodeTask::new(
             node,

@@ -36,13 +36,15 @@ impl OriginFile {
         Self { path: data_directory.join(format!("{node_name}.flows")), state: WriteState::Idle }
     }
 
-    /// Fails for a file that is not writable, because that may lack the flows of the last run.
-    pub fn read_log(&self) -> impl Future<Output = io::Result<Vec<u8>>> + use<> {
+    /// Returns the log, and the time since its last write. Fails for a file that is not writable,
+    /// because that may lack the flows of the last run.
+    pub fn read_log(&self) -> impl Future<Output = io::Result<(Vec<u8>, Duration)>> + use<> {
         let path = self.path.clone();
         let read = spawn_blocking(move || {
             let mut bytes = Vec::new();
-            File::options().read(true).write(true).open(path)?.read_to_end(&mut bytes)?;
-            Ok(bytes)
+            let mut file = File::options().read(true).write(true).open(path)?;
+            file.read_to_end(&mut bytes)?;
+            Ok((bytes, file.metadata()?.modified()?.elapsed().unwrap_or_default()))
         });
         async { read.await? }
     }
@@ -110,7 +112,10 @@ mod tests {
         let file = OriginFile::new(directory.path(), "node");
         write_or_remove(&file.path, OriginWrite::Replace(vec![1])).unwrap();
         write_or_remove(&file.path, OriginWrite::Append(vec![2])).unwrap();
-        assert_eq!(file.read_log().await.unwrap(), [1, 2]);
+        let hour = Duration::from_secs(3600);
+        File::open(&file.path).unwrap().set_modified(std::time::SystemTime::now() - hour).unwrap();
+        let (bytes, age) = file.read_log().await.unwrap();
+        assert!(bytes == [1, 2] && age >= hour, "bytes={bytes:?} age={age:?}");
         fs::create_dir(directory.path().join("node.flows-new")).unwrap();
         write_or_remove(&file.path, OriginWrite::Replace(vec![3])).unwrap_err();
         write_or_remove(&file.path, OriginWrite::Append(vec![4])).unwrap_err();

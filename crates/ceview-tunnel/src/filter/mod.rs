@@ -463,8 +463,10 @@ impl Filter {
             || self.flows.get(ports).iter().any(|flow| flow.expires_at > context.now);
         let is_plausible = match log.find_origin(peer_id, ports) {
             Some(recorded) if recorded != origin => false,
-            // A revoked flow frees its ports by a pause, but not by a restart.
-            Some(_) if log.is_inherited(peer_id, ports) => return true,
+            // A revoked flow frees its ports by a pause or a long stop, but not by a restart.
+            Some(_) if log.is_inherited(peer_id, ports) => {
+                return log.is_pause_short(context.now) || context.allows(origin, ports);
+            }
             Some(_) => ports.is_from_server(direction) || has_entry_on_other_addresses(),
             None => ports.is_from_server(direction) && log.lacks_inherited_flows(),
         };

@@ -1,6 +1,6 @@
 //! Records which end opened each flow, beyond the life of its entry and of the process.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, TCP};
 use foldhash::fast::FixedState;
@@ -85,6 +85,8 @@ pub struct OriginLog {
     pub state_timestamp: u64,
     /// When the datagram flows of the last run expire, if that is still to come.
     inherited_expire_at: Option<Instant>,
+    /// Until then, the pause since the last run is too short to free the ports of a revoked flow.
+    short_pause_until: Option<Instant>,
     max_current_count: usize,
     /// When `current` exceeded `max_current_count`.
     rotation_at: Option<Instant>,
@@ -103,6 +105,7 @@ impl OriginLog {
             is_closed: false,
             state_timestamp: 0,
             inherited_expire_at: None,
+            short_pause_until: None,
             max_current_count: MIN_GENERATION_SIZE,
             rotation_at: None,
             unsaved: None,
@@ -130,6 +133,16 @@ impl OriginLog {
     /// datagram flows.
     pub(super) fn record_restart(&mut self, now: Instant) {
         self.inherited_expire_at = Some(now + DATAGRAM_TIMEOUT);
+    }
+
+    /// States that the last run wrote its log for the last time `age` before `now`.
+    pub fn set_stored_age(&mut self, age: Duration, now: Instant) {
+        self.short_pause_until = Some(now + DATAGRAM_TIMEOUT.saturating_sub(age));
+    }
+
+    /// Returns whether the last run is known to have ended less than a flow's timeout ago.
+    pub(super) fn is_pause_short(&self, now: Instant) -> bool {
+        self.short_pause_until.is_some_and(|until| now < until)
     }
 
     /// Returns what the driver has to store next.

@@ -277,6 +277,24 @@ fn flow_that_expired_before_its_rule_blocks_no_reply_after_a_restart() {
 }
 
 #[test]
+fn flow_from_before_a_long_stop_blocks_no_reply() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    let datagram = build_udp(get_client(), get_server(), b"request, and later a reply");
+    assert_passes(&mut network, 0, &datagram);
+    network.restart(0);
+    // The node that has started forwards only 250 s later.
+    network.call(0, |data_plane, context| data_plane.set_forwarding(context, false));
+    network.run_for(seconds(170));
+    let now = network.now;
+    network[0].data_plane.get_origins_mut().record_restart(now + seconds(80));
+    network.run_for(seconds(80));
+    network.call(0, |data_plane, context| data_plane.set_forwarding(context, true));
+    network.set_rules(BOTH, &[build_rule(1, 0, UDP, None)]);
+    assert_passes(&mut network, 1, &build_udp(get_server(), get_client(), b"request"));
+    assert_passes(&mut network, 0, &datagram);
+}
+
+#[test]
 fn ports_still_decide_after_a_second_start_that_follows_one_without_a_log() {
     for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
         let resume_at_server = |network: &mut Network| {

@@ -208,6 +208,7 @@ impl Network {
         };
         self.restart_without_origins(index);
         self[index].data_plane.get_origins_mut().load_log(&bytes);
+        self.nodes[index].data_plane.get_origins_mut().log.set_stored_age(seconds(0), self.now);
     }
 
     /// Restarts a node whose last run stored no flow origins, as in an upgrade from release 0.3.0.
