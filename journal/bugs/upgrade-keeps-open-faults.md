@@ -16,3 +16,6 @@
 **Limits and rejected ideas.** The age of the restore comes from two wall clocks, because version 4 has no other record. Ignoring it
 would hold the removals of every mesh that was ever restored. A listener hold that 0.3.0 has dropped, and an address that it gave to
 a node that enrolled during a renumber, leave nothing to repair from. The changelog says to finish renumbers first.
+
+The tester also saw two failures once each, which were not analysed: event numbers that a restore by 0.3.0 had reused, and an agent
+whose resyncs were interrupted under controllers of 0.3.0.
