@@ -33,3 +33,23 @@ at a round trip of 40 ms.
 the loss of a controller causes no dials by nodes whose tunnels fail over.
 
 **Cost.** One query to the home of a silent peer.
+
+## The same at a public node
+
+**Found by** a model tester, after that fix.
+
+**Symptom.** A tunnel to a public node whose home was at its site paused for 10 to 37 s.
+
+**Cause.** The node's test of UDP passed, so it published no relay, and the sender had no home to query. Its frames for the site's relay
+went over UDP until the link's next test.
+
+**Fix.** For a peer that publishes no relay, a probe queries every relay that has not been heard, and its first rounds ping through all of
+them. Payloads wait for a query that has been unanswered for a round. A handshake starts these queries after 3 s, because its first
+retries more likely wait for an overloaded hub. In the test network, a tunnel in use pauses for 1.6 s, and a new one takes 5.7 s.
+
+**Failed attempts.** The query to the standby took `leaves_of_an_absent_hub_test_their_relay_at_growing_intervals` over its limit. While a
+peer stays silent, the interval between the tests of the home relay now triples instead of doubling.
+
+**Tests.** `a_public_node_stays_reachable_when_its_site_stops_passing_udp`, which failed without the fix.
+
+**Cost.** With three controllers, 306 datagrams instead of 290 in the first minute of traffic for an absent public peer.

@@ -326,7 +326,11 @@ impl Reachability {
             .then(|| relays.find_relay_after_home(self.relay_rotation_count.into()))
             .flatten();
         // A firewall can make two nodes need a relay although neither publishes one.
-        let needs_relay = home.is_some() || self.path.is_some_and(Path::is_relayed);
+        // A site can also stop passing UDP, and only its own relay then reaches the peer.
+        let has_lost_path = self.probe.is_some()
+            && (2..=MAX_BROADCAST_ROUND_COUNT).contains(&self.silent_round_count);
+        let needs_relay =
+            home.is_some() || self.path.is_some_and(Path::is_relayed) || has_lost_path;
         let standbys = (relays.iter_relays())
             .filter(|&relay| needs_all_relays && needs_relay && Some(relay) != home.or(fallback));
         let relayed = (standbys.chain(home.or(fallback)))
@@ -360,8 +364,15 @@ impl Reachability {
         // The previous round has tried every relay, so failing over has not helped.
         let needs_tls = self.silent_round_count > 1;
         let current = self.path.filter(|path| path.is_relayed()).map(Path::get_next_hop);
-        let home = peer.endpoints.relay.and_then(|_| shared.relays.select_relay(peer));
-        for relay in current.into_iter().chain(home) {
+        let homes: SmallVec<[_; 8]> = match peer.endpoints.relay {
+            Some(_) => shared.relays.select_relay(peer).into_iter().collect(),
+            // The first retries of a handshake are more likely to wait for an overloaded hub.
+            None if self.probe.is_some() || self.relay_rotation_count > 0 => {
+                shared.relays.iter_relays().collect()
+            }
+            None => SmallVec::new(),
+        };
+        for relay in current.into_iter().chain(homes) {
             shared.relays.check_route_to_peer(relay, silent_since, needs_tls, now);
         }
         if self.is_silent_for(ROUTE_CHECK_DELAY, now) {

@@ -495,3 +495,26 @@ fn a_slow_direct_path_replaces_a_relay_that_fails_in_one_direction() {
         }
     }
 }
+
+#[test]
+fn a_public_node_stays_reachable_when_its_site_stops_passing_udp() {
+    fn is_at_site(address: SocketAddr) -> bool {
+        address == RELAY || address.port() == 10_000 + GATEWAY as u16
+    }
+    for has_server_nat in [false, true] {
+        for (pause, limit) in [(0, MAX_GAP), (5, MAX_GAP), (600, seconds(6))] {
+            let measure_gap = |phase| {
+                let network = &mut create_network(false, |network| {
+                    network[SERVER].nat = has_server_nat.then(|| Nat::new(Symmetric, 2));
+                });
+                network.echo_for(seconds(1) + seconds(2) * phase);
+                network.run_for(seconds(pause));
+                network.is_blocked = |sent| is_at_site(sent.source) != is_at_site(sent.destination);
+                network.echo_for(seconds(15)).max_gap
+            };
+            let gap = (0..16).map(measure_gap).max().unwrap();
+            println!("has_server_nat={has_server_nat} pause={pause} gap={gap:?}");
+            assert!(gap < limit, "has_server_nat={has_server_nat} pause={pause} gap={gap:?}");
+        }
+    }
+}

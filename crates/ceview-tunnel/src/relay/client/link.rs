@@ -216,6 +216,9 @@ impl Link {
     pub fn check_route_to_peer(&mut self, silent_since: Instant, needs_tls: bool, now: Instant) {
         if self.selector.route != Route::Tls && self.heard_at <= Some(silent_since) {
             self.selector.request_answer(now, Duration::ZERO);
+            // The tunnel's payloads wait for the route that answers, and need no further round.
+            self.is_binding_stale |=
+                needs_tls && self.selector.get_first_round_end().is_some_and(|at| now >= at);
         }
         self.is_required |= needs_tls && self.selector.is_querying();
     }

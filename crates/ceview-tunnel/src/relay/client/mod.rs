@@ -299,10 +299,10 @@ impl RelayClient {
     }
 
     /// Like [`Self::check_route`], for a peer that has not answered since `silent_since`. While the
-    /// route passes its tests, their interval doubles.
+    /// route passes its tests, their interval triples.
     pub fn check_route_after_silence(&mut self, silent_since: Instant, now: Instant) {
         let is_due = self.find_home_link().is_some_and(|Link { selector, .. }| {
-            let interval = (selector.answered_at - silent_since).min(DEFAULT_CHECK_INTERVAL);
+            let interval = (2 * (selector.answered_at - silent_since)).min(DEFAULT_CHECK_INTERVAL);
             selector.is_querying() || now >= selector.answered_at + interval
         });
         if is_due {
