@@ -26,3 +26,13 @@ because it takes any datagram to the relay for an answer.
 **Cost.** With three controllers, traffic for an absent public peer adds 64 frames of 60 bytes in its first minute, and one for each
 later round. The first use of a relay costs a query and a key derivation at both ends. The peer pays a control message and a query for
 at most two requests a second. An idle node pays nothing.
+
+**Still open.** The fallback takes 1.2 s of timeouts and about eight round trips, so it exceeds 2 s from a round trip of about 100 ms.
+`a_distant_node_is_reachable_in_time_after_it_loses_udp` is expected to fail. Shorter timeouts would move a lossy link to TLS, and were
+not tried. A model tester also measured these gaps, which have no test or attempted fix:
+
+| trigger | gap |
+|---|---|
+| an idle node loses only inbound UDP | 2.1 to 3.1 s |
+| the path MTU of a node on TLS shrinks under one-way inbound traffic | 2.8 to 3.8 s |
+| a metered node on TLS changes its address | up to 2.6 s |

@@ -46,6 +46,7 @@ went over UDP until the link's next test.
 **Fix.** For a peer that publishes no relay, a probe queries every relay that has not been heard, and its first rounds ping through all of
 them. Payloads wait for a query that has been unanswered for a round. A handshake starts these queries after 3 s, because its first
 retries more likely wait for an overloaded hub. In the test network, a tunnel in use pauses for 1.6 s, and a new one takes 5.7 s.
+On real processes, 11 of 12 flows paused for 1.3 s, and one whose sender also had its home at that site for 2.2 s.
 
 **Failed attempts.** The query to the standby took `leaves_of_an_absent_hub_test_their_relay_at_growing_intervals` over its limit. While a
 peer stays silent, the interval between the tests of the home relay now triples instead of doubling.

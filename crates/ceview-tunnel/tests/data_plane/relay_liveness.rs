@@ -518,3 +518,14 @@ fn a_public_node_stays_reachable_when_its_site_stops_passing_udp() {
         }
     }
 }
+
+/// An open bug: `journal/bugs/idle-public-node-loses-udp.md`.
+#[test]
+#[should_panic(expected = "the fallback exceeds the limit")]
+fn a_distant_node_is_reachable_in_time_after_it_loses_udp() {
+    let network = &mut create_network(false, |network| network.delay = millis(75));
+    block_udp(network);
+    let gap = network.echo_for(seconds(10)).max_gap;
+    assert!(gap < seconds(4), "no fallback: gap={gap:?}");
+    assert!(gap < MAX_GAP, "the fallback exceeds the limit: gap={gap:?}");
+}
