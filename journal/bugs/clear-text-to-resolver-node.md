@@ -27,6 +27,13 @@ peer that answers on the uplink leaves the tunnel while the agent has to resolve
 `former_peer_leaves_the_tunnel_only_if_it_answers_and_a_controller_must_be_resolved` failed before. A resolver in the range costs two probes a
 minute. If the two nodes become peers for another reason, the peer still wins, and the machine loses that resolver while it has a controller.
 
+**Fifth fix.** A model tester showed that an outage of 2 s at the start lost that probe, and that a peer in the stored view still locked the
+machine out. The delay now starts when the node has a controller, and is 5 s for a resolver that was outside the tunnel. A stopped node prefers a
+resolver that answers to a peer, until it has a controller. `outage_at_the_start_makes_no_peer_of_a_real_resolver` and
+`real_resolver_precedes_a_peer_only_while_the_node_is_stopped` failed before. The fourth fix had also let one answer count for ever, so a
+machine that left that network sent clear text to the node. An answer now expires after 10 s of unanswered probes, which start up to
+60 s later (`one_answer_does_not_keep_a_resolver_outside_the_tunnel`).
+
 **What remains.** A resolver that enrolls after a controller has said that it is no node stays outside the tunnel until the next request, up
 to 60 s later (`node_is_told_when_its_resolver_enrolls`, expected to fail). No fix was built: it needs an index from resolvers to
 their reporters in the replicated state, or each enrollment would scan every report.

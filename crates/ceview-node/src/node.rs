@@ -121,6 +121,10 @@ impl Node {
         &self.client
     }
 
+    pub fn is_forwarding(&self) -> bool {
+        self.is_forwarding
+    }
+
     pub fn data_plane(&self) -> Option<&DataPlane> {
         self.data_plane.as_ref()
     }

@@ -94,7 +94,7 @@ impl NodeTask {
                 || self
                     .interface
                     .as_ref()
-                    .is_some_and(|it| it.has_old_flows() || it.resolvers.is_probing(now.instant))
+                    .is_some_and(|it| it.has_old_flows() || it.resolvers.is_probing())
                 || !matches!(self.published.addresses, None | Some(Addresses::Single(_))),
         )
     }

@@ -172,6 +172,8 @@ impl Interface {
             installed: &installed,
             needs_dns: !node.client().is_established()
                 && controllers.any(|it| it.parse::<SocketAddr>().is_err()),
+            is_connected: node.client().is_established(),
+            is_forwarding: node.is_forwarding(),
             now: Instant::now(),
         };
         let resolvers = self.resolvers.update_resolvers(&context, is_peer);
@@ -179,7 +181,8 @@ impl Interface {
         let mut expected = Configuration::plan(
             own,
             ranges,
-            view.peers.values().flat_map(|peer| peer.record.addresses.iter()),
+            (view.peers.values().flat_map(|peer| peer.record.addresses.iter()))
+                .filter(|&address| !self.resolvers.takes_precedence(address)),
             &self.old_flows,
             &exempt.copied().collect(),
         );

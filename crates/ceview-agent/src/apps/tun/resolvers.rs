@@ -38,6 +38,8 @@ const PROBE_DURATION: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// After this long without a controller, a node that needs DNS tries every resolver that is no peer.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A resolver's answer expires once it has ignored probes for this long while a controller answers.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// No tunnel or relay message starts with the high byte of one of these.
 const PROBE_IDS: std::ops::Range<u16> = 0x2000..0x4000;
 
@@ -48,6 +50,8 @@ pub struct ResolverContext<'a> {
     pub installed: &'a Configuration,
     /// The node has no controller, and knows one by its name.
     pub needs_dns: bool,
+    pub is_connected: bool,
+    pub is_forwarding: bool,
     pub now: Instant,
 }
 
@@ -63,6 +67,11 @@ struct Candidate {
     is_node: bool,
     /// A DNS server outside the tunnel has answered from its address.
     has_responded: bool,
+    /// When an update first saw `has_responded`, and the first probe since the last answer.
+    responded_at: Option<Instant>,
+    unanswered_since: Option<Instant>,
+    /// A probe or the first query is due soon.
+    needs_update: bool,
     /// The network address of its range, which no host has. Each probe also goes there.
     control_address: Ipv4Addr,
     /// `control_address` has answered, so the uplink redirects DNS and `has_responded` shows nothing.
@@ -87,6 +96,9 @@ impl Candidate {
             is_refused: false,
             is_node: false,
             has_responded: false,
+            responded_at: None,
+            unanswered_since: None,
+            needs_update: false,
             control_address: range.network(),
             is_redirected: false,
             is_exempt: false,
@@ -95,6 +107,17 @@ impl Candidate {
 
     fn is_probing(&self, now: Instant) -> bool {
         !self.has_responded && now < self.changed_at + PROBE_DURATION
+    }
+
+    /// Forgets an answer from a network that the machine has left. Returns whether an answer is in
+    /// doubt: a probe is unanswered, or the answer from `control_address` may have been lost.
+    fn verify_answer(&mut self, connected_since: Option<Instant>, now: Instant) -> bool {
+        let silent_since = self.unanswered_since.zip(connected_since).map(|(a, b)| a.max(b));
+        if self.has_responded && silent_since.is_some_and(|time| now >= time + ANSWER_TIMEOUT) {
+            (self.has_responded, self.was_exempt) = (false, false);
+        }
+        self.responded_at = self.has_responded.then(|| self.responded_at.unwrap_or(now));
+        self.responded_at.is_some_and(|time| now < time + PROBE_DURATION || silent_since.is_some())
     }
 }
 
@@ -106,6 +129,7 @@ pub struct MeshResolvers {
     pub node_addresses: BTreeSet<Ipv4Addr>,
     candidates: BTreeMap<Ipv4Addr, Candidate>,
     needs_dns_since: Option<Instant>,
+    connected_since: Option<Instant>,
     probe_id: u16,
     due_probes: Vec<Ipv4Addr>,
 }
@@ -116,6 +140,7 @@ impl MeshResolvers {
             node_addresses: BTreeSet::new(),
             candidates: BTreeMap::new(),
             needs_dns_since: None,
+            connected_since: None,
             probe_id: rand::random_range(PROBE_IDS),
             due_probes: Vec::new(),
         }
@@ -136,6 +161,7 @@ impl MeshResolvers {
         // A machine has no resolver until its DHCP client has a lease.
         self.node_addresses.retain(|address| resolvers.is_empty() || resolvers.contains(address));
         self.needs_dns_since = context.needs_dns.then(|| self.needs_dns_since.unwrap_or(now));
+        self.connected_since = context.is_connected.then(|| self.connected_since.unwrap_or(now));
         let is_stranded = self.needs_dns_since.is_some_and(|time| now >= time + CONNECT_TIMEOUT);
         let (mut previous, mut queried) = (std::mem::take(&mut self.candidates), Vec::new());
         for address in resolvers {
@@ -149,18 +175,24 @@ impl MeshResolvers {
                 self.node_addresses.insert(address);
             }
             let was_peer = self.node_addresses.contains(&address);
-            if own.contains(address) || is_peer(address) || was_peer && !context.needs_dns {
+            // A node that has stopped cannot reach a peer, and needs a controller to resume.
+            let is_bootstrap = context.needs_dns && !(context.is_forwarding && is_peer(address));
+            if own.contains(address) || if was_peer { !is_bootstrap } else { is_peer(address) } {
                 continue;
             }
             let mut candidate = previous
                 .remove(&address)
                 .unwrap_or_else(|| Candidate::new(address, range, context));
+            let is_in_doubt = candidate.verify_answer(self.connected_since, now);
             let is_real = candidate.has_responded && !candidate.is_redirected;
-            // A peering would take a real resolver into the tunnel, so the first probe comes first.
+            // A peering would take a real resolver into the tunnel, so probes come first, on an uplink
+            // that works. One that was outside the tunnel is probably real, and gets more of them.
+            let delay = if candidate.was_exempt { PROBE_DURATION } else { PROBE_INTERVAL };
             let is_query_due = match candidate.queried_at {
                 _ if is_shared => candidate.queried_at.is_none() && !is_retired,
                 _ if is_real || was_peer => false,
-                None => now >= candidate.changed_at + PROBE_INTERVAL,
+                None => (self.connected_since)
+                    .is_some_and(|time| now >= time.max(candidate.changed_at) + delay),
                 Some(time) => !is_retired && now >= time + QUERY_INTERVAL,
             };
             if is_query_due {
@@ -168,15 +200,17 @@ impl MeshResolvers {
                 queried.push(address);
             }
             let is_undecided = !candidate.is_refused || candidate.is_probing(now);
-            // The probes for a real resolver go on, because an answer from `control_address` can be lost.
-            let is_urgent =
-                if is_real { now < candidate.changed_at + PROBE_DURATION } else { is_undecided };
+            let is_urgent = if is_real { is_in_doubt } else { is_undecided };
             let probe_interval = if is_urgent { PROBE_INTERVAL } else { QUERY_INTERVAL };
             let is_probe_due = candidate.probed_at.is_none_or(|time| now >= time + probe_interval);
             if !is_shared && !candidate.is_redirected && is_probe_due {
                 candidate.probed_at = Some(now);
+                candidate.unanswered_since.get_or_insert(now);
                 self.due_probes.extend([address, candidate.control_address]);
             }
+            let awaits_query = context.is_connected && !was_peer && candidate.queried_at.is_none();
+            candidate.needs_update = !is_shared
+                && if is_real { is_in_doubt } else { awaits_query || candidate.is_probing(now) };
             let may_be_real = is_stranded
                 || candidate.is_refused && !candidate.is_node
                 || candidate.was_exempt && is_undecided;
@@ -186,9 +220,15 @@ impl MeshResolvers {
         queried
     }
 
+    /// Returns whether `address` stays outside the tunnel even if it is a peer's.
+    pub fn takes_precedence(&self, address: Ipv4Addr) -> bool {
+        self.candidates.get(&address).is_some_and(|candidate| candidate.is_exempt)
+            && self.node_addresses.contains(&address)
+    }
+
     /// Returns whether a probe is soon to be repeated.
-    pub fn is_probing(&self, now: Instant) -> bool {
-        self.candidates.values().any(|it| it.probed_at.is_some() && it.is_probing(now))
+    pub fn is_probing(&self) -> bool {
+        self.candidates.values().any(|it| it.needs_update)
     }
 
     /// Returns a DNS query for the agent's UDP socket, which alone sends outside the tunnel.
@@ -208,6 +248,7 @@ impl MeshResolvers {
         let (source, mut is_changed) = (source.ip().to_canonical(), false);
         for (&address, candidate) in &mut self.candidates {
             if source == address {
+                candidate.unanswered_since = None;
                 is_changed |= !std::mem::replace(&mut candidate.has_responded, true);
             } else if source == candidate.control_address {
                 is_changed |= !std::mem::replace(&mut candidate.is_redirected, true);
@@ -223,7 +264,8 @@ impl MeshResolvers {
             ClientEvent::PeeringRefused { target: PeerTarget::Address(address), reason } => {
                 (address, Some(reason))
             }
-            _ => return false,
+            // The node may have found a controller.
+            _ => return self.node_addresses.iter().any(|&it| self.takes_precedence(it)),
         };
         let Some(candidate) = self.candidates.get_mut(&address) else { return false };
         // A real resolver can have a retired address, so that too leaves the decision to a probe.
@@ -264,6 +306,10 @@ mod tests {
         has_redirect: bool,
         needs_dns: bool,
         was_peer: bool,
+        is_peer: bool,
+        is_stopped: bool,
+        /// The uplink starts to work after this time.
+        outage: Duration,
         /// A request makes the resolver a peer.
         is_related_node: bool,
     }
@@ -271,7 +317,8 @@ mod tests {
     /// Returns whether `RESOLVER` is exempt at first, after the answers, and after all timeouts.
     fn list_exemptions(scenario: Scenario) -> [bool; 3] {
         let Scenario { installed, events, has_dns_server, has_redirect, needs_dns, .. } = scenario;
-        let (mut resolvers, start, mut is_peer) = (MeshResolvers::new(), Instant::now(), false);
+        let (mut resolvers, start, mut is_peer) =
+            (MeshResolvers::new(), Instant::now(), scenario.is_peer);
         resolvers.node_addresses.extend(scenario.was_peer.then_some(RESOLVER));
         let dependency = Dependency { kind: DependencyKind::Resolver, network: RESOLVER.into() };
         [Duration::ZERO, PROBE_INTERVAL, QUERY_INTERVAL].map(|elapsed| {
@@ -281,6 +328,8 @@ mod tests {
                 dependencies: &[dependency].into(),
                 installed: &installed,
                 needs_dns,
+                is_connected: !needs_dns && elapsed >= scenario.outage,
+                is_forwarding: !scenario.is_stopped,
                 now: start + elapsed,
             };
             let queried = resolvers.update_resolvers(&context, |_| is_peer);
@@ -289,7 +338,8 @@ mod tests {
                 resolvers.handle_event(event, context.now);
             }
             while let Some((server, query)) = resolvers.take_probe() {
-                if has_redirect || has_dns_server && server.ip() == RESOLVER {
+                let is_answered = has_redirect || has_dns_server && server.ip() == RESOLVER;
+                if is_answered && elapsed >= scenario.outage {
                     resolvers.handle_datagram(server, &query);
                 }
             }
@@ -347,6 +397,66 @@ mod tests {
             let actual = list_exemptions(Scenario { was_peer: true, ..scenario });
             assert_eq!(actual, [false, expected, expected]);
         }
+    }
+
+    #[test]
+    fn outage_at_the_start_makes_no_peer_of_a_real_resolver() {
+        let scenario =
+            Scenario { is_related_node: true, has_dns_server: true, ..Scenario::default() };
+        let actual = list_exemptions(Scenario { outage: PROBE_INTERVAL, ..scenario });
+        assert_eq!(actual, [false, false, true]);
+    }
+
+    #[test]
+    fn real_resolver_precedes_a_peer_only_while_the_node_is_stopped() {
+        for is_stopped in [false, true] {
+            let scenario =
+                Scenario { has_dns_server: true, needs_dns: true, ..Scenario::default() };
+            let actual = list_exemptions(Scenario { is_peer: true, is_stopped, ..scenario });
+            assert_eq!(actual, [false, is_stopped, is_stopped]);
+        }
+    }
+
+    /// Returns when the node first requests a peering. `is_answered` takes a probe's destination and time.
+    fn find_query_time(is_answered: impl Fn(Ipv4Addr, Duration) -> bool) -> Option<Duration> {
+        let (mut resolvers, start, mut elapsed) =
+            (MeshResolvers::new(), Instant::now(), Duration::ZERO);
+        let dependency = Dependency { kind: DependencyKind::Resolver, network: RESOLVER.into() };
+        while elapsed < 5 * QUERY_INTERVAL {
+            let context = ResolverContext {
+                own: Addresses::Single([10, 10, 0, 1].into()),
+                ranges: &["10.10.0.0/16".parse().unwrap()],
+                dependencies: &[dependency].into(),
+                installed: &Configuration::default(),
+                needs_dns: false,
+                is_connected: true,
+                is_forwarding: true,
+                now: start + elapsed,
+            };
+            if !resolvers.update_resolvers(&context, |_| false).is_empty() {
+                assert!(!resolvers.is_exempt(&dependency));
+                return Some(elapsed);
+            }
+            let mut is_changed = false;
+            while let Some((SocketAddr::V4(server), query)) = resolvers.take_probe() {
+                is_changed |= is_answered(*server.ip(), elapsed)
+                    && resolvers.handle_datagram(server.into(), &query);
+            }
+            if !is_changed {
+                elapsed += if resolvers.is_probing() { PROBE_INTERVAL } else { CONNECT_TIMEOUT };
+            }
+        }
+        None
+    }
+
+    #[test]
+    fn one_answer_does_not_keep_a_resolver_outside_the_tunnel() {
+        assert_eq!(find_query_time(|server, _| server == RESOLVER), None);
+        let has_left =
+            find_query_time(|server, time| server == RESOLVER && time < PROBE_DURATION * 2);
+        assert!(has_left.is_some_and(|time| time < 2 * QUERY_INTERVAL), "{has_left:?}");
+        let has_lost_answer = find_query_time(|server, time| server == RESOLVER || !time.is_zero());
+        assert!(has_lost_answer.is_some_and(|time| time < PROBE_DURATION), "{has_lost_answer:?}");
     }
 
     #[test]
