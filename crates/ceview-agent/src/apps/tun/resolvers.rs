@@ -459,6 +459,19 @@ mod tests {
         assert!(has_lost_answer.is_some_and(|time| time < PROBE_DURATION), "{has_lost_answer:?}");
     }
 
+    /// A known issue: only the next probe shows that the real resolver is gone.
+    #[test]
+    #[should_panic(expected = "packets for the node leave by the uplink")]
+    fn resolver_returns_to_the_tunnel_when_the_real_one_is_gone() {
+        let gone_at = 2 * PROBE_DURATION;
+        let returned_at =
+            find_query_time(|server, time| server == RESOLVER && time < gone_at).unwrap();
+        assert!(
+            returned_at < gone_at + 2 * ANSWER_TIMEOUT,
+            "packets for the node leave by the uplink"
+        );
+    }
+
     #[test]
     fn answer_through_a_dns_redirect_is_no_evidence() {
         for (events, expected) in [(&[IS_NODE, REFUSAL][..], false), (&[REFUSAL], true)] {
