@@ -25,3 +25,6 @@ half of the unused addresses, 65,536 at most, which then come last. The test is
 
 This cannot cover an address that the lost history imported or moved a node to, a history that used over half of the unused
 addresses, or the enrollments between two restores of one backup.
+
+A model tester showed that two restores in sequence skipped one full cycle. Only the addresses up to the end of the range now count,
+so each restore skips fewer: `a_second_restore_does_not_return_to_the_skipped_addresses`.

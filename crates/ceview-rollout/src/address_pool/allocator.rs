@@ -44,9 +44,12 @@ impl AddressAllocator {
         Ok(address)
     }
 
-    /// Moves the search in `range` past half of its unused addresses, which then come last.
+    /// Moves the search in `range` past half of the unused addresses up to its end, which then come
+    /// last. It does not wrap around, so that a second call does not return to those.
     pub fn skip_unused(&self, pool: &mut AddressPool, range: Ipv4Net) {
-        let unused = Vec::from_iter(self.iter_unused(pool, range).take(2 * MAX_SKIPPED_COUNT));
+        let cursor = pool.cursors.get(&range).copied().unwrap_or(range.network());
+        let ahead = self.iter_unused(pool, range).take_while(|&address| address >= cursor);
+        let unused = Vec::from_iter(ahead.take(2 * MAX_SKIPPED_COUNT));
         pool.cursors.extend(unused.get(unused.len() / 2).map(|&address| (range, address)));
     }
 

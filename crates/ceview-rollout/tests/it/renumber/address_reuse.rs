@@ -273,3 +273,13 @@ fn a_restored_cluster_skips_the_addresses_that_the_lost_history_allocated() {
     // The skipped addresses are used once the range has no other.
     assert!(allocate_addresses(&mut fleet, "last").iter().any(|it| lost.contains(it)));
 }
+
+#[test]
+fn a_second_restore_does_not_return_to_the_skipped_addresses() {
+    let mut fleet = Fleet::with_range("10.10.0.0/24", &[]);
+    for _ in 0..2 {
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    }
+    fleet.enroll("printer").unwrap();
+    assert_eq!(fleet.get_record("printer").addresses.active(), Ipv4Addr::new(10, 10, 0, 191));
+}
