@@ -19,3 +19,7 @@ is older than the retag.
 
 **Cost.** One API field. Undoing another operator's queued retag with an inventory needs `--force`. A read is recorded by
 `policy get` alone, so a CSV from before that read can still undo a retag that has started.
+
+**A bug of the fix.** A model tester exported a queued retag, which was then aborted, and after a `policy get` the CSV applied it. An
+inventory that repeats a node's last retag is now refused if another operator aborted that, so repeating it on purpose needs `--force`.
+The test is `exported_tags_do_not_revive_the_retag_that_another_operator_aborted`. An operator's own abort is not checked.

@@ -149,3 +149,18 @@ fn exported_tags_do_not_undo_the_queued_retag_of_another_operator() {
     let unseen = fleet.mesh.find_unseen_changes("ada", Some(id), &[exported]);
     assert!(unseen.is_some_and(|it| it.descriptions[0].contains("scanner-2")));
 }
+
+#[test]
+fn exported_tags_do_not_revive_the_retag_that_another_operator_aborted() {
+    let mut fleet = build_blocked_site();
+    let id = queue_change(&mut fleet, "tags");
+    fleet.submit(Action::Abort(id));
+    let read_id = Some(fleet.mesh.get_saved_policy().0);
+    for (tags, is_refused) in
+        [(&["spare"][..], true), (&["north", "spare"], true), (&["north"], false)]
+    {
+        let unseen =
+            fleet.mesh.find_unseen_changes("ada", read_id, &[make_retag("scanner-2", tags)]);
+        assert_eq!(unseen.is_some(), is_refused, "tags={tags:?}");
+    }
+}

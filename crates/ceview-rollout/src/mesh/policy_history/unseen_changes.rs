@@ -1,6 +1,6 @@
 //! Finds what other operators have done to the policy since one last read or applied it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, Identity};
@@ -69,6 +69,11 @@ impl Mesh {
                 }
             }
         }
+        for description in self.describe_revived_retags(actor, retags) {
+            if !descriptions.contains(&description) {
+                descriptions.push(description);
+            }
+        }
         if !self.has_every_version_after(seen_id) {
             descriptions.push("possibly changes that the history no longer has".into());
         }
@@ -76,6 +81,38 @@ impl Mesh {
             descriptions,
             previous_text: previous_text.map(|id| self.policies.texts().build_text(id)),
         })
+    }
+
+    /// Describes each change that another operator has aborted, if it is the last retag of a node
+    /// and `retags` repeat it. An export from before the abort has it, whatever `actor` read since.
+    fn describe_revived_retags(&self, actor: &str, retags: &[Identity]) -> Vec<String> {
+        let mut identities = BTreeMap::from_iter(retags.iter().filter_map(|identity| {
+            let origin = self.policies.get_origin(self.find_node(&identity.name).ok()?.id());
+            Some((origin, normalize_identity(identity).ok()?))
+        }));
+        let mut descriptions = Vec::new();
+        for VersionEntry { state, version, .. } in self.policies.iter_versions() {
+            if identities.is_empty() {
+                break;
+            }
+            let mut is_repeated = false;
+            for retag in version.retags.iter() {
+                let Some(identity) = identities.remove(&retag.origin) else { continue };
+                let mut added =
+                    retag.identity.tags.iter().filter(|tag| !retag.previous.tags.contains(tag));
+                is_repeated |=
+                    identity == *retag.identity || added.any(|tag| identity.tags.contains(tag));
+            }
+            if is_repeated
+                && state == VersionState::Aborted
+                && let aborter = self.find_last_actor(version.id)
+                && aborter != Some(actor)
+            {
+                let aborter = aborter.unwrap_or("an operator");
+                descriptions.push(describe_version(version, "aborted by", aborter));
+            }
+        }
+        descriptions
     }
 
     fn find_last_seen_change(&self, actor: &str, last_read_id: Option<ChangeId>) -> ChangeId {
