@@ -8,6 +8,9 @@ use crate::{Millis, StopReason, to_millis};
 
 /// The least time for which a request may be unanswered before the node checks its connection.
 const MIN_ANSWER_TIMEOUT_MS: u64 = 1000;
+/// The same timeout for a node without a lease. It is longer, because a fleet that starts at once
+/// waits for its commits, and the check must not make it redial.
+const UNLEASED_ANSWER_TIMEOUT_MS: u64 = 4000;
 /// Covers the time for which a proxy can delay a node, and a renewal on a direct connection.
 const MIN_SAFE_REMAINDER_MS: u64 = 8000;
 
@@ -129,10 +132,11 @@ impl LeaseState {
         }
         let request_id = self.next_request_id;
         self.next_request_id = request_id.wrapping_add(1);
-        let overdue_at = self.current.ok().map(|lease| {
+        let overdue_at = self.current.map_or(now + UNLEASED_ANSWER_TIMEOUT_MS, |lease| {
             lease.expires_at.saturating_sub(lease.duration_ms / 2).max(now + MIN_ANSWER_TIMEOUT_MS)
         });
-        self.renewal = Renewal::Requested { request_id, asked_at: now, overdue_at };
+        self.renewal =
+            Renewal::Requested { request_id, asked_at: now, overdue_at: Some(overdue_at) };
         Some(request_id)
     }
 
@@ -143,7 +147,8 @@ impl LeaseState {
         })
     }
 
-    /// Returns true once for a request that is still unanswered when half of the lease has passed.
+    /// Returns true once for a request that is still unanswered when half of the lease has passed,
+    /// or after [`UNLEASED_ANSWER_TIMEOUT_MS`] without a lease.
     pub fn take_overdue_request(&mut self, now: Millis) -> bool {
         let Renewal::Requested { overdue_at, .. } = &mut self.renewal else { return false };
         overdue_at.take_if(|time| *time <= now).is_some()
@@ -206,14 +211,13 @@ impl LeaseState {
         self.renewal = Renewal::Idle;
     }
 
-    /// Returns the next renewal or expiry after `now`.
+    /// Returns the next renewal, expiry or timeout of a request after `now`.
     pub fn poll_timeout(&self, now: Millis) -> Option<Millis> {
-        let lease = self.current.ok()?;
         let overdue_at = match self.renewal {
             Renewal::Requested { overdue_at, .. } => overdue_at.map(|time| time.max(now)),
             Renewal::Idle | Renewal::Granted { .. } => None,
         };
-        let deadlines = [lease.renews_at, lease.expires_at].into_iter();
+        let deadlines = self.current.iter().flat_map(|lease| [lease.renews_at, lease.expires_at]);
         deadlines.filter(|&deadline| deadline > now).chain(overdue_at).min()
     }
 }

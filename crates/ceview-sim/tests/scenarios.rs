@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use ceview_model::ChangeId;
 use ceview_model::control::Rejection;
 use ceview_node::StopReason;
@@ -381,6 +381,23 @@ fn revocation_completes_if_an_earlier_instance_is_confirmed_down_as_its_lease_en
         simulation.run_until(SECOND, |it| {
             it.mesh().get_change(id).is_ok_and(|change| change.state == ChangeState::Complete)
         })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn new_metered_node_leaves_a_controller_that_is_lost_before_the_first_lease() -> Result<()> {
+    // The delays cover each step from the first view until after the lease has arrived.
+    for delay_ms in (0..1000).step_by(25) {
+        let settings = Settings { offline_deadline: 16 * SECOND, ..Settings::default() };
+        let mut simulation = Simulation::new(1, 1, &settings)?;
+        simulation.machines[0].is_metered = true;
+        simulation.run_until(MINUTE, |it| it.machines[0].get_view().is_some())?;
+        simulation.run_for(Duration::from_millis(delay_ms))?;
+        let index = simulation.machines[0].get_replica_index().unwrap();
+        simulation.machines[0].replica_blocked_until_ms[index] = u64::MAX;
+        simulation.run_for(40 * SECOND).with_context(|| format!("delay_ms={delay_ms}"))?;
+        assert_eq!(simulation.machines[0].snapshot_count, 1, "delay_ms={delay_ms}");
     }
     Ok(())
 }
