@@ -8,3 +8,7 @@
 | 2010165, 2012410 | A node that had learned of a new epoch refused an isolated replica, which had missed that entry | R21 requires the refusal, and the simulation failed on any refused message | It accepts this refusal only for an epoch before that of the committed log |
 
 **Test.** None but seeds 2088960 and 2010165, which still reached these events and passed on the commit of the correction.
+
+**Both corrections were too loose,** as a model tester's review found. A fault now excuses overdue keys only if its end plus the
+recovery time of 12 s reaches their due time. That changes nothing in the random runs, whose `grace` is at most 10 s. The refusal is
+accepted only if the replica behind that connection had not passed the refused epoch when the connection opened.

@@ -19,14 +19,19 @@ pub(super) struct CutOffs {
     responsive: BTreeSet<NodeId>,
     /// When the grace period ends for each node that a rotation has asked for keys in vain.
     keys_due_ms: BTreeMap<NodeId, u64>,
-    /// Those of them that have reported a full disk, or have had another fault meanwhile.
+    /// Those of them that have reported a full disk meanwhile.
+    with_full_disk: BTreeSet<NodeId>,
+    /// Those of them with another fault that ends too late to recover by `keys_due_ms`.
     with_fault: BTreeSet<NodeId>,
     awaits_approval: bool,
 }
 
 impl CutOffs {
-    pub fn record_fault(&mut self, node_id: NodeId) {
-        self.with_fault.extend(self.keys_due_ms.contains_key(&node_id).then_some(node_id));
+    /// `recovery_due_ms` is the replicated time by which the node has to work again.
+    pub fn record_fault(&mut self, node_id: NodeId, recovery_due_ms: u64) {
+        if self.keys_due_ms.get(&node_id).is_some_and(|&due_ms| recovery_due_ms >= due_ms) {
+            self.with_fault.insert(node_id);
+        }
     }
 
     /// `operation` is the one that the last entry applied, if any. `get_joined` returns the
@@ -68,10 +73,12 @@ impl CutOffs {
         self.keys_due_ms =
             active().map(|node| node.id()).filter(owes_keys).map(with_due_time).collect();
         let has_full_disk = |node: &&Node| node.status.error.as_deref() == Some(FULL_DISK_ERROR);
-        self.with_fault.extend(active().filter(has_full_disk).map(Node::id));
+        self.with_full_disk.extend(active().filter(has_full_disk).map(Node::id));
+        self.with_full_disk.retain(|id| self.keys_due_ms.contains_key(id));
         self.with_fault.retain(|id| self.keys_due_ms.contains_key(id));
         let are_keys_overdue = |id| {
-            self.with_fault.contains(&id) && mesh.now().0 + MAX_ENTRY_MS >= self.keys_due_ms[&id]
+            (self.with_full_disk.contains(&id) || self.with_fault.contains(&id))
+                && mesh.now().0 + MAX_ENTRY_MS >= self.keys_due_ms[&id]
         };
         let responsive = active().filter(|node| {
             node.get_state(mesh.now()) == NodeState::Live
@@ -82,5 +89,20 @@ impl CutOffs {
         self.responsive = responsive.map(|node| node.id()).collect();
         self.active = active().map(|node| node.id()).collect();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fault_excuses_overdue_keys_only_if_its_recovery_reaches_their_due_time() {
+        for (recovery_due_ms, is_excused) in [(29_999, false), (30_000, true)] {
+            let keys_due_ms = [(NodeId(1), 30_000)].into();
+            let mut cut_offs = CutOffs { keys_due_ms, ..CutOffs::default() };
+            cut_offs.record_fault(NodeId(1), recovery_due_ms);
+            assert_eq!(cut_offs.with_fault.contains(&NodeId(1)), is_excused);
+        }
     }
 }

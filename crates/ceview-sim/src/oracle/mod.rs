@@ -152,8 +152,9 @@ impl Oracle {
     }
 
     /// Records that a fault keeps `node_id` from reporting, which the mesh may not show yet.
-    pub fn record_control_fault(&mut self, node_id: NodeId) {
-        self.cut_offs.record_fault(node_id);
+    /// `recovery_due_ms` is the replicated time by which the node has to work again.
+    pub fn record_control_fault(&mut self, node_id: NodeId, recovery_due_ms: u64) {
+        self.cut_offs.record_fault(node_id, recovery_due_ms);
     }
 
     /// Returns whether `node` has not followed the last restore.

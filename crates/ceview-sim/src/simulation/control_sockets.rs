@@ -40,6 +40,8 @@ pub(super) struct ControlSockets {
     pub stream: Option<SharedStream>,
     /// That of `stream`, unless it goes to a proxy.
     pub replica_index: Option<usize>,
+    /// The epoch that the replica behind `stream` had applied when it opened, also through a proxy.
+    pub replica_epoch: u64,
     pub is_proxy_enabled: bool,
     dial: Option<Dial>,
 }
@@ -174,6 +176,7 @@ impl ControlSockets {
                 let hello = node.handle_connect(info, machine.get_now(), create_proof);
                 stream.borrow_mut().to_controller.send_message(environment, &hello);
                 self.replica_index = matches!(target, Target::Replica(_)).then_some(index);
+                self.replica_epoch = replica.mesh.head().epoch;
                 self.stream = Some(stream);
             }
         }

@@ -443,7 +443,8 @@ impl Machine {
                 }
                 // An isolated replica has missed the entry that started the epoch (R21).
                 Err(ClientError::ReplacedController { epoch })
-                    if epoch < cluster.mesh.head().epoch =>
+                    if (process.sockets.replica_epoch..cluster.mesh.head().epoch)
+                        .contains(&epoch) =>
                 {
                     break;
                 }

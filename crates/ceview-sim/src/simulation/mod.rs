@@ -275,9 +275,11 @@ impl Simulation {
         self.environment.now_ms += self.step_ms;
         let now_ms = self.now_ms();
         self.machines.iter_mut().for_each(|machine| machine.update_clock(now_ms));
-        let faulty = self.machines.iter().filter(|it| now_ms < it.get_control_fault_end_ms());
-        for view in faulty.filter_map(|it| Some(&it.disk.checkpoint.as_ref()?.view)) {
-            self.cluster.oracle.record_control_fault(view.local.id);
+        for machine in self.machines.iter().filter(|it| now_ms < it.get_control_fault_end_ms()) {
+            let Some(checkpoint) = &machine.disk.checkpoint else { continue };
+            let remaining_ms = machine.get_control_fault_end_ms() - now_ms;
+            let due_ms = remaining_ms.saturating_add(self.mesh().now().0 + RECOVERY_TIMEOUT_MS);
+            self.cluster.oracle.record_control_fault(checkpoint.view.local.id, due_ms);
         }
         while let Some(proposal) = self.cluster.poll_proposal(now_ms) {
             // An operator confirms only a machine that really is down.
