@@ -23,3 +23,8 @@ is older than the retag.
 **A bug of the fix.** A model tester exported a queued retag, which was then aborted, and after a `policy get` the CSV applied it. An
 inventory that repeats a node's last retag is now refused if another operator aborted that, so repeating it on purpose needs `--force`.
 The test is `exported_tags_do_not_revive_the_retag_that_another_operator_aborted`. An operator's own abort is not checked.
+
+**Open.** An old export still revives a retag that its own operator aborted, and undoes a started retag after a later `policy get`. A CSV
+has no version, so each is the same request as a deliberate one: retrying an aborted retag, or reverting a retag. A refusal would hit
+those too. A fix needs the export to carry the change that it was read at, which was not attempted. The tests `an_old_export_does_not_*`
+are expected to fail.

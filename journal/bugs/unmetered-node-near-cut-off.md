@@ -16,3 +16,7 @@ schedule, so it no longer reaches the fault.
 
 **Cost.** A few prompts for each such node. The test first used an outage of 8 s, and failed with the fix too: the prompt and the
 move take 2 to 3 s, so a node with less `grace` left is still cut off, as R18 allows.
+
+**Open.** That remains, and a `grace` of 3 to 5 s can have the same effect without an earlier fault. Until the node has moved, the
+controllers cannot tell its broken path from its own failure, so they could only prompt sooner, which loads a slow controller, or
+exceed `grace`. The tests `*_survives_a_route_loss` are expected to fail.

@@ -472,3 +472,41 @@ fn a_restarted_controller_prompts_a_metered_node_behind_nat_before_its_keepalive
     simulation.machines[0].replica_blocked_until_ms[own_index] = u64::MAX;
     enforce_rule_change(&mut simulation, 4 * SECOND)
 }
+
+/// Starts a rotation with a deadline of 1 s as node 0 loses the route to its controller, and
+/// asserts that no node is cut off.
+fn assert_no_cut_off_after_route_loss(simulation: &mut Simulation) {
+    let index = simulation.machines[0].get_replica_index().unwrap();
+    simulation.machines[0].replica_blocked_until_ms[index] = u64::MAX;
+    simulation.operate(Operation::Rotate(None), Some(SECOND)).unwrap();
+    let result = simulation.converge(10 * SECOND);
+    let mut events = simulation.mesh().iter_events_after(0);
+    assert!(events.all(|event| event.kind != EventKind::NodeCutOff), "a route loss cut off a node");
+    result.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a route loss cut off a node")]
+fn a_node_with_two_seconds_of_grace_left_survives_a_route_loss() {
+    for pause_ms in (2000..4500).step_by(250) {
+        let mut simulation = start_mesh(2, |_| {}).unwrap();
+        let until_ms = simulation.now_ms() + 8000;
+        simulation.machines[0].block_control(until_ms);
+        enforce_rule_change(&mut simulation, 12 * SECOND).unwrap();
+        simulation.run_for(Duration::from_millis(pause_ms)).unwrap();
+        assert_no_cut_off_after_route_loss(&mut simulation);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a route loss cut off a node")]
+fn a_node_with_a_grace_of_three_seconds_survives_a_route_loss() {
+    // The pauses cover the phases of the node's heartbeats.
+    for pause_ms in (0..3000).step_by(250) {
+        let settings = Settings { grace: 3 * SECOND, ..Settings::default() };
+        let mut simulation = Simulation::new(1, 2, &settings).unwrap();
+        simulation.converge(MINUTE).unwrap();
+        simulation.run_for(10 * SECOND + Duration::from_millis(pause_ms)).unwrap();
+        assert_no_cut_off_after_route_loss(&mut simulation);
+    }
+}
