@@ -19,7 +19,14 @@ retired address was then always refused. It also covered only lookups. A packet,
 in the last renumber, and an allowance of the black-box check hid that. The node now refuses packets for a retired range after the same
 time (`a_connection_to_a_retired_range_is_refused_without_a_controller`).
 
-**Cost.** That dial is still refused while no controller answers in time, as in an election.
+The second fix took the round trip from the TCP handshake. A model tester put a proxy on the LAN of a site with a 0.7 s uplink, where
+that is the LAN's, and the first dial was refused again. A lookup now sends a heartbeat, and waits for the controller's decision for as
+long as heartbeats are answered, up to the 8 s of any lookup, after which it reports a timeout. The heartbeat's own timeout uses the
+delay of the controller's last answer (`first_lookup_finds_the_new_owner_of_a_retired_address_behind_a_fast_handshake`). Waiting until
+the session fails over would need no estimate, but takes over 1.5 s on a link that silently drops packets.
+
+**Cost.** A heartbeat for each lookup of a retired address. That dial is still refused while no controller answers in time, as in an
+election or a reconnection.
 
 **Open.** In an agent's first 8 s, a dial waits for the lease. The node cannot tell a lease that is a few milliseconds or one election away
 from an outage, so an immediate refusal would fail the applications that start with it. `starting_agent_without_a_lease_refuses_immediately`

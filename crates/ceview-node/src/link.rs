@@ -139,6 +139,14 @@ impl ControlLink {
         self.open.as_ref().map(|open| &open.info)
     }
 
+    pub fn get_end_to_end_round_trip(&self) -> Option<Duration> {
+        self.open.as_ref().map(|open| open.liveness.get_end_to_end_round_trip())
+    }
+
+    pub fn is_served_since(&self, time: Instant) -> bool {
+        self.open.as_ref().is_some_and(|open| open.liveness.is_served_since(time))
+    }
+
     /// Returns the `host:port` of the controller at the other end of the open connection.
     pub fn get_controller(&self) -> Option<&String> {
         self.open.as_ref()?.controller.as_ref()

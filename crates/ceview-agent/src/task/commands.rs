@@ -25,8 +25,11 @@ pub(super) struct Lookup {
     target: PeerTarget,
     reply: oneshot::Sender<Result<Ipv4Addr, Refusal>>,
     is_requested: bool,
-    is_retired: bool,
+    /// Set for an address that the node knows as retired: when the node last sent a heartbeat for it.
+    probed_at: Option<Instant>,
+    /// The end of the lookup, or of the wait for that heartbeat's answer.
     pub deadline: Instant,
+    expires_at: Instant,
 }
 
 impl NodeTask {
@@ -59,17 +62,7 @@ impl NodeTask {
                 }
             }
             Command::OpenPort(port) => self.port = Some(port),
-            Command::Resolve(target, reply) => {
-                let is_retired =
-                    matches!(target, PeerTarget::Address(it) if self.node.is_retired(it));
-                let timeout =
-                    if is_retired { self.node.get_new_owner_timeout() } else { LOOKUP_TIMEOUT };
-                let deadline = turn.now.instant + timeout.min(LOOKUP_TIMEOUT);
-                self.answer_lookup(
-                    Lookup { target, reply, is_requested: false, is_retired, deadline },
-                    turn.now,
-                );
-            }
+            Command::Resolve(target, reply) => self.start_lookup(target, reply, turn.now),
             Command::ReadNode(read) => read(&self.node),
             Command::AttachInterface(interface) => {
                 if let Err(error) = self.socket.set_mark(crate::apps::SOCKET_MARK) {
@@ -105,6 +98,35 @@ impl NodeTask {
         }
     }
 
+    fn start_lookup(
+        &mut self,
+        target: PeerTarget,
+        reply: oneshot::Sender<Result<Ipv4Addr, Refusal>>,
+        now: Now,
+    ) {
+        let expires_at = now.instant + LOOKUP_TIMEOUT;
+        let mut lookup = Lookup {
+            target,
+            reply,
+            is_requested: false,
+            probed_at: None,
+            deadline: expires_at,
+            expires_at,
+        };
+        if matches!(lookup.target, PeerTarget::Address(it) if self.node.is_retired(it)) {
+            self.probe_controller(&mut lookup, now);
+        }
+        self.answer_lookup(lookup, now);
+    }
+
+    /// Sends a heartbeat for the `lookup` of a retired address, which waits for the controller's
+    /// decision only while such heartbeats are answered.
+    fn probe_controller(&mut self, lookup: &mut Lookup, now: Now) {
+        self.node.request_heartbeat(now);
+        lookup.probed_at = Some(now.instant);
+        lookup.deadline = lookup.expires_at.min(now.instant + self.node.get_new_owner_timeout());
+    }
+
     /// Answers the lookups that have a result or have timed out. The rest stay ordered by deadline.
     pub(super) fn answer_lookups(&mut self, now: Now) {
         for lookup in std::mem::take(&mut self.lookups) {
@@ -124,6 +146,11 @@ impl NodeTask {
     }
 
     fn answer_lookup(&mut self, mut lookup: Lookup, now: Now) {
+        if (lookup.deadline..lookup.expires_at).contains(&now.instant)
+            && lookup.probed_at.is_some_and(|time| self.node.is_served_since(time))
+        {
+            self.probe_controller(&mut lookup, now);
+        }
         let can_wait = now.instant < lookup.deadline && self.lookups.len() < MAX_LOOKUP_COUNT;
         let result = match self.node.find_address(&lookup.target, now) {
             Ok(Some(address)) => Ok(address),
@@ -133,7 +160,9 @@ impl NodeTask {
                 }
                 return self.queue_lookup(lookup);
             }
-            Ok(None) if lookup.is_retired => Err(Refusal::AddressRetired),
+            Ok(None) if lookup.probed_at.is_some() && now.instant < lookup.expires_at => {
+                Err(Refusal::AddressRetired)
+            }
             Ok(None) => Err(Refusal::PeeringTimeout),
             // The node is starting, which usually takes a few milliseconds.
             Err(Refusal::Stopped(StopReason::NoLease | StopReason::ListenersNotBound))

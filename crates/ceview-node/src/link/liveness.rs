@@ -69,6 +69,11 @@ pub(super) struct Liveness {
     /// Set on a connection through a proxy: when the next heartbeat is due.
     proxied_heartbeat_at: Option<Instant>,
     round_trip_time: Duration,
+    /// How long the last answer took. `round_trip_time` starts from the TCP handshake, which covers only
+    /// the path to a proxy, and needs several answers to converge.
+    last_answer_delay: Duration,
+    /// When a controller with a leader last reported its head.
+    last_served: Option<Instant>,
     is_welcomed: bool,
     /// A part of a message has arrived.
     is_receiving: bool,
@@ -96,6 +101,8 @@ impl Liveness {
             is_probe_stale: false,
             proxied_heartbeat_at: None,
             round_trip_time,
+            last_answer_delay: Duration::ZERO,
+            last_served: None,
             is_welcomed: false,
             is_receiving: false,
             ack_pending_since: None,
@@ -126,6 +133,15 @@ impl Liveness {
         self.probe_sent_at
     }
 
+    /// Returns the round-trip time to the controller, which a proxy can lengthen.
+    pub fn get_end_to_end_round_trip(&self) -> Duration {
+        self.round_trip_time.max(self.last_answer_delay)
+    }
+
+    pub fn is_served_since(&self, time: Instant) -> bool {
+        self.last_served.is_some_and(|served_at| served_at > time)
+    }
+
     /// A proxied connection has one heartbeat in flight, so that an answer shows which one it is for.
     pub fn can_probe(&self) -> bool {
         self.is_welcomed && !(self.is_proxied() && self.is_awaiting_reply())
@@ -135,6 +151,12 @@ impl Liveness {
         let was_welcomed = self.is_welcomed;
         self.is_welcomed |= kind == MessageKind::Welcome;
         (self.last_received, self.is_receiving) = (now, false);
+        if !matches!(kind, MessageKind::Detached | MessageKind::Other) {
+            self.last_served = Some(now);
+        }
+        if let Some(sent_at) = self.probe_sent_at.filter(|_| kind == MessageKind::Welcome) {
+            self.last_answer_delay = now - sent_at;
+        }
         let is_answer = matches!(kind, MessageKind::Current { .. } | MessageKind::Detached);
         if self.is_proxied() && !is_answer {
             return;
@@ -144,6 +166,7 @@ impl Liveness {
             // An answer that has waited out an outage must not lengthen the timeouts by seconds.
             let sample = (now - sent_at).min(BASE_REPLY_TIMEOUT + 4 * self.round_trip_time);
             self.round_trip_time = (self.round_trip_time * 3 + sample) / 4;
+            self.last_answer_delay = sample;
         }
         if let Some((time, sent_at)) = self.proxied_heartbeat_at.as_mut().zip(self.probe_sent_at) {
             *time = sent_at + self.settings.interval;
@@ -277,6 +300,29 @@ mod tests {
         }
         liveness.set_ack_pending(false, at(19));
         assert_eq!(liveness.get_heartbeat_time(), Some(at(43)));
+    }
+
+    #[test]
+    fn end_to_end_round_trip_covers_the_path_behind_a_proxy_from_the_welcome() {
+        let (start, delay) = (Instant::now(), Duration::from_millis(1200));
+        let mut liveness = Liveness::new(HeartbeatSettings::new(false), Duration::ZERO, 0.0, start);
+        liveness.set_proxy_deadline(start + PROXY_TIMEOUT);
+        for kind in [MessageKind::Welcome, MessageKind::Current { heartbeat_delay: delay }] {
+            liveness.record_received(kind, start + delay);
+            assert_eq!(liveness.get_end_to_end_round_trip(), delay);
+        }
+    }
+
+    #[test]
+    fn a_controller_without_a_leader_does_not_serve_the_node() {
+        let start = Instant::now();
+        let mut liveness = create_welcomed(false, Duration::ZERO, start);
+        for (kind, is_served) in
+            [(MessageKind::Detached, false), (MessageKind::Other, false), (MessageKind::Head, true)]
+        {
+            liveness.record_received(kind, start + Duration::from_millis(1));
+            assert_eq!(liveness.is_served_since(start), is_served, "kind={kind:?}");
+        }
     }
 
     #[test]

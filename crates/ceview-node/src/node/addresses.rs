@@ -61,10 +61,15 @@ impl Node {
             || self.is_in_retired_range(address)
     }
 
-    /// Returns how long a controller has to name a new owner of an address that [`Self::is_retired`].
+    /// Returns how long a controller has to respond before an address that [`Self::is_retired`] is refused.
     pub fn get_new_owner_timeout(&self) -> Duration {
-        let round_trip_time = self.get_connection().map(|it| it.round_trip_time);
+        let round_trip_time = self.link.get_end_to_end_round_trip();
         BASE_NEW_OWNER_TIMEOUT + 2 * round_trip_time.unwrap_or_default()
+    }
+
+    /// Returns whether a controller with a leader has reported its head after `time`.
+    pub fn is_served_since(&self, time: Instant) -> bool {
+        self.link.is_served_since(time)
     }
 
     fn is_in_retired_range(&self, address: Ipv4Addr) -> bool {
