@@ -21,4 +21,6 @@ from each peer instead. A model tester showed that it passed a chain which accep
 Cost: each run causes one refused peering request, and counts as a drop in `ceview status`. A failing check takes 2.8 s longer.
 
 Limits: probes cannot enumerate a firewall's exceptions. An input chain that drops replies and accepts only some ports, or only
-addresses that are not among those peers, still fails the check, although that traffic works.
+addresses that are not among those peers, still fails the check, although that traffic works
+(`doctor_only_warns_of_a_host_firewall_that_admits_one_port`, expected to fail). A verdict of "warning" for every dropped reply would
+bring back the first bug.

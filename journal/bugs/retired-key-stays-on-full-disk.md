@@ -18,4 +18,6 @@ the file, and delays writes meanwhile. It runs only if no copy fits.
 **Failed attempts.** The first fix kept the dropped keys in memory. After a crash between the commit and the erasure they were
 unknown, and stayed unreported until a copy fitted.
 
-**Limits.** Release 0.3.0 stored no digests, so a key that it dropped stays until a copy fits.
+**Limits.** Release 0.3.0 stored no digests, so a key that it dropped stays until a copy fits. Its bytes cannot be told from
+other data without them, and redb does not list its free pages.
+`key_dropped_without_a_digest_is_overwritten_if_the_file_cannot_be_copied` is expected to fail.

@@ -162,6 +162,26 @@ fn doctor_only_warns_of_a_host_firewall_that_admits_one_peer_or_only_tcp() {
     }
 }
 
+/// A known issue: the probes of `doctor` cannot enumerate the ports that a firewall admits.
+#[test]
+#[ignore = "needs root and nftables"]
+#[should_panic(expected = "the firewall check failed a working node")]
+fn doctor_only_warns_of_a_host_firewall_that_admits_one_port() {
+    let (_testbed, client, server) = start_pair();
+    client.run_script(
+        "nft 'add table ip host; add chain ip host rules { type filter hook input priority 0; }
+              add rule ip host rules iifname ceview0 tcp sport 7 accept
+              add rule ip host rules iifname ceview0 drop'",
+    );
+    connect_to_server(&client, &server);
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_ceview"));
+    command.args(["doctor", "--json", "--data-dir"]).arg(&client.agent.data_directory);
+    let checks: Vec<serde_json::Value> =
+        serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
+    let check = checks.iter().find(|check| check["name"] == "firewall").unwrap();
+    assert_eq!(check["verdict"], "warning", "the firewall check failed a working node: {check}");
+}
+
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn a_host_rule_that_marks_packets_keeps_the_direct_path_to_an_address_in_the_range() {

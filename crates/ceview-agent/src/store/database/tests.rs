@@ -298,8 +298,9 @@ async fn dropped_key_is_overwritten_if_the_file_cannot_be_copied() {
     assert_eq!(Store::open(directory.path()).unwrap().1, ["clone", "gateway"]);
 }
 
-#[test]
-fn dropped_key_is_overwritten_after_a_crash_if_the_file_cannot_be_copied() {
+/// Replaces secret 100 with 101, crashes, and reopens the store while no copy can be written.
+/// Returns whether the file has each secret afterwards. `has_digests` is false for release 0.3.0.
+fn find_secrets_after_a_crash(has_digests: bool) -> [bool; 2] {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("nodes.redb");
     let mut database = Database::open(&path).unwrap();
@@ -312,12 +313,29 @@ fn dropped_key_is_overwritten_after_a_crash_if_the_file_cannot_be_copied() {
         }));
         database.commit_mutations(mutations.iter()).unwrap();
     }
+    if !has_digests {
+        database.clear_dropped_secrets().unwrap();
+    }
     let crashed = std::fs::read(&path).unwrap();
     drop(database);
     std::fs::write(&path, crashed).unwrap();
     std::fs::create_dir(path.with_extension("redb.new")).unwrap();
     drop(Store::open(directory.path()).unwrap());
-    assert_eq!([100, 101].map(|byte| has_secret(directory.path(), byte)), [false, true]);
+    [100, 101].map(|byte| has_secret(directory.path(), byte))
+}
+
+#[test]
+fn dropped_key_is_overwritten_after_a_crash_if_the_file_cannot_be_copied() {
+    assert_eq!(find_secrets_after_a_crash(true), [false, true]);
+}
+
+/// A known issue: release 0.3.0 stored no digests by which to find the keys that it dropped.
+#[test]
+#[should_panic(expected = "the dropped key is still in the file")]
+fn key_dropped_without_a_digest_is_overwritten_if_the_file_cannot_be_copied() {
+    let [has_dropped_key, has_current_key] = find_secrets_after_a_crash(false);
+    assert!(has_current_key);
+    assert!(!has_dropped_key, "the dropped key is still in the file");
 }
 
 /// The byte of redb's header whose lowest bit selects the current commit.
