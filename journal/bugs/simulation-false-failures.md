@@ -12,3 +12,4 @@
 **Both corrections were too loose,** as a model tester's review found. A fault now excuses overdue keys only if its end plus the
 recovery time of 12 s reaches their due time. That changes nothing in the random runs, whose `grace` is at most 10 s. The refusal is
 accepted only if the replica behind that connection had not passed the refused epoch when the connection opened.
+The seeds' schedules have since changed, so `a_node_refuses_a_replica_that_has_missed_the_start_of_the_epoch` scripts that refusal.

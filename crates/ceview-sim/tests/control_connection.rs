@@ -510,3 +510,22 @@ fn a_node_with_a_grace_of_three_seconds_survives_a_route_loss() {
         assert_no_cut_off_after_route_loss(&mut simulation);
     }
 }
+
+#[test]
+fn a_node_refuses_a_replica_that_has_missed_the_start_of_the_epoch() -> Result<()> {
+    let mut simulation = start_mesh(1, |_| {})?;
+    simulation.crash_machine(0, 0);
+    simulation.isolate_replica(1, 20_000);
+    simulation.operate(Operation::Other(Action::StartRecoveryEpoch), None)?;
+    // The node learns the epoch from the request to resync, and crashes before its snapshot.
+    simulation.operate(Operation::ConfirmDown(0), None)?;
+    simulation.machines[0].replica_blocked_until_ms[1] = u64::MAX;
+    simulation.run_until(SECOND, |it| it.machines[0].disk.header.min_epoch > 0)?;
+    simulation.crash_machine(0, 0);
+    let until_ms = simulation.now_ms() + 2000;
+    simulation.machines[0].replica_blocked_until_ms = [until_ms, 0, until_ms];
+    simulation.run_until(2 * SECOND, |it| {
+        it.machines[0].get_link_error().is_some_and(|error| error.contains("has replaced it"))
+    })?;
+    simulation.converge(MINUTE)
+}

@@ -128,6 +128,10 @@ impl Machine {
         self.process.as_ref().map(|process| process.node.client())
     }
 
+    pub fn get_link_error(&self) -> Option<&str> {
+        self.process.as_ref()?.node.get_link_error()
+    }
+
     /// Makes the request that an application's first use of `target` causes.
     pub fn request_peering(&mut self, target: PeerTarget) {
         self.process.iter_mut().for_each(|process| process.node.request_peering(target.clone()));
