@@ -9,23 +9,19 @@ restore whose clock was ahead.
 restore, and a node refuses a lower one.
 
 **Fix.** A node keeps its whole chain, and a restored controller asks for it in pages, each of which it verifies. An agent
-goes on without a lost node while it has others.
+goes on without a lost node while it has others. **The clock case is open.** Two restores of one backup know nothing of each
+other, so only their clocks order them. A cluster that raised its epoch at the word of a node would also do so when it is
+the replaced one, and would take the nodes back to a lost history. Restoring again once the time has passed that of the
+wrong clock brings the nodes back.
 
-Two restores of one backup know nothing of each other. A cluster that raised its epoch at the word of any node would also do so when
-it is the replaced one, and would take the nodes back to a lost history. Elapsed times order the two without a wall clock: a `Hello`
-says for how long the process has been in its epoch, and the file `restored` gives the restore's age within one boot. If a member's
-time is the longer one, its epoch is from an earlier restore, and the controller starts an epoch above it. One such node is enough
-for all. A node from a lost history now always gets the description of the controllers, whose version also came from that clock.
+**Failed attempt at the clock case.** A node's `Hello` said for how long it had been in its epoch, and the controller stored its restore's
+boot-clock time. If the node's time was the longer one, its epoch was from an earlier restore, and the controller started one above it.
+That passed the bug's test. A model tester then made a replaced restore take the nodes back, which lost an enforced deny-all: with three
+restores, and with two whose boot clock had lagged. A late raise also queued rule changes for a day. It was reverted. Only an operator
+knows which restore is current, so a fix has to start from a command.
 
 **Tests.** `node_rejoins_with_a_key_chain_of_several_pages` and
 `nodes_resync_beside_one_of_the_same_agent_that_the_backup_lacks` with real processes.
-`a_running_node_follows_the_later_of_two_restores_although_its_clock_is_behind` and
-`only_a_member_that_was_in_a_higher_epoch_before_a_restore_raises_its_epoch` cover the clock.
+`node_rejoins_a_second_restore_whose_clock_is_behind_the_first` is expected to fail.
 
-**Cost.** 97 bytes of `nodes.redb` for each rotation, and two new messages. One field in `Hello`, one action and one file.
-A modified member can make a restored cluster raise its epoch once, which repeats the resync and suspects `nodes~lost` again. It
-could also do that to a replaced restore that is still running in the same boot, against the restore's instruction to stop it.
-
-**What remains.** Without a node of this release that has run since before the second restore, or after a reboot of the restored
-machine, there is no evidence of the order. Restoring once more then works at once.
-`restarted_node_rejoins_a_second_restore_whose_clock_is_behind_the_first` is expected to fail.
+**Cost.** 97 bytes of `nodes.redb` for each rotation, and two new messages.

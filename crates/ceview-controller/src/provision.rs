@@ -15,7 +15,6 @@ use openraft::impls::leader_id_adv::LeaderId;
 
 use crate::config::{CONFIG_FILE_NAME, ControllerConfig};
 use crate::raft::data_file::inherit_directory_owner;
-use crate::raft::restore_time::RestoreTime;
 use crate::raft::snapshot::{ClusterState, decode_snapshot, encode_snapshot};
 use crate::raft::snapshot_migration::{migrate_snapshot, needs_migration};
 use crate::raft::storage::{LOG_FILE_NAME, SNAPSHOT_FILE_NAME, Storage};
@@ -159,12 +158,6 @@ impl NewCluster {
     pub fn save(&self, data_directory: &Path) -> Result<ControllerId> {
         let id = self.cluster.max_controller_id;
         let snapshot = encode_snapshot(&self.cluster, &self.state.read());
-        let epoch = self.state.read().head().epoch;
-        if epoch > 0 {
-            prepare_data_directory(data_directory)?;
-            RestoreTime::store(data_directory, epoch)
-                .context("cannot record the restore's time")?;
-        }
         create_data_directory(data_directory, &self.config, id, &snapshot).map(|()| id)
     }
 

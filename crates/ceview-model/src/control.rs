@@ -246,9 +246,6 @@ pub struct Hello {
     pub membership: Option<MembershipStamp>,
     #[serde(with = "crate::encoding::added")]
     pub lock_id: LockId,
-    /// For at least this long, the node has been in the recovery epoch of `head`.
-    #[serde(with = "crate::encoding::added")]
-    pub epoch_age_ms: u64,
 }
 
 impl Hello {

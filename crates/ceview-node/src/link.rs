@@ -102,8 +102,6 @@ pub(crate) struct ControlLink {
     is_proxy: bool,
     /// The `time` of the newest [`Prompt`].
     prompt_time: (u64, u64),
-    /// The recovery epoch of the view, and when this process first had it.
-    epoch_start: Option<(u64, Instant)>,
     /// Why the last connection or attempt failed, until a controller serves the node.
     error: Option<String>,
 }
@@ -130,7 +128,6 @@ impl ControlLink {
             has_stalled: false,
             is_proxy: false,
             prompt_time: (0, 0),
-            epoch_start: None,
             error: None,
         }
     }
@@ -176,7 +173,6 @@ impl ControlLink {
     }
 
     pub fn handle_timeout(&mut self, client: &mut ControlClient, now: Instant) {
-        self.update_epoch_age(client, now);
         let is_due = |time: Option<Instant>| time.is_some_and(|time| time <= now);
         let liveness = self.open.as_ref().map(|open| &open.liveness);
         if is_due(liveness.map(Liveness::get_expiry)) {
@@ -306,7 +302,6 @@ impl ControlLink {
 
     /// Records a message that `client` has accepted.
     pub fn record_received(&mut self, client: &ControlClient, kind: MessageKind, now: Instant) {
-        self.update_epoch_age(client, now);
         let Some(open) = &mut self.open else { return };
         open.liveness.record_received(kind, now);
         if client.is_established() {
@@ -322,13 +317,6 @@ impl ControlLink {
         // A restored controller would accept the erased key, and send a view that names no other (R21).
         self.cancel_dial(|dial| client.keys().iter().all(|it| it.identity_key != dial.tls_key));
         self.cancel_needless_dial(now);
-    }
-
-    /// Returns the time since the first call in the recovery epoch of the view of `client`.
-    pub fn update_epoch_age(&mut self, client: &ControlClient, now: Instant) -> Duration {
-        let Some(epoch) = client.view().map(|view| view.head.epoch) else { return Duration::ZERO };
-        self.epoch_start.take_if(|start| start.0 != epoch);
-        now - self.epoch_start.get_or_insert((epoch, now)).1
     }
 
     /// Records the controller that a `Welcome` names.

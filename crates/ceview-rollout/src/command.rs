@@ -292,12 +292,6 @@ pub enum Action {
     UpgradeToVersion5,
     /// `ConfirmDown` for each name, or for none if one is refused.
     ConfirmAllDown(Vec<SmolStr>),
-    /// Like `StartRecoveryEpoch`, for a restore with epoch `current` whose clock was behind that of an
-    /// earlier one with epoch `replaced`. Has no effect in another epoch (R21).
-    RaiseRecoveryEpoch {
-        current: u64,
-        replaced: u64,
-    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

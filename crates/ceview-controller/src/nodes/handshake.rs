@@ -112,9 +112,6 @@ async fn run_negotiation<S: SessionSocket>(
             NegotiationStep::Reject(rejection) => {
                 node.stream.queue(&ControllerMessage::Reject(rejection.clone()));
                 node.stream.close().await?;
-                if matches!(rejection, Rejection::DifferentHistory(_)) {
-                    server.replica.raise_epoch_for(negotiation.request()).await?;
-                }
                 return Err(rejection.into());
             }
             NegotiationStep::Accept(connection) => {

@@ -7,7 +7,7 @@
 //! - network: `peer_connections` makes connections, `network` sends Raft's messages and `server` answers;
 //! - restart: `recovery` holds the rule (R20) and `startup` carries it out; `rollback`,
 //!   `log_history` and `origin_file` cover a disk with one or two voters; `migration` comes
-//!   first for a directory of release 0.1.0; `restore_time` orders two restores;
+//!   first for a directory of release 0.1.0;
 //! - requests: `requests` sends them to `leader`, which executes what `planning` has checked;
 //! - tasks: `lifecycle` starts and stops them, `leadership` keeps an unfit controller from
 //!   leading, and `maintenance` has the other periodic ones.
@@ -33,7 +33,6 @@ mod planning;
 pub mod recovery;
 mod replica;
 mod requests;
-pub(crate) mod restore_time;
 mod rollback;
 #[cfg(test)]
 mod sample_tests;

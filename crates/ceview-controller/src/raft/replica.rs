@@ -23,7 +23,6 @@ use super::messages::AdminError;
 use super::origin_file::OriginFile;
 use super::peer_connections::PeerConnections;
 use super::recovery;
-use super::restore_time::RestoreTime;
 use super::rollback::{MembershipReporter, RollbackState};
 use super::state_machine::{CompactionLimits, StateMachine};
 use super::storage::Storage;
@@ -87,7 +86,6 @@ pub struct ReplicaState {
     pub(super) directory: PathBuf,
     /// The files of `directory` were copies when this process started.
     pub(super) is_copy: bool,
-    pub(super) restore_time: Option<RestoreTime>,
     pub(super) options: ReplicaOptions,
     pub(super) log: LogStore,
     pub(super) machine: StateMachine,
@@ -148,7 +146,6 @@ impl Replica {
         let replica = Self(Arc::new(ReplicaState {
             id,
             is_copy: OriginFile::new(&storage.directory).is_copy(),
-            restore_time: RestoreTime::load(&storage.directory),
             directory: storage.directory,
             options,
             log,

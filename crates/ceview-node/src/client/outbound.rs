@@ -53,7 +53,6 @@ impl ControlClient {
                 KeySuccession { wireguard_key: pair.wireguard_key, chain, earlier_link_count }
             }),
             held_chunks: Vec::new(),
-            epoch_age_ms: 0,
             lan_addresses: Vec::new(),
             membership: self.cluster.membership,
         }))

@@ -92,8 +92,6 @@ impl Node {
         self.data_plane.iter_mut().for_each(DataPlane::cancel_usage_queries);
         let mut message = self.client.handle_connect(info.tls_key, prove);
         if let NodeMessage::Hello(hello) = &mut message {
-            hello.epoch_age_ms =
-                self.link.update_epoch_age(&self.client, now.instant).as_millis() as u64;
             hello.held_chunks = self.link.transfer.restart();
             let addresses = list_lan_addresses(&self.link.config, &info, self.second_address);
             hello.lan_addresses = addresses.iter().map(SocketAddr::ip).collect();

@@ -91,19 +91,8 @@ impl Mesh {
                 (None, message)
             }
             Action::StartRecoveryEpoch => {
-                self.start_recovery_epoch(0, observer);
+                self.start_recovery_epoch(observer);
                 (None, format!("start recovery epoch {}", self.head().epoch))
-            }
-            &Action::RaiseRecoveryEpoch { current, replaced } => {
-                if current != self.head().epoch {
-                    return Ok(None);
-                }
-                self.start_recovery_epoch(replaced, observer);
-                let epoch = self.head().epoch;
-                (
-                    None,
-                    format!("start recovery epoch {epoch}, above {replaced} of an earlier restore"),
-                )
             }
             Action::SetSettings(settings) => (None, self.set_settings(settings, observer)?),
             Action::ReplaceSettings { expected, settings } => {

@@ -6,12 +6,9 @@ use ceview_model::{
 };
 
 use crate::{
-    Action, Enrollment, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync, Session,
+    Enrollment, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync, Session,
     SessionOutput, TokenHash,
 };
-
-/// A hundred years in seconds. It keeps a modified agent from using up the epochs.
-const MAX_EPOCH_RAISE: u64 = 100 * 365 * 86_400;
 
 /// A connection whose node has said hello and has no session yet.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -53,22 +50,6 @@ impl AdmissionRequest {
     /// Returns the newest membership of the controllers that the node knows.
     pub fn get_membership(&self) -> Option<MembershipStamp> {
         self.hello.membership
-    }
-
-    /// Returns the action that lets a member rejoin which follows a higher epoch, if it has done so
-    /// since before this state was restored, at most `restore_age_ms` ago. That epoch is then of an
-    /// earlier restore, whatever the two wall clocks showed (R21).
-    pub fn plan_epoch_raise(&self, mesh: &Mesh, restore_age_ms: u64) -> Option<Action> {
-        let (current, replaced) = (mesh.head().epoch, self.hello.head?.epoch);
-        // The margin is for the rates of the two clocks.
-        let is_earlier = self.hello.epoch_age_ms > restore_age_ms + restore_age_ms / 100;
-        if !is_earlier || !(current + 1..current + MAX_EPOCH_RAISE).contains(&replaced) {
-            return None;
-        }
-        let owner = self.proven_keys.iter().find_map(|key| mesh.rotations.keys().find_owner(key));
-        let owner = owner.or_else(|| mesh.find_restored_owner(&self.verify_succession(mesh)?.0))?;
-        (mesh.common.members[owner].is_member())
-            .then_some(Action::RaiseRecoveryEpoch { current, replaced })
     }
 
     pub fn admit(&self, mesh: &Mesh, replica: ReplicaId) -> Admission {
@@ -256,9 +237,7 @@ impl AdmissionRequest {
         output.messages.push(ControllerMessage::Endpoints { version, peers });
         // An agent of release 0.3.0 has stored the description without its membership.
         let known = (self.hello.cluster_version, self.hello.membership.is_some());
-        // The version of a lost history can be higher, if its clock was ahead.
-        let has_lost_history = self.hello.head.is_some_and(|head| head.epoch < mesh.head().epoch);
-        if has_lost_history || known < (mesh.cluster.version, mesh.cluster.membership.is_some()) {
+        if known < (mesh.cluster.version, mesh.cluster.membership.is_some()) {
             output.messages.push(ControllerMessage::Cluster(mesh.cluster.clone()));
         }
         let session = Session::new(

@@ -175,15 +175,9 @@ impl Mesh {
         }
     }
 
-    /// The new epoch also exceeds `replaced`.
-    pub(super) fn start_recovery_epoch(&mut self, replaced: u64, observer: &mut dyn Observer) {
+    pub(super) fn start_recovery_epoch(&mut self, observer: &mut dyn Observer) {
         // The wall clock separates two restores of the same backup.
-        let epoch = self
-            .head()
-            .epoch
-            .max(replaced)
-            .saturating_add(1)
-            .max(self.common.clock.unix_ms() / 1000);
+        let epoch = (self.head().epoch + 1).max(self.common.clock.unix_ms() / 1000);
         let common = &mut self.common;
         common.generations.set_epoch(epoch);
         let (generation, now) = (common.generations.get_next_generation(), common.now());

@@ -462,38 +462,10 @@ fn removal_waits_for_a_stored_lease_after_an_acknowledgement_or_a_confirm_down()
     }
 }
 
-#[test]
-fn only_a_member_that_was_in_a_higher_epoch_before_a_restore_raises_its_epoch() {
-    let mut fleet = build_site();
-    let backup = fleet.mesh.clone();
-    fleet.now_ms = 600_000;
-    restore(&mut fleet);
-    connect_server(&mut fleet, 1, 0).unwrap();
-    let head = fleet.mesh.head();
-    (fleet.mesh, fleet.now_ms) = (backup, 60_000);
-    restore(&mut fleet);
-    let plan_raise = |fleet: &Fleet, epoch, epoch_age_ms, rotation_count| {
-        let hello = Hello { head: Some(Head { epoch, ..head }), epoch_age_ms, ..Hello::default() };
-        AdmissionRequest::new(hello, get_server_keys(rotation_count).identity)
-            .plan_epoch_raise(&fleet.mesh, 10_000)
-    };
-    // A later restore, an unknown key, and an epoch that no clock gives.
-    assert_eq!(plan_raise(&fleet, head.epoch, 9_000, 0), None);
-    assert_eq!(plan_raise(&fleet, head.epoch, 11_000, 1), None);
-    assert_eq!(plan_raise(&fleet, u64::MAX, 11_000, 0), None);
-    let action = plan_raise(&fleet, head.epoch, 11_000, 0).unwrap();
-    for _ in 0..2 {
-        fleet.freeze("scanner");
-        fleet.operate(action.clone()).unwrap();
-        assert_eq!(fleet.mesh.head().epoch, head.epoch + 1);
-    }
-    connect_server(&mut fleet, 1, 0).unwrap();
-}
-
 /// An open bug: see `journal/bugs/nodes-do-not-rejoin-restored-cluster.md`.
 #[test]
 #[should_panic(expected = "DifferentHistory")]
-fn restarted_node_rejoins_a_second_restore_whose_clock_is_behind_the_first() {
+fn node_rejoins_a_second_restore_whose_clock_is_behind_the_first() {
     let mut fleet = build_site();
     let backup = fleet.mesh.clone();
     for now_ms in [600_000, 60_000] {

@@ -64,20 +64,15 @@ int fdatasync(int descriptor) {
     return status.st_size == 256 << 10 && !access("slow", F_OK) ? usleep(DELAY_MS * 1000) : fsync(descriptor);
 }"#;
 
-/// Compiles the C `source`, and returns a path for `LD_PRELOAD`.
-pub fn compile_library(cluster: &Cluster, source: &str) -> std::path::PathBuf {
-    std::fs::write(cluster.get_path("preload.c"), source).unwrap();
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-o", "preload.so", "preload.c"]);
-    assert!(compiler.current_dir(&cluster.directory).status().unwrap().success());
-    cluster.get_path("preload.so")
-}
-
 /// Returns three voters with `SLOW_DISK_SOURCE`, whose disks are not slow yet. Controller 3 leads.
 fn start_with_slow_disk_library(delay_ms: u32) -> Cluster {
     let mut cluster = Cluster::new();
-    let library =
-        compile_library(&cluster, &format!("#define DELAY_MS {delay_ms}{SLOW_DISK_SOURCE}"));
+    std::fs::write(cluster.get_path("slow.c"), SLOW_DISK_SOURCE).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.arg(format!("-DDELAY_MS={delay_ms}"));
+    compiler.args(["-shared", "-fPIC", "-o", "slow.so", "slow.c"]).current_dir(&cluster.directory);
+    assert!(compiler.status().unwrap().success());
+    let library = cluster.get_path("slow.so");
     for (machine, subcommand) in ["init --range 10.10.0.0/16", "join", "join"].iter().enumerate() {
         cluster.create(machine, subcommand);
         cluster.spawn_with(machine, |command| {

@@ -6,17 +6,12 @@ use serde_json::Value;
 
 use crate::administration::{Agent, wait_for_agent};
 use crate::cluster::{Cluster, wait_until};
-use crate::disks::compile_library;
 use crate::old_disks::spawn_agent;
 
-fn erase_controller(cluster: &mut Cluster) {
+fn restore_backup(cluster: &mut Cluster) {
     cluster.kill(&[0]);
     std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
     std::fs::remove_file(cluster.get_path("operator.toml")).unwrap();
-}
-
-fn restore_backup(cluster: &mut Cluster) {
-    erase_controller(cluster);
     cluster.create(0, "restore backup --accept-loss");
     cluster.grow_to(1);
 }
@@ -169,35 +164,5 @@ fn the_token_of_another_restored_cluster_does_not_stop_an_enrolled_node() {
         status["error"].to_string().contains("may belong to another mesh")
     });
     cluster.spawn(0);
-    wait_for_agent(&cluster);
-}
-
-/// A library that sets the wall clock ten minutes ahead.
-const FAST_CLOCK_SOURCE: &str = r#"
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = syscall(SYS_clock_gettime, clock, time);
-    time->tv_sec += clock == CLOCK_REALTIME ? 600 : 0;
-    return result;
-}"#;
-
-#[test]
-fn a_running_node_follows_the_later_of_two_restores_although_its_clock_is_behind() {
-    let mut cluster = Cluster::start(1);
-    let _agent = Agent::enroll(&cluster);
-    cluster.run("controller backup backup");
-    let library = compile_library(&cluster, FAST_CLOCK_SOURCE);
-    let line = cluster.format_creation(0, "restore backup --accept-loss");
-    erase_controller(&mut cluster);
-    let output = cluster.build_command(&line).env("LD_PRELOAD", library).output();
-    assert!(output.unwrap().status.success());
-    cluster.grow_to(1);
-    wait_for_agent(&cluster);
-    // The node's time in the first epoch must exceed the second restore's age by 1% of that.
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    restore_backup(&mut cluster);
-    wait_for_json(&cluster, "events", |it| it.to_string().contains("of an earlier restore"));
     wait_for_agent(&cluster);
 }
