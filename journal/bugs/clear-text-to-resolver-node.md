@@ -34,7 +34,15 @@ resolver that answers to a peer, until it has a controller. `outage_at_the_start
 machine that left that network sent clear text to the node. An answer now expires after 10 s of unanswered probes, which start up to
 60 s later (`one_answer_does_not_keep_a_resolver_outside_the_tunnel`).
 
-**What remains.** A resolver that enrolls after a controller has said that it is no node stays outside the tunnel until the next request, up
+A third tester found that the 5 s also applied to a node in a new range, which leaked for 3 s after a renumber; that has 0.5 s again
+(`node_in_a_new_range_is_requested_after_one_probe`).
+
+**What remains.** An outage of a real resolver voids its answer too. A related node with that address then becomes a peer, and the machine
+loses the resolver (`real_resolver_survives_its_outage`, expected to fail). Release 0.3.0 kept it, and sent clear text instead. Letting a
+later answer displace a peer would let any LAN divert that peer's traffic. Every fix here traded one case for another, because two hosts have
+one address: the cause would go only if automatic addresses avoided reported resolvers.
+
+A resolver that enrolls after a controller has said that it is no node stays outside the tunnel until the next request, up
 to 60 s later (`node_is_told_when_its_resolver_enrolls`, expected to fail). No fix was built: it needs an index from resolvers to
 their reporters in the replicated state, or each enrollment would scan every report.
 

@@ -62,6 +62,8 @@ struct Candidate {
     probed_at: Option<Instant>,
     /// The kernel routed it outside the tunnel when it became a candidate.
     was_exempt: bool,
+    /// How long probes precede the first query.
+    query_delay: Duration,
     /// A controller has refused the peering, and has said whether the address is a node's.
     is_refused: bool,
     is_node: bool,
@@ -87,12 +89,14 @@ impl Candidate {
     ) -> Self {
         let is_range_new = !installed.fallbacks.is_empty()
             && !installed.fallbacks.iter().any(|range| range.contains(&address));
+        let has_own_route = installed.routes.get(&address.into()) == Some(&Target::Underlay);
         Self {
             changed_at: now,
             queried_at: None,
             probed_at: None,
-            was_exempt: is_range_new
-                || installed.routes.get(&address.into()) == Some(&Target::Underlay),
+            was_exempt: is_range_new || has_own_route,
+            // An earlier run has found it to be real or no node. One in a new range is unexamined.
+            query_delay: if has_own_route { PROBE_DURATION } else { PROBE_INTERVAL },
             is_refused: false,
             is_node: false,
             has_responded: false,
@@ -186,13 +190,13 @@ impl MeshResolvers {
             let is_in_doubt = candidate.verify_answer(self.connected_since, now);
             let is_real = candidate.has_responded && !candidate.is_redirected;
             // A peering would take a real resolver into the tunnel, so probes come first, on an uplink
-            // that works. One that was outside the tunnel is probably real, and gets more of them.
-            let delay = if candidate.was_exempt { PROBE_DURATION } else { PROBE_INTERVAL };
+            // that works.
             let is_query_due = match candidate.queried_at {
                 _ if is_shared => candidate.queried_at.is_none() && !is_retired,
                 _ if is_real || was_peer => false,
-                None => (self.connected_since)
-                    .is_some_and(|time| now >= time.max(candidate.changed_at) + delay),
+                None => (self.connected_since).is_some_and(|time| {
+                    now >= time.max(candidate.changed_at) + candidate.query_delay
+                }),
                 Some(time) => !is_retired && now >= time + QUERY_INTERVAL,
             };
             if is_query_due {
@@ -470,6 +474,24 @@ mod tests {
             returned_at < gone_at + 2 * ANSWER_TIMEOUT,
             "packets for the node leave by the uplink"
         );
+    }
+
+    #[test]
+    fn node_in_a_new_range_is_requested_after_one_probe() {
+        let fallbacks = ["100.64.0.0/10".parse().unwrap()].into();
+        let installed = Configuration { fallbacks, ..Configuration::default() };
+        let scenario = Scenario { installed, is_related_node: true, ..Scenario::default() };
+        assert_eq!(list_exemptions(scenario), [true, true, false]);
+    }
+
+    /// A known issue: an outage looks like a resolver that is gone, and a peer keeps its address.
+    #[test]
+    #[should_panic(expected = "the agent makes a peer of the resolver's address")]
+    fn real_resolver_survives_its_outage() {
+        let outage = QUERY_INTERVAL..QUERY_INTERVAL + 4 * ANSWER_TIMEOUT;
+        let queried_at =
+            find_query_time(|server, time| server == RESOLVER && !outage.contains(&time));
+        assert!(queried_at.is_none(), "the agent makes a peer of the resolver's address");
     }
 
     #[test]
