@@ -20,4 +20,4 @@ Remembering retired anchors instead would miss a node that was offline for an au
 
 Tests: `a_new_token_makes_a_node_trust_a_retired_authority_at_a_new_address` and
 `the_token_of_another_restored_cluster_does_not_stop_an_enrolled_node`. The cost is one added field in `nodes.redb`. A node that such
-a restore lacks or has revoked keeps its lease, as it did while it could not connect.
+a restore lacks keeps its lease, as it did while it could not connect. A revoked one [stops](new-token-ignores-revocation.md).

@@ -187,9 +187,12 @@ impl Node {
         let previous_cluster = Arc::as_ptr(self.client.cluster());
         let is_unconfirmed = |address| self.client.is_controller_unconfirmed(address);
         let result = match message {
+            // Only a mesh that knows the node's key sends it `Revoked` or `Duplicate`.
             ControllerMessage::Reject(rejection)
-                if rejection != Rejection::Unavailable
-                    && self.link.get_controller().is_some_and(is_unconfirmed) =>
+                if !matches!(
+                    rejection,
+                    Rejection::Unavailable | Rejection::Revoked | Rejection::Duplicate
+                ) && self.link.get_controller().is_some_and(is_unconfirmed) =>
             {
                 Err(ClientError::UnconfirmedController(rejection))
             }

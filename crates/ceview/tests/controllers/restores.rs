@@ -166,3 +166,22 @@ fn the_token_of_another_restored_cluster_does_not_stop_an_enrolled_node() {
     cluster.spawn(0);
     wait_for_agent(&cluster);
 }
+
+#[test]
+fn a_revoked_node_stops_although_its_new_token_has_no_known_controller_or_anchor() {
+    let mut cluster = Cluster::start(1);
+    drop(Agent::enroll(&cluster));
+    cluster.create(1, "join");
+    cluster.spawn(1);
+    cluster.wait_until_healthy();
+    for command in ["remove 1", "rotate-ca", "status --wait", "retire-ca", "status --wait"] {
+        cluster.run(&format!("controller {command}"));
+    }
+    cluster.run("node revoke truck --wait saved");
+    let token = cluster.run("token create --tag gateway");
+    let _agent = Agent::spawn(&cluster, &format!("--token {token}"));
+    let status = wait_for_json(&cluster, "status --data-dir agent", |status| {
+        status["stop_reason"] == "revoked" || status["error"].to_string().contains("another mesh")
+    });
+    assert_eq!(status["stop_reason"], "revoked", "{}", status["error"]);
+}
