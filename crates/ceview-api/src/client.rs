@@ -82,9 +82,11 @@ impl Client {
         self.has_saved_write.load(Ordering::Relaxed)
     }
 
-    /// Returns the newest [`Config::membership`] that this client or a clone has been told.
-    pub fn get_membership(&self) -> Option<String> {
-        Some(self.transport.membership.lock().as_ref()?.to_str().ok()?.into())
+    /// Calls `callback` with each later [`Config::membership`] that this client or a clone is told,
+    /// before it returns that response. `callback` must not use the client.
+    pub fn set_membership_callback(&self, callback: impl Fn(&str) + Send + Sync + 'static) {
+        *self.transport.membership_callback.lock() =
+            Some(crate::transport::MembershipCallback(Box::new(callback)));
     }
 
     pub fn get_known_policy(&self) -> KnownPolicy {

@@ -52,12 +52,22 @@ pub(crate) enum Failure {
     InDoubt(String),
 }
 
+/// Receives each new [`Config::membership`].
+pub(crate) struct MembershipCallback(pub Box<dyn Fn(&str) + Send + Sync>);
+
+impl std::fmt::Debug for MembershipCallback {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("MembershipCallback")
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Transport {
     pub addresses: Vec<Authority>,
     authorization: HeaderValue,
     /// Starts as that of the configuration, and follows the responses.
-    pub membership: Mutex<Option<HeaderValue>>,
+    membership: Mutex<Option<HeaderValue>>,
+    pub membership_callback: Mutex<Option<MembershipCallback>>,
     pool: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
 }
 
@@ -100,6 +110,7 @@ impl Transport {
             addresses: addresses.collect::<Result<_, _>>()?,
             authorization,
             membership: membership.into(),
+            membership_callback: Mutex::default(),
             pool,
         })
     }
@@ -138,6 +149,11 @@ impl Transport {
             // The controller has compared it only with the one in this request.
             if *known == membership {
                 *known = Some(later.clone());
+                if let (Some(callback), Ok(text)) =
+                    (&*self.membership_callback.lock(), later.to_str())
+                {
+                    callback.0(text);
+                }
             }
         }
         let status = response.status();

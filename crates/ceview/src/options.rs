@@ -71,10 +71,12 @@ impl GlobalOptions {
         let client = Client::new(&config)?
             .with_timeout(self.timeout.unwrap_or(Client::DEFAULT_TIMEOUT))
             .with_stale_reads(self.stale);
+        if let Some(cache) = cache {
+            // The directory of the configuration can be read-only.
+            client.set_membership_callback(move |membership| _ = cache.save(membership));
+        }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result = runtime.block_on(command(&client));
-        // The directory of the configuration can be read-only.
-        cache.and_then(|cache| cache.save(&client).ok());
         if client.has_saved_write() {
             crate::exit::record_saved_write();
         }

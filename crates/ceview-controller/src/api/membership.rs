@@ -2,7 +2,7 @@
 //! others of a later one (R20).
 
 use axum::extract::{Query, Request, State};
-use axum::http::{HeaderValue, Method};
+use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use ceview_api::{MEMBERSHIP_HEADER, ProblemCode};
@@ -31,7 +31,8 @@ pub async fn check_membership(
     let later = (replica.get_published_stamp())
         .filter(|own| known.is_none_or(|known| known != *own && !known.is_ahead_of(own)));
     if let Some(value) = later.and_then(|stamp| stamp.to_string().try_into().ok())
-        && response.status().is_success()
+        && response.status() != StatusCode::UNAUTHORIZED
+        && !response.status().is_server_error()
     {
         response.headers_mut().insert(MEMBERSHIP_HEADER, value);
     }

@@ -3,13 +3,12 @@
 
 use std::path::{Path, PathBuf};
 
-use ceview_api::{Client, Config};
+use ceview_api::Config;
 
 pub struct MembershipCache {
     path: PathBuf,
     /// Starts the file. A new token or `membership` in the configuration makes the file obsolete.
     key: String,
-    loaded: Option<String>,
 }
 
 impl MembershipCache {
@@ -22,13 +21,13 @@ impl MembershipCache {
         if let Some(membership) = text.strip_prefix(&key) {
             config.membership = Some(membership.trim().into());
         }
-        Some(Self { path, key, loaded: config.membership.clone() })
+        Some(Self { path, key })
     }
 
-    pub fn save(self, client: &Client) -> std::io::Result<()> {
-        let later = client.get_membership().filter(|it| Some(it) != self.loaded.as_ref());
-        later.map_or(Ok(()), |membership| {
-            ceview_proto::write_secret_file(&self.path, (self.key + &membership + "\n").as_bytes())
-        })
+    pub fn save(&self, membership: &str) -> std::io::Result<()> {
+        ceview_proto::write_secret_file(
+            &self.path,
+            format!("{}{membership}\n", self.key).as_bytes(),
+        )
     }
 }
