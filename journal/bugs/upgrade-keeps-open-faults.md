@@ -19,3 +19,11 @@ a node that enrolled during a renumber, leave nothing to repair from. The change
 
 The tester also saw two failures once each, which were not analysed: event numbers that a restore by 0.3.0 had reused, and an agent
 whose resyncs were interrupted under controllers of 0.3.0.
+
+Two more regression tests fail by this method, because 0.3.0 has done the damage before the upgrade. This is by reading the code.
+
+- [Event numbers](restore-reuses-event-numbers.md): a restore by 0.3.0 has already given the lost history's numbers to new events.
+  A follower's position is only a number, so nothing tells which history it belongs to. A skip at the upgrade would help only
+  events after it, and was not built. Start followers again after such a restore.
+- [Interrupted resyncs](interrupted-resyncs-lock-node-out.md): the agent keeps the committed key because `ResyncRequired` names it,
+  and a controller of 0.3.0 does not. The private key is erased before the upgrade, so the node must enroll again.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ceview_model::Capability;
 
-use crate::{FormatVersion, Mesh, Node, Notice, Observer};
+use crate::{FormatVersion, Mesh, Node, Notice, Observer, Settings};
 
 impl FormatVersion {
     /// Returns whether [`Mesh::apply`] must decide as release 0.3.0 does, down to the texts of
@@ -24,12 +24,20 @@ impl Mesh {
         self.upgrade_to_version_4(observer);
         self.common.version = FormatVersion::V5;
         let now = self.now();
-        self.common.members.suspect_unrecorded_stored_leases(now, &self.common.settings);
+        let has_used_offline_start = !self.common.settings.offline_start_tags.is_empty()
+            || self.iter_setting_edits("offline_start_tags").next().is_some();
+        self.common.members.suspect_unrecorded_stored_leases(
+            now,
+            &self.common.settings,
+            has_used_offline_start,
+        );
         // Version 4 suspected no node after a restore, whose time only the epoch records.
         if let epoch @ 1.. = self.head().epoch {
             let age =
                 Duration::from_secs((self.common.clock.unix_ms() / 1000).saturating_sub(epoch));
-            self.common.members.suspect_lost_nodes(now - age, &self.common.settings);
+            let offline_deadline = self.find_max_lease_duration(epoch);
+            let settings = Settings { offline_deadline, ..Settings::clone(&self.common.settings) };
+            self.common.members.suspect_lost_nodes(now - age, &settings);
         }
         if let Some(renumber) = &mut self.renumber {
             renumber.upgrade_to_version_5(&self.common);
@@ -44,5 +52,46 @@ impl Mesh {
             observer.notify(node_id, Notice::StateUpgraded);
         }
         true
+    }
+
+    /// Iterates over the Unix second and the value of each edit of the setting `name`, newest first.
+    /// Version 4 kept earlier settings only in the audit log.
+    fn iter_setting_edits(&self, name: &str) -> impl Iterator<Item = (u64, String)> {
+        let prefix = format!(" {name}=");
+        self.iter_audit().rev().filter_map(move |event| {
+            let edits = event.message.strip_prefix("set")?.split(" (\"").next()?;
+            let mut words = edits.split_once(&prefix)?.1.split(' ');
+            let first = words.next()?;
+            // A duration such as `1d 2h` continues after a space.
+            let rest = words.take_while(|word| word.starts_with(|it: char| it.is_ascii_digit()));
+            Some((
+                event.unix_ms / 1000,
+                rest.fold(first.to_owned(), |text, word| text + " " + word),
+            ))
+        })
+    }
+
+    /// Returns the longest lease that the settings have allowed since the Unix second `start`.
+    fn find_max_lease_duration(&self, start: u64) -> Duration {
+        let mut max_duration = self.common.settings.offline_deadline;
+        let default = Settings::default().offline_deadline;
+        for (name, default) in
+            [("offline_deadline", default), ("offline_deadline_by_tag", Duration::ZERO)]
+        {
+            let mut is_default_possible = false;
+            for (edited_at, value) in self.iter_setting_edits(name) {
+                let parts = value.split(['=', ',', ']']);
+                let durations = parts.filter_map(|text| humantime::parse_duration(text).ok());
+                max_duration = durations.fold(max_duration, Ord::max);
+                is_default_possible = edited_at >= start;
+                if !is_default_possible {
+                    break;
+                }
+            }
+            if is_default_possible {
+                max_duration = max_duration.max(default);
+            }
+        }
+        max_duration
     }
 }

@@ -486,3 +486,64 @@ fn revoked_peer_that_had_acknowledged_holds_a_revocation_only_by_its_old_disk() 
     confirm_down(&mut fleet, "server~earlier");
     assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
 }
+
+/// Returns a mesh of version 4 in which the server stored a lease, and may no longer start offline.
+fn build_site_with_withdrawn_offline_start(is_confirmed_down: bool) -> Fleet {
+    let mut fleet = build_site();
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+    fleet.edit_settings(|it| it.offline_start_tags = ["tag:server".into()].into());
+    fleet.bring_online("server");
+    fleet.take_offline("scanner");
+    if is_confirmed_down {
+        fleet.take_offline("server");
+        confirm_down(&mut fleet, "server");
+    }
+    fleet.edit_settings(|it| it.offline_start_tags.clear());
+    fleet
+}
+
+#[test]
+fn upgrade_suspects_a_confirmed_down_node_that_may_no_longer_start_offline() {
+    let mut fleet = build_site_with_withdrawn_offline_start(true);
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    assert_only_completion_waits(&mut fleet, id);
+}
+
+/// A known issue: version 4 did not record which nodes have stored a lease.
+#[test]
+#[should_panic(expected = "an old disk can still carry the flow")]
+fn upgrade_suspects_the_old_disk_of_a_live_node_that_may_no_longer_start_offline() {
+    let mut fleet = build_site_with_withdrawn_offline_start(false);
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    assert!(
+        !is_complete_after(&mut fleet, id, SETTLE_TIME),
+        "an old disk can still carry the flow"
+    );
+}
+
+#[test]
+fn upgrade_suspects_lost_nodes_for_the_lease_that_was_in_force_at_the_restore() {
+    let long_lease = 3 * LEASE;
+    for is_set_by_tag in [false, true] {
+        let mut fleet = build_site();
+        fleet.edit_settings(|it| match is_set_by_tag {
+            true => it.offline_deadline_by_tag = [("tag:other".into(), long_lease)].into(),
+            false => it.offline_deadline = long_lease,
+        });
+        fleet.run_for(SETTLE_TIME);
+        fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+        ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
+        ["scanner", "server"].iter().for_each(|name| fleet.load_snapshot(name));
+        fleet.edit_settings(|it| {
+            (it.offline_deadline, it.offline_deadline_by_tag) = (LEASE, Default::default());
+        });
+        fleet.run_for(2 * LEASE + SETTLE_TIME);
+        fleet.operate(Action::UpgradeToVersion5).unwrap();
+        let id = fleet.apply_grants(&KEEP_HTTPS);
+        assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME), "is_set_by_tag={is_set_by_tag}");
+        assert!(is_complete_after(&mut fleet, id, LEASE));
+    }
+}

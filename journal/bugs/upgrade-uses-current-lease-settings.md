@@ -1,0 +1,22 @@
+# The upgrade derived old leases from the current settings
+
+**Found by.** A model tester, on real processes, in the fixes of `upgrade-keeps-open-faults.md`.
+
+**Symptom.** After the upgrade from 0.3.0, a removal was `complete` while it flowed. Either `offline_start_tags` had been cleared
+after a `confirm-down`, or `offline_deadline` had been lowered after a restore.
+
+**Cause.** Version 4 records neither the terms of a stored lease nor the deadline at a restore, and the upgrade used the current ones.
+
+**Fix.** The upgrade reads the edits of the settings from the audit log. Lost nodes are suspected for the longest lease that was
+allowed at the restore or since. If the mesh has ever used `offline_start_tags`, every cut-off or revoked node whose lease was ended
+and has not expired is suspected, whatever its tags are. The members' own leases give no bound, because a backup can have no member.
+
+**Tests.** `upgrade_suspects_a_confirmed_down_node_that_may_no_longer_start_offline` and
+`upgrade_suspects_lost_nodes_for_the_lease_that_was_in_force_at_the_restore`.
+
+**Cost.** In such a mesh, removals wait for the rest of those leases, or for `confirm-down nodes~suspected`. An edit that is older than
+the audit log's 100,000 entries is not seen.
+
+**Open.** A node that was not confirmed down, and lost its offline start before the upgrade, is not suspected. An old image of its disk
+can start on the stored lease. Version 4 does not say which nodes those are. Suspecting all would hold every removal for a lease after
+the upgrade, and was not tried. The expected failure is `upgrade_suspects_the_old_disk_of_a_live_node_that_may_no_longer_start_offline`.
