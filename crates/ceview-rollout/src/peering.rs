@@ -172,11 +172,18 @@ impl Peerings {
         self.get_end_mut(node_id, peer).is_idle = true;
     }
 
-    /// Forgets the dropped peerings that neither end can be using, and returns them.
-    pub fn forget_unused(&mut self, members: &Members, now: ClusterTime) -> Vec<(NodeId, NodeId)> {
+    /// Forgets the dropped peerings that neither end can be using, and returns them. It keeps those
+    /// between two of `unsynced`, which can run a lost history even if both are revoked (R9).
+    pub fn forget_unused(
+        &mut self,
+        members: &Members,
+        unsynced: &roaring::RoaringBitmap,
+        now: ClusterTime,
+    ) -> Vec<(NodeId, NodeId)> {
         let is_unused = |&(first, second): &(NodeId, NodeId)| {
             let is_used = self.may_use_dropped(first, second, members, now)
-                || self.may_use_dropped(second, first, members, now);
+                || self.may_use_dropped(second, first, members, now)
+                || (unsynced.contains(first.0) && unsynced.contains(second.0));
             Gate::DroppedPeering.is_open(!is_used)
         };
         let unused: Vec<_> = self.dropped.keys().copied().filter(is_unused).collect();

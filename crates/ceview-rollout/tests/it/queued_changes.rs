@@ -191,3 +191,20 @@ fn an_old_export_does_not_undo_a_started_retag_after_a_read_of_the_policy() {
     let unseen = fleet.mesh.find_unseen_changes("ada", read_id, &exported);
     assert!(unseen.is_some(), "the export undoes the started retag");
 }
+
+#[test]
+fn after_a_restore_two_revoked_peers_that_have_not_resynced_hold_the_queue() {
+    let mut fleet = Fleet::new_site();
+    fleet.views.clear();
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    fleet.load_snapshot("scanner-2");
+    for name in ["scanner-1", "server-1"] {
+        fleet.submit(Action::Revoke(name.into()));
+    }
+    fleet.run_for(Duration::from_secs(3));
+    let id = fleet.apply_grants(ONLY_HTTPS);
+    fleet.run_for(Duration::from_secs(3));
+    assert_eq!(fleet.get_state(id), ChangeState::Queued);
+    fleet.operate(Action::ConfirmDown("server-1".into())).unwrap();
+    assert!(fleet.get_state(id) > ChangeState::Queued);
+}
