@@ -241,19 +241,18 @@ impl Replica {
             status.map(|(_, status)| status).ok_or_else(refusal)
         };
         fetch_status().await?;
+        // A successor that has already stalled is refused without a pause.
+        if !self.wait_for_successor(raft, id, self.log.get_last_log_id()).await {
+            return Err(refusal().into());
+        }
         // A successor whose log is not on its disk within 300 ms ignores the transfer, which leaves
         // the cluster without a leader. So proposals pause until it has stored every entry.
         let pause = self.leader.last_proposal.lock().await;
-        let deadline = Instant::now() + HANG_TIMEOUT;
         // This also waits for the queued proposals to enter the log.
         get_read_log_id(raft).await?;
-        while find_current_controllers(raft).get(&id) != Some(&self.log.get_last_log_id()) {
-            if Instant::now() >= deadline {
-                return Err(refusal().into());
-            }
-            sleep(STORAGE_POLL_INTERVAL).await;
-        }
-        if self.is_lagging_at(fetch_status().await?.applied_index) {
+        if !self.wait_for_successor(raft, id, self.log.get_last_log_id()).await
+            || self.is_lagging_at(fetch_status().await?.applied_index)
+        {
             return Err(refusal().into());
         }
         self.defer_to_successor(id);
@@ -265,6 +264,27 @@ impl Replica {
         timeout(TRANSFER_TIMEOUT, wait_for_other_leader(raft, self.id)).await.ok();
         // The requester repeats the request, until `id` itself confirms that it leads.
         Err(AdminError::OutcomeUnknown(format!("controller {id} has not taken over")))
+    }
+
+    /// Returns whether controller `id` stores `log_id` about as fast as the majority does.
+    async fn wait_for_successor(
+        &self,
+        raft: &Raft,
+        id: ControllerId,
+        log_id: Option<LogId>,
+    ) -> bool {
+        let started_at = Instant::now();
+        while find_current_controllers(raft).get(&id).is_none_or(|stored| *stored < log_id) {
+            // A disk that is as slow as the leader's may first have to finish earlier writes.
+            let max_delay = CONTACT_TIMEOUT + 3 * self.log.get_write_latency();
+            let is_committed = self.machine.read_cluster().last_applied >= log_id;
+            let elapsed = started_at.elapsed();
+            if elapsed >= HANG_TIMEOUT || (is_committed && elapsed >= max_delay) {
+                return false;
+            }
+            sleep(STORAGE_POLL_INTERVAL).await;
+        }
+        true
     }
 }
 

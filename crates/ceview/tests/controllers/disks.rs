@@ -219,3 +219,23 @@ fn a_restore_raises_the_version_of_an_unchanged_list_of_controllers() {
         .map(|name| SavedState::load(&cluster.get_path(name)).unwrap().mesh.cluster().version);
     assert!(new_version > old_version);
 }
+
+#[test]
+fn a_transfer_to_a_voter_whose_disk_hangs_does_not_pause_writes() {
+    let cluster = Cluster::start(3);
+    cluster.run("controller transfer-leader 1");
+    run_with_hung_disk(&cluster, 1, || {
+        cluster.save_policy(&[0], 1);
+        std::thread::scope(|scope| {
+            let transfer = scope.spawn(|| {
+                cluster.assert_fails("controller transfer-leader 2", 1, "unreachable or behind")
+            });
+            for port in (2..).take_while(|_| !transfer.is_finished()) {
+                let started_at = std::time::Instant::now();
+                cluster.save_policy(&[0], port);
+                let duration = started_at.elapsed();
+                assert!(duration.as_secs() < 4, "a write took duration={duration:?}");
+            }
+        });
+    });
+}
