@@ -102,6 +102,8 @@ pub enum RollbackVerdict {
     DiscardState {
         /// A committed membership that its log lacks.
         missing: MembershipStamp,
+        /// The controller that has `missing`.
+        peer: ControllerId,
         /// Otherwise its log is older than the peer's history, and cannot be verified.
         is_certain: bool,
     },
@@ -247,7 +249,7 @@ impl Replica {
         if !is_replaying
             && reports.iter().all(|it| it.is_some_and(|it| it.lacks_membership(&missing)))
         {
-            return Ok(Some(RollbackVerdict::DiscardState { missing, is_certain: true }));
+            return Ok(Some(RollbackVerdict::DiscardState { missing, peer, is_certain: true }));
         }
         // A snapshot from a voter of release 0.3.0 explains a short history.
         let is_mixed = reports.iter().flatten().any(|it| it.committed.cluster_id.is_none());
@@ -279,7 +281,9 @@ impl Replica {
         Ok(match cluster.history.can_follow(&committed, last_applied) {
             Some(true) => (self.rollback.is_recovery_outdated(&missing, &committed))
                 .then_some(RollbackVerdict::RepeatRecovery),
-            result => Some(RollbackVerdict::DiscardState { missing, is_certain: result.is_some() }),
+            result => {
+                Some(RollbackVerdict::DiscardState { missing, peer, is_certain: result.is_some() })
+            }
         })
     }
 
@@ -300,7 +304,7 @@ impl Replica {
         verdict: &RollbackVerdict,
         start_log: Option<LogId>,
     ) -> Result<()> {
-        let RollbackVerdict::DiscardState { missing, is_certain } = verdict else {
+        let RollbackVerdict::DiscardState { missing, peer, is_certain } = verdict else {
             tracing::warn!("restarting, to recover with the voters of a later membership");
             return Ok(());
         };
@@ -311,7 +315,9 @@ impl Replica {
         if let Some(raft) = self.raft.get() {
             raft.shutdown().await?;
         }
-        let is_forked = *is_certain && self.has_saved_request_after(start_log).await?;
+        let is_forked = *is_certain
+            && self.has_saved_request_after(start_log).await?
+            && !self.is_log_contained(*missing, *peer).await;
         if is_forked {
             let message = format!(
                 "controller {0} may have saved requests that its cluster lacks, because {problem}. \
@@ -348,6 +354,14 @@ impl Replica {
             "restarting with the cluster's state; {DISCARDED_FILE_NAME} has the old one"
         );
         Ok(())
+    }
+
+    /// Returns whether the history of `peer` provably contains this log, whose requests then came from
+    /// the cluster. Raft must have stopped, because a sole voter can extend its log at any time.
+    async fn is_log_contained(&self, missing: MembershipStamp, peer: ControllerId) -> bool {
+        let Ok(response) = self.fetch_probe(peer).await else { return false };
+        let verdict = self.compare_histories(missing, peer, &response.report).await;
+        matches!(verdict, Ok(None | Some(RollbackVerdict::RepeatRecovery)))
     }
 
     /// Also returns `true` if compaction has removed entries after `start_log`.

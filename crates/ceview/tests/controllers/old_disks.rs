@@ -528,3 +528,45 @@ fn a_grown_fork_gives_no_stale_read_once_the_original_cluster_reaches_it() {
     let policy = cluster.runtime.block_on(Client::new(&old_config).unwrap().get_policy());
     assert!(policy.ok().is_none_or(|it| it.text == build_policy(1)), "a read lacks a saved change");
 }
+
+#[test]
+fn an_operator_file_learns_the_membership_from_a_refused_or_unfinished_command() {
+    let (cluster, old_config) = grow_cluster(1, 3);
+    for name in ["refused.toml", "unfinished.toml"] {
+        old_config.save(&cluster.get_path(name)).unwrap();
+    }
+    let mut command = cluster.build_command("events --follow --config unfinished.toml");
+    let _follower = Agent(command.stdout(std::process::Stdio::null()).spawn().unwrap());
+    cluster.assert_fails("node show missing --config refused.toml", 1, "missing");
+    assert!(cluster.get_path("refused.toml.membership").exists());
+    let path = cluster.get_path("unfinished.toml.membership");
+    wait_until("the running command stores the membership", || path.exists().then_some(()));
+}
+
+#[test]
+fn a_voter_whose_recovery_relied_on_removed_controllers_does_not_exit_as_a_fork() {
+    use rustix::process::Signal;
+    let (mut cluster, _) = grow_cluster(3, 3);
+    for command in ["status --wait", "transfer-leader 1", "remove 3", "remove 2"] {
+        cluster.run(&format!("controller {command}"));
+    }
+    // A removed controller exits within seconds, unless it is paused.
+    (1..3).for_each(|machine| cluster.send_signal(machine, Signal::STOP));
+    for machine in 3..5 {
+        cluster.create(machine, "join");
+    }
+    (3..5).for_each(|machine| cluster.spawn(machine));
+    cluster.wait_until_healthy();
+    cluster.run("controller transfer-leader 4");
+    cluster.save_policy(&[3], 2);
+    cluster.kill(&[0]);
+    (1..3).for_each(|machine| cluster.send_signal(machine, Signal::CONT));
+    start_from_old_image(&mut cluster, 0);
+    let path = cluster.get_data_directory(0).join("forked");
+    let client = cluster.connect(&[0]).with_timeout(SHORT_TIMEOUT);
+    wait_until("controller 1 has caught up or exited", || {
+        (path.exists() || cluster.runtime.block_on(client.get_policy()).is_ok()).then_some(())
+    });
+    assert!(!path.exists(), "it took itself for a fork");
+    cluster.assert_policy(&[0], 2);
+}
