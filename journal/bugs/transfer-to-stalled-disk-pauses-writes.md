@@ -13,3 +13,7 @@ stored the log, and 1 s plus three of the leader's syncs have passed.
 
 **Cost.** A disk that stalls between the two waits still pauses writes for that time. A successor whose disk is over 1 s slower than
 the leader's is refused.
+
+A disk that stalls within milliseconds after the transfer has started can still cost 5 s. The other voters then defer to the successor's
+campaign until it reports a hung disk, which is also how long a leader's hung disk costs. The tester's three trials had gaps of 0.2,
+0.1 and 5.1 s, with the stall 0, 5 and 15 ms after the request.
