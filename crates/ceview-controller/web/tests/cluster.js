@@ -65,7 +65,8 @@ export class Cluster {
       "--name",
       name,
     ];
-    args.push("--nodes", nodeCount, "--listen", "127.0.0.1:0", ...options);
+    args.push("--nodes", nodeCount, ...options);
+    if (!options.includes("--listen")) args.push("--listen", "127.0.0.1:0");
     this.#agents.set(name, spawn(BINARY, args, { stdio: "ignore" }));
     await waitUntil(`the ${nodeCount} nodes of ${name} are live`, async () => {
       const filter = ["--tag", tag, "--search", `${name}-`, "--state", "live"];

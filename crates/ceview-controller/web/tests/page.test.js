@@ -379,11 +379,12 @@ test("a version beyond the first page has its author and message", async () => {
 
 test("a node shows its proxy, and a proxy its address and sessions", async () => {
   await cluster.runCommand("settings", "set", "proxy_tags=tag:depot");
-  await cluster.startAgent("depot", 1, "tag:depot");
+  // A proxy needs the TCP port with the number of its UDP port. On 127.0.0.1, any client may have it.
+  await cluster.startAgent("depot", 1, "tag:depot", "--listen", "127.0.0.2:0");
   await page.goto(`${url}#nodes?name=scanner-1`);
   await waitForText(/:\d+, through proxy depot-1/);
   await page.getByRole("link", { name: "depot-1" }).click();
-  await waitForText(/TCP 127\.0\.0\.1:\d+/);
+  await waitForText(/TCP 127\.0\.0\.2:\d+/);
   await waitForText("165 sessions");
   await assertFitsPhone("proxy");
   await page.getByRole("link", { name: "165 sessions" }).click();
