@@ -394,6 +394,7 @@ impl Node {
                     plane.handle_view_change(context, change)
                 });
                 self.update_name_index(change);
+                self.forget_reusable_addresses(change);
                 self.handle_dropped_peerings(change, now);
                 if let Some(view) = self.client.view() {
                     self.address_reporter.handle_view_change(view, change, now.instant);

@@ -31,6 +31,13 @@ impl Directory {
         self.owners_by_address.retain(|_, owner| owner.is_some());
     }
 
+    /// Does nothing if `address` has an owner.
+    pub fn forget_retired_address(&mut self, address: Ipv4Addr) {
+        if self.is_retired(address) {
+            self.owners_by_address.remove(&address);
+        }
+    }
+
     /// Removes what `previous` has and `current` lacks. Within one view change, all removals must
     /// precede the insertions, because a backlog can move an address from one node to another.
     pub fn remove_stale(&mut self, previous: &NodeRecord, current: Option<&NodeRecord>) {

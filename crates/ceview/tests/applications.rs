@@ -290,6 +290,25 @@ fn refusals_wait_for_no_controller() {
 }
 
 #[test]
+fn first_dial_to_the_new_owner_of_an_address_outlasts_a_silent_controller() {
+    let mesh = Mesh::start(&["tcp:7"]);
+    mesh.cluster.apply_policy(support::ALLOW_ALL, "complete");
+    let address = get_address(&mesh.cluster, "server").to_string();
+    connect_through_socks(mesh.socks, &address, 7).unwrap();
+    let expose = format!("--expose=tcp:7={}", start_echo_server());
+    let _successor = mesh.cluster.start_agent("successor", &[&expose]);
+    for mapping in ["server=10.10.9.1", &format!("successor={address}")] {
+        mesh.cluster.submit_change(&["renumber", "--node", mapping], "complete");
+    }
+    let controller_pid = mesh.cluster.get_controller_pid(0);
+    send_signal(controller_pid, Signal::STOP);
+    let dial = std::thread::spawn(move || connect_through_socks(mesh.socks, &address, 7));
+    std::thread::sleep(MAX_GAP);
+    send_signal(controller_pid, Signal::CONT);
+    exchange_echo(&dial.join().unwrap().unwrap()).unwrap();
+}
+
+#[test]
 fn half_close_backpressure_and_reset_reach_the_other_application() {
     let mesh = Mesh::start(&["tcp:80"]);
     let (mut client, mut server) = mesh.connect_to_service();

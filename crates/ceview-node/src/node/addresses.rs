@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use ceview_model::control::{PeerTarget, PeeringRefusal};
-use ceview_model::{FlowSummary, InterfaceReport};
+use ceview_model::{FlowSummary, InterfaceReport, ViewChange};
 use ceview_tunnel::{ConnectionOrigins, DataPlane, OldFlowScan, Output};
 use smol_str::SmolStr;
 
@@ -54,8 +54,8 @@ impl Node {
         self.data_plane.as_mut().map(DataPlane::get_origins_mut)
     }
 
-    /// Returns whether `address` is retired, as far as this node knows. One that is no peer may have
-    /// got it since.
+    /// Returns whether `address` is retired at this node's generation. A later renumber can return
+    /// to its range.
     pub fn is_retired(&self, address: Ipv4Addr) -> bool {
         self.data_plane.as_ref().is_some_and(|plane| plane.is_retired(address))
             || self.is_in_retired_range(address)
@@ -73,11 +73,27 @@ impl Node {
     }
 
     fn is_in_retired_range(&self, address: Ipv4Addr) -> bool {
+        self.client.view().is_some()
+            && self.client.get_ranges().iter().any(|range| range.contains(&address))
+            && !self.is_in_current_range(address)
+    }
+
+    fn is_in_current_range(&self, address: Ipv4Addr) -> bool {
         let Some(view) = self.client.view() else { return false };
         // A node has an address in every range that is in use.
         let mut ranges = self.client.get_ranges().iter().filter(|range| range.contains(&address));
-        ranges.clone().next().is_some()
-            && !ranges.any(|range| view.local.addresses.iter().any(|own| range.contains(&own)))
+        ranges.any(|range| view.local.addresses.iter().any(|own| range.contains(&own)))
+    }
+
+    /// Forgets the addresses that `change` has retired within a current range. A node that is no peer
+    /// can get one without any update for this node, so only a controller may refuse it.
+    pub(super) fn forget_reusable_addresses(&mut self, change: &ViewChange) {
+        let records = change.previous_records.values().flatten();
+        for address in records.flat_map(|record| record.addresses.iter()) {
+            if self.is_in_current_range(address) {
+                self.data_plane.iter_mut().for_each(|plane| plane.forget_retired_address(address));
+            }
+        }
     }
 
     /// Requests the peering for which the data plane holds packets to `address`.

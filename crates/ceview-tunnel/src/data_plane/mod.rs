@@ -289,6 +289,11 @@ impl DataPlane {
         self.directory.is_retired(address)
     }
 
+    /// Makes packets for the retired `address` wait for a peering, like those for an unknown one.
+    pub fn forget_retired_address(&mut self, address: Ipv4Addr) {
+        self.directory.forget_retired_address(address);
+    }
+
     /// A driver whose connections can outlive the data plane fills this before it forwards.
     pub fn get_origins_mut(&mut self) -> &mut ConnectionOrigins {
         &mut self.origins

@@ -178,8 +178,7 @@ impl DataPlane {
         }
         let is_retired = is_source_retired || self.directory.is_retired(packet.destination);
         let refusal = self.peerings.find_refusal(packet.destination, context.now);
-        // A retired address is requested too, because a node that is no peer may have it by now.
-        // The request also tells the controllers who dials a retired range.
+        // A retired address is requested too, which tells the controllers who dials its range.
         let queue = refusal.is_none().then(|| self.peerings.request(context, packet.destination));
         if let Some(reason) = is_retired.then_some(RefusalReason::AddressRetired).or(refusal) {
             return Err(Failure::Refused(reason));

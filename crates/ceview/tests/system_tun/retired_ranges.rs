@@ -58,6 +58,25 @@ fn a_connection_to_a_retired_range_is_refused_without_a_controller() {
 
 #[test]
 #[ignore = "needs root and iproute2"]
+fn first_packet_reaches_the_new_owner_of_an_address_in_the_range() {
+    let (mut testbed, client, _server) = start_pair();
+    wait_for_echo(&client.namespace, "10.10.0.2:7").shutdown(std::net::Shutdown::Both).unwrap();
+    testbed.cluster.apply_policy(crate::support::ALLOW_ALL, "complete");
+    let successor = testbed.add_host("successor", "node");
+    crate::serve_echo(&successor.namespace);
+    testbed.run_json("renumber --node server=10.10.9.1 --wait complete");
+    testbed.run_json("renumber --node server=10.10.9.2 --wait complete");
+    testbed.run_json("renumber --node successor=10.10.9.1 --wait complete");
+    let connect = |address: &str| {
+        let (address, timeout) = (address.parse().unwrap(), Duration::from_secs(5));
+        client.namespace.run(|| TcpStream::connect_timeout(&address, timeout))
+    };
+    crate::exchange_echo(&connect("10.10.9.1:7").unwrap()).unwrap();
+    assert_ne!(connect("10.10.0.2:7").unwrap_err().kind(), ErrorKind::TimedOut);
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
 fn a_node_that_missed_the_retirement_and_the_release_follows_both() {
     let (testbed, mut client, _server) = start_pair();
     client.agent.kill();
