@@ -210,7 +210,7 @@ impl Writer {
     }
 
     /// Replaces the file with a copy. Without space for one, it overwrites the keys, and tries the copy
-    /// again later for those that release 0.3.0 dropped.
+    /// again later.
     fn erase_dropped_keys(&mut self) {
         let path = self.path.clone();
         let result = self.use_database(|database| database.replace_with_copy(&path));
@@ -224,7 +224,7 @@ impl Writer {
     }
 
     fn overwrite_dropped_keys(&mut self, path: &Path) -> WriteResult {
-        let digests = self.read_database(Database::list_dropped_secrets)?;
+        let digests = self.read_database(|database| database.list_dropped_secrets(path))?;
         if !digests.is_empty() {
             self.use_database(|database| database.overwrite_dropped_keys(path, &digests))?;
             // After a failure, the next erasure only repeats the search.

@@ -17,6 +17,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, bail};
+use ceview_model::IdentityKey;
 use ceview_model::encoding::Encoding;
 use ceview_node::{Checkpoint, Header, KeyPair, LogRecord, StoredNode, Write};
 use redb::backends::InMemoryBackend;
@@ -221,22 +222,25 @@ impl Database {
         Ok(())
     }
 
-    /// Returns the digests of the secrets that are dropped and not yet erased. It omits those that a
-    /// header still has.
-    pub fn list_dropped_secrets(&self) -> anyhow::Result<HashSet<SecretDigest>> {
-        let (transaction, mut digests) = (self.file.begin_read()?, HashSet::new());
-        let table = match transaction.open_table(DROPPED_SECRETS) {
-            Err(redb::TableError::TableDoesNotExist(_)) => return Ok(digests),
-            result => result?,
-        };
-        for row in table.iter()? {
-            digests.extend(row?.1.value().as_chunks().0);
-        }
+    /// Returns the digests of the secrets that are dropped and not yet erased from the file at `path`.
+    /// It omits those that a header still has.
+    pub fn list_dropped_secrets(&self, path: &Path) -> anyhow::Result<HashSet<SecretDigest>> {
+        let (transaction, mut pairs) = (self.file.begin_read()?, Vec::new());
         for row in transaction.open_table(HEADERS)?.iter()? {
-            let header: Header = ENCODING.decode(row?.1.value())?;
-            for digest in header.keys.iter().flat_map(compute_secret_digests) {
-                digests.remove(&digest);
+            pairs.push(ENCODING.decode::<Header>(row?.1.value())?.keys);
+        }
+        let predecessors = pairs.iter().flatten().flat_map(|pair| pair.chain.iter_keys());
+        let mut digests = find_pair_secrets(path, &predecessors.collect())?;
+        match transaction.open_table(DROPPED_SECRETS) {
+            Err(redb::TableError::TableDoesNotExist(_)) => {}
+            table => {
+                for row in table?.iter()? {
+                    digests.extend(row?.1.value().as_chunks().0);
+                }
             }
+        }
+        for digest in pairs.iter().flatten().flat_map(compute_secret_digests) {
+            digests.remove(&digest);
         }
         Ok(digests)
     }
@@ -284,6 +288,29 @@ fn compute_digest(secret: &[u8]) -> SecretDigest {
 
 fn compute_secret_digests(pair: &KeyPair) -> [SecretDigest; 2] {
     [&pair.secrets.wireguard, &pair.secrets.identity].map(|secret| compute_digest(secret))
+}
+
+/// Returns the digests of the secrets of each pair with one of `identity_keys` in the file at `path`,
+/// free pages included. Release 0.3.0 stored no digests, so only this finds the pairs that it dropped.
+fn find_pair_secrets(
+    path: &Path,
+    identity_keys: &HashSet<IdentityKey>,
+) -> std::io::Result<HashSet<SecretDigest>> {
+    let mut digests = HashSet::new();
+    if identity_keys.is_empty() {
+        return Ok(digests);
+    }
+    for window in zeroize::Zeroizing::new(std::fs::read(path)?).windows(3 * SECRET_BYTES) {
+        // These fields of an encoded `KeyPair` are adjacent.
+        if let [public_key, wireguard_secret, seed] = window.as_chunks().0
+            && *seed != [0; SECRET_BYTES]
+            && identity_keys.contains(&IdentityKey(*public_key))
+            && IdentityKey::from_seed(seed).0 == *public_key
+        {
+            digests.extend([wireguard_secret, seed].map(|secret| compute_digest(secret)));
+        }
+    }
+    Ok(digests)
 }
 
 /// Returns whether the file at `path` has neither a magic number nor any data after its header, as

@@ -3,8 +3,8 @@ use std::time::Duration;
 
 use ceview_model::control::ClusterInfo;
 use ceview_model::{
-    Addresses, Endpoints, Generation, Head, IdentityKey, Keys, NodeId, NodeRecord, NodeView,
-    Operation, Peer, Rule, Selector, Service, TCP, Update, WireguardKey,
+    Addresses, Endpoints, Generation, Head, IdentityKey, KeyChain, Keys, NodeId, NodeRecord,
+    NodeView, Operation, Peer, Rule, Selector, Service, TCP, Update, WireguardKey,
 };
 use ceview_node::{Header, KeyPair, SecretKeys};
 use rand::rngs::StdRng;
@@ -306,9 +306,14 @@ fn find_secrets_after_a_crash(has_digests: bool) -> [bool; 2] {
     let mut database = Database::open(&path).unwrap();
     // A restart reuses a few of the free pages, so the key is in many.
     for byte in [100, 101] {
+        let mut write = build_rotated_sample(byte);
+        let pair = &mut write.header.as_mut().unwrap().keys[0];
+        pair.secrets.identity = [byte + 100; 32];
+        pair.identity_key = IdentityKey::from_seed(&pair.secrets.identity);
+        pair.chain = KeyChain::default().sign_successor(&[byte + 99; 32], pair.identity_key);
         let mutations = Vec::from_iter((0..1000).map(|index| Mutation {
             name: index.to_string().into(),
-            write: build_rotated_sample(byte),
+            write: write.clone(),
             is_reset: false,
         }));
         database.commit_mutations(mutations.iter()).unwrap();
@@ -321,7 +326,10 @@ fn find_secrets_after_a_crash(has_digests: bool) -> [bool; 2] {
     std::fs::write(&path, crashed).unwrap();
     std::fs::create_dir(path.with_extension("redb.new")).unwrap();
     drop(Store::open(directory.path()).unwrap());
-    [100, 101].map(|byte| has_secret(directory.path(), byte))
+    let [wireguard, identity] =
+        [[100, 101], [200, 201]].map(|bytes| bytes.map(|byte| has_secret(directory.path(), byte)));
+    assert_eq!(wireguard, identity);
+    wireguard
 }
 
 #[test]
@@ -329,9 +337,8 @@ fn dropped_key_is_overwritten_after_a_crash_if_the_file_cannot_be_copied() {
     assert_eq!(find_secrets_after_a_crash(true), [false, true]);
 }
 
-/// A known issue: release 0.3.0 stored no digests by which to find the keys that it dropped.
+/// Release 0.3.0 stored no digests of the keys that it dropped.
 #[test]
-#[should_panic(expected = "the dropped key is still in the file")]
 fn key_dropped_without_a_digest_is_overwritten_if_the_file_cannot_be_copied() {
     let [has_dropped_key, has_current_key] = find_secrets_after_a_crash(false);
     assert!(has_current_key);
