@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 
 use crate::apps::{Apps, PingRequest};
 use crate::descriptors::reserve_descriptor;
-use crate::doctor::{Check, Verdict};
+use crate::doctor::{Check, Verdict, diagnose_exit};
 use crate::{Host, NodeHandle, StatusReport};
 
 const SOCKET_NAME: &str = "agent.sock";
@@ -190,7 +190,8 @@ async fn run_checks(services: &Services, name: Option<String>) -> Result<Vec<Che
     let stopped = nodes.iter().find(|node| node.get_state().forwarding.is_err());
     let node = stopped.or(nodes.first()).ok_or("this agent runs no node")?;
     let has_tun = services.apps.as_ref().is_some_and(Apps::has_tun);
-    let mut checks = Box::pin(node.run_checks(has_tun)).await.map_err(|error| error.to_string())?;
+    let result = Box::pin(node.run_checks(has_tun)).await;
+    let mut checks = result.unwrap_or_else(|error| vec![diagnose_exit(&error)]);
     if nodes.len() > 1 {
         for check in checks.iter_mut().filter(|check| check.verdict == Verdict::Failed) {
             check.finding.insert_str(0, &format!("name={}: ", node.name()));

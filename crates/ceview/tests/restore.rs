@@ -100,6 +100,7 @@ fn nodes_resync_beside_one_of_the_same_agent_that_the_backup_lacks() {
     let output = cluster.run_command(&["doctor", "--data-dir", data_directory]);
     let error = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.code() == Some(1) && error.contains("fleet-3"), "error={error}");
+    assert!(error.contains("a new token") && !error.contains("start the agent"), "error={error}");
 }
 
 #[test]

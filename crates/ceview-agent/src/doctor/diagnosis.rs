@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
+use ceview_model::control::Rejection;
 use ceview_node::StopReason;
 use ceview_proto::HandshakeError;
 
 use super::firewall::FirewallResult;
 use super::probes::{Controller, Measurements, PROBED_MTUS, Path};
 use super::{Check, Verdict};
-use crate::ProxyReport;
 use crate::control::DialError;
+use crate::{AgentError, ProxyReport};
 
 /// A larger offset suggests a clock that nothing synchronizes.
 const MAX_CLOCK_OFFSET_S: f64 = 60.0;
@@ -75,6 +76,18 @@ pub(super) fn diagnose_node(measurements: &Measurements) -> Vec<Check> {
         remedy,
     };
     outcomes.map(build_check).into()
+}
+
+/// Describes a node that has ended with `error` while its agent runs.
+pub(crate) fn diagnose_exit(error: &AgentError) -> Check {
+    let (finding, remedy) = match error {
+        AgentError::Rejected { rejection: Rejection::LostEnrollment, .. } => (
+            "the controllers were restored from a backup that lacks this node".into(),
+            "enroll it again with an empty data directory and a new token",
+        ),
+        _ => (error.to_string(), "restart the agent"),
+    };
+    Check { name: "agent".into(), verdict: Verdict::Failed, finding, remedy: Some(remedy.into()) }
 }
 
 fn check_routes(measurements: &Measurements) -> Outcome {

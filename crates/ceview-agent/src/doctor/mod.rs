@@ -11,6 +11,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+pub(crate) use self::diagnosis::diagnose_exit;
 pub(crate) use self::firewall::SynCapture;
 use crate::control::NodeDialer;
 use crate::{NodeHandle, StatusReport};

@@ -10,6 +10,9 @@ use crate::operator::format::format_table;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 
+const NO_AGENT_HELP: &str = "start the agent, and run this command as its user or as root; if the \
+                             agent exits by itself, its log has the cause";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The data directory of a running agent
@@ -26,8 +29,12 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
     let checks: Vec<Check> =
         send_request_with_timeout(&arguments.data_directory, &request, timeout).map_err(
             |error| {
-                Failure::failed(format!("{error:#}"))
-                    .with_help("start the agent, and run this command as its user or as root")
+                let failure = Failure::failed(format!("{error:#}"));
+                // Any other error comes from an agent that has accepted the connection.
+                match error.is::<std::io::Error>() {
+                    true => failure.with_help(NO_AGENT_HELP),
+                    false => failure,
+                }
             },
         )?;
     print_result(options.json, &checks, |checks| format_checks(checks))?;
