@@ -5,7 +5,7 @@ use std::fs::{File, TryLockError};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ceview_model::MembershipStamp;
 use ceview_model::control::ClusterInfo;
@@ -155,7 +155,8 @@ impl Host {
         if let Some(origins) = node.get_origins_mut() {
             origins.log.state_timestamp = state_timestamp;
             origins.load_log(&stored_origins);
-            origins.log.set_stored_age(origins_age, read_now().instant);
+            let unix_time = Duration::from_millis(read_clocks().unix_ms);
+            origins.log.set_stored_age(origins_age, read_now().instant, unix_time);
         }
         let task = Box::new(NodeTask::new(
             node,

@@ -465,7 +465,8 @@ impl Filter {
             Some(recorded) if recorded != origin => false,
             // A revoked flow frees its ports by a pause or a long stop, but not by a restart.
             Some(_) if log.is_inherited(peer_id, ports) => {
-                return log.is_pause_short(context.now) || context.allows(origin, ports);
+                return log.is_pause_short(peer_id, ports, context.now)
+                    || context.allows(origin, ports);
             }
             Some(_) => ports.is_from_server(direction) || has_entry_on_other_addresses(),
             None => ports.is_from_server(direction) && log.lacks_inherited_flows(),

@@ -31,18 +31,27 @@ impl FlowKey {
 }
 
 /// Whether a datagram flow still exists. The segments of a TCP connection show that themselves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum FlowState {
-    Open,
-    /// The flow was open at the end of the last run, and has had no packet since.
-    Inherited,
     Ended,
+    Open,
+    /// The flow was open at the end of an earlier run, and has had no packet since.
+    Inherited {
+        /// When that run ended, or 0 if that is unknown.
+        stopped_unix_s: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Record {
     origin: Direction,
     state: FlowState,
+}
+
+impl Record {
+    fn is_inherited(self) -> bool {
+        matches!(self.state, FlowState::Inherited { .. })
+    }
 }
 
 /// The stored log is [`FORMAT_VERSION`], an optional [`OriginLog::state_timestamp`] that marks it as
@@ -52,13 +61,12 @@ struct StoredRecord {
     key: FlowKey,
     is_inbound: bool,
     is_current: bool,
-    is_open: bool,
+    state: FlowState,
 }
 
 fn append_record(bytes: &mut Vec<u8>, key: FlowKey, record: Record, is_current: bool) {
-    let (is_inbound, is_open) =
-        (record.origin == Direction::Inbound, record.state != FlowState::Ended);
-    let record = StoredRecord { key, is_inbound, is_current, is_open };
+    let is_inbound = record.origin == Direction::Inbound;
+    let record = StoredRecord { key, is_inbound, is_current, state: record.state };
     postcard::to_extend(&record, bytes).expect("a vector takes any write");
 }
 
@@ -85,8 +93,8 @@ pub struct OriginLog {
     pub state_timestamp: u64,
     /// When the datagram flows of the last run expire, if that is still to come.
     inherited_expire_at: Option<Instant>,
-    /// Until then, the pause since the last run is too short to free the ports of a revoked flow.
-    short_pause_until: Option<Instant>,
+    /// A moment, and its time since the Unix epoch.
+    wall_clock: Option<(Instant, Duration)>,
     max_current_count: usize,
     /// When `current` exceeded `max_current_count`.
     rotation_at: Option<Instant>,
@@ -105,7 +113,7 @@ impl OriginLog {
             is_closed: false,
             state_timestamp: 0,
             inherited_expire_at: None,
-            short_pause_until: None,
+            wall_clock: None,
             max_current_count: MIN_GENERATION_SIZE,
             rotation_at: None,
             unsaved: None,
@@ -123,7 +131,10 @@ impl OriginLog {
         while let Ok((record, remainder)) = postcard::take_from_bytes::<StoredRecord>(bytes) {
             let records = if record.is_current { &mut self.current } else { &mut self.previous };
             let origin = if record.is_inbound { Direction::Inbound } else { Direction::Outbound };
-            let state = if record.is_open { FlowState::Inherited } else { FlowState::Ended };
+            let state = match record.state {
+                FlowState::Open => FlowState::Inherited { stopped_unix_s: 0 },
+                state => state,
+            };
             records.insert(record.key, Record { origin, state });
             bytes = remainder;
         }
@@ -135,14 +146,30 @@ impl OriginLog {
         self.inherited_expire_at = Some(now + DATAGRAM_TIMEOUT);
     }
 
-    /// States that the last run wrote its log for the last time `age` before `now`.
-    pub fn set_stored_age(&mut self, age: Duration, now: Instant) {
-        self.short_pause_until = Some(now + DATAGRAM_TIMEOUT.saturating_sub(age));
+    /// States that the last run wrote its log for the last time `age` before `now`, which is
+    /// `unix_time`. The flows that it had only inherited keep their earlier time.
+    pub fn set_stored_age(&mut self, age: Duration, now: Instant, unix_time: Duration) {
+        self.wall_clock = Some((now, unix_time));
+        let stored_unix_s = unix_time.saturating_sub(age).as_secs() as u32;
+        for record in self.current.values_mut().chain(self.previous.values_mut()) {
+            // A later time means that the wall clock has stepped back.
+            if let FlowState::Inherited { stopped_unix_s } = &mut record.state
+                && !(1..stored_unix_s).contains(stopped_unix_s)
+            {
+                *stopped_unix_s = stored_unix_s;
+            }
+        }
     }
 
-    /// Returns whether the last run is known to have ended less than a flow's timeout ago.
-    pub(super) fn is_pause_short(&self, now: Instant) -> bool {
-        self.short_pause_until.is_some_and(|until| now < until)
+    /// Returns whether the inherited flow on `ports` is known to have paused for less than its timeout.
+    pub(super) fn is_pause_short(&self, peer: NodeId, ports: FlowPorts, now: Instant) -> bool {
+        let state = self.find_record(peer, ports).map(|record| record.state);
+        let (Some(FlowState::Inherited { stopped_unix_s }), Some((instant, unix_time))) =
+            (state, self.wall_clock)
+        else {
+            return false;
+        };
+        unix_time + (now - instant) < Duration::from_secs(stopped_unix_s.into()) + DATAGRAM_TIMEOUT
     }
 
     /// Returns what the driver has to store next.
@@ -185,7 +212,7 @@ impl OriginLog {
     /// Returns whether the datagram flow on `ports` is open since the last run, without an entry.
     pub(super) fn is_inherited(&self, peer: NodeId, ports: FlowPorts) -> bool {
         self.inherited_expire_at.is_some()
-            && self.find_record(peer, ports).is_some_and(|it| it.state == FlowState::Inherited)
+            && self.find_record(peer, ports).is_some_and(Record::is_inherited)
     }
 
     /// Returns whether a datagram flow of the last run can be open without a record.
@@ -235,7 +262,7 @@ impl OriginLog {
     pub(crate) fn expire_inherited_flows(&mut self, now: Instant) {
         if self.inherited_expire_at.take_if(|expire_at| *expire_at <= now).is_some() {
             let records = self.current.values_mut().chain(self.previous.values_mut());
-            for record in records.filter(|record| record.state == FlowState::Inherited) {
+            for record in records.filter(|record| record.is_inherited()) {
                 record.state = FlowState::Ended;
             }
             (self.is_complete, self.unsaved) = (true, None);

@@ -295,6 +295,23 @@ fn flow_from_before_a_long_stop_blocks_no_reply() {
 }
 
 #[test]
+fn second_start_does_not_shorten_the_pause_of_a_flow() {
+    for (stop_duration, is_reply_expected) in [(seconds(3600), true), (seconds(10), false)] {
+        let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+        let datagram = build_udp(get_client(), get_server(), b"request, and later a reply");
+        assert_passes(&mut network, 0, &datagram);
+        for &index in BOTH {
+            network.restart_after_stop(index, stop_duration);
+            network.restart(index);
+        }
+        network.set_rules(BOTH, &[build_rule(1, 0, UDP, None)]);
+        network.transfer(1, 0, &build_udp(get_server(), get_client(), b"request"));
+        let has_reply = network.transfer(0, 1, &datagram).contains(&datagram);
+        assert_eq!(has_reply, is_reply_expected, "stop_duration={stop_duration:?}");
+    }
+}
+
+#[test]
 fn ports_still_decide_after_a_second_start_that_follows_one_without_a_log() {
     for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
         let resume_at_server = |network: &mut Network| {

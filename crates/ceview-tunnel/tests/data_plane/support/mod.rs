@@ -201,6 +201,11 @@ impl Network {
 
     /// Replaces the node's data plane, which loses its sessions and flows.
     pub fn restart(&mut self, index: usize) {
+        self.restart_after_stop(index, Duration::ZERO);
+    }
+
+    /// Like [`Self::restart`], with a log of flow origins that was written `stop_duration` ago.
+    pub fn restart_after_stop(&mut self, index: usize, stop_duration: Duration) {
         self[index].data_plane.get_origins_mut().log.close();
         let write = self[index].data_plane.get_origins_mut().log.take_write();
         let Some(ceview_tunnel::OriginWrite::Replace(bytes)) = write else {
@@ -208,7 +213,12 @@ impl Network {
         };
         self.restart_without_origins(index);
         self[index].data_plane.get_origins_mut().load_log(&bytes);
-        self.nodes[index].data_plane.get_origins_mut().log.set_stored_age(seconds(0), self.now);
+        let (now, unix_time) = (self.now, self.get_unix_time());
+        self[index].data_plane.get_origins_mut().log.set_stored_age(stop_duration, now, unix_time);
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        seconds(1_800_000_000) + (self.now - self.started_at)
     }
 
     /// Restarts a node whose last run stored no flow origins, as in an upgrade from release 0.3.0.
@@ -219,7 +229,7 @@ impl Network {
     }
 
     fn start_node(&mut self, index: usize) {
-        let unix_time = seconds(1_800_000_000) + (self.now - self.started_at);
+        let unix_time = self.get_unix_time();
         let config =
             ceview_tunnel::Config { entropy: Entropy::Seeded(self.rng.random()), unix_time };
         self[index].data_plane = DataPlane::new(config, &self[index].view, self.now);
