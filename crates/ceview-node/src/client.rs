@@ -13,7 +13,7 @@ use std::time::Duration;
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{
     Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, LockId, NodeId, NodeView,
-    Release, UpdateError,
+    Release, UpdateError, WireguardKey,
 };
 use ceview_tunnel::relay::NetworkFault;
 use ipnet::Ipv4Net;
@@ -102,6 +102,7 @@ pub struct ControlClient {
     min_epoch: u64,
     lock_id: LockId,
     key_ring: KeyRing,
+    pub(crate) retired_keys: Vec<WireguardKey>,
     lease: LeaseState,
     persistence: Persistence,
     phase: Phase,
@@ -153,6 +154,7 @@ impl ControlClient {
             has_interface: false,
             snapshot_address: None,
             key_ring: KeyRing::restore(stored.header.keys, epoch),
+            retired_keys: stored.header.retired_keys,
             lease: LeaseState::restore(stored.header.lease, config.instance, config.seed, now),
             persistence,
             phase: Phase::Disconnected,
@@ -307,6 +309,7 @@ impl ControlClient {
         }
         Some(self.persistence.start_write(self.state.as_ref(), || Header {
             keys: self.key_ring.get_all().to_vec(),
+            retired_keys: self.retired_keys.clone(),
             cluster: self.cluster.clone(),
             has_unconfirmed_anchors: self.has_unconfirmed_anchors,
             ranges: self.ranges.clone(),

@@ -327,6 +327,7 @@ impl Node {
                 plane.set_private_keys(context, &keys)
             });
             self.installed_keys = keys;
+            self.install_retired_keys();
         }
         self.update_forwarding(now, output);
         self.refresh_relays(now, output);
@@ -395,6 +396,9 @@ impl Node {
                 });
                 self.update_name_index(change);
                 self.forget_reusable_addresses(change);
+                if change.has_new_epoch {
+                    self.install_retired_keys();
+                }
                 self.handle_dropped_peerings(change, now);
                 if let Some(view) = self.client.view() {
                     self.address_reporter.handle_view_change(view, change, now.instant);
@@ -419,6 +423,10 @@ impl Node {
             }
             _ => {}
         }
+    }
+
+    fn install_retired_keys(&mut self) {
+        self.data_plane.iter_mut().for_each(|it| it.set_retired_keys(&self.client.retired_keys));
     }
 
     fn create_data_plane(&mut self, now: Now) {

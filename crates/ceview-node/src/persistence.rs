@@ -44,6 +44,9 @@ pub struct Header {
     /// `cluster` also has the trust anchors of a token that may belong to another mesh.
     #[serde(with = "ceview_model::encoding::added")]
     pub has_unconfirmed_anchors: bool,
+    /// The node's last public keys that rotations of its recovery epoch retired, newest first.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub retired_keys: Vec<ceview_model::WireguardKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

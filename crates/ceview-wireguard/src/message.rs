@@ -147,7 +147,16 @@ impl<Body: IntoBytes + Immutable + Unaligned> HandshakeMessage<Body> {
 
     /// Checks MAC1.
     pub fn is_addressed_to(&self, key: &PrivateKey) -> bool {
-        let mac = start_mac(&key.0.mac1_key, &self.as_bytes()[..Self::MAC1_OFFSET]);
+        self.verify_mac1(&key.0.mac1_key)
+    }
+
+    /// Like [`Self::is_addressed_to`], for a `key` whose private half is erased.
+    pub fn is_addressed_to_public_key(&self, key: WireguardKey) -> bool {
+        self.verify_mac1(&derive_mac1_key(key))
+    }
+
+    fn verify_mac1(&self, mac1_key: &[u8; 32]) -> bool {
+        let mac = start_mac(mac1_key, &self.as_bytes()[..Self::MAC1_OFFSET]);
         mac.verify_slice(&self.mac1).is_ok()
     }
 

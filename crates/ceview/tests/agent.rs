@@ -212,6 +212,28 @@ fn offline_start_resumes_without_a_controller() {
 }
 
 #[test]
+fn cut_off_node_is_told_by_a_peer_that_has_rotated_and_restarted() {
+    for is_server_cut_off in [false, true] {
+        let mut pair = Pair::start(&["offline_start_tags=tag:client", "grace=1s"]);
+        send_signal(pair.client.get_pid(), Signal::TERM);
+        pair.client.wait_for_exit();
+        if is_server_cut_off {
+            pair.server.kill();
+        }
+        pair.cluster.submit_change(&["key", "rotate", "--all", "--deadline", "3s"], "complete");
+        assert_eq!(pair.cluster.get_node("client")["state"], "cut_off");
+        pair.server.restart();
+        pair.server.wait_until_forwarding();
+        pair.signal_controller(Signal::KILL);
+        pair.client.restart();
+        pair.client.wait_until_forwarding();
+        let reply = pair.ping_server();
+        assert!(reply.contains("cut off"), "reply={reply} is_server_cut_off={is_server_cut_off}");
+        assert_eq!(pair.client.get_status()["stop_reason"], "cut_off");
+    }
+}
+
+#[test]
 fn clean_shutdown_releases_the_lease() {
     let mut pair = Pair::start(&[]);
     for agent in [&mut pair.client, &mut pair.server] {

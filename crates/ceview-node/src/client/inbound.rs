@@ -15,6 +15,9 @@ use super::{ControlClient, Phase, Sent};
 use crate::key_ring::KeyRequest;
 use crate::{Checkpoint, LogRecord, StopReason};
 
+/// Exceeds the rotations within the lease of a cut-off peer, which stops by itself afterwards.
+const MAX_RETIRED_KEY_COUNT: usize = 8;
+
 /// What a message did, where that matters outside the client.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ClientEvent {
@@ -299,6 +302,14 @@ impl ControlClient {
     fn handle_view_change(&mut self, change: &ViewChange) {
         let Some(Checkpoint { view, .. }) = &self.state else { return };
         self.apply_error = None;
+        // Only a restore takes a key from a node without waiting for its peers (R12, R21).
+        if change.has_new_epoch {
+            self.retired_keys.clear();
+        } else if let Some(Some(previous)) = change.previous_records.get(&view.local.id) {
+            let held = previous.keys.iter().filter(|&key| self.key_ring.has_key(key));
+            self.retired_keys.splice(..0, held.filter(|&key| !view.local.keys.contains(key)));
+            self.retired_keys.truncate(MAX_RETIRED_KEY_COUNT);
+        }
         if self.key_ring.prune_pairs(view) {
             self.persistence.mark_header_dirty();
         }

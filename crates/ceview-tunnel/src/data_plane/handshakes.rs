@@ -87,7 +87,10 @@ impl DataPlane {
     ) -> Result<(), DropReason> {
         let (view, now, shared) = (context.view, context.now, &mut self.shared);
         let local_key = shared.local_keys.find(|key| message.is_addressed_to(key));
-        let local_key = local_key.ok_or(DropReason::UnknownKey)?.public_key();
+        let Some(local_key) = local_key.map(|key| key.public_key()) else {
+            self.answer_retired_key(context, path, message);
+            return Err(DropReason::UnknownKey);
+        };
         let digest = message.compute_digest();
         if let Some(&peer_id) = shared.peers_by_initiation.get(&digest) {
             self.update_tunnel(context, peer_id, |tunnel, context| {

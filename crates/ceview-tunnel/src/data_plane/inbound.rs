@@ -132,9 +132,11 @@ impl DataPlane {
             Message::Response(response) => self.handle_response(path, response),
             Message::CookieReply(reply) => {
                 let peer_id = self.find_session_peer(reply.receiver_index)?;
-                self.update_tunnel(context, peer_id, |tunnel, context| {
-                    tunnel.handle_cookie_reply(context, path, reply);
-                });
+                if !self.handle_retired_key_reply(context, peer_id, reply) {
+                    self.update_tunnel(context, peer_id, |tunnel, context| {
+                        tunnel.handle_cookie_reply(context, path, reply);
+                    });
+                }
                 Ok(())
             }
         }

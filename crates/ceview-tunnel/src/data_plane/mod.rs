@@ -9,6 +9,7 @@ mod inbound;
 mod old_flows;
 mod outbound;
 mod refresh;
+mod retired_keys;
 mod suspension;
 mod timers;
 mod usage;
@@ -19,7 +20,7 @@ use std::net::Ipv4Addr;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use ceview_model::{NodeId, NodeView};
+use ceview_model::{NodeId, NodeView, WireguardKey};
 use smallvec::SmallVec;
 
 use crate::confirmations::ConfirmationBatch;
@@ -70,6 +71,7 @@ pub struct DataPlane {
     confirmations: ConfirmationBatch,
     /// The number of `peers` with `is_on_old_local_key`.
     old_local_key_peer_count: usize,
+    retired_keys: Box<[WireguardKey]>,
     rule_version: RuleVersion,
     revocation_sweep: RevocationSweep,
     refresh_sweep: RefreshSweep,
@@ -127,6 +129,7 @@ impl DataPlane {
             idle: IdleTracker::new(now),
             confirmations: ConfirmationBatch::default(),
             old_local_key_peer_count: 0,
+            retired_keys: Box::default(),
             rule_version: RuleVersion::default(),
             revocation_sweep: RevocationSweep::default(),
             refresh_sweep: RefreshSweep::default(),

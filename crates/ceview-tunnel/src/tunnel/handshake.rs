@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use ceview_wireguard::{Cipher, CookieReply, Initiator, Response, Timestamp};
+use ceview_wireguard::{Cipher, Cookie, CookieReply, Initiator, Response, Timestamp};
 
 use super::reachability::Arrival;
 use super::session::PathScope;
@@ -184,6 +184,13 @@ impl Tunnel {
         };
         self.reachability.record_receive(arrival, now);
         Ok(())
+    }
+
+    /// Returns the cookie of `reply` if that answers an open initiation.
+    pub fn decrypt_initiation_cookie(&self, reply: &CookieReply) -> Option<Cookie> {
+        let session = &self.sessions[self.find_index(reply.receiver_index)?];
+        let State::Initiated(attempt) = &session.state else { return None };
+        reply.decrypt_cookie(session.keys.remote, &attempt.build_initiation()?.mac1)
     }
 
     /// Repeats a handshake message on `path` with the cookie that the peer demands under load.

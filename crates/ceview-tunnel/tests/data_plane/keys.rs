@@ -238,10 +238,12 @@ fn time_in_suspend_counts_toward_the_age_of_a_session() {
 
 /// Node 0 rotates its key and cuts node 1 off. Node 1 then sends for `duration`. Returns its first refusal.
 fn dial_after_cut_off(mut network: Network, duration: Duration) -> Option<RefusalReason> {
+    let old_key = network[0].view.local.keys.active();
     let [accept, switch, retire] = network.generate_key(0);
     network.apply(0, vec![accept, switch]);
     network.run_for(seconds(10));
     network.apply(0, vec![Operation::SetCutOff(NodeId(1), true), retire]);
+    network[0].data_plane.set_retired_keys(&[old_key]);
     network.run_for(seconds(3600));
     network.run_echoes(&[(1, 0)], millis(20), duration, |_, _| {});
     network[1].take_refusals().first().copied()
@@ -255,7 +257,27 @@ fn cut_off_notice_outlasts_the_key_of_the_peer_that_sent_it() {
 }
 
 #[test]
+fn answer_for_a_retired_key_leaves_time_for_a_real_response() {
+    assert_eq!(dial_after_cut_off(Network::new_pair(7), seconds(1)), None);
+}
+
+#[test]
+fn key_that_a_lost_history_retired_causes_no_refusal() {
+    let mut network = Network::new_pair(7);
+    network[1].view.head.epoch += 1;
+    assert_eq!(dial_after_cut_off(network, seconds(30)), None);
+}
+
+/// A known issue: the peer cannot tell a cut-off node from one whose peering the restore has lost.
+#[test]
 #[should_panic(expected = "the cut-off node gets no refusal")]
+fn cut_off_node_is_told_by_a_peer_in_a_later_epoch() {
+    let mut network = Network::new_pair(7);
+    network[0].view.head.epoch += 1;
+    assert!(dial_after_cut_off(network, seconds(30)).is_some(), "the cut-off node gets no refusal");
+}
+
+#[test]
 fn cut_off_node_without_a_session_is_told_by_a_peer_with_a_new_key() {
     let refusal = dial_after_cut_off(Network::new_pair(7), seconds(30));
     assert!(
