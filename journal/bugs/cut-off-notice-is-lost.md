@@ -15,7 +15,7 @@ it.
 **Failed attempts.** Keeping the notice was not enough: with real processes it had never been sent.
 
 **Cost.** None. A node that had no session at its cut-off, or lost that datagram, shares no key with a rotated peer, and
-learns only from a controller. `cut_off_node_without_a_session_is_told_by_a_peer_with_a_new_key` shows that, and is expected to fail.
+still learned only from a controller.
 
 ## An attempt at the rest
 
@@ -31,3 +31,22 @@ had. The test above then got `cut_off`. The prototype was dropped:
 
 That is a new pause at hubs, and a new answer to unauthenticated datagrams, for a better error in some of the cases. A notice that a
 controller signs would cover a new address and a restart. It needs a signing key in each node's view, and was not built.
+
+## The second fix
+
+The peer need not know who dials. A key leaves a node only once each peer has its successor or is cut off (P4), so whoever still dials
+it is cut off. And WireGuard has an answer that needs only the public key: the cookie reply, which is bound to the initiation.
+
+A node stores its last eight retired public keys, and answers an initiation for one with a reserved cookie. The dialing node then refuses
+the packets that have waited 1.5 s without a session, and reports `cut_off`. That takes no key agreement, and works from any address and after a restart.
+
+**Tests.** `cut_off_node_is_told_by_a_peer_that_has_rotated_and_restarted`, on real processes, and
+`cut_off_node_without_a_session_is_told_by_a_peer_with_a_new_key` failed without it.
+
+**Cost.** Up to 256 bytes in the header, and eight more MAC checks for an initiation with an unknown key. The refusal takes about 2 s. An observer
+on the path who has the public key can forge the answer. That turns the timeout of a silent peer into `cut_off`, also in the status until a
+controller answers, and stops no traffic. A revoked node without a controller reads `cut_off` too. An agent of 0.3.0 takes the answer for a
+cookie, and repeats its initiation up to four times.
+
+**What remains.** A restore can take a key from a node, or lose a peering, without any gate. A node therefore forgets those keys in a new recovery
+epoch, and the answer counts only within one epoch. `cut_off_node_is_told_by_a_peer_in_a_later_epoch` is expected to fail. Release 0.3.0 stored no such keys.

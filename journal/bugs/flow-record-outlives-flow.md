@@ -30,8 +30,10 @@ handshake timestamp, which a run of either release advances. `ports_decide_for_a
 
 That tester also found that a flow which was open at a stop of any length, and revoked since, blocked the replies of a new flow for good. A revoked
 flow is now inherited only for 3 min from the file's last write, like any pause. Its peer still blocks it for as long as it has the entry.
-`flow_from_before_a_long_stop_blocks_no_reply` failed without that. The file's time is inexact: a crash can make a short stop look long, and a
-second start just after a long stop makes that look short.
+`flow_from_before_a_long_stop_blocks_no_reply` failed without that. The file's time is inexact: a crash can make a short stop look long.
+
+A second start just after a long stop made that look short, because the first had rewritten the file. An inherited record now stores when
+its run ended, in 5 bytes on disk and 8 in memory. `second_start_does_not_shorten_the_pause_of_a_flow` failed without that.
 
 **Cost.** A UDP flow appends a second record, and a clean shutdown rewrites the file. Its format is now version 2, and a file of version 1
 counts as missing. The end is recorded up to 1 min late. For 3 min after a crash, ports decide for a flow without a record.

@@ -18,6 +18,9 @@ the file, and delays writes meanwhile. It runs only if no copy fits.
 **Failed attempts.** The first fix kept the dropped keys in memory. After a crash between the commit and the erasure they were
 unknown, and stayed unreported until a copy fitted.
 
-**Limits.** Release 0.3.0 stored no digests, so a key that it dropped stays until a copy fits. Its bytes cannot be told from
-other data without them, and redb does not list its free pages.
-`key_dropped_without_a_digest_is_overwritten_if_the_file_cannot_be_copied` is expected to fail.
+**The keys that 0.3.0 dropped** have no digests, and stayed until a copy fitted. The key chain of each current pair names their public
+identity keys, and the secrets follow that key in an encoded pair. The agent now searches for those keys, checks that the seed behind one
+derives it, and zeroes every copy of both secrets. `key_dropped_without_a_digest_is_overwritten_if_the_file_cannot_be_copied` failed without that.
+Its pairs had arbitrary public keys and no chain, and now have real ones.
+
+That search repeats each minute while no copy fits. A chain of 0.3.0 has 16 links, so it misses a key from before 16 rotations on a full disk.

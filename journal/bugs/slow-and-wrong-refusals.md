@@ -25,8 +25,8 @@ long as heartbeats are answered, up to the 8 s of any lookup, after which it rep
 delay of the controller's last answer (`first_lookup_finds_the_new_owner_of_a_retired_address_behind_a_fast_handshake`). Waiting until
 the session fails over would need no estimate, but takes over 1.5 s on a link that silently drops packets.
 
-**Cost.** A heartbeat for each lookup of a retired address. That dial is still refused while no controller answers in time, as in an
-election or a reconnection.
+**Cost.** A heartbeat for each lookup of a retired address. A [later fix](first-dial-to-new-owner.md) limits all of this to
+retired ranges.
 
 **Open.** In an agent's first 8 s, a dial waits for the lease. The node cannot tell a lease that is a few milliseconds or one election away
 from an outage, so an immediate refusal would fail the applications that start with it. `starting_agent_without_a_lease_refuses_immediately`
