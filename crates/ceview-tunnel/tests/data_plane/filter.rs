@@ -421,8 +421,8 @@ fn stored_origin_log_is_bounded_and_survives_a_truncated_append() {
     network.restart_without_origins(0);
     network[0].data_plane.get_origins_mut().load_log(&stored);
     let Some(OriginWrite::Replace(reloaded)) = take_write(&mut network) else { panic!() };
-    // The truncated record is gone, and the inherited one has gained an unknown time of one byte.
-    assert_eq!(reloaded.len(), stored.len() - 3 + 1);
+    // The truncated record is gone, and both inherited ones have gained a stop time of one byte.
+    assert_eq!(reloaded.len(), stored.len() - 3 + 2);
 
     evict_origin_records(&mut network);
     let Some(OriginWrite::Replace(rotated)) = take_write(&mut network) else { panic!() };
