@@ -21,7 +21,7 @@ pub(super) struct CutOffs {
     keys_due_ms: BTreeMap<NodeId, u64>,
     /// Those of them that have reported a full disk meanwhile.
     with_full_disk: BTreeSet<NodeId>,
-    /// Those of them with another fault that ends too late to recover by `keys_due_ms`.
+    /// Those of them that have not recovered from another fault, and need not by `keys_due_ms`.
     with_fault: BTreeSet<NodeId>,
     awaits_approval: bool,
 }
@@ -32,6 +32,11 @@ impl CutOffs {
         if self.keys_due_ms.get(&node_id).is_some_and(|&due_ms| recovery_due_ms >= due_ms) {
             self.with_fault.insert(node_id);
         }
+    }
+
+    /// Records that `node_id` has had the time to offer its keys since its last fault.
+    pub fn record_recovery(&mut self, node_id: NodeId) {
+        self.with_fault.remove(&node_id);
     }
 
     /// `operation` is the one that the last entry applied, if any. `get_joined` returns the
@@ -103,6 +108,8 @@ mod tests {
             let mut cut_offs = CutOffs { keys_due_ms, ..CutOffs::default() };
             cut_offs.record_fault(NodeId(1), recovery_due_ms);
             assert_eq!(cut_offs.with_fault.contains(&NodeId(1)), is_excused);
+            cut_offs.record_recovery(NodeId(1));
+            assert!(cut_offs.with_fault.is_empty());
         }
     }
 }

@@ -157,6 +157,11 @@ impl Oracle {
         self.cut_offs.record_fault(node_id, recovery_due_ms);
     }
 
+    /// Records that no fault keeps `node_id` from reporting any longer.
+    pub fn record_control_recovery(&mut self, node_id: NodeId) {
+        self.cut_offs.record_recovery(node_id);
+    }
+
     /// Returns whether `node` has not followed the last restore.
     pub fn runs_lost_history(&self, node: &RunningNode) -> bool {
         self.restore.is_lost(node)

@@ -75,6 +75,8 @@ pub struct Machine {
     locked_out_at_ms: u64,
     /// A full disk counts as a fault only once it has refused a write that the protocol waits for.
     write_blocked_until_ms: u64,
+    /// When the node first applied an update or a snapshot after the end of a control fault.
+    pub(super) resumed_at_ms: u64,
     pub(super) slot: Slot,
     epoch: Instant,
     /// Until this time, only input makes the process do anything.
@@ -115,6 +117,7 @@ impl Machine {
             output: Output::default(),
             locked_out_at_ms: 0,
             write_blocked_until_ms: 0,
+            resumed_at_ms: 0,
             slot,
             // Only differences between instants matter, so this reading cannot affect a run.
             epoch: Instant::now(),
@@ -453,6 +456,9 @@ impl Machine {
                     break;
                 }
                 Err(error) => bail!("P1: n{slot} refused a message: {error}"),
+            }
+            if self.resumed_at_ms <= self.get_control_fault_end_ms() {
+                self.resumed_at_ms = environment.now_ms;
             }
             let Some(view) = process.node.client().view() else { bail!("n{slot} has no view") };
             if let Some(projection) =

@@ -49,6 +49,8 @@ use crate::{Operation, Slot};
 const INITIAL_UNIX_MS: u64 = 1_800_000_000_000;
 /// How long after its last fault a node or flow has to work again.
 const RECOVERY_TIMEOUT_MS: u64 = 12_000;
+/// How long a connected node takes to store its keys, and to have its offer committed.
+const MAX_REPORT_DELAY_MS: u64 = 1000;
 /// How long a metered node takes to notice a failed controller without a prompt.
 const METERED_DETECTION_MS: u64 = 25_000;
 
@@ -275,11 +277,18 @@ impl Simulation {
         self.environment.now_ms += self.step_ms;
         let now_ms = self.now_ms();
         self.machines.iter_mut().for_each(|machine| machine.update_clock(now_ms));
-        for machine in self.machines.iter().filter(|it| now_ms < it.get_control_fault_end_ms()) {
+        for machine in &self.machines {
             let Some(checkpoint) = &machine.disk.checkpoint else { continue };
-            let remaining_ms = machine.get_control_fault_end_ms() - now_ms;
-            let due_ms = remaining_ms.saturating_add(self.mesh().now().0 + RECOVERY_TIMEOUT_MS);
-            self.cluster.oracle.record_control_fault(checkpoint.view.local.id, due_ms);
+            let (node_id, end_ms) = (checkpoint.view.local.id, machine.get_control_fault_end_ms());
+            if now_ms < end_ms {
+                let due_ms =
+                    (end_ms - now_ms).saturating_add(self.mesh().now().0 + RECOVERY_TIMEOUT_MS);
+                self.cluster.oracle.record_control_fault(node_id, due_ms);
+            } else if machine.resumed_at_ms >= end_ms
+                && now_ms >= machine.resumed_at_ms + MAX_REPORT_DELAY_MS
+            {
+                self.cluster.oracle.record_control_recovery(node_id);
+            }
         }
         while let Some(proposal) = self.cluster.poll_proposal(now_ms) {
             // An operator confirms only a machine that really is down.
