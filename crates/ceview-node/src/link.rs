@@ -450,7 +450,9 @@ impl ControlLink {
             return Some(dials_at);
         };
         // A node leaves for a proxy only with nothing in flight, so the move delays no update.
-        let can_move = client.is_established() && self.suspension_deadline.is_none();
+        let can_move = client.is_established()
+            && !client.is_ack_pending()
+            && self.suspension_deadline.is_none();
         let move_time = || self.proxies.get_move_time(open.proxy).filter(|_| can_move);
         Some(self.get_failover_time().or_else(move_time)?.max(dials_at))
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{Endpoints, Generation, NodeId, Prompt, PromptCause};
-use ceview_rollout::{ChangeKind, Mesh, Node, ReplicaId};
+use ceview_rollout::{ChangeKind, Mesh, Node, ReplicaId, Settings};
 
 use crate::Health;
 use crate::batcher::MAX_BATCH_INTERVAL;
@@ -19,11 +19,12 @@ const ROUND_DELAYS_MS: [u64; 6] = [40, 300, 400, 800, 2000, 4000];
 const FIRST_PROXIED_ROUND_INDEX: usize = 3;
 /// When a node that has not acknowledged a generation is prompted. The last is before the default
 /// `grace`, after which a deadline can cut the node off.
-const ACK_CHECKS: [AckCheck; 6] = [
+const ACK_CHECKS: [AckCheck; 7] = [
     AckCheck { delay_ms: 1000, is_urgent: false, recipients: Recipients::NearCutOff },
     AckCheck { delay_ms: 1000, is_urgent: true, recipients: Recipients::Metered },
     AckCheck { delay_ms: 2500, is_urgent: true, recipients: Recipients::Metered },
     AckCheck { delay_ms: 3000, is_urgent: true, recipients: Recipients::All },
+    AckCheck { delay_ms: 3000, is_urgent: false, recipients: Recipients::NearCutOff },
     AckCheck { delay_ms: 4000, is_urgent: false, recipients: Recipients::Metered },
     AckCheck { delay_ms: 6000, is_urgent: false, recipients: Recipients::Metered },
 ];
@@ -31,7 +32,7 @@ const ACK_CHECKS: [AckCheck; 6] = [
 const ACK_CHECK_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// By this age of a generation, a metered node's own heartbeat has tested its connection.
 const MAX_ACK_CHECK_AGE: Duration = Duration::from_secs(30);
-/// A node with less of its `grace` left at 1 s cannot wait for the one at 4 s.
+/// A node with less of its `grace` left cannot wait for its heartbeat or for a later check.
 const MIN_REMAINING_GRACE: Duration = Duration::from_secs(5);
 /// A replica that has just started looks no further back.
 const MAX_CHECKED_GENERATION_COUNT: u64 = 1024;
@@ -55,7 +56,7 @@ struct AckCheck {
 #[derive(Clone, Copy)]
 enum Recipients {
     Metered,
-    /// An earlier fault has used up most of their `grace` (R18).
+    /// `grace` is short, or an earlier fault has used up a part of it (R18).
     NearCutOff,
     /// A node that waits for a `Welcome` sends no heartbeat, and would stay for 4.5 s. At 3 s, a
     /// welcomed one leaves no sooner than its own heartbeat can make it.
@@ -68,9 +69,11 @@ impl Recipients {
         match self {
             Self::Metered => is_metered,
             Self::NearCutOff => {
-                // An unmetered node that is merely late has tested its connection by a heartbeat.
-                (is_metered || mesh.is_recovering(node))
-                    && mesh.predict_grace_end(node) < mesh.now() + MIN_REMAINING_GRACE
+                // Within the default `grace`, an unmetered node tests its connection by a heartbeat.
+                let grace_end = mesh.predict_grace_end(node);
+                let is_short = |start| grace_end < start + Settings::default().grace;
+                (is_metered || mesh.get_silence_start(node).is_some_and(is_short))
+                    && grace_end < mesh.now() + MIN_REMAINING_GRACE
             }
             Self::All => true,
         }
@@ -192,7 +195,7 @@ impl Prompter {
                         / ACK_CHECK_REPEAT_INTERVAL.as_secs();
                 // No report names the controller from which a node awaits a `Welcome`. That one may be
                 // unreachable, so two replicas send.
-                let sender_count = if let Recipients::All = check.recipients { 2 } else { 1 };
+                let sender_count = if let Recipients::Metered = check.recipients { 1 } else { 2 };
                 let rounds = (index + repeat_count as usize..).take(sender_count);
                 nodes.retain(|node| rounds.clone().any(|round| self.is_sender(node, round)));
                 prompts.extend(self.build_prompts(mesh, PromptCause::Lateness, nodes.into_iter()));

@@ -486,7 +486,6 @@ fn assert_no_cut_off_after_route_loss(simulation: &mut Simulation) {
 }
 
 #[test]
-#[should_panic(expected = "a route loss cut off a node")]
 fn a_node_with_two_seconds_of_grace_left_survives_a_route_loss() {
     for pause_ms in (2000..4500).step_by(250) {
         let mut simulation = start_mesh(2, |_| {}).unwrap();
@@ -499,7 +498,6 @@ fn a_node_with_two_seconds_of_grace_left_survives_a_route_loss() {
 }
 
 #[test]
-#[should_panic(expected = "a route loss cut off a node")]
 fn a_node_with_a_grace_of_three_seconds_survives_a_route_loss() {
     // The pauses cover the phases of the node's heartbeats.
     for pause_ms in (0..3000).step_by(250) {
@@ -528,4 +526,20 @@ fn a_node_refuses_a_replica_that_has_missed_the_start_of_the_epoch() -> Result<(
         it.machines[0].get_link_error().is_some_and(|error| error.contains("has replaced it"))
     })?;
     simulation.converge(MINUTE)
+}
+
+#[test]
+fn a_node_without_grace_left_survives_a_route_loss_beside_a_hostile_proxy() {
+    for (is_metered, phase) in (0..16).flat_map(|phase| [(false, phase), (true, phase)]) {
+        let mut simulation = start_mesh(2, |machine| machine.is_metered = is_metered).unwrap();
+        let until_ms = simulation.now_ms() + 15_000;
+        simulation.machines[0].block_control(until_ms);
+        enforce_rule_change(&mut simulation, MINUTE).unwrap();
+        simulation.run_for(2 * SECOND + phase * SECOND / 8).unwrap();
+        let fault = ProxyFault { until_ms: u64::MAX, ..hold_messages(HeldMessages::Updates) };
+        simulation.set_proxy_fault(1, fault);
+        let settings = Settings { proxy_tags: ["tag:t1".into()].into(), ..Settings::default() };
+        simulation.operate(Operation::Other(Action::SetSettings(settings)), None).unwrap();
+        assert_no_cut_off_after_route_loss(&mut simulation);
+    }
 }

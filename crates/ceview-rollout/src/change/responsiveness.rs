@@ -3,6 +3,7 @@
 //! A node is unresponsive while it is offline, or has left a generation or its snapshot
 //! unacknowledged, for longer than `step_timeout`. So that a node which flaps cannot restart its
 //! grace period, its unresponsive time adds up until it has been responsive for a whole `grace`.
+//! Earlier unresponsive time never takes away the time to leave a failed path.
 
 use std::time::Duration;
 
@@ -16,8 +17,9 @@ use crate::membership::MAX_REPORT_INTERVAL;
 use crate::node_map::NodeMap;
 use crate::{ClusterTime, Node};
 
-/// The longest time for which a proxy can withhold an update or its acknowledgement (R30).
-const MAX_PROXY_DELAY: Duration = Duration::from_secs(5);
+/// The longest time for which a proxy or an unreachable controller can delay an update or its
+/// acknowledgement (R29, R30).
+const MAX_PATH_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Status {
@@ -43,9 +45,17 @@ pub(crate) fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterT
 /// A controller's failure shows only after [`MAX_REPORT_INTERVAL`], so no node is judged sooner.
 /// The delays of a proxy that is too fast for its nodes to leave it must not add up to a cut-off.
 pub(super) fn get_response_timeout(node: &Node, common: &Common) -> Duration {
-    let proxy_id = node.path.proxy_id.filter(|_| !common.version.precedes_version_5());
-    let proxy_delay = proxy_id.map(|_| MAX_PROXY_DELAY.min(common.settings.grace));
+    let proxy_delay = node.path.proxy_id.map(|_| get_min_silence(common));
     common.settings.step_timeout.max(MAX_REPORT_INTERVAL).max(proxy_delay.unwrap_or_default())
+}
+
+/// Returns how long the current silence of a node must last for a cut-off. Until the node has had
+/// the time to move, its own failure cannot be told from that of its path.
+fn get_min_silence(common: &Common) -> Duration {
+    match common.version.precedes_version_5() {
+        true => Duration::ZERO,
+        false => MAX_PATH_DELAY.min(common.settings.grace),
+    }
 }
 
 impl Responsiveness {
@@ -110,10 +120,6 @@ impl Responsiveness {
         self.by_node.remove(node_id);
     }
 
-    pub fn is_recovering(&self, node_id: NodeId) -> bool {
-        matches!(self.by_node.get(node_id), Some(Status::Recovering { .. }))
-    }
-
     /// Returns the nodes that have been unresponsive for at least `duration`.
     pub fn list_unresponsive(&self, duration: Duration, common: &Common) -> RoaringBitmap {
         let has_lasted = |status: &Status| match *status {
@@ -123,15 +129,30 @@ impl Responsiveness {
         self.by_node.iter().filter(|(_, status)| has_lasted(status)).map(|(id, _)| id.0).collect()
     }
 
+    /// Returns the nodes whose grace periods have ended. `silent_nodes` is as in [`Self::update`].
+    pub fn list_past_grace(
+        &self,
+        silent_nodes: &[(NodeId, ClusterTime)],
+        common: &Common,
+    ) -> RoaringBitmap {
+        let may_be_moving = silent_nodes
+            .iter()
+            .filter(|&&(_, start)| common.now() < start + get_min_silence(common));
+        self.list_unresponsive(common.settings.grace, common)
+            - RoaringBitmap::from_iter(may_be_moving.map(|(node_id, _)| node_id.0))
+    }
+
     /// Returns when the grace period of `node` ends, if it does not respond from now on.
     pub fn predict_grace_end(&self, node: &Node, common: &Common) -> ClusterTime {
         let grace = common.settings.grace;
         let start = get_silence_start(node, common).unwrap_or(common.now());
+        let min_end = start + get_min_silence(common);
         let start = excuse_failover(node, start, common);
         match self.by_node.get(node.id()).copied() {
-            Some(Status::Unresponsive { since }) => since + grace,
+            Some(Status::Unresponsive { since }) => (since + grace).max(min_end),
             status => (backdate_start(start, status) + grace)
-                .max(start + get_response_timeout(node, common)),
+                .max(start + get_response_timeout(node, common))
+                .max(min_end),
         }
     }
 }

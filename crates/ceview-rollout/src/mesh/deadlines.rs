@@ -29,7 +29,7 @@ const MAX_PROBE_COUNT: u64 = 4096;
 /// What the deadlines of all changes read, computed once a second.
 struct Sweep {
     unresponsive: RoaringBitmap,
-    /// The nodes that have been unresponsive for `grace`.
+    /// The nodes whose grace periods have ended.
     past_grace: RoaringBitmap,
     /// The unresponsive nodes with an earlier instance, which no cut-off stops (R28).
     duplicated: Vec<NodeId>,
@@ -110,9 +110,9 @@ impl Mesh {
         self.deadlines.responsiveness.predict_grace_end(node, &self.common)
     }
 
-    /// Returns whether `node` responds again, and its earlier unresponsive time still counts.
-    pub fn is_recovering(&self, node: &Node) -> bool {
-        self.deadlines.responsiveness.is_recovering(node.id())
+    /// Returns since when `node` has been offline or owed an acknowledgement.
+    pub fn get_silence_start(&self, node: &Node) -> Option<ClusterTime> {
+        get_silence_start(node, &self.common)
     }
 
     /// Returns the deadline of a change that no operator submitted, for which only leases cut
@@ -153,7 +153,7 @@ impl Mesh {
             let Deadlines { missing_keys, timed_requests, .. } = &mut self.deadlines;
             missing_keys.update_nodes(timed_requests, &self.rotations, &self.common);
         }
-        let sweep = (!counts_lateness && !ids.is_empty()).then(|| self.build_sweep());
+        let sweep = (!counts_lateness && !ids.is_empty()).then(|| self.build_sweep(silent_nodes));
         for id in ids {
             let (late_nodes, unresponsive_count) = match &sweep {
                 Some(sweep) => self.find_late_nodes(id, sweep),
@@ -192,11 +192,10 @@ impl Mesh {
         }
     }
 
-    fn build_sweep(&self) -> Sweep {
-        let (now, grace) = (self.now(), self.settings().grace);
-        let [unresponsive, past_grace] = [Duration::ZERO, grace].map(|duration| {
-            self.deadlines.responsiveness.list_unresponsive(duration, &self.common)
-        });
+    fn build_sweep(&self, silent_nodes: &[(NodeId, ClusterTime)]) -> Sweep {
+        let (now, responsiveness) = (self.now(), &self.deadlines.responsiveness);
+        let unresponsive = responsiveness.list_unresponsive(Duration::ZERO, &self.common);
+        let past_grace = responsiveness.list_past_grace(silent_nodes, &self.common);
         let has_earlier_instance =
             |&id: &NodeId| self.common.members[id].get_earlier_lease_end(now).is_some();
         let duplicated = iter_ids(&unresponsive).filter(has_earlier_instance).collect();

@@ -76,9 +76,9 @@ fn a_node_gets_one_grace_period_for_all_steps_of_a_change() {
     // The node acknowledges the accept step, and misses the switch.
     fleet.report("scanner-1", Report::Online);
     fleet.report("scanner-1", Report::Ack { epoch: 0, generation: fleet.mesh.head().generation });
-    fleet.run_for(3 * SECOND / 2);
-    assert!(list_cut_off(&fleet, id).is_empty(), "each step gets step_timeout");
-    fleet.run_for(2 * SECOND);
+    fleet.run_for(5 * SECOND - SECOND / 10);
+    assert!(list_cut_off(&fleet, id).is_empty(), "each step gets the time to leave a failed path");
+    fleet.run_for(SECOND);
     assert_eq!(list_cut_off(&fleet, id), ["scanner-1"]);
 }
 
@@ -132,7 +132,10 @@ fn a_node_that_returns_late_and_never_confirms_is_cut_off_and_its_hub_is_not() {
     fleet.run_for(18 * SECOND);
     fleet.report("scanner-1", Report::Online);
     fleet.report("scanner-1", Report::Ack { epoch: 0, generation: fleet.mesh.head().generation });
-    fleet.run_for(4 * SECOND);
+    // The first probe follows within 1 s, and the node then has 5 s to leave a failed path.
+    fleet.run_for(5 * SECOND);
+    assert!(list_cut_off(&fleet, id).is_empty());
+    fleet.run_for(2 * SECOND);
     assert_eq!(
         (fleet.get_state(id), list_cut_off(&fleet, id)),
         (ChangeState::Complete, vec!["scanner-1"])
@@ -218,7 +221,7 @@ fn a_node_is_cut_off_at_the_predicted_time_counted_from_when_it_became_unrespons
 
 #[test]
 fn unresponsive_time_counts_until_the_node_has_been_responsive_for_a_grace_period() {
-    for (online_seconds, expected_seconds) in [(1, 2), (9, 2), (11, 10)] {
+    for (online_seconds, expected_seconds) in [(1, 5), (9, 5), (11, 10)] {
         let mut fleet = Fleet::new_site();
         fleet.take_offline("scanner-1");
         fleet.run_for(30 * SECOND - SECOND / 10);
