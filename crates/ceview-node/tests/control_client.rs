@@ -737,19 +737,30 @@ fn node_that_has_reached_a_restored_cluster_refuses_the_earlier_epoch_after_a_re
 
 #[test]
 fn interrupted_resyncs_never_erase_the_committed_key() {
+    interrupt_resyncs(true);
+}
+
+/// A known issue: see `journal/bugs/upgrade-keeps-open-faults.md`.
+#[test]
+#[should_panic(expected = "the committed key is erased")]
+fn interrupted_resyncs_with_the_previous_release_keep_the_committed_key() {
+    interrupt_resyncs(false);
+}
+
+fn interrupt_resyncs(names_committed_key: bool) {
     let mut harness = Harness::start(false);
     let mut committed_key = harness.client.keys()[0].identity_key;
     for request in 2..20 {
         let proofs = harness.connect().proofs;
         assert!(
             request == 2 || proofs.iter().any(|it| it.key == committed_key),
-            "request={request}"
+            "the committed key is erased at request={request}"
         );
         harness.receive(ControllerMessage::ResyncRequired {
             reason: ResyncReason::CutOff,
             key_request: Some(Generation(request)),
             epoch: Some(0),
-            committed_keys: vec![committed_key],
+            committed_keys: Vec::from_iter(names_committed_key.then_some(committed_key)),
             are_keys_optional: false,
         });
         harness.persist();

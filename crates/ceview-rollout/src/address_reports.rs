@@ -70,6 +70,12 @@ impl AddressReports {
         self.unconfirmed.contains(node_id.0)
     }
 
+    /// Version 4 stored only the latest retirement, which is an upper bound for the earlier ones.
+    pub fn upgrade_to_version_5(&mut self, pool: &AddressPool) {
+        self.earlier_retirements =
+            pool.iter_retired_plans().skip(1).map(|_| self.retired_at).collect();
+    }
+
     /// Keeps only the reports of kernel interfaces, which can hold the addresses that `generation`
     /// retires.
     pub fn record_retirement(

@@ -1,9 +1,10 @@
 //! State version 4, that of release 0.3.0, and the upgrade from it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::Capability;
+use ceview_model::{Capability, Identity, NodeId};
 
 use crate::{FormatVersion, Mesh, Node, Notice, Observer, Settings};
 
@@ -24,13 +25,9 @@ impl Mesh {
         self.upgrade_to_version_4(observer);
         self.common.version = FormatVersion::V5;
         let now = self.now();
-        let has_used_offline_start = !self.common.settings.offline_start_tags.is_empty()
-            || self.iter_setting_edits("offline_start_tags").next().is_some();
-        self.common.members.suspect_unrecorded_stored_leases(
-            now,
-            &self.common.settings,
-            has_used_offline_start,
-        );
+        for node_id in self.list_offline_start_nodes() {
+            self.common.members.suspect_unrecorded_stored_lease(node_id, now);
+        }
         // Version 4 suspected no node after a restore, whose time only the epoch records.
         if let epoch @ 1.. = self.head().epoch {
             let age =
@@ -38,10 +35,16 @@ impl Mesh {
             let offline_deadline = self.find_max_lease_duration(epoch);
             let settings = Settings { offline_deadline, ..Settings::clone(&self.common.settings) };
             self.common.members.suspect_lost_nodes(now - age, &settings);
+            // Its restore skipped no event numbers, so a reader can still be ahead of the log.
+            self.events.skip_lost_sequences(self.common.clock.unix_ms());
         }
         if let Some(renumber) = &mut self.renumber {
             renumber.upgrade_to_version_5(&self.common);
+            if renumber.is_moving_all() {
+                self.addresses.translate_quarantine(renumber.plan());
+            }
         }
+        self.address_reports.upgrade_to_version_5(&self.addresses);
         // Version 4 stored its default, which cannot be told from an operator's choice.
         Arc::make_mut(&mut self.common.settings).is_overlapping = false;
         self.common.members.expire_enrollments_before(self.head().generation);
@@ -52,6 +55,30 @@ impl Mesh {
             observer.notify(node_id, Notice::StateUpgraded);
         }
         true
+    }
+
+    /// Lists the nodes that may have stored a lease which is still valid: those that have or had a
+    /// tag that was in `offline_start_tags` within the longest lease.
+    fn list_offline_start_nodes(&self) -> Vec<NodeId> {
+        let first_edit = self.iter_setting_edits("offline_start_tags").last();
+        // The second lease is a margin, because the audit log has only the leaders' wall clocks.
+        let max_age = 2 * self.find_max_lease_duration(first_edit.map_or(0, |edit| edit.0));
+        let start = (self.common.clock.unix_ms() / 1000).saturating_sub(max_age.as_secs());
+        let mut tags = self.common.settings.offline_start_tags.clone();
+        for (edited_at, value) in self.iter_setting_edits("offline_start_tags") {
+            tags.extend(value.split(['[', ',', ']']).map(Into::into));
+            if edited_at < start {
+                break;
+            }
+        }
+        let has_tag = |identity: &Identity| identity.tags.iter().any(|tag| tags.contains(tag));
+        let retags = self.policies.iter_versions().flat_map(|entry| &entry.version.retags);
+        let origins =
+            BTreeSet::from_iter(retags.filter(|it| has_tag(&it.previous)).map(|it| it.origin));
+        let nodes = self.common.members.iter_all().filter(|node| {
+            has_tag(&node.record.identity) || origins.contains(&self.policies.get_origin(node.id()))
+        });
+        nodes.map(Node::id).collect()
     }
 
     /// Iterates over the Unix second and the value of each edit of the setting `name`, newest first.

@@ -510,9 +510,43 @@ fn upgrade_suspects_a_confirmed_down_node_that_may_no_longer_start_offline() {
     assert_only_completion_waits(&mut fleet, id);
 }
 
-/// A known issue: version 4 did not record which nodes have stored a lease.
 #[test]
-#[should_panic(expected = "an old disk can still carry the flow")]
+fn upgrade_suspects_the_old_disk_of_a_node_that_has_lost_its_offline_start_tag() {
+    let mut fleet = build_site();
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+    fleet.edit_settings(|it| it.offline_start_tags = ["tag:truck".into()].into());
+    for tags in [&["server", "truck"][..], &["server"]] {
+        let retags = vec![crate::policy_store::make_retag("server", tags)];
+        fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..PolicyRequest::default() }));
+        fleet.bring_online("server");
+    }
+    fleet.take_offline("scanner");
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    assert_only_completion_waits(&mut fleet, id);
+}
+
+#[test]
+fn upgrade_suspects_no_node_whose_stored_leases_have_expired_or_never_existed() {
+    for (tag, elapsed) in [("tag:server", 3 * LEASE), ("tag:truck", Duration::ZERO)] {
+        let mut fleet = build_site();
+        fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+        fleet.run_for(SETTLE_TIME);
+        fleet.edit_settings(|it| it.offline_start_tags = [tag.into()].into());
+        fleet.bring_online("server");
+        fleet.edit_settings(|it| it.offline_start_tags.clear());
+        for _ in 0..elapsed.as_secs() / SETTLE_TIME.as_secs() {
+            fleet.run_for(SETTLE_TIME);
+            ["scanner", "server"].iter().for_each(|name| fleet.bring_online(name));
+        }
+        fleet.take_offline("scanner");
+        fleet.operate(Action::UpgradeToVersion5).unwrap();
+        let id = fleet.apply_grants(&KEEP_HTTPS);
+        assert!(is_complete_after(&mut fleet, id, SETTLE_TIME), "tag={tag}");
+    }
+}
+
+#[test]
 fn upgrade_suspects_the_old_disk_of_a_live_node_that_may_no_longer_start_offline() {
     let mut fleet = build_site_with_withdrawn_offline_start(false);
     fleet.operate(Action::UpgradeToVersion5).unwrap();

@@ -41,24 +41,11 @@ impl Members {
         }
     }
 
-    /// Suspects each disk that can hold a lease. Version 4 did not record from which generation it
-    /// dates, and kept no suspicion of a node that was confirmed down. If the mesh `has_used_offline_start`,
-    /// such a node may have stored its lease under earlier tags or settings.
-    pub fn suspect_unrecorded_stored_leases(
-        &mut self,
-        now: ClusterTime,
-        settings: &Settings,
-        has_used_offline_start: bool,
-    ) {
-        for node_id in Vec::from_iter(self.iter_ids()) {
-            let node = &self.nodes[node_id];
-            let may_be_confirmed_down = node.lease.is_released && !node.is_active();
-            if now < node.lease.expires_at
-                && (settings.get_lease_terms(&node.record.identity).allows_offline_start
-                    || (has_used_offline_start && may_be_confirmed_down))
-            {
-                suspect_instance(&mut self.nodes[node_id], Generation(0), now);
-            }
+    /// Suspects a disk of `node_id` that can hold its lease. Version 4 did not record from which
+    /// generation that dates, and kept no suspicion of a node that was confirmed down.
+    pub fn suspect_unrecorded_stored_lease(&mut self, node_id: NodeId, now: ClusterTime) {
+        if now < self.nodes[node_id].lease.expires_at {
+            suspect_instance(&mut self.nodes[node_id], Generation(0), now);
         }
     }
 

@@ -234,6 +234,31 @@ fn a_position_in_a_lost_history_precedes_every_event_after_the_restore() {
     }
 }
 
+/// Returns the messages that a follower of the lost history gets after a restore by release 0.3.0.
+fn follow_events_across_upgrade() -> Vec<String> {
+    let mut fleet = Fleet::new(&[]);
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+    let lost_sequence = fleet.mesh.last_event_sequence() + 100;
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    fleet.operate(Action::Audit("before".into())).unwrap();
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    fleet.operate(Action::Audit("after".into())).unwrap();
+    fleet.mesh.iter_events_after(lost_sequence).map(|event| event.message.clone()).collect()
+}
+
+#[test]
+fn a_position_in_a_lost_history_precedes_every_event_after_the_upgrade() {
+    assert!(follow_events_across_upgrade().contains(&"after".into()));
+}
+
+/// A known issue: see `journal/bugs/upgrade-keeps-open-faults.md`.
+#[test]
+#[should_panic(expected = "the follower skips an event")]
+fn upgrade_repairs_event_numbers_that_the_previous_release_reused() {
+    let messages = follow_events_across_upgrade();
+    assert!(messages.contains(&"before".into()), "the follower skips an event");
+}
+
 #[test]
 fn a_default_deadline_starts_when_the_change_leaves_the_queue() {
     let mut fleet = Fleet::new_site();

@@ -140,14 +140,15 @@ fn a_node_that_enrolls_in_a_renumber_gets_no_old_address_that_a_rule_named() {
     assert_eq!(*fleet.mesh.get_saved_policy().1.text, render_policy(&grants));
 }
 
+fn report_interface(fleet: &mut Fleet) {
+    let Head { epoch, generation, .. } = fleet.get_view("scanner-1").head;
+    let interface = Some(InterfaceReport::default());
+    let report = AddressReport { epoch, generation, interface, ..AddressReport::default() };
+    fleet.report("scanner-1", Report::Addresses(report.into()));
+}
+
 #[test]
 fn an_unreported_address_stays_held_through_any_number_of_later_moves() {
-    let report_interface = |fleet: &mut Fleet| {
-        let Head { epoch, generation, .. } = fleet.get_view("scanner-1").head;
-        let interface = Some(InterfaceReport::default());
-        let report = AddressReport { epoch, generation, interface, ..AddressReport::default() };
-        fleet.report("scanner-1", Report::Addresses(report.into()));
-    };
     for move_count in [1, 1100] {
         let mut fleet = Fleet::new_site();
         import_node(&mut fleet, "printer", "10.10.0.9").unwrap();
@@ -170,6 +171,59 @@ fn an_unreported_address_stays_held_through_any_number_of_later_moves() {
         report_interface(&mut fleet);
         import_node(&mut fleet, "guest", "10.10.0.1").unwrap();
     }
+}
+
+fn build_version_4_site() -> Fleet {
+    let mut fleet = Fleet::new_site();
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+    fleet
+}
+
+/// Enrolls a node in a renumber that version 4 has started.
+fn assert_quarantine_across_upgrade(enrolls_before_upgrade: bool) {
+    let mut fleet = build_version_4_site();
+    let removed = fleet.get_record("scanner-1").addresses.original();
+    fleet.submit(Action::Remove("scanner-1".into()));
+    start_staged(&mut fleet, NEW_RANGE, &[]);
+    if !enrolls_before_upgrade {
+        fleet.operate(Action::UpgradeToVersion5).unwrap();
+    }
+    fleet.enroll("guest").unwrap();
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    let addresses = fleet.get_record("guest").addresses;
+    assert!(!addresses.contains(removed), "addresses={addresses:?} include a quarantined one");
+}
+
+#[test]
+fn a_quarantine_holds_in_a_renumber_from_before_the_upgrade() {
+    assert_quarantine_across_upgrade(false);
+}
+
+/// A known issue: see `journal/bugs/upgrade-keeps-open-faults.md`.
+#[test]
+#[should_panic(expected = "include a quarantined one")]
+fn upgrade_repairs_an_address_that_the_previous_release_assigned() {
+    assert_quarantine_across_upgrade(true);
+}
+
+#[test]
+fn an_unreported_address_stays_held_through_moves_from_before_the_upgrade() {
+    let mut fleet = build_version_4_site();
+    import_node(&mut fleet, "printer", "10.10.0.9").unwrap();
+    report_interface(&mut fleet);
+    fleet.submit(Action::Renumber(make_request(OLD_RANGE, &[("server-1", "10.10.0.50")])));
+    fleet.take_offline("scanner-1");
+    fleet.run_for(Duration::from_secs(3));
+    move_printer(&mut fleet, OLD_RANGE, 3);
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    for address in ["10.10.9.1", "10.10.9.2"] {
+        let refusal = import_node(&mut fleet, "guest", "10.10.0.1").unwrap_err();
+        assert!(refusal.message.ends_with("scanner-1 has not listed all its flows"), "{refusal:?}");
+        complete_renumber(&mut fleet, OLD_RANGE, &[("printer", address)]);
+    }
+    fleet.bring_online("scanner-1");
+    report_interface(&mut fleet);
+    import_node(&mut fleet, "guest", "10.10.0.1").unwrap();
 }
 
 #[test]
