@@ -14,6 +14,10 @@ use crate::coverage::{BlockIndex, Coverage};
 use crate::error::{Diagnostic, Diagnostics, PolicyError};
 use crate::node_sets::{Bounded, NodeSets, NodeSetsBuilder, SetId, select_members};
 
+/// The assertions run once for each range that the mesh can have.
+const MAX_POSSIBLE_RANGE_COUNT: usize = 32;
+const ADDRESS_HELP: &str = "give a row of the inventory its address";
+
 /// Expects one verdict for every node of `source` and every node of `destination`.
 #[derive(Clone, Debug)]
 pub struct Assertion {
@@ -59,7 +63,9 @@ pub fn run_assertions(
     diagnostics: &mut Diagnostics,
 ) {
     let Some(first) = assertions.first() else { return };
-    if report_failures(assertions, rules, nodes, ineffective_parts, diagnostics).is_err() {
+    if report_failures_in_each_range(assertions, rules, nodes, ineffective_parts, diagnostics)
+        .is_err()
+    {
         let message = format!(
             "{} assertions on {} rules and {} nodes exceed the work limit for tests",
             assertions.len(),
@@ -71,11 +77,60 @@ pub fn run_assertions(
     }
 }
 
+/// If neither `nodes.range` nor an address is known, the mesh's range can be any network that a rule
+/// names, or none of them. The assertions have to hold in each case.
+fn report_failures_in_each_range(
+    assertions: &[Assertion],
+    rules: &RuleSet,
+    nodes: TestedNodes<'_>,
+    ineffective_parts: &[PolicyError],
+    diagnostics: &mut Diagnostics,
+) -> Bounded<()> {
+    let is_range_known =
+        nodes.range.is_some() || nodes.subjects.iter().any(|it| !it.address.is_unspecified());
+    let ranges = if is_range_known { BTreeSet::new() } else { list_possible_ranges(rules) };
+    if ranges.is_empty() {
+        return report_failures(assertions, rules, nodes, ineffective_parts, "", diagnostics);
+    }
+    if ranges.len() > MAX_POSSIBLE_RANGE_COUNT {
+        let message = format!(
+            "no node has an address, and the rules name over {MAX_POSSIBLE_RANGE_COUNT} networks that could be the mesh's range"
+        );
+        diagnostics
+            .add_error(Diagnostic::new(assertions[0].offset, message).with_help(ADDRESS_HELP));
+        return Ok(());
+    }
+    let error_count = diagnostics.get_error_count();
+    for range in [None].into_iter().chain(ranges.into_iter().map(Some)) {
+        let description = range.map_or("in no network of the rules".into(), |it| it.to_string());
+        let note = format!(
+            "; this assumes that the mesh's range is {description}: if not, {ADDRESS_HELP}"
+        );
+        let nodes = TestedNodes { range, ..nodes };
+        report_failures(assertions, rules, nodes, ineffective_parts, &note, diagnostics)?;
+        if diagnostics.get_error_count() > error_count {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn list_possible_ranges(rules: &RuleSet) -> BTreeSet<Ipv4Net> {
+    let rule_ends = rules.as_slice().iter().flat_map(|rule| [&rule.source, &rule.destination]);
+    let ranges = rule_ends.filter_map(|selector| match selector {
+        Selector::Network(network) if (1..=30).contains(&network.prefix_len()) => Some(*network),
+        _ => None,
+    });
+    ranges.collect()
+}
+
+/// `note` ends the help of each failure.
 fn report_failures(
     assertions: &[Assertion],
     rules: &RuleSet,
     nodes: TestedNodes<'_>,
     ineffective_parts: &[PolicyError],
+    note: &str,
     diagnostics: &mut Diagnostics,
 ) -> Bounded<()> {
     let selectors = assertions.iter().flat_map(|item| [&item.source, &item.destination]);
@@ -128,7 +183,13 @@ fn report_failures(
                 find_counterexample(&sets, &index, assertion, ends)?
             {
                 let pair = [source, destination].map(|node| subjects[node as usize]);
-                diagnostics.add_error(describe_failure(assertion, pair, rules, ineffective_parts));
+                diagnostics.add_error(describe_failure(
+                    assertion,
+                    pair,
+                    rules,
+                    ineffective_parts,
+                    note,
+                ));
                 break;
             }
         }
@@ -188,11 +249,7 @@ fn find_placeholder_address<'a>(
         Selector::Network(network) => Some(*network),
         _ => None,
     }));
-    // If no node has an address, the rules tell the range: the network that is nearest to a /16.
-    let nearest = networks.iter().min_by_key(|it| it.prefix_len().abs_diff(16));
-    let range = nodes.range.or_else(|| infer_range(addresses.clone()));
-    let Some(range) = range.or_else(|| infer_range(nearest.map(Ipv4Net::network).into_iter()))
-    else {
+    let Some(range) = nodes.range.or_else(|| infer_range(addresses.clone())) else {
         return Ipv4Addr::UNSPECIFIED;
     };
     let hosts = range.network().to_bits() + 1..=range.broadcast().to_bits() - 1;
@@ -247,6 +304,7 @@ fn describe_failure(
     [source, destination]: [Subject<'_>; 2],
     rules: &RuleSet,
     ineffective_parts: &[PolicyError],
+    note: &str,
 ) -> Diagnostic {
     let describe_node = |subject: Subject<'_>, selector: &Selector| match &subject.identity.name {
         name if name.is_empty() || matches!(selector, Selector::Node(_)) => selector.to_string(),
@@ -276,5 +334,5 @@ fn describe_failure(
     for part in ineffective_parts.iter().filter(|_| assertion.is_allowed) {
         help += &format!("; on line {}, {}", part.location.line, part.message);
     }
-    Diagnostic::new(assertion.offset, message).with_help(help)
+    Diagnostic::new(assertion.offset, message).with_help(help + note)
 }

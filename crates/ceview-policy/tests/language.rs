@@ -246,7 +246,16 @@ fn inventory_row_without_an_address_is_tested_with_one_in_the_range() {
                         "tests": [{{"src": "tag:guest", "{key}": ["tag:db:1"]}}]}}"#
                 );
                 let result = Policy::parse_and_check(&text, || inventory.list_subjects());
-                assert_eq!(result.is_ok(), is_expected, "rows={rows:?} text={text}");
+                if rows.contains("10.10.0.5") {
+                    assert_eq!(result.is_ok(), is_expected, "rows={rows:?} text={text}");
+                    continue;
+                }
+                // Either verdict is wrong for some range, and one for another port is right for all.
+                let error = format!("{:?}", result.map(drop).unwrap_err());
+                assert!(error.contains("give a row of the inventory its address"), "{error}");
+                let text = text.replace("tag:db:1", "tag:db:2");
+                let result = Policy::parse_and_check(&text, || inventory.list_subjects());
+                assert_eq!(result.is_ok(), key == "deny", "rows={rows:?} text={text}");
             }
         }
     }
