@@ -16,11 +16,12 @@ use crate::table::{Column, CsvError, read_table, write_table};
 const NAME: Column =
     Column { headings: &["name", "node", "node name", "hostname"], is_required: true };
 
-const INVENTORY_COLUMNS: [Column; 4] = [
+const INVENTORY_COLUMNS: [Column; 5] = [
     NAME,
     Column { headings: &["address", "ip", "ip address", "ipv4"], is_required: false },
     Column { headings: &["tags", "tag"], is_required: true },
     Column { headings: &["user"], is_required: false },
+    Column { headings: &["export_digest"], is_required: false },
 ];
 
 const ADDRESS_MAP_COLUMNS: [Column; 2] =
@@ -32,12 +33,16 @@ pub struct Inventory {
     pub rows: Vec<InventoryRow>,
     /// If false, the file says nothing about users, and existing nodes keep theirs.
     pub has_user_column: bool,
+    /// The lines that were skipped as titles, and could be rows.
+    pub warnings: Vec<CsvError>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct InventoryRow {
     pub identity: Identity,
     pub address: Option<Ipv4Addr>,
+    /// Identifies the tags and the user with which the row was exported.
+    pub export_digest: Option<String>,
 }
 
 impl Inventory {
@@ -55,8 +60,8 @@ impl Inventory {
 pub fn read_inventory(text: &str) -> Result<Inventory, CsvError> {
     let mut rows = Vec::new();
     let (mut name_lines, mut address_lines) = (HashMap::default(), HashMap::default());
-    let [.., has_user_column] =
-        read_table(text, &INVENTORY_COLUMNS, |line, [name, address, tags, user]| {
+    let ([.., has_user_column, _], warnings) =
+        read_table(text, &INVENTORY_COLUMNS, |line, [name, address, tags, user, digest]| {
             let name = parse_name(name, validate_name)?;
             insert_unique(&mut name_lines, name.clone(), line)?;
             let address = (!address.is_empty()).then(|| parse_address(address)).transpose()?;
@@ -65,10 +70,11 @@ pub fn read_inventory(text: &str) -> Result<Inventory, CsvError> {
             rows.push(InventoryRow {
                 identity: Identity { name, tags: parse_tags(tags)?, user },
                 address,
+                export_digest: (!digest.is_empty()).then(|| digest.into()),
             });
             Ok(())
         })?;
-    Ok(Inventory { rows, has_user_column })
+    Ok(Inventory { rows, has_user_column, warnings })
 }
 
 pub fn write_inventory<'a>(subjects: impl IntoIterator<Item = Subject<'a>>) -> String {

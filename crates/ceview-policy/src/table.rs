@@ -26,12 +26,12 @@ pub(crate) struct Column {
 }
 
 /// Calls `read_row` with the line number and the trimmed cells of each non-empty row below the
-/// header. Returns which of `columns` the file has; the cells of the others are empty.
+/// header. Returns which of `columns` the file has, and warnings. The cells of the others are empty.
 pub(crate) fn read_table<const N: usize>(
     text: &str,
     columns: &[Column; N],
     mut read_row: impl FnMut(usize, [&str; N]) -> Result<(), String>,
-) -> Result<[bool; N], CsvError> {
+) -> Result<([bool; N], Vec<CsvError>), CsvError> {
     if text.len() > MAX_CSV_BYTES {
         let message =
             format!("the file has {} bytes, over the limit of {MAX_CSV_BYTES}", text.len());
@@ -46,11 +46,15 @@ pub(crate) fn read_table<const N: usize>(
     rows.check_quotes(layout, &header)?;
     let header_line = rows.line;
     let mut record = StringRecord::new();
+    let (mut has_capitalized_names, mut warnings) = (false, Vec::new());
     while rows.read(&mut record) {
         rows.check_quotes(layout, &record)?;
         if is_header(&record, columns) {
-            let is_equal = |(cell, heading)| fold_heading(cell).eq(fold_heading(heading));
-            if record.len() == header.len() && record.iter().zip(&header).all(is_equal) {
+            let is_equal = |index| {
+                let [cell, heading] = [&record, &header].map(|it| it.get(index).unwrap_or(""));
+                fold_heading(cell).eq(fold_heading(heading))
+            };
+            if (0..record.len().max(header.len())).all(is_equal) {
                 continue;
             }
             return Err(rows.build_error(describe_other_header(header_line)));
@@ -63,21 +67,40 @@ pub(crate) fn read_table<const N: usize>(
             )));
         }
         let cells = select_cells(&record, indexes);
+        has_capitalized_names |= is_capitalized(cells[0]);
         read_row(rows.line, cells).map_err(|message| rows.build_error(message))?;
     }
     // These come last, so that a title that `read_row` refuses has no effect on the other rows.
     for (line, record) in preamble {
         let cells = select_cells(&record, indexes);
+        let (name, is_name_only) = (cells[0], cells[1..].iter().all(|cell| cell.is_empty()));
+        // A title such as `Inventory` or `2027-01-09` is also a valid name.
+        let is_title = validate_name(&name.to_ascii_lowercase()).is_ok()
+            && (is_capitalized(name) && !has_capitalized_names
+                || !name.contains(char::is_alphabetic));
         let message = if is_header(&record, columns) {
             describe_other_header(header_line)
-        } else if cells[1..].iter().any(|cell| !cell.is_empty()) && read_row(line, cells).is_ok() {
+        } else if is_name_only && is_heading(name, &columns[0]) {
+            continue;
+        } else if is_name_only && is_title {
+            let message = format!(
+                "skipped {} as a title: if it is a node, move it below the header",
+                quote(name)
+            );
+            warnings.push(CsvError { line, message });
+            continue;
+        } else if read_row(line, cells).is_ok() {
             format!("a row is above the header on line {header_line}: move the header to the top")
         } else {
             continue;
         };
         return Err(CsvError { line, message });
     }
-    Ok(indexes.map(|index| index.is_some()))
+    Ok((indexes.map(|index| index.is_some()), warnings))
+}
+
+fn is_capitalized(name: &str) -> bool {
+    name.starts_with(char::is_uppercase)
 }
 
 fn select_cells<const N: usize>(record: &StringRecord, indexes: [Option<usize>; N]) -> [&str; N] {

@@ -158,3 +158,37 @@ fn no_row_is_dropped_above_a_header_or_misread_below_another() {
         assert_eq!(read_inventory(&text), read_inventory(CLEAN), "text={text:?}");
     }
 }
+
+#[test]
+fn a_repeated_header_may_differ_in_trailing_delimiters() {
+    for (first, second) in [("", ",,"), (",, ", ""), (",", ",,,")] {
+        let text = CLEAN.replace("user\n", &format!("user{first}\n"));
+        let text = text.replace("laptop", &format!("name,address,tags,user{second}\nlaptop"));
+        assert_eq!(read_inventory(&text), read_inventory(CLEAN), "text={text:?}");
+    }
+}
+
+#[test]
+fn a_name_alone_above_the_header_is_refused() {
+    for text in [
+        "db\nname,tags\nscan,a\n",
+        "db,,\nname,address,tags\nscan,,a\n",
+        ",db\ntags,name\na,scan\n",
+        "Dock\nname,tags\nScan,a\n",
+    ] {
+        assert_eq!(read_inventory(text).map_err(|it| it.line), Err(1), "text={text:?}");
+    }
+}
+
+#[test]
+fn a_title_that_is_a_valid_name_is_skipped_with_a_warning() {
+    for title in ["Inventory", "Sheet1,,,", "2027-01-09"] {
+        let inventory = read_inventory(&format!("{title}\n{CLEAN}")).unwrap();
+        assert_eq!(inventory.rows, read_inventory(CLEAN).unwrap().rows);
+        assert_eq!(
+            Vec::from_iter(inventory.warnings.iter().map(|it| it.line)),
+            [1],
+            "title={title}"
+        );
+    }
+}

@@ -40,8 +40,9 @@ fn generate_inventory() -> impl Strategy<Value = Inventory> {
                 user: user.map(Into::into),
             },
             address: Some([10, 0, 0, index].into()),
+            export_digest: None,
         });
-        Inventory { rows: rows.collect(), has_user_column: true }
+        Inventory { rows: rows.collect(), has_user_column: true, warnings: Vec::new() }
     })
 }
 

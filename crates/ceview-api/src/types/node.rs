@@ -39,6 +39,8 @@ pub struct Node {
     pub user: Option<String>,
     /// What the queued rule changes leave. Null unless one of them retags the node.
     pub queued: Option<QueuedIdentity>,
+    /// Identifies the tags and the user that the queued rule changes leave, for an inventory row.
+    pub export_digest: Option<String>,
     /// The newest generation that the node has acknowledged.
     pub generation: u64,
     /// How many generations affect the node and are unacknowledged.
@@ -132,6 +134,10 @@ pub struct InventoryRow {
     pub tags: Vec<String>,
     /// An empty string means no owner. In a retag, null keeps the current one.
     pub user: Option<String>,
+    /// That of the node when this row was read. A retag needs `force` if the node's tags or user
+    /// have changed since. An import ignores it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub export_digest: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

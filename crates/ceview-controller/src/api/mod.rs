@@ -13,6 +13,7 @@ mod controllers;
 mod convert;
 mod error;
 mod events;
+mod exports;
 mod extract;
 mod final_attempts;
 mod health;

@@ -16,6 +16,7 @@ use utoipa_axum::routes;
 use super::context::{JsonResult, Routes};
 use super::convert::{get_node_state, qualify_tag, resolve_node, to_identity};
 use super::error::ApiError;
+use super::exports::compute_export_digest;
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page, encode_page, resolve_limit};
 use super::paths::{SessionCounts, find_controller, get_node_error, get_proxy_id};
@@ -57,6 +58,9 @@ fn to_node(
             tags: identity.tags.iter().map(SmolStr::to_string).collect(),
             user: identity.user.as_deref().map(String::from),
         }),
+        export_digest: Some(compute_export_digest(
+            queued.get(&node.id()).unwrap_or(&record.identity),
+        )),
         generation: node.acked.0,
         agent_version: mesh.get_agent_version(node).map(String::from),
         lag: mesh.count_backlog(node.id()) as u64,

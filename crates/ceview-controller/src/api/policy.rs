@@ -11,6 +11,7 @@ use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
 use super::convert::{qualify_tag, to_identity};
+use super::exports::check_export_digests;
 use super::extract::Path;
 use super::submission::{BulkSubmission, Proposal, Submission, Writer};
 
@@ -142,11 +143,16 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
             None => {}
         }
     }
-    match mesh.check_rewritten_literals(&policy) {
-        Err(refusal) if writer.query.force || writer.query.dry_run => {
-            warnings.push(refusal.message)
+    for result in [
+        mesh.check_rewritten_literals(&policy),
+        check_export_digests(mesh, &writer.name, inventory, &request.retags),
+    ] {
+        match result {
+            Err(refusal) if writer.query.force || writer.query.dry_run => {
+                warnings.push(refusal.message)
+            }
+            result => result?,
         }
-        result => result?,
     }
     request.policy = Some(policy);
     Ok(Proposal { action: Action::ApplyPolicy(request), warnings })

@@ -83,9 +83,8 @@ impl IntendedMesh {
                 let name = plan.fleet.get_node(node).name.clone();
                 inventory.push(InventoryRow {
                     name,
-                    address: None,
                     tags: retag.tags.clone(),
-                    user: None,
+                    ..InventoryRow::default()
                 });
             }
         }

@@ -166,33 +166,6 @@ fn exported_tags_do_not_revive_the_retag_that_another_operator_aborted() {
 }
 
 #[test]
-#[should_panic(expected = "the export revives the aborted retag")]
-fn an_old_export_does_not_revive_the_retag_that_its_operator_aborted() {
-    let mut fleet = build_blocked_site();
-    let id = queue_change(&mut fleet, "tags");
-    let actor = fleet.mesh.get_change(id).unwrap().actor.to_string();
-    let exported = [make_retag("scanner-2", &["spare"])];
-    fleet.submit(Action::Abort(id));
-    let read_id = Some(fleet.mesh.get_saved_policy().0);
-    let unseen = fleet.mesh.find_unseen_changes(&actor, read_id, &exported);
-    assert!(unseen.is_some(), "the export revives the aborted retag");
-}
-
-#[test]
-#[should_panic(expected = "the export undoes the started retag")]
-fn an_old_export_does_not_undo_a_started_retag_after_a_read_of_the_policy() {
-    let mut fleet = Fleet::new_site();
-    let exported = [(*fleet.get_record("scanner-2").identity).clone()];
-    let earlier_read_id = Some(fleet.mesh.get_saved_policy().0);
-    let id = queue_change(&mut fleet, "tags");
-    assert_ne!(fleet.get_state(id), ChangeState::Queued);
-    assert!(fleet.mesh.find_unseen_changes("ada", earlier_read_id, &exported).is_some());
-    let read_id = Some(fleet.mesh.get_saved_policy().0);
-    let unseen = fleet.mesh.find_unseen_changes("ada", read_id, &exported);
-    assert!(unseen.is_some(), "the export undoes the started retag");
-}
-
-#[test]
 fn after_a_restore_two_revoked_peers_that_have_not_resynced_hold_the_queue() {
     let mut fleet = Fleet::new_site();
     fleet.views.clear();

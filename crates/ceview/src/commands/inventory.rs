@@ -39,10 +39,16 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         }
         Arguments::Export => options.run_with_client(async |client| {
             let nodes = client.list_nodes(&NodeFilter::default()).await?.into_iter();
-            let to_row = |Node { name, addresses, tags, user, queued, .. }| {
+            let to_row = |Node { name, addresses, tags, user, queued, export_digest, .. }| {
                 // Like `policy get`, so that applying both undoes no queued change.
                 let (tags, user) = queued.map_or((tags, user), |it| (it.tags, it.user));
-                InventoryRow { name, address: addresses.first().copied(), tags, user }
+                InventoryRow {
+                    name,
+                    address: addresses.first().copied(),
+                    tags,
+                    user,
+                    export_digest,
+                }
             };
             let rows: Vec<_> =
                 nodes.filter(|node| node.state != NodeState::Revoked).map(to_row).collect();
@@ -54,7 +60,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
 fn format_inventory(rows: &[InventoryRow]) -> String {
     let to_cells = |row: &InventoryRow| {
         let address = row.address.map(|address| address.to_string()).unwrap_or_default();
-        [row.name.clone(), address, row.tags.join(" "), row.user.clone().unwrap_or_default()]
+        let [user, digest] =
+            [&row.user, &row.export_digest].map(|it| it.clone().unwrap_or_default());
+        [row.name.clone(), address, row.tags.join(" "), user, digest]
     };
-    write_table(["name", "address", "tags", "user"], rows.iter().map(to_cells))
+    write_table(["name", "address", "tags", "user", "export_digest"], rows.iter().map(to_cells))
 }

@@ -16,7 +16,7 @@ use crate::operator::change_text::join_sections;
 use crate::operator::format::{
     format_columns, format_list, format_quantity, format_table, format_time, indent,
 };
-use crate::operator::input::{read_csv, read_inventory_rows, read_policy};
+use crate::operator::input::{read_inventory_file, read_inventory_rows, read_policy};
 use crate::operator::policy_cache::PolicyCache;
 use crate::operator::preview_text::render_flow_diff;
 use crate::operator::submit::{RuleChangeArguments, fetch_preview, submit_change};
@@ -189,8 +189,7 @@ fn check_policy(
 ) -> anyhow::Result<()> {
     let text = read_policy(file)?;
     let name_file = || format!("{file:?}");
-    let inventory =
-        inventory.map(|path| read_csv(path, ceview_policy::read_inventory)).transpose()?;
+    let inventory = inventory.map(read_inventory_file).transpose()?;
     // The cluster goes first, because it reports unknown node names together with other errors.
     let has_cluster = inventory.is_none() && options.get_config_path().is_ok();
     if has_cluster {

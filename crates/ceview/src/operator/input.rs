@@ -9,6 +9,7 @@ use ceview_api::InventoryRow;
 use ceview_policy::{Inventory, MAX_CSV_BYTES, MAX_POLICY_BYTES};
 
 use crate::exit::Failure;
+use crate::output::warn;
 
 fn read_text(path: &Path, max_bytes: usize) -> anyhow::Result<String> {
     let read_bytes = || -> io::Result<_> {
@@ -40,11 +41,18 @@ pub fn read_csv<T>(
     parse(&read_text(path, MAX_CSV_BYTES)?).with_context(|| format!("{path:?}"))
 }
 
+pub fn read_inventory_file(path: &Path) -> anyhow::Result<Inventory> {
+    let inventory = read_csv(path, ceview_policy::read_inventory)?;
+    inventory.warnings.iter().for_each(|warning| warn(&format!("{path:?}: {warning}")));
+    Ok(inventory)
+}
+
 pub fn read_inventory_rows(path: &Path) -> anyhow::Result<Vec<InventoryRow>> {
-    let Inventory { rows, has_user_column } = read_csv(path, ceview_policy::read_inventory)?;
-    let to_row = |ceview_policy::InventoryRow { identity, address }| InventoryRow {
+    let Inventory { rows, has_user_column, .. } = read_inventory_file(path)?;
+    let to_row = |ceview_policy::InventoryRow { identity, address, export_digest }| InventoryRow {
         name: identity.name.into(),
         address,
+        export_digest,
         tags: identity.tags.into_iter().map(String::from).collect(),
         user: has_user_column.then(|| identity.user.unwrap_or_default().into()),
     };

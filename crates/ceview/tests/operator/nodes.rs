@@ -25,7 +25,7 @@ fn imported_nodes_enroll_with_their_addresses_and_tags() {
     assert_contains(&cluster.succeed("overview"), &["2 live, 1 reserved"]);
 
     let export = cluster.succeed("inventory export");
-    assert_contains(&export, &[",,ada@example.com\n", "server,10.10.1.5,tag:server,\n"]);
+    assert_contains(&export, &[",,ada@example.com,x", "server,10.10.1.5,tag:server,,x"]);
     cluster.write_file("export.csv", &export);
     cluster.succeed("inventory import export.csv");
     assert_eq!(cluster.succeed("inventory export"), export);

@@ -321,3 +321,48 @@ fn export_has_the_queued_retags_so_that_applying_or_importing_it_undoes_none() {
     let node = cluster.get_json("node show scanner");
     assert_eq!((&node["tags"], &node["user"]), (&json!(["tag:spare"]), &json!("ada@example.com")));
 }
+
+const APPLY_EXPORT: &str = "policy apply policy.hujson --inventory export.csv --wait saved";
+const STALE_EXPORT: &str = "changed since the inventory was exported: scanner";
+
+#[test]
+fn an_old_export_does_not_revive_the_retag_that_its_operator_aborted() {
+    let cluster = Cluster::start_with_nodes();
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+    cluster.apply_grants(&[], "");
+    let retag = cluster.get_json("node tag scanner spare --wait saved");
+    cluster.write_file("export.csv", cluster.succeed("inventory export"));
+    cluster.succeed(&format!("change abort {}", retag["id"]));
+    cluster.succeed("policy get");
+    cluster.refuse(APPLY_EXPORT, 1, STALE_EXPORT);
+}
+
+#[test]
+fn an_old_export_does_not_undo_a_started_retag_after_a_read_of_the_policy() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.apply_grants(&[], "");
+    let export = cluster.succeed("inventory export");
+    let retag = cluster.get_json("node tag scanner spare");
+    cluster.succeed("policy get");
+    for text in [export.replace("tag:scanner", "tag:scanner north"), export] {
+        cluster.write_file("export.csv", text);
+        cluster.refuse(APPLY_EXPORT, 1, STALE_EXPORT);
+        cluster.refuse(&format!("{APPLY_EXPORT} --if-match {}", retag["id"]), 1, STALE_EXPORT);
+    }
+    cluster.succeed(&format!("{APPLY_EXPORT} --force"));
+    assert_eq!(cluster.get_json("node show scanner")["tags"], json!(["tag:scanner"]));
+}
+
+#[test]
+fn an_export_can_be_edited_and_applied_repeatedly_but_its_original_undoes_nothing() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.apply_grants(&[], "");
+    let export = cluster.succeed("inventory export");
+    for tag in ["tag:north", "tag:south", "tag:south", "tag:east"] {
+        cluster.write_file("export.csv", export.replace("tag:scanner", tag));
+        cluster.succeed(APPLY_EXPORT);
+        assert_eq!(cluster.get_json("node show scanner")["tags"], json!([tag]));
+    }
+    cluster.write_file("export.csv", export);
+    cluster.refuse(APPLY_EXPORT, 1, STALE_EXPORT);
+}

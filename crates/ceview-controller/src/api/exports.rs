@@ -1,0 +1,54 @@
+//! Keeps an exported inventory from overwriting tags that have changed since the export.
+
+use std::collections::BTreeMap;
+
+use ceview_api::InventoryRow;
+use ceview_model::Identity;
+use ceview_rollout::{Mesh, Refusal, format_examples};
+
+use super::convert::to_identity;
+
+/// Omits the name, which a rename changes. The prefix keeps a spreadsheet from reading a number.
+pub fn compute_export_digest(identity: &Identity) -> String {
+    let text = format!("{} {}", identity.user.as_deref().unwrap_or(""), identity.tags.join(" "));
+    format!("x{}", &blake3::hash(text.as_bytes()).to_hex()[..12])
+}
+
+/// Refuses the `retags` whose rows in `inventory` were exported with other tags or another user than
+/// their nodes have now. `actor` may edit again a row that only its own inventories have changed.
+pub fn check_export_digests(
+    mesh: &Mesh,
+    actor: &str,
+    inventory: &[InventoryRow],
+    retags: &[Identity],
+) -> Result<(), Refusal> {
+    let digests = BTreeMap::from_iter(
+        inventory
+            .iter()
+            .filter_map(|row| Some((to_identity(row).name, row.export_digest.as_ref()?))),
+    );
+    let queued = mesh.list_queued_identities();
+    let replaced = std::cell::LazyCell::new(|| mesh.list_identities_replaced_by(actor));
+    let mut stale_names = Vec::new();
+    for retag in retags {
+        let Some(digest) = digests.get(&retag.name) else { continue };
+        let is_exported = |it: &Identity| compute_export_digest(it).eq_ignore_ascii_case(digest);
+        let node = mesh.find_node(&retag.name)?;
+        let is_edited_again = || {
+            !is_exported(retag)
+                && replaced.get(&node.id()).into_iter().flatten().any(|it| is_exported(it))
+        };
+        if !is_exported(node.to_subject(&queued).identity) && !is_edited_again() {
+            stale_names.push(&retag.name);
+        }
+    }
+    if stale_names.is_empty() {
+        return Ok(());
+    }
+    let names = format_examples(stale_names.into_iter(), ", ");
+    let message = format!(
+        "the tags or users of these nodes have changed since the inventory was exported: {names}"
+    );
+    Err(Refusal::conflict(message)
+        .with_help("edit a new `ceview inventory export`, or overwrite them with --force"))
+}
