@@ -24,3 +24,11 @@ the network whose size is nearest to that. The test is `inventory_row_without_an
 The lead itself showed no wrong answer on a cluster. A test cannot name a /17. A test of an unused tag passes against a rule for
 one /17 of a /16, because no node enrolls into a part that a rule names, and fails against rules for both. Without a cluster, a
 range smaller than a /16 cannot be told from a part of one.
+
+## The guess was wrong for other ranges
+
+With no address in the inventory, a `deny` test passed against a rule for a /24 that was the whole mesh, and an `accept` test passed
+for a /16 that was only a part of it. A model tester reported the guess.
+
+The tests now run for each network of the rules as the range, and for none, and a failure names the range that it assumed. That costs
+up to 33 runs, and a policy with more networks needs an address. The test above required the guess, and now requires the failure.

@@ -24,7 +24,15 @@ is older than the retag.
 inventory that repeats a node's last retag is now refused if another operator aborted that, so repeating it on purpose needs `--force`.
 The test is `exported_tags_do_not_revive_the_retag_that_another_operator_aborted`. An operator's own abort is not checked.
 
-**Open.** An old export still revives a retag that its own operator aborted, and undoes a started retag after a later `policy get`. A CSV
-has no version, so each is the same request as a deliberate one: retrying an aborted retag, or reverting a retag. A refusal would hit
-those too. A fix needs the export to carry the change that it was read at, which was not attempted. The tests `an_old_export_does_not_*`
-are expected to fail.
+## Older exports
+
+An old export still revived a retag that its own operator had aborted, and undid a started retag after a later `policy get`. A CSV had
+no version, so each was the same request as a deliberate one.
+
+**Fix.** Each exported row has `export_digest`, a hash of the node's tags and user. A row that would change a node with another hash
+needs `--force`. An edited row passes if only the operator's own inventories have changed the node, so one export can be edited
+repeatedly. A change ID was rejected: it would depend on the retained history, and on one state for all pages of an export.
+
+**Tests.** `an_old_export_does_not_*`, now on the command line, and `an_export_can_be_edited_and_applied_repeatedly_*`.
+
+**Cost.** One column and two API fields. A controller of 0.3.0 exports no digest, and refuses a row that has one.

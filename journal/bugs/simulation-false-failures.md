@@ -13,3 +13,6 @@
 recovery time of 12 s reaches their due time. That changes nothing in the random runs, whose `grace` is at most 10 s. The refusal is
 accepted only if the replica behind that connection had not passed the refused epoch when the connection opened.
 The seeds' schedules have since changed, so `a_node_refuses_a_replica_that_has_missed_the_start_of_the_epoch` scripts that refusal.
+
+**The excuse for overdue keys was still too wide,** because 12 s exceed every `grace` of the random runs. It now also ends 1 s after
+the first update that the node applies after its fault.

@@ -14,9 +14,26 @@ prompted, because an overloaded controller would prompt its whole fleet.
 **Test.** `an_unmetered_node_with_little_grace_left_leaves_an_unreachable_controller_in_time`. The added prompts change the seed's
 schedule, so it no longer reaches the fault.
 
-**Cost.** A few prompts for each such node. The test first used an outage of 8 s, and failed with the fix too: the prompt and the
-move take 2 to 3 s, so a node with less `grace` left is still cut off, as R18 allows.
+**Cost.** A few prompts for each such node.
 
-**Open.** That remains, and a `grace` of 3 to 5 s can have the same effect without an earlier fault. Until the node has moved, the
-controllers cannot tell its broken path from its own failure, so they could only prompt sooner, which loads a slow controller, or
-exceed `grace`. The tests `*_survives_a_route_loss` are expected to fail.
+## The prompt was not enough
+
+**Found by** seeds 5025597 and 5079511, on unreleased code (5cc9a66), and two expected failures.
+
+| seed | after earlier unresponsive time, the node | cut off after |
+|---|---|---|
+| 5025597 | lost the route to its controller, moved 4.2 s later, and left for a hostile proxy while its acknowledgement waited for the disk | 5.9 s |
+| 5079511 | lost its connection, and redialed through a hostile proxy. Its arrival at a controller lowered its timeout from 5 to 2 s | 2.9 s |
+
+**Cause.** Until a node has moved, the controllers cannot tell its broken path from its own failure. A prompt and a move take 2 to
+3 s, and two moves up to 5 s. Earlier unresponsive time could leave only `step_timeout`, so no prompt could be early enough.
+
+**Fix.** From state version 5, the current silence must last 5 s, or `grace` if that is less. A node with less than the default
+`grace` is prompted after 1 and 3 s, by two replicas. No node moves to a proxy while its acknowledgement is pending.
+
+**Rejected.** A minimum above `grace` would ignore the operator's setting. A `grace` under 3 s can still end before a move does.
+
+**Tests.** The three `*_survives_a_route_loss*` in `ceview-sim`, which failed without the fix. Three tests in `ceview-rollout`
+required the cut-off after `step_timeout`, which is this bug. They now require it after 5 s, and no sooner.
+
+**Cost.** A flapping node delays each step of an overdue change by up to 5 s instead of 2 s.

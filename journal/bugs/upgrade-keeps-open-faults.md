@@ -17,13 +17,26 @@
 would hold the removals of every mesh that was ever restored. A listener hold that 0.3.0 has dropped, and an address that it gave to
 a node that enrolled during a renumber, leave nothing to repair from. The changelog says to finish renumbers first.
 
-The tester also saw two failures once each, which were not analysed: event numbers that a restore by 0.3.0 had reused, and an agent
-whose resyncs were interrupted under controllers of 0.3.0.
+## Four more bugs by the same method
 
-Two more regression tests fail by this method, because 0.3.0 has done the damage before the upgrade. This is by reading the code.
+| bug | cause | fix at the upgrade | cost |
+|---|---|---|---|
+| [A new node got a quarantined address](enrollment-in-renumber-reuses-address.md) | only the start of a renumber carried the quarantine into the new range | it does so for an open renumber | none |
+| [A later move freed a held address](later-move-frees-held-address.md) | version 4 has only the generation of the latest retirement | that counts for every retained plan | an interface that has not reported since holds the addresses of up to 16 plans |
+| [A follower skipped events](restore-reuses-event-numbers.md) | a restore by 0.3.0 skipped no numbers | it skips them in a mesh that was ever restored, and the follower warns of the gap | one gap |
 
-- [Event numbers](restore-reuses-event-numbers.md): a restore by 0.3.0 has already given the lost history's numbers to new events.
-  A follower's position is only a number, so nothing tells which history it belongs to. A skip at the upgrade would help only
-  events after it, and was not built. Start followers again after such a restore.
-- [Interrupted resyncs](interrupted-resyncs-lock-node-out.md): the agent keeps the committed key because `ResyncRequired` names it,
-  and a controller of 0.3.0 does not. The private key is erased before the upgrade, so the node must enroll again.
+**Tests.** `a_quarantine_holds_in_a_renumber_from_before_the_upgrade`,
+`an_unreported_address_stays_held_through_moves_from_before_the_upgrade` and
+`a_position_in_a_lost_history_precedes_every_event_after_the_upgrade`.
+
+**Open.** In these cases 0.3.0 has done the damage before the upgrade. The expected failures are `upgrade_repairs_*` and
+`interrupted_resyncs_with_the_previous_release_keep_the_committed_key`.
+
+- An assignment deletes the quarantine entry, and the state does not say whether an operator chose the address. Taking it away
+  would also end the node's connections.
+- Events between the restore and the upgrade have numbers of the lost history. A request has only a number, so a controller cannot
+  tell which history it belongs to. Start followers again after such a restore.
+- [Interrupted resyncs](interrupted-resyncs-lock-node-out.md): an agent keeps the committed key only if both ends know the field that
+  names it. Otherwise the private key is erased. An agent that erased no key would stay cut off in the usual case, in which no offer
+  was committed, and offering an earlier key again would defeat the rotation. The node's newer keys are signed by the erased one, but
+  accepting that chain outside a restore would change admission for every node. That was not built.

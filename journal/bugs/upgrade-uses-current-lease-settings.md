@@ -17,6 +17,14 @@ and has not expired is suspected, whatever its tags are. The members' own leases
 **Cost.** In such a mesh, removals wait for the rest of those leases, or for `confirm-down nodes~suspected`. An edit that is older than
 the audit log's 100,000 entries is not seen.
 
-**Open.** A node that was not confirmed down, and lost its offline start before the upgrade, is not suspected. An old image of its disk
-can start on the stored lease. Version 4 does not say which nodes those are. Suspecting all would hold every removal for a lease after
-the upgrade, and was not tried. The expected failure is `upgrade_suspects_the_old_disk_of_a_live_node_that_may_no_longer_start_offline`.
+## Live nodes
+
+A node that was not confirmed down, and had lost its offline start before the upgrade, was still not suspected. Version 4 does record
+which nodes those can be: the audit log has the earlier `offline_start_tags`, and the policy's history has the earlier tags of nodes.
+
+**Fix.** In place of the rule for confirmed-down nodes, the upgrade suspects each node with an unexpired lease that has or had a tag
+which was in `offline_start_tags` within twice the longest lease.
+
+**Tests.** `upgrade_suspects_the_old_disk_of_a_*` and `upgrade_suspects_no_node_whose_stored_leases_have_expired_or_never_existed`.
+
+**Cost.** The history does not say when a retag started, so a node that lost such a tag long ago is suspected too, for one lease.

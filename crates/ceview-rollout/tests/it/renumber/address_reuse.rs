@@ -182,7 +182,6 @@ fn build_version_4_site() -> Fleet {
 /// Enrolls a node in a renumber that version 4 has started.
 fn assert_quarantine_across_upgrade(enrolls_before_upgrade: bool) {
     let mut fleet = build_version_4_site();
-    let removed = fleet.get_record("scanner-1").addresses.original();
     fleet.submit(Action::Remove("scanner-1".into()));
     start_staged(&mut fleet, NEW_RANGE, &[]);
     if !enrolls_before_upgrade {
@@ -191,7 +190,9 @@ fn assert_quarantine_across_upgrade(enrolls_before_upgrade: bool) {
     fleet.enroll("guest").unwrap();
     fleet.operate(Action::UpgradeToVersion5).unwrap();
     let addresses = fleet.get_record("guest").addresses;
-    assert!(!addresses.contains(removed), "addresses={addresses:?} include a quarantined one");
+    let has_quarantined =
+        ["10.10.0.2", "100.64.0.2"].iter().any(|it| addresses.contains(it.parse().unwrap()));
+    assert!(!has_quarantined, "addresses={addresses:?} include a quarantined one");
 }
 
 #[test]
