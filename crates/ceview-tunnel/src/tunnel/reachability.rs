@@ -88,6 +88,8 @@ pub(super) struct Reachability {
     relay_rotation_count: u8,
     /// The calls of [`Self::handle_silence`] since `unanswered_since`.
     silent_round_count: u8,
+    /// The time of the first of those calls.
+    first_silent_round_at: Option<Instant>,
     hole_punches: Backoff,
     last_inbound_packet_at: Option<Instant>,
     /// When an inbound stream counts as stalled, which can mean that the local NAT has rebound.
@@ -357,7 +359,12 @@ impl Reachability {
     /// Looks for the cause when a probe or a handshake has to be repeated.
     pub fn handle_silence(&mut self, context: &mut TunnelContext<'_, '_>) {
         let (now, peer, shared) = (context.node.now, context.peer, &mut *context.shared);
+        let first_round_at = self.first_silent_round_at.filter(|_| self.silent_round_count > 0);
+        // The last packet before a pause stays unanswered, so the fault can be much later than
+        // `unanswered_since`. A relay's frame from before the fault says nothing about its route.
+        let retried_at = *self.first_silent_round_at.insert(first_round_at.unwrap_or(now));
         let silent_since = *self.unanswered_since.get_or_insert(now);
+        let silent_since = retried_at - (retried_at - silent_since).min(MAX_RETRY_INTERVAL);
         self.silent_round_count = self.silent_round_count.saturating_add(1);
         self.relay_rotation_count = match self.is_silent_for(RELAY_ROTATION_DELAY, now) {
             true => self.relay_rotation_count.wrapping_add(1),
@@ -385,8 +392,10 @@ impl Reachability {
             }
             None => SmallVec::new(),
         };
+        let probed_at = self.probe.as_ref().map(|probe| probe.started_at);
+        let failed_at = first_round_at.or(probed_at).unwrap_or(silent_since);
         for relay in current.into_iter().chain(homes) {
-            shared.relays.check_route_to_peer(relay, silent_since, needs_tls, now);
+            shared.relays.check_route_to_peer(relay, failed_at, needs_tls, now);
         }
         if self.is_silent_for(ROUTE_CHECK_DELAY, now) {
             shared.relays.check_route_after_silence(silent_since, now);
