@@ -47,6 +47,7 @@ fn every_tunnel_message_has_a_sample_that_decodes_to_the_same_value() {
         (&[5, 172, 2, 200], TunnelMessage::MtuProbe { size: 300, path_number: 200 }),
         (&[6, 172, 2, 200], TunnelMessage::MtuProbeAck { size: 300, path_number: 200 }),
         (&[7], TunnelMessage::LatePong),
+        (&[8], TunnelMessage::StallNotice),
     ];
     for (bytes, expected) in samples {
         assert_eq!(decode(bytes), Some(expected));

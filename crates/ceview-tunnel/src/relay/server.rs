@@ -24,7 +24,7 @@ const REORDER_WINDOW_NANOS: u64 = 2_000_000_000;
 /// may have rebooted. A replay that gains from this is undone by the node's next frame.
 const REBOOT_TIME: Duration = Duration::from_secs(30);
 
-/// A node is not asked for a keepalive within this time of its last frame or the last request.
+/// A node is not asked for a keepalive within this time of the last request or its last TLS frame.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Bound the frames that wait for the directory.
@@ -245,8 +245,9 @@ impl RelayServer {
         now: Instant,
     ) {
         let client = self.clients.entry(node_id).or_default();
-        let heard_at = client.location.map(|location| location.heard_at);
-        let latest = heard_at.max(client.keepalive_requested_at);
+        // A datagram from the node does not show that it still receives UDP.
+        let stream_location = client.location.filter(|it| matches!(it.hop, Hop::Tls(_)));
+        let latest = stream_location.map(|it| it.heard_at).max(client.keepalive_requested_at);
         if latest.is_none_or(|latest| now >= latest + MIN_REQUEST_INTERVAL) {
             client.keepalive_requested_at = Some(now);
             directory.request_keepalive(node_id);

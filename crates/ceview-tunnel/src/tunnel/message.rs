@@ -34,6 +34,8 @@ pub(crate) enum TunnelMessage {
     },
     /// Answers a direct `Ping` that has arrived long after a later message through a relay.
     LatePong,
+    /// Shows the sender's address after its inbound packets have stopped. It answers nothing.
+    StallNotice,
 }
 
 /// What one end says about itself. Padding makes a field that the sender lacks read as zero.

@@ -102,8 +102,8 @@ pub(super) struct Arrival {
     pub is_newest: bool,
     /// See [`LatenessFilter`](super::lateness::LatenessFilter).
     pub is_late: bool,
-    /// A ping can arrive on a path that works in one direction only. Any other message shows that
-    /// the peer has received on that path.
+    /// A ping, or a `StallNotice`, can arrive on a path that works in one direction only. Any other
+    /// message shows that the peer has received on that path.
     pub is_ping: bool,
     /// A packet or a handshake response, and no message that only probes or maintains the tunnel.
     pub is_traffic: bool,
@@ -244,13 +244,10 @@ impl Reachability {
     /// Records an authentic message. Returns whether the tunnel has entered or left a relay.
     pub fn record_receive(&mut self, arrival: Arrival, now: Instant) -> bool {
         let Arrival { path, is_newest, is_late, is_ping, is_traffic } = arrival;
-        let probe = self.probe.take();
-        (self.unanswered_since, self.last_request_at, self.probes_at) = (None, None, None);
-        let has_relay_failed = std::mem::take(&mut self.has_relay_failed);
-        (self.checks_relay_at, self.relay_rotation_count, self.silent_round_count) = (None, 0, 0);
-        if let Some(probe) = probe.as_ref().filter(|probe| !probe.is_background) {
-            self.is_traffic_one_way =
-                probe.pings.round <= 1 && self.path == Some(path) && !has_relay_failed;
+        let was_probing = self.probe.is_some();
+        // The peer's own search for a path must not restart this end's.
+        if !(is_ping && !path.is_relayed() && self.is_traffic_waiting(now)) {
+            self.record_answer(path);
         }
         self.is_traffic_one_way &= !is_traffic;
         let is_adopted = match (self.path, path) {
@@ -258,7 +255,7 @@ impl Reachability {
             (Some(Path::Relayed { .. }), Path::Direct(_)) => !is_ping,
             (Some(Path::Direct(_)), Path::Relayed { .. }) => {
                 // The relayed copy of a probe can arrive long after the direct one was answered.
-                (is_traffic || probe.is_some())
+                (is_traffic || was_probing)
                     && self.path_confirmed_at.is_none_or(|at| now >= at + DIRECT_PREFERENCE_TIME)
             }
             (Some(current), _) => is_newest || current == path,
@@ -275,6 +272,17 @@ impl Reachability {
             self.hole_punches = Backoff::default();
         }
         path.is_relayed() != was_relayed
+    }
+
+    /// Ends the probe and every wait for the peer.
+    fn record_answer(&mut self, path: Path) {
+        (self.unanswered_since, self.last_request_at, self.probes_at) = (None, None, None);
+        let has_relay_failed = std::mem::take(&mut self.has_relay_failed);
+        (self.checks_relay_at, self.relay_rotation_count, self.silent_round_count) = (None, 0, 0);
+        if let Some(probe) = self.probe.take().filter(|probe| !probe.is_background) {
+            self.is_traffic_one_way =
+                probe.pings.round <= 1 && self.path == Some(path) && !has_relay_failed;
+        }
     }
 
     /// Records an inbound IP packet on a node behind NAT. Returns whether the tunnel needs a poll.
@@ -455,7 +463,7 @@ impl Tunnel {
             if !context.shared.relays.is_behind_nat() {
                 context.shared.relays.check_route(deadline.now);
             }
-            self.send_pong(context);
+            self.send_message(context, TunnelMessage::StallNotice);
             self.reachability.checks_relay_at.get_or_insert(deadline.now);
         }
         self.reachability.poll_relay_check(context, deadline);

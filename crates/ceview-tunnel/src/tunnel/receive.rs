@@ -87,7 +87,8 @@ impl Tunnel {
         }
         let is_ping = matches!(message, Some(TunnelMessage::Ping(_)));
         let is_traffic = packet_length.is_some();
-        let arrival = Arrival { path, is_newest, is_late, is_ping, is_traffic };
+        let is_unsolicited = is_ping || message == Some(TunnelMessage::StallNotice);
+        let arrival = Arrival { path, is_newest, is_late, is_ping: is_unsolicited, is_traffic };
         // A direct path that is far slower than the relay in use attracts only an end that the relay
         // brings no answer. The other end cannot tell, because a relay can fail in one direction.
         let is_path_ignored = (is_late || message == Some(TunnelMessage::LatePong))
@@ -212,7 +213,7 @@ impl Tunnel {
                 self.sessions[index].send_message(context, path, pong);
             }
             TunnelMessage::Pong(announcement) => self.record_announcement(announcement),
-            TunnelMessage::LatePong => {}
+            TunnelMessage::LatePong | TunnelMessage::StallNotice => {}
             TunnelMessage::MtuProbe { size, path_number } => {
                 let ack = TunnelMessage::MtuProbeAck { size, path_number };
                 self.sessions[index].send_message(context, path, ack);

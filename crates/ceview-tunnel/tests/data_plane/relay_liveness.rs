@@ -1,9 +1,10 @@
 //! A node stays reachable through a relay after faults that no packet of its own reveals.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{Capabilities, UDP};
+use ceview_model::{Capabilities, Endpoints, NodeId, UDP};
 use ceview_tunnel::{Config, DEFAULT_MTU, DataPlane, Entropy};
 
 use crate::support::NatKind::Symmetric;
@@ -471,11 +472,49 @@ fn a_sender_without_udp_survives_the_loss_of_its_mappings_and_of_a_relay() {
     assert!(gaps.iter().all(|&gap| gap < MAX_GAP), "gaps={gaps:?}");
 }
 
+fn is_direct(sent: &Datagram) -> bool {
+    ![sent.source, sent.destination].iter().any(|it| RELAYS.contains(it))
+}
+
+/// Makes the server take the gateway for an agent of release 0.3.0.
+fn hide_gateway_capabilities(network: &mut Network) {
+    let current = Endpoints::clone(&network[GATEWAY].endpoints);
+    let (version, capabilities) = (current.version + 1, Capabilities::REQUIRED);
+    let endpoints = Arc::new(Endpoints { version, capabilities, ..current });
+    assert!(network[SERVER].view.set_endpoints(NodeId(GATEWAY as u32), endpoints));
+}
+
+/// An agent of release 0.3.0 moves to a direct path on any answer.
+#[test]
+fn a_late_ping_of_an_earlier_release_is_answered_only_if_the_relay_fails() {
+    for has_relay_fault in [false, true] {
+        let network = &mut create_network(false, |_| {});
+        hide_gateway_capabilities(network);
+        network.is_blocked = is_direct;
+        let run_echoes = |network: &mut Network, duration| {
+            network.run_echoes(&[(GATEWAY, SERVER)], millis(50), duration, |network, _| {
+                network[SERVER].streams.values_mut().for_each(|stream| stream.is_stalled = true);
+            });
+        };
+        let datagrams = network.capture_datagrams(|network| run_echoes(network, seconds(12)));
+        let (server, gateway) = (network[SERVER].socket_address, network[GATEWAY].socket_address);
+        let ping = datagrams.iter().rfind(|it| (it.source, it.destination) == (gateway, server));
+        if has_relay_fault {
+            network.is_blocked =
+                |sent| is_direct(sent) || sent.source.port() == 10_000 + SERVER as u16;
+            run_echoes(network, seconds(1));
+        }
+        let datagrams = network.capture_datagrams(|network| {
+            network.call(SERVER, |plane, context| {
+                plane.handle_datagram(context, gateway, &ping.unwrap().bytes);
+            });
+        });
+        assert_eq!(datagrams.iter().any(is_direct), has_relay_fault);
+    }
+}
+
 #[test]
 fn a_slow_direct_path_replaces_a_relay_that_fails_in_one_direction() {
-    fn is_direct(sent: &Datagram) -> bool {
-        ![sent.source, sent.destination].iter().any(|it| RELAYS.contains(it))
-    }
     for pair in [(GATEWAY, SERVER), (SERVER, GATEWAY)] {
         for relayed_time in [seconds(4), seconds(12), seconds(40)] {
             let network = &mut create_network(false, |_| {});
@@ -496,11 +535,13 @@ fn a_slow_direct_path_replaces_a_relay_that_fails_in_one_direction() {
     }
 }
 
+/// The site holds the public gateway and `RELAY`.
+fn is_at_site(address: SocketAddr) -> bool {
+    address == RELAY || address.port() == 10_000 + GATEWAY as u16
+}
+
 #[test]
 fn a_public_node_stays_reachable_when_its_site_stops_passing_udp() {
-    fn is_at_site(address: SocketAddr) -> bool {
-        address == RELAY || address.port() == 10_000 + GATEWAY as u16
-    }
     for has_server_nat in [false, true] {
         for (pause, limit) in [(0, MAX_GAP), (5, MAX_GAP), (600, seconds(6))] {
             let measure_gap = |phase| {
@@ -517,6 +558,101 @@ fn a_public_node_stays_reachable_when_its_site_stops_passing_udp() {
             assert!(gap < limit, "has_server_nat={has_server_nat} pause={pause} gap={gap:?}");
         }
     }
+}
+
+/// Sends a datagram that has no reply every 50 ms, and returns the longest time without a delivery.
+fn run_one_way_flow(
+    network: &mut Network,
+    (sender, receiver): (usize, usize),
+    duration: Duration,
+) -> Duration {
+    let packet = build_udp((get_old_address(sender), 1), (get_old_address(receiver), 2), b"data");
+    let started_at = network.now;
+    network[receiver].inbox.clear();
+    while network.now < started_at + duration {
+        network.send(sender, &packet);
+        network.run_for(millis(50));
+    }
+    let delivery_times = network[receiver].inbox.iter().map(|&(at, _)| at);
+    let times = Vec::from_iter([started_at].into_iter().chain(delivery_times).chain([network.now]));
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+}
+
+#[test]
+fn a_one_way_flow_resumes_although_the_site_of_its_receiver_has_lost_udp() {
+    for has_server_nat in [false, true] {
+        for pause in [0, 1, 8, 25, 60].map(seconds) {
+            let measure_gap = |phase| {
+                let network = &mut create_network(false, |network| {
+                    network[SERVER].nat = has_server_nat.then(|| Nat::new(Symmetric, 2));
+                });
+                network.set_rules(&[SERVER, GATEWAY], &[build_rule(SERVER, GATEWAY, UDP, None)]);
+                run_one_way_flow(network, (SERVER, GATEWAY), seconds(1) + millis(330) * phase);
+                network.run_for(pause);
+                network.is_blocked = |sent| is_at_site(sent.source) != is_at_site(sent.destination);
+                run_one_way_flow(network, (SERVER, GATEWAY), seconds(20))
+            };
+            let gap = (0..32).map(measure_gap).max().unwrap();
+            assert!(gap < MAX_GAP, "has_server_nat={has_server_nat} pause={pause:?} gap={gap:?}");
+        }
+    }
+}
+
+#[test]
+fn a_one_way_flow_survives_the_loss_of_udp_in_its_own_direction() {
+    fn is_gateway(address: SocketAddr) -> bool {
+        address.ip() == GATEWAY_PUBLIC_IP || address.port() == 10_000 + GATEWAY as u16
+    }
+    let cases: [(_, fn(&Datagram) -> bool); 2] = [
+        ((SERVER, GATEWAY), |sent| is_gateway(sent.destination)),
+        ((GATEWAY, SERVER), |sent| is_gateway(sent.source)),
+    ];
+    for (pair, is_blocked) in cases {
+        for (nat_count, configure) in
+            [|_: &mut Network| {}, add_nat, add_two_nats].into_iter().enumerate()
+        {
+            for pause in [0, 1, 8, 25].map(seconds) {
+                let measure_gap = |phase| {
+                    let network = &mut create_network(phase % 2 == 0, configure);
+                    network.set_rules(&[SERVER, GATEWAY], &[build_rule(pair.0, pair.1, UDP, None)]);
+                    run_one_way_flow(network, pair, seconds(1) + millis(130) * phase);
+                    network.run_for(pause);
+                    network.is_blocked = is_blocked;
+                    run_one_way_flow(network, pair, seconds(10))
+                };
+                let gap = (0..16).map(measure_gap).max().unwrap();
+                let case = format!("pair={pair:?} nat_count={nat_count} pause={pause:?}");
+                assert!(gap < MAX_GAP, "{case} gap={gap:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_sender_notices_a_loss_of_udp_that_follows_its_periodic_test() {
+    const BINDING_TYPE: u8 = 0x82;
+    let network = &mut create_network(false, |_| {});
+    let has_binding = |network: &mut Network| {
+        let datagrams = network.capture_datagrams(|network| network.run_for(millis(100)));
+        let gateway = network[GATEWAY].socket_address;
+        datagrams.iter().any(|it| it.bytes[0] == BINDING_TYPE && it.destination == gateway)
+    };
+    assert!((0..310).any(|_| has_binding(network)));
+    network.run_for(millis(100));
+    block_udp(network);
+    let report = network.run_echoes(&[(GATEWAY, SERVER)], millis(20), seconds(10), |_, _| {});
+    assert!(report.max_gap < MAX_GAP, "{report:?}");
+}
+
+/// An open bug: `journal/bugs/site-without-udp.md`.
+#[test]
+#[should_panic(expected = "the first contact exceeds the limit")]
+fn a_new_tunnel_reaches_a_site_without_udp_in_time() {
+    let network = &mut create_network(false, |_| {});
+    network.is_blocked = |sent| is_at_site(sent.source) != is_at_site(sent.destination);
+    let gap = network.echo_for(seconds(15)).max_gap;
+    assert!(gap < seconds(6), "no fallback: gap={gap:?}");
+    assert!(gap < MAX_GAP, "the first contact exceeds the limit: gap={gap:?}");
 }
 
 /// An open bug: `journal/bugs/idle-public-node-loses-udp.md`.

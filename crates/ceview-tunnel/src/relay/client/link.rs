@@ -82,6 +82,8 @@ pub(super) struct Link {
     /// When an unchanged binding last answered a refusal, which leaves only the key as its cause.
     key_refused_at: Option<Instant>,
     redialed_at: Option<Instant>,
+    /// No failure caused the last test of the route, so `MIN_CHECK_INTERVAL` does not follow it.
+    was_check_periodic: bool,
     /// Since the open query started, a tunnel that needs this relay has found no other path.
     pub is_required: bool,
     waiting: WaitingQueue,
@@ -110,6 +112,7 @@ impl Link {
             reset_at: None,
             key_refused_at: None,
             redialed_at: None,
+            was_check_periodic: false,
             is_required: false,
             waiting: WaitingQueue::default(),
             last_sent_at: None,
@@ -206,9 +209,16 @@ impl Link {
     pub fn check_route(&mut self, now: Instant) {
         if self.selector.is_querying() {
             self.selector.expedite_query();
-        } else if now >= self.selector.answered_at + MIN_CHECK_INTERVAL {
+        } else if std::mem::take(&mut self.was_check_periodic)
+            || now >= self.selector.answered_at + MIN_CHECK_INTERVAL
+        {
             self.selector.start_query();
         }
+    }
+
+    pub fn start_periodic_check(&mut self) {
+        self.was_check_periodic = true;
+        self.selector.start_query();
     }
 
     /// Tests UDP to the relay of a peer that has not answered since `silent_since`, unless the relay

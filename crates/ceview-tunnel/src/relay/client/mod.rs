@@ -275,10 +275,7 @@ impl RelayClient {
 
     /// Handles a peer's report that this node is silent.
     pub fn handle_keepalive_request(&mut self, now: Instant) {
-        if self.is_behind_nat() {
-            self.expedite_keepalive();
-            return self.check_route(now);
-        }
+        self.expedite_keepalive();
         // An overloaded hub is silent too, and would move all of its peers to a relay.
         if self.socket_backlog_at.is_none_or(|at| now >= at + SOCKET_BACKLOG_TIME) {
             // UDP can have failed just after the last test. The relay limits the rate of requests.

@@ -200,7 +200,7 @@ impl RelayClient {
             && !link.selector.is_querying()
             && deadline.has_passed(link.selector.answered_at + intervals.check)
         {
-            link.check_route(context.now);
+            link.start_periodic_check();
         }
         for peer_id in self.health.poll(context.view, deadline) {
             link.send_presence_query(context, clock, peer_id);
