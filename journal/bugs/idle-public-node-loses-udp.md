@@ -28,11 +28,15 @@ later round. The first use of a relay costs a query and a key derivation at both
 at most two requests a second. An idle node pays nothing.
 
 **Still open.** The fallback takes 1.2 s of timeouts and about eight round trips, so it exceeds 2 s from a round trip of about 100 ms.
-`a_distant_node_is_reachable_in_time_after_it_loses_udp` is expected to fail. Shorter timeouts would move a lossy link to TLS, and were
-not tried. A model tester also measured these gaps, which have no test or attempted fix:
+`a_distant_node_is_reachable_in_time_after_it_loses_udp` is expected to fail. No timeout removes the round trips of TCP, TLS and the query.
+
+Dialing after one unanswered query instead of two was tried. At a round trip of 150 ms, the test's gap fell only from 2.4 s to 2.0 s, and that
+of a site without UDP stayed at 2.6 s. A link with 10% loss changed its route 184 times in an hour instead of 38, and
+`a_lossy_link_and_an_offline_peer_cause_no_move_to_tls` failed. The change was not kept.
+
+A model tester also measured these gaps, which have no test or attempted fix:
 
 | trigger | gap |
 |---|---|
-| an idle node loses only inbound UDP | 2.1 to 3.1 s |
 | the path MTU of a node on TLS shrinks under one-way inbound traffic | 2.8 to 3.8 s |
 | a metered node on TLS changes its address | up to 2.6 s |

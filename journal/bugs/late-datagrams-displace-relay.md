@@ -22,5 +22,5 @@ Requiring it only of packets would leave the pongs.
 **Tests.** `late_datagrams_on_a_direct_path_do_not_displace_a_working_relay` in `ceview-tunnel` failed without the fix, and
 `a_slow_direct_path_replaces_a_relay_that_fails_in_one_direction` with the first version.
 
-**Cost.** 32 bytes for each session. A busy tunnel stays relayed if its direct path is 250 ms slower than the relay. An agent of
-0.3.0 takes a `LatePong` for a keepalive, and still moves.
+**Cost.** 32 bytes for each session. A busy tunnel stays relayed if its direct path is 250 ms slower than the relay.
+`late-pong-moves-earlier-release.md` covers agents of 0.3.0.

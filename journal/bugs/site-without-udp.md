@@ -52,5 +52,6 @@ On real processes, 11 of 12 flows paused for 1.3 s, and one whose sender also ha
 peer stays silent, the interval between the tests of the home relay now triples instead of doubling.
 
 **Tests.** `a_public_node_stays_reachable_when_its_site_stops_passing_udp`, which failed without the fix.
+`a_new_tunnel_reaches_a_site_without_udp_in_time` is expected to fail.
 
 **Cost.** With three controllers, 306 datagrams instead of 290 in the first minute of traffic for an absent public peer.
