@@ -603,11 +603,9 @@ fn a_one_way_flow_survives_the_loss_of_udp_in_its_own_direction() {
     fn is_gateway(address: SocketAddr) -> bool {
         address.ip() == GATEWAY_PUBLIC_IP || address.port() == 10_000 + GATEWAY as u16
     }
-    let cases: [(_, fn(&Datagram) -> bool); 2] = [
-        ((SERVER, GATEWAY), |sent| is_gateway(sent.destination)),
-        ((GATEWAY, SERVER), |sent| is_gateway(sent.source)),
-    ];
-    for (pair, is_blocked) in cases {
+    let faults: [fn(&Datagram) -> bool; 2] =
+        [|sent| is_gateway(sent.destination), |sent| is_gateway(sent.source)];
+    for (pair, is_blocked) in [(SERVER, GATEWAY), (GATEWAY, SERVER)].into_iter().zip(faults) {
         for (nat_count, configure) in
             [|_: &mut Network| {}, add_nat, add_two_nats].into_iter().enumerate()
         {
