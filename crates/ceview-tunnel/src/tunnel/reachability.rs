@@ -350,12 +350,17 @@ impl Reachability {
             .flatten();
         // A firewall can make two nodes need a relay although neither publishes one.
         // A site can also stop passing UDP, and only its own relay then reaches the peer.
-        let has_lost_path = self.probe.is_some()
-            && (2..=MAX_BROADCAST_ROUND_COUNT).contains(&self.silent_round_count);
-        let needs_relay =
-            home.is_some() || self.path.is_some_and(Path::is_relayed) || has_lost_path;
-        let standbys = (relays.iter_relays())
-            .filter(|&relay| needs_all_relays && needs_relay && Some(relay) != home.or(fallback));
+        // A handshake more likely waits for an overloaded hub, so it skips the relays that pass UDP.
+        let may_be_at_site = |relay| {
+            (2..=MAX_BROADCAST_ROUND_COUNT).contains(&self.silent_round_count)
+                && (self.probe.is_some() || relays.has_udp_failed(relay, context.node.now))
+        };
+        let needs_relay = |relay| {
+            home.is_some() || self.path.is_some_and(Path::is_relayed) || may_be_at_site(relay)
+        };
+        let standbys = (relays.iter_relays()).filter(|&relay| {
+            needs_all_relays && needs_relay(relay) && Some(relay) != home.or(fallback)
+        });
         let relayed = (standbys.chain(home.or(fallback)))
             .filter(|_| scope != PathScope::Direct)
             .map(|relay| Path::Relayed { relay, peer_id });
@@ -394,8 +399,7 @@ impl Reachability {
         let current = self.path.filter(|path| path.is_relayed()).map(Path::get_next_hop);
         let homes: SmallVec<[_; 8]> = match peer.endpoints.relay {
             Some(_) => shared.relays.select_relay(peer).into_iter().collect(),
-            // The first retries of a handshake are more likely to wait for an overloaded hub.
-            None if self.probe.is_some() || self.relay_rotation_count > 0 => {
+            None if self.probe.is_some() || self.silent_round_count > 1 => {
                 shared.relays.iter_relays().collect()
             }
             None => SmallVec::new(),
@@ -442,7 +446,10 @@ impl Tunnel {
     pub fn handle_path_change(&mut self, now: Instant) {
         self.schedule.expedite_retries();
         self.reachability.hole_punches = Backoff::default();
-        if self.is_active(now) {
+        if !self.can_send(now) {
+            // A handshake repeats its broadcast rounds, without another wait for the peer's silence.
+            self.reachability.silent_round_count = self.reachability.silent_round_count.min(1);
+        } else if self.is_active(now) {
             (self.reachability.probe, self.reachability.is_traffic_one_way) = (None, false);
             self.reachability.start_probe(now);
         }

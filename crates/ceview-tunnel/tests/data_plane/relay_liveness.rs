@@ -543,7 +543,7 @@ fn is_at_site(address: SocketAddr) -> bool {
 #[test]
 fn a_public_node_stays_reachable_when_its_site_stops_passing_udp() {
     for has_server_nat in [false, true] {
-        for (pause, limit) in [(0, MAX_GAP), (5, MAX_GAP), (600, seconds(6))] {
+        for pause in [0, 5, 600] {
             let measure_gap = |phase| {
                 let network = &mut create_network(false, |network| {
                     network[SERVER].nat = has_server_nat.then(|| Nat::new(Symmetric, 2));
@@ -555,7 +555,7 @@ fn a_public_node_stays_reachable_when_its_site_stops_passing_udp() {
             };
             let gap = (0..16).map(measure_gap).max().unwrap();
             println!("has_server_nat={has_server_nat} pause={pause} gap={gap:?}");
-            assert!(gap < limit, "has_server_nat={has_server_nat} pause={pause} gap={gap:?}");
+            assert!(gap < MAX_GAP, "has_server_nat={has_server_nat} pause={pause} gap={gap:?}");
         }
     }
 }
@@ -566,7 +566,7 @@ fn run_one_way_flow(
     (sender, receiver): (usize, usize),
     duration: Duration,
 ) -> Duration {
-    let packet = build_udp((get_old_address(sender), 1), (get_old_address(receiver), 2), b"data");
+    let packet = build_udp((get_old_address(sender), 1), (get_old_address(receiver), 2), &[0; 400]);
     let started_at = network.now;
     network[receiver].inbox.clear();
     while network.now < started_at + duration {
@@ -642,15 +642,56 @@ fn a_sender_notices_a_loss_of_udp_that_follows_its_periodic_test() {
     assert!(report.max_gap < MAX_GAP, "{report:?}");
 }
 
-/// An open bug: `journal/bugs/site-without-udp.md`.
+/// The fallback changes the gateway's endpoints during the handshake.
 #[test]
-#[should_panic(expected = "the first contact exceeds the limit")]
+fn a_new_tunnel_leaves_a_site_with_nat_and_without_udp_in_time() {
+    let measure_gap = |phase| {
+        let network = &mut create_network(false, |network| {
+            add_nat(network);
+            network[GATEWAY].local_relay = Some(RELAY);
+        });
+        network.run_for(seconds(600) + millis(1330) * phase);
+        network.is_blocked = |sent| {
+            sent.source.ip() == GATEWAY_PUBLIC_IP
+                || is_at_site(sent.source) != is_at_site(sent.destination)
+        };
+        network.run_echoes(&[(GATEWAY, SERVER)], millis(20), seconds(10), |_, _| {}).max_gap
+    };
+    let gap = (0..24).map(measure_gap).max().unwrap();
+    assert!(gap < MAX_GAP, "gap={gap:?}");
+}
+
+#[test]
 fn a_new_tunnel_reaches_a_site_without_udp_in_time() {
-    let network = &mut create_network(false, |_| {});
-    network.is_blocked = |sent| is_at_site(sent.source) != is_at_site(sent.destination);
-    let gap = network.echo_for(seconds(15)).max_gap;
-    assert!(gap < seconds(6), "no fallback: gap={gap:?}");
-    assert!(gap < MAX_GAP, "the first contact exceeds the limit: gap={gap:?}");
+    for pair in [(SERVER, GATEWAY), (GATEWAY, SERVER)] {
+        // The links to the other relays expire in the longer pause.
+        for pause in [0, 600].map(seconds) {
+            let network = &mut create_network(false, |_| {});
+            network.run_for(pause);
+            network.is_blocked = |sent| is_at_site(sent.source) != is_at_site(sent.destination);
+            let gap = network.run_echoes(&[pair], millis(20), seconds(10), |_, _| {}).max_gap;
+            assert!(gap < MAX_GAP, "pair={pair:?} pause={pause:?} gap={gap:?}");
+        }
+    }
+}
+
+/// An open bug: `journal/bugs/idle-public-node-loses-udp.md`.
+#[test]
+#[should_panic(expected = "the replacement exceeds the limit")]
+fn an_inbound_flow_over_tls_survives_a_smaller_mtu_in_time() {
+    let measure_gap = |phase| {
+        let network = &mut create_network(true, |network| {
+            block_udp(network);
+            network.delay = millis(75);
+        });
+        network.set_rules(&[SERVER, GATEWAY], &[build_rule(SERVER, GATEWAY, UDP, None)]);
+        run_one_way_flow(network, (SERVER, GATEWAY), seconds(2) + millis(130) * phase);
+        network[GATEWAY].streams.values_mut().for_each(|stream| stream.max_frame_size = 400);
+        run_one_way_flow(network, (SERVER, GATEWAY), seconds(10))
+    };
+    let gap = (0..8).map(measure_gap).max().unwrap();
+    assert!(gap < seconds(4), "no replacement: gap={gap:?}");
+    assert!(gap < MAX_GAP, "the replacement exceeds the limit: gap={gap:?}");
 }
 
 /// An open bug: `journal/bugs/idle-public-node-loses-udp.md`.

@@ -319,6 +319,16 @@ impl RelayClient {
         self.update_link(relay, |link| link.check_route_to_peer(silent_since, needs_tls, now));
     }
 
+    /// Returns whether `relay` answers only over TLS, or has left a round of a query unanswered.
+    pub fn has_udp_failed(&self, relay: SocketAddr, now: Instant) -> bool {
+        self.links.iter().filter(|link| link.get_relay() == relay).any(
+            |Link { selector, .. }| {
+                selector.route == Route::Tls
+                    || selector.get_first_round_end().is_some_and(|at| now >= at)
+            },
+        )
+    }
+
     /// See [`Link::has_refused_key_since`].
     pub fn has_refused_key_since(&self, relay: SocketAddr, instant: Instant) -> bool {
         self.links

@@ -16,6 +16,8 @@ pub struct Stream {
     opens_at: Instant,
     /// Nothing passes, and neither end is told.
     pub is_stalled: bool,
+    /// A larger inbound frame stalls the connection, whose segments exceed the path's MTU.
+    pub max_frame_size: usize,
 }
 
 /// Returns the IPv6 address of the host that has the IPv4 `address`.
@@ -45,7 +47,12 @@ impl Network {
             StreamCommand::Send(relay, frame) => {
                 let port = 30_000 + (self.datagram_count % 30_000) as u16;
                 let local = SocketAddr::new(node.socket_address.ip(), port);
-                let stream = Stream { local, opens_at: now + 4 * delay, is_stalled: false };
+                let stream = Stream {
+                    local,
+                    opens_at: now + 4 * delay,
+                    is_stalled: false,
+                    max_frame_size: usize::MAX,
+                };
                 node.dial_count += usize::from(!node.streams.contains_key(&relay));
                 let stream = node.streams.entry(relay).or_insert(stream);
                 let (source, sent_at) = (stream.local, stream.opens_at.max(now));
@@ -90,6 +97,10 @@ impl Network {
         local: SocketAddr,
         frame: &[u8],
     ) {
+        let streams = self.nodes.iter_mut().filter_map(|node| node.streams.get_mut(&relay));
+        for stream in streams.filter(|stream| stream.local == local) {
+            stream.is_stalled |= frame.len() > stream.max_frame_size;
+        }
         let is_open = |stream: &Stream| stream.local == local && !stream.is_stalled;
         let index = (self.nodes.iter())
             .position(|node| node.is_reachable && node.streams.get(&relay).is_some_and(is_open));
