@@ -34,9 +34,10 @@ Dialing after one unanswered query instead of two was tried. At a round trip of 
 of a site without UDP stayed at 2.6 s. A link with 10% loss changed its route 184 times in an hour instead of 38, and
 `a_lossy_link_and_an_offline_peer_cause_no_move_to_tls` failed. The change was not kept.
 
-A model tester also measured these gaps, which have no test or attempted fix:
+A model tester measured 2.8 to 3.8 s when the path MTU of a node on TLS shrank under one-way inbound traffic. The tunnel moves to another
+relay, whose connection stalls too. The gap is 1.8 s on real processes without delay, and in the test network 1.9 s at a round trip of 40 ms and
+3.3 s at 150 ms. Replacing a connection after three query intervals instead of five left 2.9 s, and was not kept.
+`an_inbound_flow_over_tls_survives_a_smaller_mtu_in_time` is expected to fail.
 
-| trigger | gap |
-|---|---|
-| the path MTU of a node on TLS shrinks under one-way inbound traffic | 2.8 to 3.8 s |
-| a metered node on TLS changes its address | up to 2.6 s |
+That tester also saw 2.6 s when a metered node on TLS changed its address. In 64 such changes on real processes without delay, the
+longest gap was 1.6 s.

@@ -35,6 +35,21 @@ fail. With UDP, the same test saw no late echo in 40 s.
 relay first. In downloads it still moved 12 to 29 times a minute, with pauses of up to 22 s, because the stalls last longer than that. A
 longer preference would delay the failover from a failed relay beyond 2 s. Neither change was kept.
 
+A later attempt sent small frames ahead of large ones, with writes and a `TCP_NOTSENT_LOWAT` of 1 KiB. The table has the longest echo in seconds,
+in runs of 60 s beside two transfers, with a queue of 0.5 s. Each cell has one run with one controller, and then two with three.
+
+| version | upload | download | both |
+|---|---|---|---|
+| current, BBR | 2.9; 3.8, 10 | 3.3; 4.5, 7.1 | 7.7; 6.2, 7.7 |
+| current, CUBIC | 2.7; 3.3, 4.8 | 3.6; 3.2, 6.9 | 5.7; 8.3, 15 |
+| small frames first, BBR | 1.7; 1.5, 2.2 | 4.2; 5.8, 6.6 | 7.3; 5.5, 5.7 |
+| small frames first, CUBIC | 0.9; 0.8, 0.8 | 1.8; 1.4, 2.7 | 2.6; 3.0, 3.6 |
+| over UDP | 1.0; 1.2, 1.6 | 1.1; 1.2, 1.2 | 1.9; 1.8, 2.2 |
+
+One controller rules out the third cause, so a fix for that cause alone cannot meet the limit. The best version still exceeds it. It also
+reorders the packets of one flow, needs a write for each large frame, and gives up BBR, which keeps a deep queue short for generations
+(`../relay-routes.md`). It was not kept. A queue for each flow has not been tried: a relay cannot tell flows apart without a new frame field.
+
 **Tests.** In `ceview-proto`, these failed without the fix: `small_frames_outlive_the_large_ones_of_a_saturated_connection`,
 `a_queue_that_large_frames_have_filled_takes_a_small_one` and `a_stalled_connection_holds_few_unsent_bytes`.
 

@@ -52,6 +52,23 @@ On real processes, 11 of 12 flows paused for 1.3 s, and one whose sender also ha
 peer stays silent, the interval between the tests of the home relay now triples instead of doubling.
 
 **Tests.** `a_public_node_stays_reachable_when_its_site_stops_passing_udp`, which failed without the fix.
-`a_new_tunnel_reaches_a_site_without_udp_in_time` is expected to fail.
 
 **Cost.** With three controllers, 306 datagrams instead of 290 in the first minute of traffic for an absent public peer.
+
+## A new tunnel to or from such a site
+
+**Symptom.** First contact took 5.7 s.
+
+**Cause.** A handshake queried the relays only after 3 s, and then took one in each round. A change of either end's endpoints, which the
+fallback itself can cause, restarted that wait.
+
+**Fix.** The second retry queries the relays, and the next two also go through each relay that has not answered over UDP. A change of
+endpoints keeps the time of the silence. First contact now takes under 2 s at a round trip of 40 ms.
+
+**Tests.** `a_new_tunnel_reaches_a_site_without_udp_in_time` and `a_new_tunnel_leaves_a_site_with_nat_and_without_udp_in_time`.
+
+**Cost.** A handshake that is unanswered for 0.6 s, instead of 3 s, causes one query to each other relay: 180 bytes with its answer.
+
+**Still open.** If the site's relay answers over UDP and only the node has none, nothing distinguishes that relay, and first contact takes
+up to 6 s. Sending those retries through every relay would double the initiations that an overloaded hub receives in those rounds, so that
+version was not kept. `a_node_behind_an_undetected_nat_is_reachable_in_time` is expected to fail.

@@ -169,6 +169,15 @@ fn a_node_that_only_the_relay_at_its_site_reaches_is_reachable() {
     assert_connects_twice(&mut create_site_network(), (SERVER, GATEWAY));
 }
 
+/// An open bug: `journal/bugs/site-without-udp.md`.
+#[test]
+#[should_panic(expected = "the first contact exceeds the limit")]
+fn a_node_behind_an_undetected_nat_is_reachable_in_time() {
+    let gap = create_site_network().echo_for(seconds(10)).max_gap;
+    assert!(gap < seconds(6), "no path: gap={gap:?}");
+    assert!(gap < MAX_GAP, "the first contact exceeds the limit: gap={gap:?}");
+}
+
 #[test]
 fn a_node_with_udp_only_within_its_site_reaches_a_remote_relay_over_tls() {
     assert_connects_twice(&mut create_site_network(), (GATEWAY, SERVER));
