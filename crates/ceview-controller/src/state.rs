@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use ceview_model::control::ClusterInfo;
 use ceview_model::{Head, NodeId, UsageQuery};
 use ceview_rollout::{
     Admission, AdmissionRequest, Command, Entry, FormatVersion, Mesh, Notice, Observer, ReplicaId,
@@ -65,6 +66,7 @@ pub struct SharedState {
     /// Published after the notices of its generation, and readable while an entry is applied.
     head: RwLock<Head>,
     format_version: RwLock<FormatVersion>,
+    cluster_info: RwLock<Arc<ClusterInfo>>,
     last_event_sequence: watch::Sender<u64>,
     pub(crate) usage_queries: UsageQueries,
     pub(crate) fan_out: SharedFanOut,
@@ -178,6 +180,7 @@ impl SharedState {
     fn publish_summary(&self, mesh: &Mesh) {
         *self.head.write() = mesh.head();
         *self.format_version.write() = mesh.format_version();
+        *self.cluster_info.write() = mesh.cluster().clone();
     }
 
     /// Call after unlocking the mesh, which each subscriber reads next.
@@ -193,6 +196,11 @@ impl SharedState {
     /// Does not wait for an entry that is being applied.
     pub fn get_format_version(&self) -> FormatVersion {
         *self.format_version.read()
+    }
+
+    /// Does not wait for an entry that is being applied.
+    pub(crate) fn get_cluster_info(&self) -> Arc<ClusterInfo> {
+        self.cluster_info.read().clone()
     }
 
     /// Decides on `request`. If it is accepted, `mailbox` receives every later notice for it.

@@ -5,8 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use ceview_api::controllers::RotateAuthorityRequest;
-use ceview_model::control::ClusterInfo;
-use ceview_rollout::{Action, Command, FormatVersion, Request};
+use ceview_rollout::{Action, Command, Request};
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -14,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::leader::{MAX_CURRENT_LAG, find_current_controllers};
 use super::messages::LeaderRequest;
 use super::origin_file::OriginFile;
-use super::planning::{describe_cluster_at, is_in_last_fraction, plan_promotion};
+use super::planning::{is_in_last_fraction, plan_promotion};
 use super::replica::{Raft, Replica, get_leader_silence};
 use super::snapshot::ClusterState;
 use super::types::{encode_command, is_joint};
@@ -200,7 +199,6 @@ impl Replica {
 
     /// Proposes whatever the replicated state lacks. A step that fails is tried again.
     async fn reconcile_cluster_state(&self, raft: &Raft) -> Result<()> {
-        let mut announced = None;
         loop {
             sleep(POLL_INTERVAL).await;
             if self.working_leader.borrow().is_none() {
@@ -212,9 +210,7 @@ impl Replica {
                 if raft.is_leader() {
                     self.promote_learners(raft, &cluster).await?;
                     self.renew_authority(&cluster).await?;
-                    self.announce_cluster(&cluster, &mut announced).await?;
-                } else {
-                    announced = None;
+                    self.announce_cluster().await?;
                 }
                 anyhow::Ok(())
             };
@@ -259,26 +255,81 @@ impl Replica {
         Ok(())
     }
 
-    /// Tells the nodes about changed controllers and trust anchors. `announced` is the description
-    /// that the mesh is known to hold, which saves locking the mesh on every call.
-    async fn announce_cluster(
-        &self,
-        cluster: &ClusterState,
-        announced: &mut Option<(u64, FormatVersion, ClusterInfo)>,
-    ) -> Result<()> {
-        let term = self.log.get_vote().map_or(0, |vote| vote.leader_id.term);
-        let version = self.get_format_version();
-        let expected = Some((term, version, describe_cluster_at(cluster, version)));
-        if *announced != expected && !self.is_cluster_announced().await {
-            self.propose_action(Action::SetCluster(describe_cluster_at(cluster, version))).await?;
+    /// Tells the nodes about changed controllers and trust anchors. The proposal is not forwarded,
+    /// because a later leader may have announced a newer description.
+    async fn announce_cluster(&self) -> Result<()> {
+        if !self.is_cluster_announced() {
+            let command = build_internal_command(Action::SetCluster(self.build_cluster_info()));
+            let bytes = encode_command(command, self.get_format_version())?;
+            self.execute_as_leader(LeaderRequest::Propose(bytes)).await?;
         }
-        *announced = expected;
         Ok(())
     }
 
     pub(super) async fn propose_action(&self, action: Action) -> Result<()> {
-        let request = Request::new(rand::random(), "controller", action);
-        self.propose(Command::Operate(request.into())).await?;
+        self.propose(build_internal_command(action)).await?;
         Ok(())
+    }
+}
+
+fn build_internal_command(action: Action) -> Command {
+    Command::Operate(Request::new(rand::random(), "controller", action).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ceview_proto::CertificateAuthority;
+    use tokio::net::TcpListener;
+
+    use super::super::ReplicaOptions;
+    use super::super::storage::Storage;
+    use super::*;
+    use crate::config::{ControllerConfig, Listener};
+    use crate::credentials::Credentials;
+    use crate::provision::NewCluster;
+
+    async fn start_sole_voter(directory: &std::path::Path) -> Replica {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let [node, peer, api] = [1, address.port(), 2]
+            .map(|port| Listener { listen: (address.ip(), port).into(), address: None });
+        let config = ControllerConfig::new(node, peer, api).unwrap();
+        let options = ReplicaOptions {
+            addresses: config.get_addresses(),
+            peer_source_ip: address.ip(),
+            peer_addresses: Default::default(),
+            election_timeout: config.election_timeout,
+            compaction: config.compaction,
+        };
+        let range = "10.10.0.0/16".parse().unwrap();
+        let cluster = NewCluster::initialize(config, range, CertificateAuthority::DEFAULT_LIFETIME);
+        cluster.unwrap().save(directory).unwrap();
+        let storage = Storage::open(directory).unwrap();
+        let credentials = Credentials::new(&storage.machine.read_cluster().authority).unwrap();
+        let runtime = tokio::runtime::Handle::current();
+        let replica = Replica::new(storage, Arc::new(credentials), options, runtime).unwrap();
+        tokio::spawn(replica.clone().run(listener));
+        replica.watch_leader().wait_for(Option::is_some).await.unwrap();
+        replica
+    }
+
+    /// A deposed leader of release 0.3.0 forwards its proposal to its successor.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn the_leader_corrects_an_outdated_description_that_commits_in_its_term() {
+        let directory = tempfile::tempdir().unwrap();
+        let replica = start_sole_voter(directory.path()).await;
+        for _ in 0..2 {
+            let mut outdated = replica.build_cluster_info();
+            outdated.controllers.push("127.0.0.2:1".into());
+            replica.propose_action(Action::SetCluster(outdated)).await.unwrap();
+            let deadline = Instant::now() + RECONCILIATION_TIMEOUT;
+            while !replica.get_cluster_status().await.is_healthy {
+                assert!(Instant::now() < deadline, "the outdated description remains");
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        replica.shut_down().await;
     }
 }

@@ -16,7 +16,6 @@ use openraft::{LogIdOptionExt, ServerState};
 use super::messages::{Request, Response, STATUS_TIMEOUT};
 use super::planning::{describe_cluster_at, is_in_last_fraction};
 use super::replica::{RecoveryPhase, Replica, get_leader_silence};
-use super::state_machine::StateMachine;
 use super::types::{ControllerId, LogId, StoredMembership, is_joint, to_unix_ms};
 use crate::usage_queries::{REPORT_TIMEOUT, UsageRequest, UsageResponse};
 
@@ -98,7 +97,7 @@ impl Replica {
         let is_announced = warnings.is_empty()
             && self.wait_for_index(max_applied_index).await
             && self.is_settled(&membership)
-            && self.is_cluster_announced().await;
+            && self.is_cluster_announced();
         // Each controller installs new certificates shortly after it has applied them.
         let anchors = self.machine.read_cluster().authority.get_trust_anchors();
         let is_installed = self.credentials.get_authority().get_trust_anchors() == anchors;
@@ -143,15 +142,13 @@ impl Replica {
     }
 
     /// Returns whether the mesh describes the current controllers and trust anchors to its nodes.
-    pub(super) async fn is_cluster_announced(&self) -> bool {
-        let compare = |machine: StateMachine| {
-            let state = machine.get_shared_state();
-            let announced =
-                ClusterInfo { version: 0, ..ClusterInfo::clone(state.read().cluster()) };
-            Ok(announced
-                == describe_cluster_at(&machine.read_cluster(), state.get_format_version()))
-        };
-        self.machine.run_blocking(compare).await.unwrap_or(false)
+    pub(super) fn is_cluster_announced(&self) -> bool {
+        let announced = self.machine.get_shared_state().get_cluster_info();
+        *announced == ClusterInfo { version: announced.version, ..self.build_cluster_info() }
+    }
+
+    pub(super) fn build_cluster_info(&self) -> ClusterInfo {
+        describe_cluster_at(&self.machine.read_cluster(), self.get_format_version())
     }
 
     /// Returns the status of each member that answers.
