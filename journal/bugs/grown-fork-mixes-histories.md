@@ -26,10 +26,20 @@ That costs about 11 bytes in each `Hello`, and one read for a client that is ahe
 nodes that have followed the abandoned side return only after a restore of the other. That already held once it had sent them a
 generation.
 
-**What remains.** A client that knows no member from after the divergence is served by both sides. Neither side can stop: each is
-a valid continuation of one disk, and if the image was taken between two processes, exchanging the words "original" and "fork"
-changes no state. Stopping both would let an old image stop the real cluster, as in `fork-displaces-current-controllers.md`.
-`a_grown_fork_gives_no_stale_read_once_the_original_cluster_reaches_it` is expected to fail.
+**Third fix.** A model developer checked the argument that nothing more was possible, and found it too wide: a side that cannot stop
+can still refuse clients that may belong to the other. A controller now keeps the stamps of the last 10 s of greetings. If it would
+refuse a client with one of those, it also refuses clients that do not name its own newest member. That is the controller whose
+address an old client has. The first version kept one stamp for each controller ID, which the fork's own member overwrote.
+The test is `a_grown_fork_gives_no_stale_read_once_the_original_cluster_reaches_it`.
+
+While the other side dials it, that controller serves no client without a stamp, such as one of 0.3.0. That also holds for an
+original controller that a fork dials. A controller that lags behind a join needs one linearizable read for such a client.
+
+**What remains.** The fork serves its own clients: the operator file that grew it, and those that it has answered. Its new members,
+which the original never dials, serve anyone who knows no later membership. Neither side can stop: each is a valid continuation of one
+disk, and if the image was taken between two processes, exchanging the words "original" and "fork" changes no state. Any rule that stops
+the fork therefore lets an old image stop the real cluster, as in `fork-displaces-current-controllers.md`. It would also miss every
+answer from before the first contact. `a_grown_fork_gives_no_stale_read_to_its_own_client` is expected to fail.
 
 Both checks need a history that reaches back far enough, about 500 elections: the one between controllers to the fork's last
 command, and the one of a client to the join of a member that has been removed since. Any bound on a snapshot's size has such a limit.

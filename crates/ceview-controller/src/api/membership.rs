@@ -27,6 +27,12 @@ pub async fn check_membership(
         );
         return Err(ApiError::new(ProblemCode::Unavailable, message));
     }
+    let is_mesh_request = request.uri().path().starts_with("/v1/") && needs_majority(&request);
+    if is_mesh_request && replica.is_history_ambiguous(known).await {
+        let message = "this controller lacks the membership of another, so it is behind, or one \
+                       of the two has continued from an old disk";
+        return Err(ApiError::new(ProblemCode::Unavailable, message));
+    }
     let mut response = next.run(request).await;
     let later = (replica.get_published_stamp())
         .filter(|own| known.is_none_or(|known| known != *own && !known.is_ahead_of(own)));

@@ -69,8 +69,12 @@ async fn run_negotiation<S: SessionSocket>(
     permit: impl Send,
 ) -> anyhow::Result<ConnectionTask<S>> {
     let mut permit = Some(permit);
-    let mut step = NegotiationStep::Admit;
-    let missing = match negotiation.request().get_membership() {
+    let membership = negotiation.request().get_membership();
+    let mut step = match server.replica.is_history_ambiguous(membership).await {
+        true => NegotiationStep::Reject(Rejection::Unavailable),
+        false => NegotiationStep::Admit,
+    };
+    let missing = match membership {
         Some(stamp) if server.replica.must_refuse_client(&stamp, true).await => Some(stamp),
         _ => None,
     };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ceview_proto::{
@@ -28,6 +28,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// One for the batches of reports, and one for an operator's request beside them.
 const MIN_IDLE_CONNECTIONS_PER_PEER: usize = 2;
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
+/// A controller that cannot use its connection to a member dials again within seconds.
+const MAX_REPORT_AGE: Duration = Duration::from_secs(10);
 const MAX_GREETING_BYTES: usize = 4 << 10;
 /// Closes the connections of a machine that vanished.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
@@ -79,6 +81,9 @@ pub struct PeerConnections {
     /// `None` during a migration.
     reporter: Option<MembershipReporter>,
     peers: Mutex<BTreeMap<ControllerId, Peer>>,
+    /// From each process's last greeting, also if that was refused for its history. The key is the
+    /// `clock_id`, because both sides of a fork can have a controller with one ID.
+    last_reports: Mutex<BTreeMap<u64, (Instant, MembershipReport)>>,
 }
 
 impl PeerConnections {
@@ -98,6 +103,7 @@ impl PeerConnections {
             credentials,
             reporter,
             peers: Mutex::default(),
+            last_reports: Mutex::default(),
         }
     }
 
@@ -304,7 +310,20 @@ impl PeerConnections {
             "the address of controller {} leads to controller {controller_id}",
             greeting.target
         );
+        self.record_report(greeting.report);
         self.check_history(&greeting.report)
+    }
+
+    fn record_report(&self, report: MembershipReport) {
+        let mut reports = self.last_reports.lock();
+        reports.retain(|_, it| it.0.elapsed() < MAX_REPORT_AGE);
+        reports.insert(report.clock_id, (Instant::now(), report));
+    }
+
+    /// Lists the reports of the peers that have connected within `MAX_REPORT_AGE`.
+    pub fn list_recent_reports(&self) -> Vec<MembershipReport> {
+        let reports = self.last_reports.lock();
+        reports.values().filter(|it| it.0.elapsed() < MAX_REPORT_AGE).map(|it| it.1).collect()
     }
 }
 

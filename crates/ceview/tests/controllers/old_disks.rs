@@ -514,19 +514,49 @@ fn an_isolated_image_gives_no_stale_read_to_an_operator_file_from_before_the_gro
     assert!(policy.ok().is_none_or(|it| it.text == build_policy(1)), "a read lacks a saved change");
 }
 
-/// A known issue: the states of the two sides do not show which one is the original.
-#[test]
-#[should_panic(expected = "a read lacks a saved change")]
-fn a_grown_fork_gives_no_stale_read_once_the_original_cluster_reaches_it() {
+/// Returns a fork of three voters that controller 2 of the `original_count` original ones has
+/// reached, and the configuration from before both growths.
+fn start_reached_fork(original_count: usize) -> (Cluster, Config) {
     let (mut cluster, old_config) = grow_cluster(1, 3);
-    cluster.kill(&[0, 1, 2]);
+    for machine in (5..).take(original_count - 3) {
+        cluster.create(machine, "join --non-voting");
+    }
+    cluster.assert_policy(&[1], 1);
+    // A clean shutdown stores the committed membership.
+    cluster.send_signal(1, rustix::process::Signal::TERM);
+    cluster.wait_for_exit(1);
+    cluster.kill(&[0, 2]);
     start_grown_fork(&mut cluster, &old_config);
     cluster.spawn(1);
     cluster.wait_for_status(1, 2, |status| {
         status.blocked_reason.as_ref().is_some_and(|it| it.contains("different histories"))
     });
-    let policy = cluster.runtime.block_on(Client::new(&old_config).unwrap().get_policy());
+    (cluster, old_config)
+}
+
+#[track_caller]
+fn assert_no_stale_read(cluster: &Cluster, config: &Config) {
+    let client = Client::new(config).unwrap().with_timeout(3 * SHORT_TIMEOUT);
+    let policy = cluster.runtime.block_on(client.get_policy());
     assert!(policy.ok().is_none_or(|it| it.text == build_policy(1)), "a read lacks a saved change");
+}
+
+#[test]
+fn a_grown_fork_gives_no_stale_read_once_the_original_cluster_reaches_it() {
+    for original_count in [3, 4] {
+        let (mut cluster, old_config) = start_reached_fork(original_count);
+        assert_no_stale_read(&cluster, &old_config);
+        cluster.kill(&[1]);
+        wait_for_fork(&cluster, &old_config);
+    }
+}
+
+/// A known issue: the states of the two sides do not show which one is the original.
+#[test]
+#[should_panic(expected = "a read lacks a saved change")]
+fn a_grown_fork_gives_no_stale_read_to_its_own_client() {
+    let (cluster, _) = start_reached_fork(3);
+    assert_no_stale_read(&cluster, &Config::load(&cluster.get_path("fork.toml")).unwrap());
 }
 
 #[test]
@@ -569,4 +599,35 @@ fn a_voter_whose_recovery_relied_on_removed_controllers_does_not_exit_as_a_fork(
     });
     assert!(!path.exists(), "it took itself for a fork");
     cluster.assert_policy(&[0], 2);
+}
+
+#[test]
+fn a_fork_with_a_compacted_log_exits_only_if_it_has_saved_a_request() {
+    for has_request in [true, false] {
+        let (mut cluster, old_config) = grow_cluster(1, 3);
+        cluster.kill(&[0, 1, 2]);
+        let path = cluster.get_path("old-0/controller.toml");
+        let text = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, text.replace("entries = 20000", "entries = 4")).unwrap();
+        start_from_old_image(&mut cluster, 0);
+        let client = wait_for_fork(&cluster, &old_config);
+        if has_request {
+            cluster.try_save_policy(&client, build_policy(2)).unwrap();
+        }
+        let directory = cluster.get_data_directory(0);
+        let read_snapshot = || std::fs::read(directory.join("snapshot")).unwrap();
+        for _ in 0..4 {
+            let previous = read_snapshot();
+            wait_until("there is a new snapshot", || (read_snapshot() != previous).then_some(()));
+        }
+        (1..3).for_each(|machine| cluster.spawn(machine));
+        let file_name = wait_until("controller 1 stops", || {
+            ["forked", "discarded.backup"].into_iter().find(|name| directory.join(name).exists())
+        });
+        assert_eq!(file_name == "forked", has_request);
+        match has_request {
+            true => assert_eq!(cluster.wait_for_exit(0), Some(1)),
+            false => cluster.assert_policy(&[0, 1, 2], 1),
+        }
+    }
 }
