@@ -14,5 +14,17 @@ version. `backup` stays as it is: it names both versions, and keeps the earlier 
 
 **Cost.** A program that adds controllers through the API must send the field.
 
-**Limits.** `join --replace` of 0.3.0 has removed the lost controller before it is refused, as after any failed join: that request
-equals `controller remove`. A join that is accepted at the moment of the state's upgrade still needs the new binary to run.
+**Limits.** A join that is accepted at the moment of the state's upgrade still needs the new binary to run.
+
+## The removal before a refused join
+
+`join --replace` removed the old controller, and then exited with status 1: always with 0.3.0, and with any release if another member
+had the peer address. A model developer reproduced both on real processes.
+
+The removal now carries the join, and is refused if that would be. The request of 0.3.0 equals its `controller remove`, so at state
+version 5 both are refused. They have the body `null`, which no later release sends. If the join still fails, as after a lost majority,
+the status is 3.
+
+The tests are `a_replacement_by_release_0_3_0_removes_no_controller_once_its_join_is_refused` and
+`a_refused_replacement_removes_no_controller_and_can_be_repeated`. The second replaces one that asserted the removal.
+The cost is that `controller remove` needs an upgraded command line, as `join` and `backup` do.

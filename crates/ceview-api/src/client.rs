@@ -13,7 +13,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::controllers::{
-    ClusterStatus, JoinRequest, JoinResponse, RotateAuthorityRequest, SavedAuthority,
+    ClusterStatus, JoinRequest, JoinResponse, RemoveControllerRequest, RotateAuthorityRequest,
+    SavedAuthority,
 };
 use crate::failover::Failover;
 use crate::operation::{encode_segment, to_json};
@@ -328,8 +329,13 @@ impl Client {
         self.post("/v1/controllers", request).await.map(|JoinResponse { id }| id)
     }
 
-    pub async fn remove_controller(&self, id: u64) -> Result<(), ClientError> {
-        self.post(&format!("/v1/controllers/{id}/remove"), &()).await
+    pub async fn remove_controller(
+        &self,
+        id: u64,
+        replacement: Option<JoinRequest>,
+    ) -> Result<(), ClientError> {
+        let request = RemoveControllerRequest { replacement };
+        self.post(&format!("/v1/controllers/{id}/remove"), &request).await
     }
 
     pub async fn transfer_leadership(&self, id: u64) -> Result<(), ClientError> {

@@ -108,6 +108,13 @@ pub struct JoinRequest {
     pub max_mesh_version: Option<u32>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RemoveControllerRequest {
+    /// A join that follows. The removal is refused if that join would be.
+    pub replacement: Option<JoinRequest>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct JoinResponse {
     pub id: u64,

@@ -4,7 +4,8 @@ use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts, State};
 use ceview_api::MAX_BODY_BYTES;
 use ceview_api::controllers::{
-    ClusterStatus, JoinRequest, JoinResponse, RotateAuthorityRequest, SavedAuthority,
+    ClusterStatus, JoinRequest, JoinResponse, RemoveControllerRequest, RotateAuthorityRequest,
+    SavedAuthority,
 };
 use ceview_rollout::{Action, Command, Request};
 use utoipa_axum::routes;
@@ -129,10 +130,20 @@ async fn add_controller(admin: AdminRequest) -> JsonResult<JoinResponse> {
 
 /// Remove a controller
 #[utoipa::path(post, path = "/v1/controllers/{id}/remove", tag = "controllers", params(("id" = u64, Path)),
-    responses((status = OK)))]
+    request_body = Option<RemoveControllerRequest>, responses((status = OK)))]
 async fn remove_controller(Path(id): Path<u64>, admin: AdminRequest) -> JsonResult<()> {
-    admin.body.ensure_empty()?;
-    let operation = admin.api.replica.remove_controller(ControllerId(id));
+    let request: Option<RemoveControllerRequest> = match admin.body.parse() {
+        Err(_) if admin.body.ensure_empty().is_ok() => Some(Default::default()),
+        result => result?,
+    };
+    let replica = &admin.api.replica;
+    let operation = async {
+        // Release 0.3.0 sends `null`, also as the first half of `join --replace`.
+        if request.is_none() {
+            replica.check_mesh_version(None)?;
+        }
+        replica.remove_controller(ControllerId(id), request.and_then(|it| it.replacement)).await
+    };
     admin.run_audited(&format!("remove controller {id}"), operation).await.map(Json)
 }
 

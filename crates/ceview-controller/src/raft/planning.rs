@@ -89,7 +89,7 @@ pub fn plan_promotion(
     (!learners.is_empty()).then_some(ChangeMembers::AddVoterIds(learners))
 }
 
-fn check_addresses_unused(
+pub fn check_addresses_unused(
     cluster: &ClusterState,
     id: ControllerId,
     addresses: &ControllerAddresses,

@@ -14,6 +14,7 @@ use super::messages::{
     AdminError, LeaderRequest, LeaderResponse, MAX_COMMAND_BYTES, Request, Response,
 };
 use super::peer_connections::CallError;
+use super::planning::check_addresses_unused;
 use super::replica::{REQUEST_TIMEOUT, Raft, Replica, get_leader_silence, wait_for_other_leader};
 use super::types::{ControllerId, Member, encode_command};
 
@@ -104,20 +105,26 @@ impl Replica {
         blake3::keyed_hash(&blake3::derive_key("ceview token secret", &authority), input).into()
     }
 
-    /// Adds a learner under a new ID. The leader promotes a voting one once it has caught up.
-    /// The caller validates the addresses.
-    pub async fn add_controller(&self, request: JoinRequest) -> Result<ControllerId, AdminError> {
-        let JoinRequest { addresses, is_voting, join_key, max_mesh_version } = request;
+    /// Refuses a client that cannot read the mesh state. `None` stands for release 0.3.0.
+    pub fn check_mesh_version(&self, max_mesh_version: Option<u32>) -> Result<(), Refusal> {
         let (version, max_version) =
             (self.get_format_version(), max_mesh_version.map_or(FormatVersion::V4, FormatVersion));
         if max_version < version {
             let message = format!(
-                "the mesh state has version {version}, and the new controller reads only up to \
+                "the mesh state has version {version}, and the requesting release reads only up to \
                  max_mesh_version={max_version}"
             );
-            let help = "upgrade `ceview` on its machine, and join again";
-            return Err(Refusal::conflict(message).with_help(help).into());
+            let help = "upgrade `ceview` on this machine, and repeat the command";
+            return Err(Refusal::conflict(message).with_help(help));
         }
+        Ok(())
+    }
+
+    /// Adds a learner under a new ID. The leader promotes a voting one once it has caught up.
+    /// The caller validates the addresses.
+    pub async fn add_controller(&self, request: JoinRequest) -> Result<ControllerId, AdminError> {
+        let JoinRequest { addresses, is_voting, join_key, max_mesh_version } = request;
+        self.check_mesh_version(max_mesh_version)?;
         self.submit(LeaderRequest::AddController(Member { addresses, is_voting, join_key }), true)
             .await?;
         let cluster = self.machine.read_cluster();
@@ -125,7 +132,16 @@ impl Replica {
         Ok(*member.ok_or_else(|| Refusal::conflict("the new controller was removed again"))?.0)
     }
 
-    pub async fn remove_controller(&self, id: ControllerId) -> Result<(), AdminError> {
+    /// Refuses the removal if the applied state would refuse the join of `replacement` after it.
+    pub async fn remove_controller(
+        &self,
+        id: ControllerId,
+        replacement: Option<JoinRequest>,
+    ) -> Result<(), AdminError> {
+        if let Some(request) = replacement {
+            self.check_mesh_version(request.max_mesh_version)?;
+            check_addresses_unused(&self.machine.read_cluster(), id, &request.addresses)?;
+        }
         self.submit(LeaderRequest::RemoveController(id), true).await.map(drop)
     }
 

@@ -76,7 +76,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
         Command::Status { wait } => status::show_status(wait, options),
         Command::Backup { file } => write_backup(file, options),
         Command::Remove { id } => administer(options, async |client| {
-            client.remove_controller(id).await?;
+            client.remove_controller(id, None).await?;
             Ok(format!(
                 "removed controller {id}\nits disk holds the authority's key: if that is out of your \
                  control, run `ceview controller rotate-ca` and then `retire-ca`"

@@ -122,11 +122,12 @@ fn bad_arguments_and_damaged_files_are_refused_with_the_cause() {
 }
 
 #[test]
-fn a_refused_replacement_reports_the_removal_and_can_be_repeated() {
+fn a_refused_replacement_removes_no_controller_and_can_be_repeated() {
     let cluster = Cluster::start(3);
     let taken_address = format!("--peer-address {}:{PEER_PORT}", cluster.get_ip(1));
     let join = format!("{} {taken_address}", cluster.format_creation(3, "join --replace 3"));
-    cluster.assert_fails(&join, 1, "controller 3 was removed, and the join failed");
+    cluster.assert_fails(&join, 1, "controller 2 has peer_address=");
+    assert_eq!(cluster.wait_until_healthy().controllers.len(), 3);
     assert_eq!(cluster.create(3, "join --replace 3"), 4);
 }
 

@@ -153,3 +153,14 @@ fn a_join_of_release_0_3_0_is_refused_once_it_cannot_read_the_mesh_state() {
     assert!(error.to_string().contains("the mesh state has version 5"), "{error}");
     assert_eq!(cluster.wait_until_healthy().controllers.len(), 1);
 }
+
+#[test]
+fn a_replacement_by_release_0_3_0_removes_no_controller_once_its_join_is_refused() {
+    let cluster = Cluster::start(3);
+    let client = cluster.connect(&[0]);
+    let result: Result<(), _> =
+        cluster.runtime.block_on(client.post("/v1/controllers/3/remove", &()));
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains("the mesh state has version 5"), "{error}");
+    assert_eq!(cluster.wait_until_healthy().controllers.len(), 3);
+}

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use ceview_api::Client;
 use ceview_api::controllers::JoinRequest;
-use ceview_api::{Client, ClientError};
 use ceview_controller::config::{ControllerConfig, Listener};
 use ceview_controller::provision::{
     NewCluster, SavedState, create_data_directory, prepare_data_directory,
@@ -152,15 +152,11 @@ async fn replace_controller(
     replaced_id: u64,
     request: &JoinRequest,
 ) -> Result<u64> {
-    client.remove_controller(replaced_id).await?;
+    client.remove_controller(replaced_id, Some(request.clone())).await?;
     note(&format!("removed controller {replaced_id}"));
     let to_failure = |error| {
         let message = format!("controller {replaced_id} was removed, and the join failed: {error}");
-        let failure = match error {
-            ClientError::Refused(_) | ClientError::Unreachable(_) => Failure::failed(message),
-            ClientError::OutcomeUnknown(_) | ClientError::Response(_) => Failure::unknown(message),
-        };
-        failure.with_help("check `ceview controller status`, and join again")
+        Failure::unknown(message).with_help("check `ceview controller status`, and join again")
     };
     Ok(client.add_controller(request).await.map_err(to_failure)?)
 }
