@@ -9,16 +9,28 @@ restore whose clock was ahead.
 restore, and a node refuses a lower one.
 
 **Fix.** A node keeps its whole chain, and a restored controller asks for it in pages, each of which it verifies. An agent
-goes on without a lost node while it has others. **The clock case is open.** Two restores of one backup know nothing of each
+goes on without a lost node while it has others. For the clock case, see below. Two restores of one backup know nothing of each
 other, so only their clocks order them. A cluster that raised its epoch at the word of a node would also do so when it is
-the replaced one, and would take the nodes back to a lost history. Restoring again once the time has passed that of the
-wrong clock brings the nodes back.
+the replaced one, and would take the nodes back to a lost history.
 
 **Failed attempt at the clock case.** A node's `Hello` said for how long it had been in its epoch, and the controller stored its restore's
 boot-clock time. If the node's time was the longer one, its epoch was from an earlier restore, and the controller started one above it.
 That passed the bug's test. A model tester then made a replaced restore take the nodes back, which lost an enforced deny-all: with three
 restores, and with two whose boot clock had lagged. A late raise also queued rule changes for a day. It was reverted. Only an operator
 knows which restore is current, so a fix has to start from a command.
+
+**Fix of the clock case.** Only the command `restore` chooses an epoch, so no running cluster can take nodes back. It records the epoch
+in `FILE.epoch`, which stays when the operator's file is moved away, and exceeds the one that it finds there. For a restore on another
+machine, `--after-epoch` gives it. The restore then runs at that epoch's time plus the source's age. That bounds what the wrong clock shows
+by now, so change IDs and event numbers also pass those of the replaced restore, and two restores with one `--after-epoch` stay in order.
+The test is `a_node_follows_each_restore_although_the_clock_is_behind_the_epoch_of_the_first`. Two events carry that later time.
+
+A restore with neither the file nor the option has the inputs of a first restore, so it cannot know the epoch. It logs the epoch of
+the first node that it refuses, and a repetition with that value works at once.
+
+A model tester showed that the revert had also removed an independent fix. The version of a lost history's list of controllers comes
+from its clock, so a node that resynced could keep that list. A node from an earlier epoch now always gets the current one:
+`a_node_from_a_lost_history_gets_the_controllers_although_its_version_is_higher`.
 
 **Tests.** `node_rejoins_with_a_key_chain_of_several_pages` and
 `nodes_resync_beside_one_of_the_same_agent_that_the_backup_lacks` with real processes.

@@ -95,22 +95,38 @@ impl NewCluster {
     ) -> Result<Self> {
         let authority = CertificateAuthority::generate(SystemTime::now(), authority_lifetime)?;
         let new_cluster = Self::new(config, ControllerId(1), authority, Mesh::default())?;
+        new_cluster.apply(Action::SetCluster(describe_cluster(&new_cluster.cluster)))?;
         new_cluster.apply(Action::Initialize { range })?;
         Ok(new_cluster)
     }
 
     /// Continues `saved` in a new recovery epoch, in which every node resyncs. The audit log
-    /// attributes the restore to `actor`.
-    pub fn restore(config: ControllerConfig, mut saved: SavedState, actor: &str) -> Result<Self> {
+    /// attributes the restore to `actor`. The epoch also exceeds `replaced_epoch`.
+    pub fn restore(
+        config: ControllerConfig,
+        mut saved: SavedState,
+        actor: &str,
+        replaced_epoch: Option<u64>,
+    ) -> Result<Self> {
         let ((term, index), generation) = (saved.get_log_position(), saved.mesh.head().generation);
         let message =
             format!("restore generation {generation} from log term {term}, index {index}");
-        saved.mesh.skip_lost_events(to_unix_ms(SystemTime::now()));
+        let now_ms = to_unix_ms(SystemTime::now());
+        // An epoch is a restore's time. If the replaced one is ahead, its clock has since advanced by
+        // at most the source's age, and its change IDs and event numbers derive from that clock too.
+        let age_ms = now_ms.saturating_sub(saved.mesh.to_unix_ms(saved.mesh.now()));
+        let epoch_ms = match replaced_epoch {
+            Some(epoch) if epoch >= now_ms / 1000 => (epoch + 1) * 1000 + age_ms,
+            _ => now_ms,
+        };
+        saved.mesh.skip_lost_events(epoch_ms);
         let id = ControllerId(saved.cluster.max_controller_id.0 + 1);
         let new_cluster = Self::new(config, id, saved.cluster.authority, saved.mesh)?;
-        new_cluster.apply_as(actor, Action::Audit(message))?;
+        let description = describe_cluster(&new_cluster.cluster);
+        new_cluster.apply_as("controller", Action::SetCluster(description), epoch_ms)?;
+        new_cluster.apply_as(actor, Action::Audit(message), now_ms)?;
         new_cluster.apply(Action::UpgradeToVersion5)?;
-        new_cluster.apply(Action::StartRecoveryEpoch)?;
+        new_cluster.apply_as("controller", Action::StartRecoveryEpoch, epoch_ms)?;
         Ok(new_cluster)
     }
 
@@ -135,8 +151,11 @@ impl NewCluster {
         };
         let new_cluster = Self { config, cluster, state: SharedState::default() };
         new_cluster.state.replace(mesh);
-        new_cluster.apply(Action::SetCluster(describe_cluster(&new_cluster.cluster)))?;
         Ok(new_cluster)
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.state.head().epoch
     }
 
     /// Creates an administrator's token, and returns the operator configuration that holds it.
@@ -162,15 +181,11 @@ impl NewCluster {
     }
 
     fn apply(&self, action: Action) -> Result<()> {
-        self.apply_as("controller", action)
+        self.apply_as("controller", action, to_unix_ms(SystemTime::now()))
     }
 
-    fn apply_as(&self, actor: &str, action: Action) -> Result<()> {
-        let stamp = Stamp {
-            clock_id: self.cluster.cluster_id,
-            monotonic_ms: 0,
-            unix_ms: to_unix_ms(SystemTime::now()),
-        };
+    fn apply_as(&self, actor: &str, action: Action, unix_ms: u64) -> Result<()> {
+        let stamp = Stamp { clock_id: self.cluster.cluster_id, monotonic_ms: 0, unix_ms };
         let request = Request::new(rand::random(), actor, action);
         match self.state.apply(&Entry { stamp, command: Command::Operate(request.into()) }) {
             Reply::Operated(Err(refusal)) => Err(refusal.into()),

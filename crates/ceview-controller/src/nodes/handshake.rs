@@ -1,6 +1,6 @@
 //! Takes a connection from its first byte to an admitted session: TLS, and then each [`NegotiationStep`].
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Instant;
 
 use anyhow::Context;
@@ -114,6 +114,7 @@ async fn run_negotiation<S: SessionSocket>(
                 negotiation.handle_message(answer, |it| node.binding.verify_proof(it))?
             }
             NegotiationStep::Reject(rejection) => {
+                log_later_epoch(negotiation.request().get_epoch(), server.state.head().epoch);
                 node.stream.queue(&ControllerMessage::Reject(rejection.clone()));
                 node.stream.close().await?;
                 return Err(rejection.into());
@@ -127,5 +128,15 @@ async fn run_negotiation<S: SessionSocket>(
                 return Ok(ConnectionTask::new(node, *connection, mailbox));
             }
         };
+    }
+}
+
+/// Logs once for each process, because the client has not been authorized.
+fn log_later_epoch(node_epoch: u64, own_epoch: u64) {
+    static WARNING: Once = Once::new();
+    if node_epoch > own_epoch {
+        WARNING.call_once(|| {
+            tracing::warn!(node_epoch, own_epoch, "refused a node that follows another restore")
+        });
     }
 }

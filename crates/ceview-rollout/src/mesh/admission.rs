@@ -52,6 +52,10 @@ impl AdmissionRequest {
         self.hello.membership
     }
 
+    pub fn get_epoch(&self) -> u64 {
+        self.hello.head.map_or(0, |head| head.epoch)
+    }
+
     pub fn admit(&self, mesh: &Mesh, replica: ReplicaId) -> Admission {
         if !self.hello.release.is_valid() {
             return Admission::Reject(Rejection::Protocol("invalid release version".into()));
@@ -237,7 +241,9 @@ impl AdmissionRequest {
         output.messages.push(ControllerMessage::Endpoints { version, peers });
         // An agent of release 0.3.0 has stored the description without its membership.
         let known = (self.hello.cluster_version, self.hello.membership.is_some());
-        if known < (mesh.cluster.version, mesh.cluster.membership.is_some()) {
+        // The version of a lost history can be higher, if its clock was ahead.
+        let has_lost_history = self.hello.head.is_some_and(|head| head.epoch < mesh.head().epoch);
+        if has_lost_history || known < (mesh.cluster.version, mesh.cluster.membership.is_some()) {
             output.messages.push(ControllerMessage::Cluster(mesh.cluster.clone()));
         }
         let session = Session::new(

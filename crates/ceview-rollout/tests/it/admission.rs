@@ -368,3 +368,16 @@ fn early_acks_start_with_the_upgrade_of_the_state() {
         fleet.operate(Action::UpgradeToVersion4).unwrap();
     }
 }
+
+#[test]
+fn a_node_from_a_lost_history_gets_the_controllers_although_its_version_is_higher() {
+    let mut fleet = Fleet::new_site();
+    let head = Some(fleet.mesh.head());
+    fleet.views.clear();
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    let hello = Hello { head, cluster_version: u64::MAX, ..Hello::default() };
+    let key = IdentityKey(fleet.get_record("scanner-1").keys.active().0);
+    let admission = AdmissionRequest::new(hello, key).admit(&fleet.mesh, REPLICA);
+    let Admission::Accept(_, output) = admission else { panic!("not accepted") };
+    assert!(output.messages.iter().any(|it| matches!(it, ControllerMessage::Cluster(_))));
+}

@@ -9,10 +9,14 @@ use crate::cluster::{Cluster, wait_until};
 use crate::old_disks::spawn_agent;
 
 fn restore_backup(cluster: &mut Cluster) {
+    run_restore(cluster, "restore backup --accept-loss");
+}
+
+fn run_restore(cluster: &mut Cluster, command: &str) {
     cluster.kill(&[0]);
     std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
     std::fs::remove_file(cluster.get_path("operator.toml")).unwrap();
-    cluster.create(0, "restore backup --accept-loss");
+    cluster.create(0, command);
     cluster.grow_to(1);
 }
 
@@ -184,4 +188,31 @@ fn a_revoked_node_stops_although_its_new_token_has_no_known_controller_or_anchor
         status["stop_reason"] == "revoked" || status["error"].to_string().contains("another mesh")
     });
     assert_eq!(status["stop_reason"], "revoked", "{}", status["error"]);
+}
+
+#[test]
+fn a_node_follows_each_restore_although_the_clock_is_behind_the_epoch_of_the_first() {
+    let mut cluster = Cluster::start(1);
+    let _agent = Agent::enroll(&cluster);
+    cluster.run("controller backup backup");
+    let (mut epoch, mut change_id) =
+        (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 86_400, 0);
+    for is_other_machine in [true, false, true] {
+        let mut command = "restore backup --accept-loss".to_owned();
+        if is_other_machine {
+            std::fs::remove_file(cluster.get_path("operator.toml.epoch")).ok();
+            command += &format!(" --after-epoch {epoch}");
+        }
+        run_restore(&mut cluster, &command);
+        wait_for_agent(&cluster);
+        let overview = wait_for_json(&cluster, "overview", |_| true);
+        let next = (overview["epoch"].as_u64().unwrap(), cluster.save_policy(&[0], 1));
+        assert!(next.0 > epoch && next.1 > change_id, "{next:?} follows {epoch} and {change_id}");
+        (epoch, change_id) = next;
+    }
+    std::fs::remove_file(cluster.get_path("operator.toml.epoch")).unwrap();
+    restore_backup(&mut cluster);
+    wait_until("the log has the value for --after-epoch", || {
+        cluster.read_log(0).contains(&format!("node_epoch={epoch}")).then_some(())
+    });
 }

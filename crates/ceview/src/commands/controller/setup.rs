@@ -23,6 +23,8 @@ use crate::options::{GlobalOptions, get_default_config_path};
 use crate::output::{note, print_result};
 
 const DEFAULT_NODE_LISTEN: &str = "[::]:7100";
+/// An epoch is a Unix time in seconds. This one is in the year 5138.
+const MAX_EPOCH: u64 = 100_000_000_000;
 
 #[derive(clap::Args)]
 struct ControllerArguments {
@@ -83,6 +85,9 @@ pub struct RestoreArguments {
     /// Accept the loss that the command describes without this option
     #[arg(long)]
     accept_loss: bool,
+    /// Supersede this epoch of an earlier restore on another machine, whose clock was ahead
+    #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u64).range(..=MAX_EPOCH))]
+    after_epoch: Option<u64>,
     #[command(flatten)]
     controller: ControllerArguments,
 }
@@ -175,8 +180,26 @@ pub fn restore(arguments: RestoreArguments, options: &GlobalOptions) -> Result<(
             .with_help("stop every old controller, and repeat the command with --accept-loss")
             .into());
     }
-    let cluster = NewCluster::restore(config, saved, &describe_local_account())?;
-    save_new_cluster(&cluster, &arguments.controller.data_dir, options)
+    // This file stays when the operator moves the configuration away for the next restore.
+    let epoch_path = get_new_config_path(options)?.with_added_extension("epoch");
+    let replaced_epoch = arguments.after_epoch.max(read_epoch_file(&epoch_path));
+    let cluster = NewCluster::restore(config, saved, &describe_local_account(), replaced_epoch)?;
+    save_new_cluster(&cluster, &arguments.controller.data_dir, options)?;
+    let epoch = cluster.get_epoch();
+    note(&format!("the restored cluster has epoch {epoch}"));
+    if let Err(error) = ceview_proto::write_secret_file(&epoch_path, epoch.to_string().as_bytes()) {
+        note(&format!("cannot record that in {epoch_path:?}: {error}"));
+    }
+    Ok(())
+}
+
+fn read_epoch_file(path: &Path) -> Option<u64> {
+    std::fs::read_to_string(path).ok()?.trim().parse().ok().filter(|&epoch| epoch <= MAX_EPOCH)
+}
+
+fn get_new_config_path(options: &GlobalOptions) -> Result<PathBuf, Failure> {
+    let path = options.config.clone().or_else(get_default_config_path);
+    path.ok_or_else(|| Failure::usage("pass --config FILE for the operator's configuration"))
 }
 
 /// Fails if the nodes know the host of `address`, but only with another port.
@@ -231,9 +254,7 @@ fn save_new_cluster(
     data_directory: &Path,
     options: &GlobalOptions,
 ) -> Result<()> {
-    let path = options.config.clone().or_else(get_default_config_path);
-    let path =
-        path.ok_or_else(|| Failure::usage("pass --config FILE for the operator's configuration"))?;
+    let path = get_new_config_path(options)?;
     prepare_data_directory(data_directory)?;
     if path.try_exists()? {
         return Err(Failure::failed(format!(
