@@ -15,8 +15,10 @@ lifetime, and used up the six in seconds.
 
 **Cost.** A client with an earlier root trusts the keys between it and the current one until it is refreshed.
 
-**Open.** A cross-certificate of 0.3.0 keeps its expiry, and a client that knows only the root before it is then locked out. No
-controller can repair that, because the rotation erased the key that signed it. A client could ignore the expiry of intermediates, but
-a node that has stayed away since that rotation normally still runs 0.3.0, and an operator's file is repaired by `refresh-config`. That
-gain did not justify replacing the library's path validation. `first_root_outlasts_a_cross_certificate_of_the_previous_release` is
-expected to fail.
+**Cross-certificates of 0.3.0.** One keeps its expiry, and locked out a client that knew only the root before it. No controller can repair
+that, because the rotation erased the key that signed it. If a chain has expired and its leaf has not, the client now repeats the
+library's whole path validation as of 1970, when every certificate of an authority starts. That equals a cross-certificate without an
+expiry. The test is `first_root_outlasts_a_cross_certificate_of_the_previous_release`.
+
+The fix is in the client, so a locked-out agent of 0.3.0 returns once it is upgraded. A controller still applies the expiry to peers that
+dial it, so one that has been off for that whole time needs `join --replace`.

@@ -187,16 +187,13 @@ impl fmt::Debug for CertificateAuthority {
 
 #[cfg(test)]
 mod tests {
-    use rustls::client::WebPkiServerVerifier;
     use rustls::client::danger::ServerCertVerifier;
     use rustls::pki_types::UnixTime;
 
     use super::*;
 
-    fn build_verifier(authority: &CertificateAuthority) -> std::sync::Arc<WebPkiServerVerifier> {
-        let roots = tls::build_root_store(&authority.get_trust_anchors()).unwrap();
-        let provider = tls::get_crypto_provider();
-        WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build().unwrap()
+    fn build_verifier(authority: &CertificateAuthority) -> impl ServerCertVerifier + use<> {
+        tls::build_server_verifier(&authority.get_trust_anchors()).unwrap()
     }
 
     #[test]
@@ -216,9 +213,7 @@ mod tests {
         }
     }
 
-    /// A known issue: the key that could sign a replacement no longer exists.
     #[test]
-    #[should_panic(expected = "Expired")]
     fn first_root_outlasts_a_cross_certificate_of_the_previous_release() {
         let lifetime = Duration::from_secs(1000);
         let first = CertificateAuthority::generate(UNIX_EPOCH, lifetime).unwrap();
@@ -229,9 +224,19 @@ mod tests {
             second.build_root_params().signed_by(&key_pair, &issuer).unwrap().der().to_vec();
         let third = second.rotate(second.get_expiry(), lifetime).unwrap();
         let chain = third.issue_certificate(LeafKeyAlgorithm::Ed25519).unwrap().cert;
-        let (name, now) = (tls::get_controller_name(), Duration::from_secs(2500));
-        let now = UnixTime::since_unix_epoch(now);
-        build_verifier(&first).verify_server_cert(&chain[0], &chain[1..], &name, &[], now).unwrap();
+        let verify = |authority, chain: &[CertificateDer], name: &str, seconds| {
+            let now = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
+            let (verifier, name) = (build_verifier(authority), name.try_into().unwrap());
+            verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], now)
+        };
+        verify(&first, &chain, tls::CONTROLLER_NAME, 2500).unwrap();
+        // An expired leaf, another name, an incomplete chain, and an unrelated root.
+        verify(&first, &chain, tls::CONTROLLER_NAME, 3500).unwrap_err();
+        verify(&first, &chain, "example.com", 2500).unwrap_err();
+        verify(&first, &[chain[0].clone(), chain[2].clone()], tls::CONTROLLER_NAME, 2500)
+            .unwrap_err();
+        let unrelated = CertificateAuthority::generate(UNIX_EPOCH, lifetime).unwrap();
+        verify(&unrelated, &chain, tls::CONTROLLER_NAME, 2500).unwrap_err();
     }
 
     #[test]

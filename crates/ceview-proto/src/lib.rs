@@ -17,6 +17,7 @@ mod record_stream;
 mod relay_tls;
 mod resolver;
 mod secret_file;
+mod server_verifier;
 mod socket;
 mod stream_age;
 pub mod tls;

@@ -4,13 +4,15 @@ use std::io;
 use std::sync::{Arc, LazyLock};
 
 use parking_lot::RwLock;
-use rustls::client::{ResolvesClientCert, Resumption};
+use rustls::client::{ResolvesClientCert, Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
+
+use crate::server_verifier::ControllerVerifier;
 
 /// A name in every controller certificate. Clients verify it instead of the address that they
 /// dialed, so proxies and address changes need no new certificate.
@@ -102,6 +104,15 @@ pub fn build_root_store(trust_anchors: &[Vec<u8>]) -> Result<RootCertStore, Hand
     Ok(roots)
 }
 
+pub(crate) fn build_server_verifier(
+    trust_anchors: &[Vec<u8>],
+) -> Result<ControllerVerifier, HandshakeError> {
+    let roots = build_root_store(trust_anchors)?.into();
+    let verifier =
+        WebPkiServerVerifier::builder_with_provider(roots, get_crypto_provider()).build();
+    Ok(ControllerVerifier(verifier.expect("there is a root, and no revocation list")))
+}
+
 /// Returns a configuration that trusts only `trust_anchors` and presents no certificate.
 pub fn build_client_config(
     trust_anchors: &[Vec<u8>],
@@ -110,7 +121,8 @@ pub fn build_client_config(
     let mut config = ClientConfig::builder_with_provider(get_crypto_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3 cipher suites")
-        .with_root_certificates(build_root_store(trust_anchors)?)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(build_server_verifier(trust_anchors)?))
         .with_no_client_auth();
     config.alpn_protocols = vec![protocol.into()];
     config.resumption = Resumption::disabled();
