@@ -28,3 +28,7 @@ addresses, or the enrollments between two restores of one backup.
 
 A model tester showed that two restores in sequence skipped one full cycle. Only the addresses up to the end of the range now count,
 so each restore skips fewer: `a_second_restore_does_not_return_to_the_skipped_addresses`.
+
+A model tester showed that this skipped almost nothing near the end of the range: 10 lost names of 139 unused addresses collided. A restore
+now skips at least a quarter of the unused addresses, and wraps around for that:
+`a_restore_skips_a_quarter_of_the_unused_addresses_from_any_cursor`. The third restore in a row can thus reach what the first had skipped.

@@ -45,12 +45,14 @@ impl AddressAllocator {
     }
 
     /// Moves the search in `range` past half of the unused addresses up to its end, which then come
-    /// last. It does not wrap around, so that a second call does not return to those.
+    /// last, so that a second call does not return to those. Near the end it wraps around, to skip a
+    /// quarter of all unused addresses.
     pub fn skip_unused(&self, pool: &mut AddressPool, range: Ipv4Net) {
         let cursor = pool.cursors.get(&range).copied().unwrap_or(range.network());
-        let ahead = self.iter_unused(pool, range).take_while(|&address| address >= cursor);
-        let unused = Vec::from_iter(ahead.take(2 * MAX_SKIPPED_COUNT));
-        pool.cursors.extend(unused.get(unused.len() / 2).map(|&address| (range, address)));
+        let unused = Vec::from_iter(self.iter_unused(pool, range).take(2 * MAX_SKIPPED_COUNT));
+        let ahead_count = unused.partition_point(|&address| address >= cursor);
+        let index = (ahead_count / 2).max(unused.len() / 4);
+        pool.cursors.extend(unused.get(index).map(|&address| (range, address)));
     }
 
     /// Iterates in the order of allocation.
@@ -72,5 +74,24 @@ impl AddressAllocator {
         });
         while reusable.pop_if(|address| !pool.is_quarantined(*address)).is_some() {}
         reusable.last().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restore_skips_a_quarter_of_the_unused_addresses_from_any_cursor() {
+        let range: Ipv4Net = "10.10.0.0/24".parse().unwrap();
+        let mut allocator = AddressAllocator::new(std::iter::empty().collect());
+        for cursor in range.hosts() {
+            let mut pool = AddressPool::default();
+            pool.cursors.insert(range, cursor);
+            let lost = Vec::from_iter(allocator.iter_unused(&pool, range).take(254 / 4));
+            allocator.skip_unused(&mut pool, range);
+            let address = allocator.find_free(&mut pool, range).unwrap();
+            assert!(!lost.contains(&address), "cursor={cursor} address={address}");
+        }
     }
 }
