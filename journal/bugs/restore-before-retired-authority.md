@@ -10,8 +10,12 @@ with, and only the first start with a token counts.
 
 Test: `only_a_new_token_makes_a_node_trust_a_retired_authority_again`.
 
-Cost: one more file in the data directory. The start that creates it counts its token as seen, so an agent that is upgraded only
-after such a restore needs a second token. An old token that the agent has never seen counts as new.
+Cost: one more file in the data directory. An old token that the agent has never seen counts as new.
+
+A model tester upgraded an agent only after such a restore, and its first start counted the new token as seen. One in the file `token` now
+counts as new, because 0.3.0 deletes that file once it has used it: `the_first_start_after_an_upgrade_trusts_a_new_token_file`. In `--token` or
+`CEVIEW_TOKEN`, the new token can differ from the one that enrolled the node only in its secret, which 0.3.0 did not store. Trusting it would
+undo `retire-ca` at every upgrade. `the_first_start_after_an_upgrade_trusts_a_new_token_option` is expected to fail.
 
 At first this needed one old address, because a token with only new ones could be another mesh's. Its controllers would reject the
 node, and after a restore of their own would stop it for good. Now every new token adds its anchors. If it lists no known controller,
