@@ -369,6 +369,30 @@ fn early_acks_start_with_the_upgrade_of_the_state() {
     }
 }
 
+/// An open bug: see `journal/bugs/late-reports-take-node-offline.md`.
+#[test]
+#[should_panic(expected = "left: Offline")]
+fn late_reports_of_a_paused_replica_do_not_take_a_node_that_has_moved_offline() {
+    let mut fleet = Fleet::new_site();
+    let node_id = fleet.get_id("scanner-1");
+    let build_batch = |fleet: &Fleet, replica, is_forwarding| {
+        let Admission::Accept(_, output) = admit(fleet, "scanner-1", fleet.mesh.head()) else {
+            panic!("not accepted")
+        };
+        let status = Report::Status(NodeStatus { is_forwarding, error: None });
+        let reports = output.reports.into_iter().chain([status]).map(|it| (node_id, it)).collect();
+        Command::Reports { replica, sequence: 0, reports }
+    };
+    let late_batch = build_batch(&fleet, ReplicaId(2), false);
+    fleet.run_for(Duration::from_secs(3));
+    fleet.apply(build_batch(&fleet, REPLICA, true));
+    fleet.apply(late_batch);
+    assert_eq!(fleet.get_node_state("scanner-1"), NodeState::Live);
+    assert_eq!(fleet.mesh.get_node(node_id).unwrap().replica, Some(REPLICA));
+    fleet.apply(build_batch(&fleet, ReplicaId(2), true));
+    assert_eq!(fleet.mesh.get_node(node_id).unwrap().replica, Some(ReplicaId(2)));
+}
+
 #[test]
 fn a_node_from_a_lost_history_gets_the_controllers_although_its_version_is_higher() {
     let mut fleet = Fleet::new_site();
