@@ -345,6 +345,19 @@ fn abort_stream(stream: TcpStream) {
 }
 
 #[test]
+fn killed_agent_resets_a_service_connection_that_it_has_not_seen_open() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    // A full accept queue delays the agent's connection until its SYN is retransmitted.
+    socket2::SockRef::from(&mesh.service).listen(0).unwrap();
+    let _queued = TcpStream::connect(mesh.service.local_addr().unwrap()).unwrap();
+    let _client = connect_through_socks(mesh.socks, "server", 80).unwrap();
+    send_signal(mesh.server.get_pid(), Signal::STOP);
+    let [_, accepted] = [(); 2].map(|()| mesh.service.accept().unwrap().0);
+    send_signal(mesh.server.get_pid(), Signal::KILL);
+    assert_eq!(read_array::<1>(&accepted).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
 fn failure_resets_a_half_closed_connection() {
     let mesh = Mesh::start(&["tcp:80"]);
     let [(client, server), (_revoked_client, revoked_server)] = [(); 2].map(|()| {

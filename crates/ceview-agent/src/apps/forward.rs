@@ -1,11 +1,12 @@
 //! TCP port forwards, into and out of the mesh.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 
 use super::Sockets;
@@ -24,6 +25,7 @@ pub(super) async fn forward_client(
     sockets: Sockets,
     target: HostPort,
 ) -> io::Result<()> {
+    // A connection can be older than the listener's option.
     reset_on_close(&client);
     let mesh = connect_target(&sockets, &target).await?;
     splice_streams(client, mesh).await
@@ -55,8 +57,21 @@ pub(super) async fn expose_port(listener: ceview_stack::TcpListener, target: Hos
 }
 
 async fn connect_service(target: &HostPort) -> io::Result<TcpStream> {
-    let service = TcpStream::connect(&*look_up_host(&target.host, target.port).await?).await?;
-    reset_on_close(&service);
+    let mut last_error = io::ErrorKind::NotFound.into();
+    for &address in &*look_up_host(&target.host, target.port).await? {
+        match connect_address(address).await {
+            Ok(service) => return Ok(service),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // The service can have the connection before this task learns of it.
+    reset_on_close(&socket);
+    let service = socket.connect(address).await?;
     let _ = service.set_nodelay(true);
     Ok(service)
 }

@@ -159,6 +159,8 @@ async fn start_forward(
     match forward.transport {
         Transport::Tcp => {
             let listener = bind_tcp("--forward", forward.listen)?;
+            // A connection inherits this, so it holds from the kernel's handshake.
+            splice::reset_on_close(&listener);
             tasks.spawn(serve_connections(listener, move |client| {
                 forward::forward_client(client, sockets.clone(), target.clone())
             }));

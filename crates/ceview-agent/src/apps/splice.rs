@@ -68,7 +68,7 @@ fn is_refusal(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::HostUnreachable)
 }
 
-pub(super) fn reset_on_close(stream: &tokio::net::TcpStream) {
+pub(super) fn reset_on_close(stream: &impl std::os::fd::AsFd) {
     let _ = socket2::SockRef::from(stream).set_linger(Some(Duration::ZERO));
 }
 
