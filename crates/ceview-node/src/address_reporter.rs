@@ -1,9 +1,10 @@
 //! Decides when a node reports its flows on old addresses and its kernel interface (R24, R25).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::{AddressReport, Addresses, InterfaceReport, NodeView, ViewChange};
+use ceview_model::{AddressReport, Addresses, FlowSummary, InterfaceReport, NodeView, ViewChange};
 use ceview_tunnel::{DataPlane, OldFlowScan};
 
 /// Keeps the reports of userspace nodes, which no gate reads, out of the steps of a renumber. A
@@ -16,6 +17,7 @@ const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(48);
 #[derive(Default)]
 pub(crate) struct AddressReporter {
     interface: Option<InterfaceReport>,
+    local_flows: BTreeSet<FlowSummary>,
     report: Option<Arc<AddressReport>>,
     /// An address in the view has changed since `report`.
     is_outdated: bool,
@@ -47,6 +49,12 @@ impl AddressReporter {
             self.scan_at = Some(now);
         }
         self.interface = Some(interface);
+    }
+
+    pub fn set_local_flows(&mut self, flows: &BTreeSet<FlowSummary>, now: Instant) {
+        if self.local_flows != *flows {
+            (self.local_flows, self.scan_at) = (flows.clone(), Some(now));
+        }
     }
 
     /// A kernel interface is reported at once, so that the report precedes the acknowledgement.
@@ -88,6 +96,7 @@ impl AddressReporter {
         // Without a kernel interface a flow holds no address, so its client's report is enough.
         flows.retain(|flow| self.interface.is_some() || !flow.is_inbound);
         let needs_scan = is_renumbering || !flows.is_empty();
+        flows.extend(&self.local_flows);
         let mut report = AddressReport {
             epoch: view.head.epoch,
             generation: view.head.generation,

@@ -22,6 +22,11 @@ impl Node {
         self.client.attach_interface();
     }
 
+    /// Adds `flows`, which stay within the machine, to the node's address reports.
+    pub fn set_local_flows(&mut self, flows: &BTreeSet<FlowSummary>, now: Instant) {
+        self.address_reporter.set_local_flows(flows, now);
+    }
+
     /// Stores the machine's resolvers that are or were nodes.
     pub fn set_node_resolvers(&mut self, addresses: &BTreeSet<Ipv4Addr>) {
         self.client.set_node_resolvers(addresses);

@@ -70,9 +70,10 @@ impl Renumber {
         let get_old = |node_id| common.members.get(node_id)?.record.addresses.retiring();
         let mut entries = Vec::new();
         for flow in report.iter().flat_map(|report| &report.flows) {
+            let is_local = flow.peer == node_id && !common.version.precedes_version_5();
             // A flow is listed from its client's report, if there is one.
             if flow.is_inbound && reports.get(flow.peer).is_some()
-                || !common.peerings.are_peered(node_id, flow.peer)
+                || !is_local && !common.peerings.are_peered(node_id, flow.peer)
             {
                 continue;
             }

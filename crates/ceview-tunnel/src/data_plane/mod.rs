@@ -86,6 +86,8 @@ struct PeerState {
     filter: Filter,
     /// Packets from local applications that wait for a session.
     outbound: PacketQueue,
+    /// Resets for connections without a filter entry, which wait for a session.
+    resets: PacketQueue,
     /// Inbound fragments that overtook their first fragment.
     orphan_fragments: PacketQueue,
     /// This peer's keys in `DataPlane::former_owners`.
@@ -102,6 +104,7 @@ impl PeerState {
             tunnel: Tunnel::default(),
             filter: Filter::new(shared.hasher.clone()),
             outbound: PacketQueue::default(),
+            resets: PacketQueue::default(),
             orphan_fragments: PacketQueue::default(),
             former_addresses: Vec::new(),
             is_on_old_local_key: false,

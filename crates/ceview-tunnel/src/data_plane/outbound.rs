@@ -17,7 +17,7 @@ use ceview_model::control::PeeringRefusal;
 
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{AddressPair, Denial, Direction, FilterContext, FlowMatch};
-use crate::packet::{Packet, write_rejection};
+use crate::packet::{Packet, Payload, build_forward_reset, write_rejection};
 use crate::packet_queue::{PacketQueue, QUEUE_TIMEOUT, QueueBudget};
 use crate::tunnel::TunnelContext;
 use crate::{DropReason, RefusalReason};
@@ -88,7 +88,25 @@ impl DataPlane {
             Err(Failure::Refused(reason)) => {
                 self.shared.counters.count_drop(reason.into());
                 write_rejection(context.output, &packet, bytes, reason);
+                if reason == RefusalReason::AddressRetired {
+                    self.reset_remote_end(context, &packet);
+                }
             }
+        }
+    }
+
+    /// Resets the peer's end of the connection of `packet`, if a restart has lost its entry and with
+    /// it the owner of its retired addresses. Any other peer drops the reset for those addresses.
+    fn reset_remote_end(&mut self, context: &mut Context<'_>, packet: &Packet) {
+        let (Payload::Segment(segment), Some(reset)) =
+            (&packet.payload, build_forward_reset(packet))
+        else {
+            return;
+        };
+        for peer_id in self.origins.list_former_peers(context.view, segment) {
+            let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(&self.shared));
+            state.resets.push(&self.queue_budget, &reset, context.now + QUEUE_TIMEOUT);
+            self.poll_peer(context, peer_id);
         }
     }
 

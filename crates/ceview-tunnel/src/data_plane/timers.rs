@@ -121,6 +121,16 @@ impl DataPlane {
         if !can_forward {
             state.tunnel.close(shared);
         }
+        for reset in state.resets.take_packets() {
+            let tunnel_context = &mut TunnelContext { node: context, shared, peer };
+            if can_forward
+                && !peer.record.is_cut_off
+                && now < reset.expires_at
+                && !state.tunnel.send_packet(tunnel_context, &reset.bytes)
+            {
+                state.resets.push(&self.queue_budget, &reset.bytes, reset.expires_at);
+            }
+        }
         let mut deadline = Deadline::new(now);
         state.tunnel.poll(&mut TunnelContext { node: context, shared, peer }, &mut deadline);
         state.filter.remove_expired(now);

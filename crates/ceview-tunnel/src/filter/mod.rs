@@ -77,17 +77,20 @@ pub(crate) struct FilterContext<'a> {
     pub now: Instant,
 }
 
+fn is_flow_allowed(
+    view: &NodeView,
+    peer: &NodeRecord,
+    origin: Direction,
+    ports: FlowPorts,
+) -> bool {
+    let (source, destination) = origin.orient(view.local.as_subject(), peer.as_subject());
+    !peer.is_cut_off
+        && view.rules.allows(source, destination, ports.protocol, ports.get_service_port(origin))
+}
+
 impl FilterContext<'_> {
     fn allows(&self, origin: Direction, ports: FlowPorts) -> bool {
-        let (source, destination) =
-            origin.orient(self.view.local.as_subject(), self.peer.as_subject());
-        !self.peer.is_cut_off
-            && self.view.rules.allows(
-                source,
-                destination,
-                ports.protocol,
-                ports.get_service_port(origin),
-            )
+        is_flow_allowed(self.view, self.peer, origin, ports)
     }
 
     /// Returns whether the inbound `packet` may open a flow.

@@ -1,5 +1,6 @@
 //! Records which end opened each flow, beyond the life of its entry and of the process.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, TCP};
@@ -95,6 +96,9 @@ pub struct OriginLog {
     inherited_expire_at: Option<Instant>,
     /// A moment, and its time since the Unix epoch.
     wall_clock: Option<(Instant, Duration)>,
+    /// The peers with a recorded TCP connection, by local and remote port. It is built on its first
+    /// use after a restart, and dropped at `inherited_expire_at`.
+    peers_by_ports: Option<BTreeSet<(u16, u16, NodeId)>>,
     max_current_count: usize,
     /// When `current` exceeded `max_current_count`.
     rotation_at: Option<Instant>,
@@ -114,6 +118,7 @@ impl OriginLog {
             state_timestamp: 0,
             inherited_expire_at: None,
             wall_clock: None,
+            peers_by_ports: None,
             max_current_count: MIN_GENERATION_SIZE,
             rotation_at: None,
             unsaved: None,
@@ -209,6 +214,21 @@ impl OriginLog {
         self.find_record(peer, ports).map(|record| record.origin)
     }
 
+    /// Lists the peers with which the last run had a TCP connection on `ports`, each with its origin.
+    pub(super) fn list_inherited_peers(&mut self, ports: FlowPorts) -> Vec<(NodeId, Direction)> {
+        if self.inherited_expire_at.is_none() {
+            return Vec::new();
+        }
+        self.peers_by_ports.get_or_insert_with(|| {
+            let keys =
+                self.current.keys().chain(self.previous.keys()).filter(|it| it.protocol == TCP);
+            keys.map(|key| (key.local_port, key.remote_port, key.peer)).collect()
+        });
+        let to_key = |id| (ports.local_port as u16, ports.remote_port as u16, NodeId(id));
+        let keys = self.peers_by_ports.iter().flat_map(|it| it.range(to_key(0)..=to_key(u32::MAX)));
+        keys.filter_map(|&(.., peer)| Some((peer, self.find_origin(peer, ports)?))).collect()
+    }
+
     /// Returns whether the datagram flow on `ports` is open since the last run, without an entry.
     pub(super) fn is_inherited(&self, peer: NodeId, ports: FlowPorts) -> bool {
         self.inherited_expire_at.is_some()
@@ -265,7 +285,7 @@ impl OriginLog {
             for record in records.filter(|record| record.is_inherited()) {
                 record.state = FlowState::Ended;
             }
-            (self.is_complete, self.unsaved) = (true, None);
+            (self.is_complete, self.unsaved, self.peers_by_ports) = (true, None, None);
         }
     }
 

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 use std::time::Instant;
 
+use ceview_model::{NodeId, NodeView, TCP};
 use foldhash::fast::FixedState;
 
-use super::{Direction, OriginLog};
+use super::{Direction, OriginLog, is_flow_allowed};
+use crate::packet::Segment;
 
 /// Linux and the userspace stack give clients their ports from here on.
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
@@ -42,6 +44,19 @@ impl ConnectionOrigins {
     /// datagram flows.
     pub fn record_restart(&mut self, now: Instant) {
         self.log.record_restart(now);
+    }
+
+    /// Lists the peers with which the last run had an allowed connection on the ports of the outbound
+    /// TCP `segment`. The log has no addresses, so at most one of them has that of `segment`.
+    pub(crate) fn list_former_peers(&mut self, view: &NodeView, segment: &Segment) -> Vec<NodeId> {
+        let ports =
+            Direction::Outbound.build_ports(TCP, segment.source_port, segment.destination_port);
+        let is_allowed = |&(peer_id, origin): &(NodeId, Direction)| {
+            view.peers
+                .get(&peer_id)
+                .is_some_and(|it| is_flow_allowed(view, &it.record, origin, ports))
+        };
+        self.log.list_inherited_peers(ports).into_iter().filter(is_allowed).map(|it| it.0).collect()
     }
 
     /// Returns the directions in which an existing connection can have been opened, likeliest first.

@@ -111,6 +111,69 @@ fn a_connection_on_retired_addresses_fails_after_a_restart() {
     wait_until(|| client.run_script("ip address show ceview0"), |it| !it.contains(" 10.10.0.1 "));
 }
 
+/// Outlasts the probes that follow an agent's start, with which a peer would find every connection.
+const PROBE_DURATION: Duration = Duration::from_secs(16);
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn an_idle_accepted_connection_survives_a_restart_and_a_renumber() {
+    let (testbed, client, mut server, mut subscriptions) = start_subscriptions();
+    subscriptions[0].0.shutdown(std::net::Shutdown::Write).unwrap();
+    server.run_script(
+        "nft 'add table ip host; add chain ip host input { type filter hook input priority 0; }
+              add rule ip host input tcp dport 8883 ct state invalid drop'",
+    );
+    let listener = server.namespace.run(|| TcpListener::bind("0.0.0.0:8883")).unwrap();
+    let stream = client.namespace.run(|| connect_tcp(([10, 10, 0, 2], 8883)));
+    subscriptions[1] = (stream, listener.accept().unwrap().0);
+    std::thread::sleep(PROBE_DURATION);
+    server.namespace.run(|| server.agent.restart());
+    server.agent.wait_until_forwarding();
+    testbed.run_json("renumber 100.64.0.0/10 --wait complete");
+    let results = subscriptions.map(|(stream, mut accepted)| {
+        accepted.write_all(b"1").and_then(|()| read_array::<1>(&stream)).map_err(|it| it.kind())
+    });
+    assert_eq!(results, [Ok(*b"1"); 2], "the first is half-closed, and the second has a firewall");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_restart_resets_the_other_end_of_a_connection_on_retired_addresses() {
+    for is_range_released in [false, true] {
+        let (testbed, _client, mut server, subscriptions) = start_subscriptions();
+        testbed.run_json("renumber 100.64.0.0/10 --wait complete");
+        if is_range_released {
+            testbed.run_json("range release 10.10.0.0/16");
+        }
+        std::thread::sleep(PROBE_DURATION);
+        server.namespace.run(|| server.agent.restart());
+        assert_failed(&subscriptions);
+        assert_failed(&subscriptions.map(|(stream, accepted)| (accepted, stream)));
+        let list_addresses = || server.run_script("ip address show ceview0");
+        wait_until(list_addresses, |it| !it.contains(" 10.10.0.2 "));
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_connection_to_the_own_address_is_reported_and_survives_a_renumber_and_a_restart() {
+    let (testbed, _client, mut server) = start_pair();
+    let container = add_container(&server);
+    let streams = [&server.namespace, &container].map(|it| wait_for_echo(it, "10.10.0.2:7"));
+    let id = testbed.run_json("renumber 100.64.0.0/10 --manual-retire")["id"].clone();
+    let list_entries = || testbed.run_json(&format!("change old-addresses {id}")).to_string();
+    wait_until(list_entries, |entries| entries.contains("open_flow"));
+    testbed.run_json(&format!("change approve-retire {id}"));
+    testbed.run_json(&format!("change wait {id}"));
+    server.namespace.run(|| server.agent.restart());
+    for stream in streams {
+        // A refresh of the interface follows the restart, and the end of the other connection.
+        std::thread::sleep(Duration::from_secs(12));
+        crate::exchange_echo(&stream).unwrap();
+    }
+    wait_until(|| server.run_script("ip address show ceview0"), |it| !it.contains(" 10.10.0.2 "));
+}
+
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn a_connection_fails_after_a_cut_off() {

@@ -41,6 +41,11 @@ pub fn list_published_connections() -> impl Iterator<Item = Connection> {
     list_entries(Status::DstNat).map(|entry| entry.inbound)
 }
 
+/// Lists each tracked connection as the receiver of its first tracked segment sees it.
+pub fn list_inbound_connections() -> impl Iterator<Item = Connection> {
+    list_entries(Status::Confirmed).map(|entry| entry.inbound)
+}
+
 /// Lists each tracked connection as either end sees it, and whether that end accepted it.
 pub fn list_connection_origins() -> impl Iterator<Item = (Connection, bool)> {
     let entries = list_entries(Status::Confirmed).filter(|entry| entry.has_handshake);

@@ -22,12 +22,13 @@ use super::conntrack::{
 use super::firewall::Firewall;
 use super::ingress::IngressFilter;
 use super::links::{LinkRoles, list_links};
+use super::local_flows::LocalFlows;
 use super::nftables::Table;
 use super::plan::Configuration;
 use super::resolvers::{MeshResolvers, ResolverContext, list_resolvers};
 use super::routing::{Routing, RoutingState, get_table};
 use super::rules::set_rules;
-use super::sockets::{abort_connections, list_bindings, list_receiving_connections};
+use super::sockets::{abort_connections, list_bindings, list_open_connections};
 use super::sysctl::is_forwarding_from;
 use crate::log_limit::log_limited;
 
@@ -53,9 +54,10 @@ pub struct Interface {
     old_flows: Vec<FlowSummary>,
     /// The next `old_flows`, which a periodic refresh collects in several turns.
     scan: Option<OldFlowScan>,
-    /// The addresses that containers' connections used at the start. A retired one stays until
-    /// `is_probed`, because deleting it would leave those connections without a reset.
-    masqueraded_addresses: BTreeSet<Ipv4Addr>,
+    local_flows: LocalFlows,
+    /// The addresses that connections used at the start. A retired one stays until `is_probed`,
+    /// because deleting it would leave containers and peers without a reset.
+    inherited_addresses: BTreeSet<Ipv4Addr>,
     is_probed: CancellationToken,
     /// The data plane has been told of the connections of an earlier run.
     has_listed_connections: bool,
@@ -85,8 +87,11 @@ impl Interface {
             old_flows: Vec::new(),
             scan: None,
             resolvers: MeshResolvers::new(),
-            masqueraded_addresses: list_masqueraded_connections()
+            local_flows: LocalFlows::default(),
+            inherited_addresses: list_masqueraded_connections()
                 .chain(list_published_connections())
+                // The first update reports a failure of sock_diag.
+                .chain(list_open_connections().unwrap_or_default())
                 .map(|it| *it.local.ip())
                 .collect(),
             is_probed,
@@ -139,6 +144,7 @@ impl Interface {
         let dependencies = self.dependencies.iter().copied().collect();
         let report = InterfaceReport::new(addresses, &bindings, dependencies);
         node.set_interface_report(report, now);
+        node.set_local_flows(&self.local_flows.flows, now);
         Ok(())
     }
 
@@ -187,9 +193,15 @@ impl Interface {
             &exempt.copied().collect(),
         );
         if !self.is_probed.is_cancelled() {
-            let held = self.masqueraded_addresses.intersection(&installed.addresses);
-            expected.addresses.extend(held.filter(|&&address| find_peer(address).is_none()));
+            let held = self.inherited_addresses.intersection(&installed.addresses);
+            for &address in held.filter(|&&address| !own.contains(address) && !is_peer(address)) {
+                expected.keep_address(address, &installed);
+            }
         }
+        let result = self.local_flows.update_flows(&view.local, &installed, &expected.addresses);
+        result.context("cannot list sockets with sock_diag")?;
+        let held = self.local_flows.flows.iter().map(|flow| flow.local);
+        expected.addresses.extend(held.filter(|&address| !is_peer(address)));
         let collisions =
             Collisions::find_all(&view.local, &expected.addresses, &self.dependencies, find_peer);
         self.protect_addresses(
@@ -230,7 +242,7 @@ impl Interface {
         origins.listening_ports = Some(listeners.map(|it| it.listener.port).collect());
         if !self.has_listed_connections {
             let addresses = self.routing.read_state()?.installed.addresses;
-            let sockets = list_receiving_connections()?.into_iter().map(|it| (it, None));
+            let sockets = list_open_connections()?.into_iter().map(|it| (it, None));
             let tracked = list_connection_origins().map(|(it, is_inbound)| (it, Some(is_inbound)));
             let own = sockets.chain(tracked).filter(|(it, _)| addresses.contains(it.local.ip()));
             origins

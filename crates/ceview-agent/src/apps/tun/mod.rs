@@ -9,6 +9,7 @@ mod firewall;
 mod ingress;
 mod interface;
 mod links;
+mod local_flows;
 mod nftables;
 mod packets;
 mod plan;

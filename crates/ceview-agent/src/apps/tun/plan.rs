@@ -69,6 +69,20 @@ impl Configuration {
         plan
     }
 
+    /// Keeps the retired `address` of `installed`, and the host routes on which it is the source.
+    pub fn keep_address(&mut self, address: Ipv4Addr, installed: &Self) {
+        self.addresses.insert(address);
+        for (&network, &target) in &installed.routes {
+            if target == (Target::Tunnel { source: address })
+                && network.prefix_len() == network.max_prefix_len()
+                && self.find_target(network.addr()).is_none()
+            {
+                self.routes.insert(network, target);
+                self.fallbacks.insert(network);
+            }
+        }
+    }
+
     /// Returns whether packets for `address` enter the interface.
     pub fn is_routed(&self, address: Ipv4Addr) -> bool {
         matches!(self.find_target(address), Some(Target::Tunnel { .. }))

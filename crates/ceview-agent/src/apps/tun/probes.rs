@@ -14,9 +14,11 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tun_rs::{AsyncDevice, VIRTIO_NET_HDR_LEN};
 
-use super::conntrack::{list_masqueraded_connections, list_published_connections};
+use super::conntrack::{
+    list_inbound_connections, list_masqueraded_connections, list_published_connections,
+};
 use super::routing::Routing;
-use super::sockets::{Connection, list_receiving_connections};
+use super::sockets::{Connection, list_open_connections};
 use crate::NodeHandle;
 
 /// The pause after each round. Later rounds repeat an ACK that was lost, or that came before the peer
@@ -75,8 +77,11 @@ async fn probe_connections(device: &AsyncDevice, routing: Routing) -> io::Result
 
 fn list_connections(routing: Routing) -> io::Result<Vec<(Connection, Probe)>> {
     let installed = routing.read_state()?.installed;
-    let sockets = list_receiving_connections()?.into_iter().chain(list_masqueraded_connections());
+    let sockets = list_open_connections()?.into_iter().chain(list_masqueraded_connections());
     let mut connections = BTreeMap::from_iter(sockets.map(|it| (it, Probe::SynAck)));
+    for connection in list_inbound_connections() {
+        connections.entry(connection).and_modify(|probe| *probe = Probe::Syn);
+    }
     connections.extend(list_published_connections().map(|it| (it, Probe::Syn)));
     connections.retain(|Connection { local, remote }, _| {
         installed.addresses.contains(local.ip())

@@ -37,16 +37,25 @@ pub struct Connection {
     pub remote: SocketAddrV4,
 }
 
-/// Lists the TCP connections on which data can still arrive.
-pub fn list_receiving_connections() -> io::Result<Vec<Connection>> {
-    let states = StateFlags::ESTABLISHED | StateFlags::FIN_WAIT1 | StateFlags::FIN_WAIT2;
+/// Lists the TCP connections on which either end can still send or receive data.
+pub fn list_open_connections() -> io::Result<Vec<Connection>> {
+    let local_close = StateFlags::FIN_WAIT1 | StateFlags::FIN_WAIT2 | StateFlags::CLOSING;
+    let remote_close = StateFlags::CLOSE_WAIT | StateFlags::LAST_ACK;
+    list_connections(TCP, StateFlags::ESTABLISHED | local_close | remote_close)
+}
+
+pub fn list_udp_connections() -> io::Result<Vec<Connection>> {
+    list_connections(UDP, StateFlags::ESTABLISHED)
+}
+
+fn list_connections(protocol: u8, states: StateFlags) -> io::Result<Vec<Connection>> {
     let to_connection = |(InetRequest { socket_id: id, .. }, _)| {
         Some(Connection {
             local: SocketAddrV4::new(to_ipv4(id.source_address)?, id.source_port),
             remote: SocketAddrV4::new(to_ipv4(id.destination_address)?, id.destination_port),
         })
     };
-    Ok(list_sockets(TCP, states)?.into_iter().filter_map(to_connection).collect())
+    Ok(list_sockets(protocol, states)?.into_iter().filter_map(to_connection).collect())
 }
 
 /// Aborts the connections whose `(local, remote)` addresses satisfy `is_dead`. Their programs would
