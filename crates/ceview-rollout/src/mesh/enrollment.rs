@@ -153,7 +153,7 @@ impl Mesh {
         let held = self.list_held_addresses().into_keys().map(Ipv4Net::from);
         let mut allocators = self.create_allocators(networks.into_iter().chain(held).collect());
         let staleness = StalenessCheck::new(&self.common.members, enrollments);
-        let mut draft = Draft::default();
+        let (mut draft, mut addresses) = (Draft::default(), BTreeSet::new());
         let mut enroll = |enrollment: &Enrollment| {
             if let Some(node_id) = self.rotations.keys().find_owner(&enrollment.keys.identity) {
                 return Ok(node_id);
@@ -167,12 +167,14 @@ impl Mesh {
             let node_id = self.claim_name(enrollment, &names, &mut allocators, observer)?;
             self.activate_node(node_id, enrollment, observer);
             draft.add_to_hash(&self.common.members[node_id].record);
+            addresses.extend(self.common.members[node_id].record.addresses.iter());
             Ok(node_id)
         };
         let results = enrollments.iter().map(&mut enroll).collect();
         if !draft.is_empty() {
             self.common.publish(draft, observer);
             self.prepeering.request(self.now());
+            self.announce_resolver_nodes(|address| addresses.contains(&address), observer);
         }
         results
     }

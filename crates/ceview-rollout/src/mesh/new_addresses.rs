@@ -1,5 +1,6 @@
 //! Chooses or validates the addresses of a new node, which has two during a renumber.
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
 use ceview_model::Addresses;
@@ -22,6 +23,9 @@ impl Mesh {
     /// range of a renumber also exclude what an abort would turn them into.
     pub(super) fn create_allocators(&self, mut excluded: Vec<Ipv4Net>) -> Allocators {
         excluded.extend(self.list_orphaned_addresses());
+        // A machine cannot tell a node from a real resolver with the same address (R27).
+        let resolvers = self.iter_all_resolvers().map(|(_, address)| Ipv4Net::from(address));
+        excluded.extend(BTreeSet::from_iter(resolvers));
         let renumber = self.renumber.as_ref().filter(|_| !self.common.version.precedes_version_5());
         let counterparts = excluded.iter().filter_map(|&it| renumber?.plan().find_old_network(it));
         let old = AddressAllocator::new(counterparts.chain(excluded.iter().copied()).collect());

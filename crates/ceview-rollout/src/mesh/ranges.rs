@@ -1,14 +1,20 @@
 //! Tells the nodes which ranges belong to the mesh, and releases retired ones (R27).
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use ceview_model::control::PeerTarget;
-use ceview_model::{Dependency, DependencyKind, NodeId};
+use ceview_model::{AddressReport, DependencyKind, NodeId};
 use ipnet::Ipv4Net;
 
 use crate::address_plan::overlaps;
 use crate::renumber::Renumber;
 use crate::{Mesh, Notice, Observer, Refusal, RetiredRange};
+
+fn iter_resolvers(report: &AddressReport) -> impl Iterator<Item = Ipv4Addr> {
+    let dependencies = report.interface.iter().flat_map(|interface| &interface.dependencies);
+    dependencies.filter(|it| it.kind == DependencyKind::Resolver).map(|it| it.network.addr())
+}
 
 impl Mesh {
     pub fn get_retired_ranges(&self) -> &[RetiredRange] {
@@ -75,6 +81,31 @@ impl Mesh {
         }
     }
 
+    /// Iterates over the resolvers that `node_id` has reported. Earlier state versions ignore them.
+    pub(super) fn iter_node_resolvers(&self, node_id: NodeId) -> impl Iterator<Item = Ipv4Addr> {
+        let report = self.address_reports.get(node_id).map(|(report, _)| report);
+        let report = report.filter(|_| !self.common.version.precedes_version_5());
+        report.into_iter().flat_map(iter_resolvers)
+    }
+
+    /// Like [`Self::iter_node_resolvers`], for every node with a kernel interface.
+    pub(super) fn iter_all_resolvers(&self) -> impl Iterator<Item = (NodeId, Ipv4Addr)> {
+        let reports = self.address_reports.iter_kernel_nodes();
+        let reports = reports.take_while(|_| !self.common.version.precedes_version_5());
+        reports.flat_map(|(node_id, report)| iter_resolvers(report).map(move |it| (node_id, it)))
+    }
+
+    /// Tells each node of its resolvers that pass `has_new_owner`, which it routes outside the tunnel.
+    pub(super) fn announce_resolver_nodes(
+        &self,
+        has_new_owner: impl Fn(Ipv4Addr) -> bool,
+        observer: &mut dyn Observer,
+    ) {
+        for (node_id, address) in self.iter_all_resolvers().filter(|it| has_new_owner(it.1)) {
+            observer.notify(node_id, Notice::ResolverIsNode(address));
+        }
+    }
+
     /// Tells `node_id` if the refused `target` is both its resolver and a node, for which its machine
     /// would otherwise send clear text.
     pub(super) fn identify_resolver(
@@ -84,11 +115,8 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) {
         let &PeerTarget::Address(address) = target else { return };
-        let resolver = Dependency { kind: DependencyKind::Resolver, network: address.into() };
-        let interface = self.address_reports.get_interface(node_id);
         let has_owner = |address| self.addresses.get_owner(address).is_some();
-        if !self.common.version.precedes_version_5()
-            && interface.is_some_and(|it| it.dependencies.contains(&resolver))
+        if self.iter_node_resolvers(node_id).any(|resolver| resolver == address)
             && (has_owner(address) || self.addresses.find_successor(address).is_some_and(has_owner))
         {
             observer.notify(node_id, Notice::ResolverIsNode(address));

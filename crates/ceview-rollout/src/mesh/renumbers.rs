@@ -94,6 +94,8 @@ impl Mesh {
         self.announce_ranges(observer);
         let accept = self.publish_target_addresses(draft, policies, observer);
         self.hold_listening_nodes();
+        let plan = self.get_open_renumber().plan();
+        self.announce_resolver_nodes(|address| plan.get_old(address).is_some(), observer);
         self.mark_started(id, accept);
         Ok(id)
     }

@@ -3,7 +3,6 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use ceview_model::control::PeerTarget;
 use ceview_model::*;
 use ceview_rollout::*;
 
@@ -312,19 +311,55 @@ fn a_new_node_gets_no_retired_address_that_an_interface_holds() {
     fleet.operate(import).unwrap();
 }
 
-/// A known issue: the node learns of the enrollment only from its next request, up to 60 s later.
-#[test]
-#[should_panic(expected = "server-1 still sends clear text")]
-fn node_is_told_when_its_resolver_enrolls() {
+const RESOLVER: Ipv4Addr = Ipv4Addr::new(10, 10, 0, 4);
+
+/// Returns a site whose next unused address is the resolver of server-1.
+fn create_site_with_resolver() -> Fleet {
     let mut fleet = Fleet::new_site();
-    let resolver = Ipv4Addr::new(10, 10, 0, 4);
-    let dependency = Dependency { kind: DependencyKind::Resolver, network: resolver.into() };
+    let dependency = Dependency { kind: DependencyKind::Resolver, network: RESOLVER.into() };
     report_interface(&mut fleet, &[], &[dependency]);
+    fleet
+}
+
+fn reserve_address(fleet: &mut Fleet, name: &str, address: Option<Ipv4Addr>) {
+    let identity = Identity { name: name.into(), tags: vec!["tag:dns".into()], user: None };
+    fleet.operate(Action::ImportInventory(vec![Reservation { identity, address }])).unwrap();
+}
+
+#[test]
+fn automatic_address_is_no_reported_resolver() {
+    for is_imported in [false, true] {
+        let mut fleet = create_site_with_resolver();
+        if is_imported {
+            reserve_address(&mut fleet, "dns-1", None);
+        }
+        fleet.enroll("dns-1").unwrap();
+        assert_eq!(fleet.get_record("dns-1").addresses.active(), Ipv4Addr::new(10, 10, 0, 5));
+    }
+}
+
+#[test]
+fn node_is_told_when_its_resolver_enrolls() {
+    let mut fleet = create_site_with_resolver();
+    reserve_address(&mut fleet, "dns-1", Some(RESOLVER));
     fleet.enroll("dns-1").unwrap();
-    assert!(fleet.get_record("dns-1").addresses.contains(resolver));
-    let notice = (fleet.get_id("server-1"), Notice::ResolverIsNode(resolver));
-    let is_notified = fleet.notices.contains(&notice);
-    fleet.report("server-1", Report::RequestPeering(PeerTarget::Address(resolver)));
-    assert!(fleet.notices.contains(&notice));
-    assert!(is_notified, "server-1 still sends clear text");
+    assert!(fleet.notices.contains(&(fleet.get_id("server-1"), Notice::ResolverIsNode(RESOLVER))));
+
+    // A node that was offline is told when it connects.
+    let view = fleet.get_view("server-1");
+    let hello = control::Hello { head: Some(view.head), ..control::Hello::default() };
+    let request = AdmissionRequest::new(hello, IdentityKey(view.local.keys.active().0));
+    let Admission::Accept(_, output) = request.admit(&fleet.mesh, crate::fleet::REPLICA) else {
+        panic!("server-1 is not accepted")
+    };
+    assert!(output.messages.contains(&control::ControllerMessage::ResolverIsNode(RESOLVER)));
+}
+
+#[test]
+fn node_is_told_when_another_moves_to_the_address_of_its_resolver() {
+    let mut fleet = create_site_with_resolver();
+    reserve_address(&mut fleet, "dns-1", Some(Ipv4Addr::new(10, 10, 0, 9)));
+    fleet.enroll("dns-1").unwrap();
+    fleet.submit(Action::Renumber(make_request("10.10.0.0/16", &[("dns-1", "10.10.0.4")])));
+    assert!(fleet.notices.contains(&(fleet.get_id("server-1"), Notice::ResolverIsNode(RESOLVER))));
 }

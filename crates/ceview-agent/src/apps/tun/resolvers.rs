@@ -519,6 +519,17 @@ mod tests {
         }
     }
 
+    /// A known issue: the resolver may be a real one, and the only way to find a controller.
+    #[test]
+    #[should_panic(expected = "a packet for the new node leaves by the uplink")]
+    fn resolver_that_enrolled_while_the_agent_was_down_gets_no_clear_text() {
+        let routes = [(RESOLVER.into(), Target::Underlay)].into();
+        let installed = Configuration { routes, ..Configuration::default() };
+        let scenario = Scenario { installed, events: &[IS_NODE], ..Scenario::default() };
+        let [is_exempt, ..] = list_exemptions(scenario);
+        assert!(!is_exempt, "a packet for the new node leaves by the uplink");
+    }
+
     /// A known issue: the resolver may be a real one that ignores probes, such as one that needs TLS.
     #[test]
     #[should_panic(expected = "a packet for a node can leave by the uplink")]
