@@ -26,6 +26,8 @@ pub enum Capability {
     RelayVersion2 = 28,
     /// Since 0.4.0: an agent obeys `ResyncRequired::are_keys_optional`.
     OptionalKeys = 29,
+    /// Since 0.4.0: applies `Operation::RemoveIdlePeer`.
+    IdleDrops = 33,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -45,6 +47,7 @@ impl Capabilities {
         .with(Capability::EarlyAcks)
         .with(Capability::LostEnrollments)
         .with(Capability::KeySteps)
+        .with(Capability::IdleDrops)
         .with(Capability::RelayVersion2)
         .with(Capability::OptionalKeys);
 

@@ -30,6 +30,9 @@ pub enum Operation {
     SetKeyRequest(Option<Generation>),
     /// The short form of a `SetKeys`. Only sessions produce it, for [`crate::Capability::KeySteps`].
     AdvanceKeys(NodeId, KeyStep),
+    /// A `RemovePeer` whose only cause is that both ends have reported the peering idle. It needs
+    /// [`crate::Capability::IdleDrops`].
+    RemoveIdlePeer(NodeId),
 }
 
 /// What one generation changes on one node. Like nodes share the allocation.
@@ -216,7 +219,7 @@ impl NodeView {
                 let keys = staged.unwrap_or_else(|| self.get_record(node_id).map(|it| it.keys));
                 let next_keys = match (operation, keys) {
                     (Operation::AddPeer(peer), _) => Some(peer.record.keys),
-                    (Operation::RemovePeer(_), _) => None,
+                    (Operation::RemovePeer(_) | Operation::RemoveIdlePeer(_), _) => None,
                     (_, None) => return Err(UpdateError::UnknownPeer { generation, node_id }),
                     (Operation::SetKeys(_, keys), _) => Some(**keys),
                     (Operation::AdvanceKeys(_, step), Some(keys)) => Some(
@@ -245,7 +248,9 @@ impl NodeView {
                 change.edited_services.insert_from(delta);
             }
             Operation::AddPeer(peer) => drop(self.peers.insert(peer.record.id, Peer::clone(peer))),
-            Operation::RemovePeer(node_id) => drop(self.peers.remove(node_id)),
+            Operation::RemovePeer(node_id) | Operation::RemoveIdlePeer(node_id) => {
+                drop(self.peers.remove(node_id))
+            }
             Operation::SetKeyRequest(request) => self.key_request = *request,
             Operation::SetIdentity(node_id, _)
             | Operation::SetAddresses(node_id, _)
@@ -266,6 +271,7 @@ impl Operation {
             Self::EditRules(_) | Self::SetKeyRequest(_) => None,
             Self::AddPeer(peer) => Some(peer.record.id),
             Self::RemovePeer(node_id)
+            | Self::RemoveIdlePeer(node_id)
             | Self::SetIdentity(node_id, _)
             | Self::SetAddresses(node_id, _)
             | Self::SetKeys(node_id, _)
@@ -307,6 +313,7 @@ impl Operation {
             Self::EditRules(_)
             | Self::AddPeer(_)
             | Self::RemovePeer(_)
+            | Self::RemoveIdlePeer(_)
             | Self::SetKeyRequest(_) => {}
         }
     }

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod control;
+mod deferral;
 mod idle;
 
 use std::collections::{HashMap, VecDeque};
@@ -17,6 +18,7 @@ use ceview_tunnel::{
 };
 use smol_str::SmolStr;
 
+use self::deferral::Deferral;
 use self::idle::IdlePeers;
 use crate::address_reporter::AddressReporter;
 use crate::link::ControlLink;
@@ -63,6 +65,8 @@ pub struct Node {
     is_uplink_ipv4: bool,
     idle_timeout: Option<Duration>,
     idle_peers: IdlePeers,
+    /// Belongs to the last connection.
+    deferral: Option<Box<Deferral>>,
     /// The last known addresses of each controller.
     controller_addresses: Vec<Vec<SocketAddr>>,
     second_address: Option<IpAddr>,
@@ -104,6 +108,7 @@ impl Node {
             is_forwarding: false,
             idle_timeout: None,
             idle_peers: IdlePeers::default(),
+            deferral: None,
             controller_addresses: Vec::new(),
             second_address: None,
             proxy_offer: None,

@@ -153,17 +153,18 @@ impl Peerings {
         Some(created)
     }
 
-    /// Drops a peering in `draft`, which becomes `generation`.
+    /// Drops a peering in `draft`, which becomes `generation`. `build_removal` takes the peer's ID.
     pub fn draft_drop(
         &mut self,
         draft: &mut Draft,
         first: NodeId,
         second: NodeId,
         generation: Generation,
+        build_removal: fn(NodeId) -> Operation,
     ) {
         for (node_id, peer) in [(first, second), (second, first)] {
             self.get_end_mut(node_id, peer).is_dropped = true;
-            draft.send(node_id, Operation::RemovePeer(peer));
+            draft.send(node_id, build_removal(peer));
         }
         Arc::make_mut(&mut self.dropped).insert(sort_pair(first, second), generation);
     }

@@ -242,6 +242,7 @@ pub(crate) fn estimate_delta_bytes(delta: &[Operation], has_key_steps: bool) -> 
         Operation::SetKeys(..)
         | Operation::AdvanceKeys(..)
         | Operation::RemovePeer(_)
+        | Operation::RemoveIdlePeer(_)
         | Operation::SetCutOff(..)
         | Operation::SetKeyRequest(_) => 5,
     };

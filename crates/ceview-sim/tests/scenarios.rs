@@ -307,6 +307,71 @@ fn connection_on_a_retired_address_survives_an_idle_drop() -> Result<()> {
     simulation.converge(SECOND)
 }
 
+/// Returns a mesh that has just committed the idle drop of the scanner's peering, which is in use.
+fn commit_idle_drop() -> Result<Simulation> {
+    let mut simulation = start_mesh()?;
+    simulation.run_for(20 * SECOND)?;
+    let generation = simulation.mesh().head().generation;
+    simulation.idle_peering(SCANNER, SERVER, None);
+    for slot in [SCANNER, SERVER] {
+        simulation.machines[slot].downlink_blocked_until_ms = u64::MAX;
+    }
+    simulation.run_until(SECOND, |it| it.mesh().head().generation > generation)?;
+    for slot in [SCANNER, SERVER] {
+        simulation.machines[slot].downlink_blocked_until_ms = simulation.now_ms();
+    }
+    Ok(simulation)
+}
+
+#[test]
+fn connection_on_a_peering_that_was_dropped_as_idle_needs_no_controller() -> Result<()> {
+    for is_drop_received in [true, false] {
+        let mut simulation = commit_idle_drop()?;
+        // The scanner returns first, so the server's backlog also has the new peering.
+        for (slot, outage_ms) in [(SCANNER, 60_000), (SERVER, 120_000)] {
+            let until_ms = simulation.now_ms() + outage_ms;
+            match is_drop_received {
+                true => simulation.machines[slot].uplink_blocked_until_ms = until_ms,
+                false => simulation.machines[slot].block_control(until_ms),
+            }
+        }
+        for _ in 0..180 {
+            simulation.run_for(SECOND)?;
+            SCANNER_FLOWS.into_iter().for_each(|index| assert_has_no_gap(&simulation, index));
+        }
+        simulation.converge(MINUTE)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn changes_behind_a_deferred_idle_drop_take_effect() -> Result<()> {
+    let deny_all = Operation::ChangeRules(RuleChange::from_grants([]));
+    for (operation, is_allowed) in
+        [(Operation::Revoke(SCANNER), false), (deny_all, false), (Operation::Rotate(None), true)]
+    {
+        let mut simulation = commit_idle_drop()?;
+        for slot in [SCANNER, SERVER] {
+            simulation.machines[slot].uplink_blocked_until_ms = simulation.now_ms() + 1000;
+        }
+        let id = submit(&mut simulation, operation, None)?;
+        wait_for_state(&mut simulation, id, ChangeState::Complete, 10 * SECOND)?;
+        let completed_ms = simulation.now_ms();
+        simulation.run_for(5 * SECOND)?;
+        assert_eq!(simulation.flows[0].last_delivered_ms > Some(completed_ms), is_allowed);
+    }
+    Ok(())
+}
+
+#[test]
+fn revocation_of_a_peer_that_was_reported_idle_is_not_deferred() -> Result<()> {
+    let mut simulation = commit_idle_drop()?;
+    simulation.converge(MINUTE)?;
+    simulation.machines[SERVER].uplink_blocked_until_ms = u64::MAX;
+    submit(&mut simulation, Operation::Revoke(SCANNER), None)?;
+    simulation.run_until(SECOND, |it| it.machines[SERVER].get_view().unwrap().peers.len() == 1)
+}
+
 #[test]
 fn node_with_an_old_disk_and_an_earlier_clock_reconnects() -> Result<()> {
     let mut simulation = start_mesh()?;

@@ -86,6 +86,7 @@ impl Node {
         prove: impl FnMut(&KeyPair) -> IdentityProof,
     ) -> NodeMessage {
         self.link.open_connection(info, now.instant);
+        self.deferral = None;
         if self.link.get_proxy().is_none() {
             self.is_uplink_ipv4 = info.remote.is_ipv4();
         }
@@ -185,6 +186,7 @@ impl Node {
         self.update_forwarding(now, output);
         let was_established = self.client.is_established();
         let previous_cluster = Arc::as_ptr(self.client.cluster());
+        let (message, released_messages) = self.defer_idle_drops(message, now.instant);
         let is_unconfirmed = |address| self.client.is_controller_unconfirmed(address);
         let result = match message {
             // Only a mesh that knows the node's key sends it `Revoked` or `Duplicate`.
@@ -215,6 +217,11 @@ impl Node {
         if self.client.is_established() && !was_established {
             self.repeat_reports(now);
         }
+        for message in released_messages {
+            if let Ok(Some(event)) = self.client.handle_message(message) {
+                self.handle_client_event(&event, now, output);
+            }
+        }
         self.run_unchecked(now, output, DataPlane::record_controller_message);
         self.reconcile(now, output);
         if self.client.needs_reconnect() {
@@ -229,7 +236,8 @@ impl Node {
         now: Now,
         prove: impl FnMut(&KeyPair) -> IdentityProof,
     ) -> Option<NodeMessage> {
-        self.link.set_ack_pending(self.client.is_ack_pending(), now.instant);
+        let is_ack_pending = self.client.is_ack_pending() || self.deferral.is_some();
+        self.link.set_ack_pending(is_ack_pending, now.instant);
         let message =
             self.poll_address_report(now).or_else(|| self.client.poll_message(now.boot_ms, prove));
         let message = message.or_else(|| {

@@ -170,7 +170,13 @@ mod tests {
         for ((first, second), &byte) in pairs.zip(bytes).filter(|it| *it.1 < threshold) {
             peerings.add(first, second, Generation(1));
             if byte % 8 == 0 {
-                peerings.draft_drop(&mut Draft::default(), first, second, Generation(2));
+                peerings.draft_drop(
+                    &mut Draft::default(),
+                    first,
+                    second,
+                    Generation(2),
+                    Operation::RemovePeer,
+                );
             }
         }
         peerings

@@ -105,7 +105,7 @@ impl Mesh {
 
     pub(super) fn drop_peering(&mut self, draft: &mut Draft, first: NodeId, second: NodeId) {
         let generation = self.common.generations.get_next_generation();
-        self.common.peerings.draft_drop(draft, first, second, generation);
+        self.common.peerings.draft_drop(draft, first, second, generation, Operation::RemovePeer);
     }
 
     /// Drops the peering once both ends have reported it idle, unless it is kept ahead of use.
@@ -117,7 +117,12 @@ impl Mesh {
             return;
         }
         if self.common.peerings.get(peer)[&node_id].is_idle {
-            self.drop_peering(draft, node_id, peer);
+            let build_removal = match self.common.version.precedes_version_5() {
+                true => Operation::RemovePeer,
+                false => Operation::RemoveIdlePeer,
+            };
+            let generation = self.common.generations.get_next_generation();
+            self.common.peerings.draft_drop(draft, node_id, peer, generation, build_removal);
         } else {
             self.common.peerings.mark_idle(node_id, peer);
         }

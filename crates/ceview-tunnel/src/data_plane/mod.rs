@@ -285,6 +285,11 @@ impl DataPlane {
         unused.filter(|&(_, idle_at)| idle_at <= now).map(|(peer_id, _)| peer_id).collect()
     }
 
+    /// Returns whether `peer_id` has a session, a flow or a waiting packet.
+    pub fn is_peer_in_use(&self, peer_id: NodeId) -> bool {
+        self.peers.contains_key(&peer_id)
+    }
+
     /// Returns the peer that owns `address` now.
     pub fn find_peer(&self, address: Ipv4Addr) -> Option<NodeId> {
         self.directory.find_by_address(address)

@@ -1,8 +1,8 @@
 //! Keeps the flows of a dropped peering while the node asks for that peering again (P3).
 //!
-//! A flow can open after both ends have reported the peering idle, and before they apply its drop.
-//! A node cannot tell that drop from a revocation, so the controllers' answer decides. Nothing
-//! passes in the meantime.
+//! A snapshot can lack a peering that is in use, because a restore has lost it or it was dropped as
+//! idle. A node cannot tell that from a revocation, so the controllers' answer decides. Nothing
+//! passes in the meantime. The same holds for any idle drop before mesh state version 5.
 //!
 //! The node asks by address and then by name, because a restore can undo a renumber or a rename.
 

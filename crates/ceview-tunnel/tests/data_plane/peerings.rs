@@ -182,17 +182,6 @@ fn connection_on_a_peering_that_was_dropped_as_idle_outlasts_an_outage_of_the_co
     assert_passes(&mut network, 1, &build_server_segment());
 }
 
-/// A known issue: nothing passes until a controller has granted the peering again.
-#[test]
-#[should_panic(expected = "the connection waits for a controller")]
-fn connection_on_a_peering_that_was_dropped_as_idle_needs_no_controller() {
-    let mut network = drop_peering_in_use();
-    network[1].data_plane.extend_suspension(NodeId(0));
-    network.send(1, &build_server_segment());
-    network.run_for(seconds(2));
-    assert!(!network[0].inbox.is_empty(), "the connection waits for a controller");
-}
-
 #[test]
 fn suspended_connection_obeys_a_rule_change() {
     let mut network = drop_peering_in_use();
