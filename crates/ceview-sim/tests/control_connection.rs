@@ -311,7 +311,12 @@ fn a_proxy_cannot_delay_the_return_of_a_peering_that_is_in_use() -> Result<()> {
         ProxyFault { closes_after_ms: Some(0), handshake_delay_ms: 1900, ..ProxyFault::default() },
     ];
     for (fault, is_metered) in faults.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let mut simulation = start_mesh(4, |machine| machine.is_metered = is_metered)?;
+        let mut simulation = start_mesh(4, |machine| {
+            machine.is_metered = is_metered;
+            // Only an unmarked drop, as before mesh state version 5, suspends flows.
+            machine.capabilities =
+                machine.capabilities.without(ceview_model::Capability::IdleDrops);
+        })?;
         enable_proxies(&mut simulation)?;
         simulation.flows.push(Flow::new(1, 2, 1));
         enforce_rule_change(&mut simulation, SECOND)?;

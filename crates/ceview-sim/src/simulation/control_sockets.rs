@@ -173,7 +173,10 @@ impl ControlSockets {
                         dial.round_trip_ms.max(path_round_trip_ms),
                     ),
                 };
-                let hello = node.handle_connect(info, machine.get_now(), create_proof);
+                let mut hello = node.handle_connect(info, machine.get_now(), create_proof);
+                if let ceview_model::control::NodeMessage::Hello(hello) = &mut hello {
+                    hello.release.capabilities = machine.capabilities;
+                }
                 stream.borrow_mut().to_controller.send_message(environment, &hello);
                 self.replica_index = matches!(target, Target::Replica(_)).then_some(index);
                 self.replica_epoch = replica.mesh.head().epoch;

@@ -48,6 +48,8 @@ pub struct Machine {
     pub is_hostile: bool,
     /// Takes effect when the process starts.
     pub is_metered: bool,
+    /// What the node announces in each `Hello`.
+    pub capabilities: ceview_model::Capabilities,
     pub attachment: Attachment,
     pub dial_count: u64,
     pub warning_count: u64,
@@ -99,6 +101,7 @@ impl Machine {
             replica_blocked_until_ms: Default::default(),
             is_hostile: false,
             is_metered: false,
+            capabilities: ceview_model::Capabilities::SUPPORTED,
             attachment: Attachment::default(),
             dial_count: 0,
             warning_count: 0,
