@@ -344,6 +344,31 @@ fn abort_stream(stream: TcpStream) {
     socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).unwrap();
 }
 
+/// Linux aborts a socket without an owner after about 5.5 min of a closed window.
+#[test]
+fn agent_keeps_its_socket_until_a_half_closed_reader_has_the_stream() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let (mut client, mut server) = mesh.connect_to_service();
+    client.shutdown(Shutdown::Write).unwrap();
+    let response = generate_bytes(500_000);
+    server.write_all(&response).unwrap();
+    server.shutdown(Shutdown::Write).unwrap();
+    let ends = [mesh.socks, client.local_addr().unwrap()].map(|it| format!(":{:04X}", it.port()));
+    let find_last_ack_inode = || {
+        std::fs::read_to_string("/proc/net/tcp").unwrap().lines().find_map(|line| {
+            let fields = Vec::from_iter(line.split_whitespace());
+            (fields[1].ends_with(&ends[0]) && fields[2].ends_with(&ends[1]) && fields[3] == "09")
+                .then(|| fields[9].to_owned())
+        })
+    };
+    wait_until(find_last_ack_inode, Option::is_some);
+    std::thread::sleep(Duration::from_secs(1));
+    assert_ne!(wait_until(find_last_ack_inode, Option::is_some).unwrap(), "0", "an orphan");
+    let mut received = Vec::new();
+    client.read_to_end(&mut received).unwrap();
+    assert!(received == response);
+}
+
 #[test]
 fn killed_agent_resets_a_service_connection_that_it_has_not_seen_open() {
     let mesh = Mesh::start(&["tcp:80"]);

@@ -61,6 +61,9 @@ pub(super) async fn splice_streams(
         return Err(error);
     }
     mesh.is_complete = true;
+    drop(mesh);
+    // Linux aborts a closed socket whose reader pauses for some minutes.
+    local.wait_until_delivered().await;
     local.close()
 }
 
