@@ -7,7 +7,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
 use ceview_tunnel::{OriginLog, OriginWrite};
 use futures::future::BoxFuture;
@@ -29,11 +29,16 @@ enum WriteState {
 pub struct OriginFile {
     path: PathBuf,
     state: WriteState,
+    written_at: Option<Instant>,
 }
 
 impl OriginFile {
     pub fn new(data_directory: &Path, node_name: &str) -> Self {
-        Self { path: data_directory.join(format!("{node_name}.flows")), state: WriteState::Idle }
+        Self {
+            path: data_directory.join(format!("{node_name}.flows")),
+            state: WriteState::Idle,
+            written_at: None,
+        }
     }
 
     /// Returns the log, and the time since its last write. Fails for a file that is not writable,
@@ -54,11 +59,15 @@ impl OriginFile {
     }
 
     /// Stores the changes of `log`, one write at a time.
-    pub fn poll_writes(&mut self, context: &mut Context<'_>, log: &mut OriginLog) {
+    pub fn poll_writes(&mut self, context: &mut Context<'_>, log: &mut OriginLog, now: Instant) {
         loop {
             self.state = match &mut self.state {
                 WriteState::Idle => {
-                    let Some(write) = log.take_write() else { return };
+                    let is_touch_due = log.has_datagram_flows
+                        && self.written_at.is_some_and(|it| now >= it + OriginLog::TOUCH_INTERVAL);
+                    let touch = is_touch_due.then(|| OriginWrite::Append(Vec::new()));
+                    let Some(write) = log.take_write().or(touch) else { return };
+                    self.written_at = Some(now);
                     let path = self.path.clone();
                     WriteState::Writing(Box::pin(async {
                         spawn_blocking(move || write_or_remove(&path, write)).await??;
@@ -89,6 +98,9 @@ impl OriginFile {
 fn write_or_remove(path: &Path, write: OriginWrite) -> io::Result<()> {
     let temporary_path = path.with_extension("flows-new");
     let result = match write {
+        OriginWrite::Append(bytes) if bytes.is_empty() => {
+            File::open(path).and_then(|file| file.set_modified(SystemTime::now()))
+        }
         OriginWrite::Append(bytes) => {
             File::options().append(true).open(path).and_then(|mut file| file.write_all(&bytes))
         }
@@ -107,13 +119,35 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn steady_flow_renews_the_time_of_the_log() {
+        for has_datagram_flows in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut file = OriginFile::new(directory.path(), "node");
+            let (mut log, start) = (OriginLog::new(Default::default()), Instant::now());
+            log.has_datagram_flows = has_datagram_flows;
+            for now in [start, start + OriginLog::TOUCH_INTERVAL] {
+                std::future::poll_fn(|context| {
+                    file.poll_writes(context, &mut log, now);
+                    if file.is_writing() { Poll::Pending } else { Poll::Ready(()) }
+                })
+                .await;
+                if now == start {
+                    File::open(&file.path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+                }
+            }
+            let (_, age) = file.read_log().await.unwrap();
+            assert_eq!(age < OriginLog::TOUCH_INTERVAL, has_datagram_flows, "age={age:?}");
+        }
+    }
+
+    #[tokio::test]
     async fn failed_write_leaves_no_incomplete_log() {
         let directory = tempfile::tempdir().unwrap();
         let file = OriginFile::new(directory.path(), "node");
         write_or_remove(&file.path, OriginWrite::Replace(vec![1])).unwrap();
         write_or_remove(&file.path, OriginWrite::Append(vec![2])).unwrap();
         let hour = Duration::from_secs(3600);
-        File::open(&file.path).unwrap().set_modified(std::time::SystemTime::now() - hour).unwrap();
+        File::open(&file.path).unwrap().set_modified(SystemTime::now() - hour).unwrap();
         let (bytes, age) = file.read_log().await.unwrap();
         assert!(bytes == [1, 2] && age >= hour, "bytes={bytes:?} age={age:?}");
         fs::create_dir(directory.path().join("node.flows-new")).unwrap();

@@ -243,7 +243,11 @@ impl NodeTask {
         let state_timestamp = self.node.client().get_handshake_unix_ms();
         if let Some((file, origins)) = self.origin_file.as_mut().zip(self.node.get_origins_mut()) {
             origins.log.state_timestamp = state_timestamp;
-            file.poll_writes(&mut self.wakers.get_context(Source::Store), &mut origins.log);
+            file.poll_writes(
+                &mut self.wakers.get_context(Source::Store),
+                &mut origins.log,
+                turn.now.instant,
+            );
         }
         if let Some(deadline) = self.shutdown_deadline {
             let is_complete = self.node.client().is_shutdown_complete()

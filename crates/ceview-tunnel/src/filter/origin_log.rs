@@ -89,6 +89,8 @@ pub struct OriginLog {
     is_complete: bool,
     /// The run ends cleanly. A crash can lose the newest records.
     is_closed: bool,
+    /// This run has recorded a datagram flow.
+    pub has_datagram_flows: bool,
     /// A value in the node's stored state that every run changes. It shows whether another run, as of
     /// release 0.3.0, came after the one that closed the log.
     pub state_timestamp: u64,
@@ -109,12 +111,17 @@ pub struct OriginLog {
 }
 
 impl OriginLog {
-    pub(super) fn new(hasher: FixedState) -> Self {
+    /// While [`Self::has_datagram_flows`], the driver renews the stored log's time this often. That
+    /// time then also tells when a run crashed.
+    pub const TOUCH_INTERVAL: Duration = Duration::from_secs(60);
+
+    pub fn new(hasher: FixedState) -> Self {
         Self {
             current: HashMap::with_hasher(hasher.clone()),
             previous: HashMap::with_hasher(hasher),
             is_complete: true,
             is_closed: false,
+            has_datagram_flows: false,
             state_timestamp: 0,
             inherited_expire_at: None,
             wall_clock: None,
@@ -155,6 +162,7 @@ impl OriginLog {
     /// `unix_time`. The flows that it had only inherited keep their earlier time.
     pub fn set_stored_age(&mut self, age: Duration, now: Instant, unix_time: Duration) {
         self.wall_clock = Some((now, unix_time));
+        let age = if self.is_complete { age } else { age.saturating_sub(Self::TOUCH_INTERVAL) };
         let stored_unix_s = unix_time.saturating_sub(age).as_secs() as u32;
         for record in self.current.values_mut().chain(self.previous.values_mut()) {
             // A later time means that the wall clock has stepped back.
@@ -248,6 +256,7 @@ impl OriginLog {
         now: Instant,
     ) {
         let state = if ports.protocol == TCP { FlowState::Ended } else { FlowState::Open };
+        self.has_datagram_flows |= state == FlowState::Open;
         self.insert_record(FlowKey::new(peer, ports), Record { origin, state });
         if self.current.len() > self.max_current_count {
             self.rotation_at.get_or_insert(now);
