@@ -488,6 +488,7 @@ impl Node {
                 plane.set_forwarding(context, is_forwarding);
                 if has_restarted {
                     plane.get_origins_mut().record_restart(now.instant);
+                    plane.inherit_connections(context);
                     plane.reconnect_peers(context.view);
                 }
             });

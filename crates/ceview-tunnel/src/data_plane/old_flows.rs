@@ -6,9 +6,9 @@ use std::time::Instant;
 
 use ceview_model::{FlowSummary, NodeId, NodeView};
 
-use super::DataPlane;
 use super::usage::MAX_ENTRIES_PER_CALL;
-use crate::filter::AddressPair;
+use super::{Context, DataPlane, PeerState};
+use crate::filter::{AddressPair, FilterContext};
 
 /// One pass over the peers that the data plane had at its start. A step of a renumber outdates it.
 pub struct OldFlowScan {
@@ -17,6 +17,22 @@ pub struct OldFlowScan {
 }
 
 impl DataPlane {
+    /// Gives each inherited connection an entry, so that it holds its addresses before it has had a
+    /// segment. Call it once, when a restarted node starts to forward.
+    pub fn inherit_connections(&mut self, context: &mut Context<'_>) {
+        let (view, now) = (context.view, context.now);
+        for (local, remote) in Vec::from_iter(self.origins.inherited.keys().copied()) {
+            let owner = self.directory.find_by_address(*remote.ip());
+            let Some(peer) = owner.and_then(|peer_id| view.get_record(peer_id)) else { continue };
+            let state = self.peers.entry(peer.id).or_insert_with(|| PeerState::new(&self.shared));
+            let (rule_version, origins) = (&self.rule_version, &self.origins);
+            let filter_context = FilterContext { view, peer, rule_version, origins, now };
+            state.filter.inherit_connection(&filter_context, local, remote);
+            state.filter.update_origin_log(&mut self.origins.log, peer.id, now);
+            self.poll_peer(context, peer.id);
+        }
+    }
+
     pub fn start_old_flow_scan(&self) -> OldFlowScan {
         let suspended = self.suspensions.iter_filters().map(|(peer_id, _)| peer_id);
         let mut remaining = Vec::from_iter(self.peers.keys().copied().chain(suspended));

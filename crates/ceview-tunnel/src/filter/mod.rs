@@ -10,7 +10,8 @@ mod table;
 mod translation;
 mod version;
 
-use std::time::Instant;
+use std::net::SocketAddrV4;
+use std::time::{Duration, Instant};
 
 use ceview_model::control::OldAddressUse;
 use ceview_model::{FlowSummary, NodeId, NodeRecord, NodeView, TCP, UDP};
@@ -34,6 +35,8 @@ use crate::{Event, FlowRefusal, Output, RefusalReason};
 /// Each peer gets an equal share of this many entries, within `FLOW_LIMIT_RANGE`.
 const NODE_FLOW_BUDGET: usize = 1 << 24;
 const FLOW_LIMIT_RANGE: (usize, usize) = (1024, 65_536);
+/// For an inherited connection until its first segment. The agent probes 480,000 in this time.
+const INHERITED_TIMEOUT: Duration = Duration::from_secs(20 * 60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -110,6 +113,11 @@ impl FilterContext<'_> {
         let recorded = self.origins.log.find_origin(self.peer.id, ports);
         let origins = self.origins.list_origins(ports.to_ends(addresses), recorded);
         origins.iter().copied().find(|&origin| self.allows(origin, ports)).unwrap_or(origins[0])
+    }
+
+    fn get_flow_limit(&self) -> usize {
+        let (min_limit, max_limit) = FLOW_LIMIT_RANGE;
+        (NODE_FLOW_BUDGET / self.view.peers.len().max(1)).clamp(min_limit, max_limit)
     }
 
     fn get_addresses(&self) -> TunnelAddresses {
@@ -529,15 +537,33 @@ impl Filter {
             let old_use = OldAddressUse { peer: peer.id, protocol, port };
             output.events.push(Event::OldAddressUsed(old_use));
         }
-        let (min_limit, max_limit) = FLOW_LIMIT_RANGE;
-        let share = NODE_FLOW_BUDGET / context.view.peers.len().max(1);
         let is_replaced = |other: &Flow| {
             other.addresses.wire == addresses.wire
                 && (ports.protocol == TCP || other.addresses.application.remote == input.remote)
         };
-        let max_flow_count = share.clamp(min_limit, max_limit);
-        self.flows.insert(ports, flow, is_replaced, max_flow_count, context.now);
+        self.flows.insert(ports, flow, is_replaced, context.get_flow_limit(), context.now);
         Ok(addresses)
+    }
+
+    /// Adds an entry for the machine's TCP connection between `local` and `remote`, which is older
+    /// than the data plane, if its first segment would get one.
+    pub fn inherit_connection(
+        &mut self,
+        context: &FilterContext<'_>,
+        local: SocketAddrV4,
+        remote: SocketAddrV4,
+    ) {
+        let ports = Direction::Outbound.build_ports(TCP, local.port().into(), remote.port().into());
+        let input = AddressPair { local: *local.ip(), remote: *remote.ip() };
+        let origin = context.find_origin(ports, input);
+        if let Ok(addresses) = self.select_addresses(context, Direction::Outbound, ports, input)
+            && context.allows(origin, ports)
+        {
+            let mut flow = Flow::new(context, origin, addresses);
+            flow.expires_at = context.now + INHERITED_TIMEOUT;
+            self.flows.insert(ports, flow, |_| false, context.get_flow_limit(), context.now);
+            self.new_origin = Some((ports, origin));
+        }
     }
 }
 

@@ -175,6 +175,47 @@ fn a_connection_to_the_own_address_is_reported_and_survives_a_renumber_and_a_res
 }
 
 #[test]
+#[ignore = "needs root and iproute2"]
+fn connections_survive_a_retirement_that_precedes_their_probes() {
+    let (testbed, client, mut server) = start_pair();
+    testbed.run_json("settings set drain=500ms");
+    let listener = server.namespace.run(|| TcpListener::bind("0.0.0.0:1883")).unwrap();
+    let subscribe = |_| (connect_tcp(([10, 10, 0, 2], 1883)), listener.accept().unwrap().0);
+    // The probes that follow the client's start would restore the server's flows.
+    std::thread::sleep(PROBE_DURATION);
+    let subscriptions = client.namespace.run(|| Vec::from_iter((0..480).map(subscribe)));
+    server.agent.kill();
+    let id = testbed.run_json("renumber 100.64.0.0/10 --wait saved")["id"].clone();
+    server.namespace.run(|| server.agent.restart());
+    testbed.run_json(&format!("change wait {id}"));
+    for (stream, mut accepted) in subscriptions {
+        accepted.write_all(b"1").unwrap();
+        assert_eq!(read_array(&stream).unwrap(), *b"1");
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn datagrams_of_a_container_leave_a_deleted_source_address() {
+    let (testbed, mut client, server) = start_pair();
+    let container = add_container(&client);
+    let sender = container.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+    let receiver = server.namespace.run(|| UdpSocket::bind("0.0.0.0:514")).unwrap();
+    receiver.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    let wait_for_source = |expected: &str| {
+        let send_datagram = || {
+            sender.send_to(b"log line", "10.10.0.2:514").unwrap();
+            receiver.recv_from(&mut [0; 16]).ok().map(|(_, source)| source.ip().to_string())
+        };
+        wait_until(send_datagram, |source| source.as_deref() == Some(expected));
+    };
+    wait_for_source("10.10.0.1");
+    testbed.run_json("renumber --node client=10.10.9.1 --wait complete");
+    client.namespace.run(|| client.agent.restart());
+    wait_for_source("10.10.9.1");
+}
+
+#[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn a_connection_fails_after_a_cut_off() {
     for is_renumbered in [false, true] {

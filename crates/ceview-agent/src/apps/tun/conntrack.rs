@@ -1,6 +1,8 @@
-//! Reads the kernel's connection tracking table.
+//! Reads the kernel's connection tracking table, and deletes its obsolete translations.
 
-use std::net::{IpAddr, SocketAddrV4};
+use std::collections::BTreeSet;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 
 use netlink_packet_core::DefaultNla;
 use netlink_packet_netfilter::conntrack::{
@@ -12,7 +14,7 @@ use netlink_packet_netfilter::{
 };
 use netlink_sys::protocols::NETLINK_NETFILTER;
 
-use super::netlink::dump_objects;
+use super::netlink::{dump_objects, ignore_absence, send_request};
 use super::sockets::Connection;
 
 const CTA_STATUS_MASK: u16 = 26;
@@ -52,15 +54,38 @@ pub fn list_connection_origins() -> impl Iterator<Item = (Connection, bool)> {
     entries.flat_map(|entry| [(entry.inbound, true), (entry.outbound, false)])
 }
 
-/// Lists the entries that have `status`. A kernel without conntrack has none.
+/// Deletes the entries that translate a source to one of `addresses`. Each datagram of a container
+/// would otherwise renew its entry, and keep a source that the interface no longer has.
+pub fn delete_source_translations(addresses: &BTreeSet<Ipv4Addr>) -> io::Result<()> {
+    let is_obsolete = |attribute: &ConntrackAttribute| {
+        let ConntrackAttribute::CtaTupleReply(tuple) = attribute else { return false };
+        let [Tuple::Ip(ends), ..] = &tuple[..] else { return false };
+        matches!(&ends[..], [_, IPTuple::DestinationAddress(IpAddr::V4(it))] if addresses.contains(it))
+    };
+    for mut entry in dump_entries(Status::SrcNat).filter(|it| it.iter().any(is_obsolete)) {
+        entry.retain(|attribute| matches!(attribute, ConntrackAttribute::CtaTupleReply(_)));
+        let request = build_request(ConntrackMessage::Delete(entry));
+        ignore_absence(send_request(NETLINK_NETFILTER, request, 0))?;
+    }
+    Ok(())
+}
+
+fn build_request(message: ConntrackMessage) -> NetfilterMessage {
+    NetfilterMessage::new(NetfilterHeader::new(NetfilterProtoFamily::IPv4, 0, 0), message)
+}
+
 fn list_entries(status: Status) -> impl Iterator<Item = Entry> {
+    dump_entries(status).filter_map(|entry| parse_entry(&entry))
+}
+
+/// Lists the entries that have `status`. A kernel without conntrack has none.
+fn dump_entries(status: Status) -> impl Iterator<Item = Vec<ConntrackAttribute>> {
     let mask = DefaultNla::new(CTA_STATUS_MASK, status.bits().to_be_bytes().into());
     let filter = vec![ConntrackAttribute::CtaStatus(status), ConntrackAttribute::Other(mask)];
-    let header = NetfilterHeader::new(NetfilterProtoFamily::IPv4, 0, 0);
-    let request = NetfilterMessage::new(header, ConntrackMessage::Get(filter));
+    let request = build_request(ConntrackMessage::Get(filter));
     let entries = dump_objects::<NetfilterMessage>(NETLINK_NETFILTER, request).unwrap_or_default();
     entries.into_iter().filter_map(|message| match message.inner {
-        NetfilterMessageInner::Conntrack(ConntrackMessage::New(entry)) => parse_entry(&entry),
+        NetfilterMessageInner::Conntrack(ConntrackMessage::New(entry)) => Some(entry),
         _ => None,
     })
 }

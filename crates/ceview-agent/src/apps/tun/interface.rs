@@ -17,7 +17,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::collisions::Collisions;
 use super::conntrack::{
-    list_connection_origins, list_masqueraded_connections, list_published_connections,
+    delete_source_translations, list_connection_origins, list_masqueraded_connections,
+    list_published_connections,
 };
 use super::firewall::Firewall;
 use super::ingress::IngressFilter;
@@ -226,6 +227,18 @@ impl Interface {
             abort_or_warn(|local, remote| {
                 is_usable(&installed, local, remote) && !is_usable(&expected, local, remote)
             });
+        }
+        let deleted = &installed.addresses - &expected.addresses;
+        // An uplink can have the same address.
+        let deleted = BTreeSet::from_iter(deleted.into_iter().filter(|&it| {
+            !self
+                .dependencies
+                .contains(&Dependency { kind: DependencyKind::Endpoint, network: it.into() })
+        }));
+        if !deleted.is_empty()
+            && let Err(error) = delete_source_translations(&deleted)
+        {
+            tracing::warn!(%error, "cannot delete the conntrack entries of a removed address");
         }
         self.installed = Some(expected);
         Ok(())
