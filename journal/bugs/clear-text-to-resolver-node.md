@@ -40,11 +40,17 @@ A third tester found that the 5 s also applied to a node in a new range, which l
 **What remains.** An outage of a real resolver voids its answer too. A related node with that address then becomes a peer, and the machine
 loses the resolver (`real_resolver_survives_its_outage`, expected to fail). Release 0.3.0 kept it, and sent clear text instead. Letting a
 later answer displace a peer would let any LAN divert that peer's traffic. Every fix here traded one case for another, because two hosts have
-one address: the cause would go only if automatic addresses avoided reported resolvers.
+one address.
 
-A resolver that enrolls after a controller has said that it is no node stays outside the tunnel until the next request, up
-to 60 s later (`node_is_told_when_its_resolver_enrolls`, expected to fail). No fix was built: it needs an index from resolvers to
-their reporters in the replicated state, or each enrollment would scan every report.
+**Sixth fix.** Under state version 5, an enrollment or import now skips every resolver that a node has reported. A node is also told at once
+when another gets such an address by a reservation or a renumber, and at each connection; that took up to 60 s.
+`automatic_address_is_no_reported_resolver`, `node_is_told_when_its_resolver_enrolls` and
+`node_is_told_when_another_moves_to_the_address_of_its_resolver` failed before. Each entry with enrollments visits every `--tun` node's report twice.
+
+That does not remove the cause. A machine can join a network whose resolver has an address that is already assigned, and a renumber keeps host
+offsets. A model tester showed that one lost probe in such a renumber acts like an outage. Refusing that plan was not built: it would also refuse a
+mesh whose machines list the new address of a DNS node ahead of time. And a node without a controller cannot learn that its resolver has enrolled
+(`resolver_that_enrolled_while_the_agent_was_down_gets_no_clear_text`, expected to fail).
 
 A silent resolver can be a node, or a real one that needs TLS. A node that has reached no named controller for 10 s
 therefore tries it. One that was already outside the tunnel stays there until a controller answers.

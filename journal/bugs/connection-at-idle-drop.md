@@ -1,23 +1,25 @@
-# A connection that opened as its idle peering was dropped needs a controller
+# A connection that opened as its idle peering was dropped needed a controller
 
 **Found by** a model tester.
 
 **Symptom.** With no controller reachable after the drop, the connection stalled, and was reset after 30 s.
 
-**Cause.** A node cannot tell that drop from a revocation, so it suspends the flows and asks for the peering again.
+**Cause.** A node could not tell that drop from a revocation, so it suspended the flows and asked for the peering again.
 
-**Fix.** Partial. If the node had reported the peer idle, it keeps the flows until a controller answers, so the connection is no
-longer reset. It still passes nothing until then.
+**Fix.** State version 5 marks an idle drop. A node that uses the peering again does not apply that update. It requests the peering, and
+applies the drop and the grant as one update. To the controllers that is a delayed message, for which every gate already waits. A connection
+that is established has a flow at both ends, so both defer. A first packet that arrives after the drop is a first contact.
 
-Two complete fixes were compared by argument, and not built. Using the dropped peering needs the node to withhold its
-acknowledgement, which would also delay a revocation. Refusing new flows after an idle report would block peerings made ahead of
-use, which are reported but never dropped.
+| option that lost | why |
+|---|---|
+| keep suspended flows until a controller answers (the first fix) | the connection was no longer reset, but passed nothing |
+| defer any drop of a peer that the node has reported idle | it delays some revocations, and a restart forgets the report |
+| refuse new flows after an idle report | peerings made ahead of use are reported but never dropped |
+| a second phase of the drop in the replicated state | the deferral needs no such state |
 
-**Tests.** `connection_on_a_peering_that_was_dropped_as_idle_outlasts_an_outage_of_the_controllers` uses a new call, so it was not
-run without the fix. `connection_on_a_peering_that_was_dropped_as_idle_needs_no_controller` is expected to fail.
+**Tests.** `connection_on_a_peering_that_was_dropped_as_idle_needs_no_controller` failed without the fix. It moved from the data plane to the
+simulation, because the data plane no longer sees that drop. `changes_behind_a_deferred_idle_drop_take_effect` and
+`revocation_of_a_peer_that_was_reported_idle_is_not_deferred` guard the other side.
 
-**Cost.** If such a peer was in fact revoked, its connections get their reset only when a controller answers.
-
-**A second review** found no small fix, and built none. A drop that is marked as idle would let a node keep a peering on which it has
-flows. The controllers would then have to go on sending that peer's keys, addresses and revocation, so the drop needs a second phase in the
-replicated state. Even then, a first packet that reaches a node just after its drop is a first contact, which needs a controller.
+**Cost.** A new operation, which a session replaces for an agent of 0.3.0; that end still waits. Changes behind a deferred drop reach that node one
+commit later, or with the first generation after 2 s. If the node loses its controllers meanwhile, they wait for its return.

@@ -203,10 +203,10 @@ fn a_held_address_goes_to_another_node_only_after_its_flow_has_ended() {
         "{refusal}"
     );
 
-    // The restarted agent has lost the flow, so it ends the connection at once.
+    // The restarted agent has lost the flow, so it resets the connection.
     client.namespace.run(|| client.agent.restart());
     client.agent.wait_until_forwarding();
-    assert_eq!(exchange_echo(&stream).unwrap_err().kind(), ErrorKind::ConnectionAborted);
+    assert_eq!(exchange_echo(&stream).unwrap_err().kind(), ErrorKind::ConnectionReset);
     server.run_script("ss --kill --tcp dst 10.10.0.1");
     let arguments = Vec::from_iter(swap.split(' '));
     wait_until(|| testbed.cluster.run_command(&arguments), |output| output.status.success());

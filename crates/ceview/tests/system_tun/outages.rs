@@ -215,6 +215,22 @@ fn datagrams_of_a_container_leave_a_deleted_source_address() {
     wait_for_source("10.10.9.1");
 }
 
+/// A known issue: without a conntrack entry, the firewall drops the probe.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "index=0 kind=operation would block")]
+fn a_connection_that_conntrack_forgot_fails_after_its_removal() {
+    let (testbed, mut client, _server, subscriptions) = start_subscriptions();
+    client.run_script("echo 1 > /proc/sys/net/netfilter/nf_conntrack_tcp_timeout_close_wait");
+    std::thread::sleep(PROBE_DURATION);
+    subscriptions[0].0.shutdown(std::net::Shutdown::Write).unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    client.agent.kill();
+    testbed.cluster.apply_policy(&ONE_WAY_POLICY.replace('*', "tcp:7"), "saved");
+    client.namespace.run(|| client.agent.restart());
+    assert_failed(&subscriptions[..1]);
+}
+
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn a_connection_fails_after_a_cut_off() {

@@ -1,0 +1,16 @@
+# A renumber ended a machine's connections to its own address
+
+**Found by** a model tester, with no fault.
+
+**Symptom.** With `--tun`, the retirement reset a connection to the node's own name, and silenced one from its container.
+`change old-addresses` had listed neither.
+
+**Cause.** Only the filter's flows held an address, and these connections never cross the filter.
+
+**Fix.** While the interface has a replaced address, the agent lists the sockets that use it without the tunnel. They hold it, also across
+a restart, and are reported as flows of the node with itself.
+
+**Test.** `a_connection_to_the_own_address_is_reported_and_survives_a_renumber_and_a_restart` (root), which failed without the fix.
+
+**Cost.** That scan lists all of the machine's connections between two packets, every 10 s and before an address is deleted. It was not timed on a hub.
+A connected UDP socket holds its address until it is closed. An unconnected one, or one in a container, is not seen.
