@@ -102,6 +102,7 @@ fn find_denials(mesh: &Mesh, steps: &[PolicyStep], accesses: &[Access<'_>]) -> V
 }
 
 /// Lists the peered pairs that lose a service to `steps`, and of which neither end has a whole report.
+/// The peerings of a replaced node are unknown, so its replacement counts as a peer of every node.
 fn list_unknown_pairs<'a>(
     mesh: &'a Mesh,
     steps: &[PolicyStep],
@@ -111,10 +112,13 @@ fn list_unknown_pairs<'a>(
     let whole = &survey.heard_nodes - &survey.partial_nodes;
     let find_unknown = |id: NodeId| {
         let node = mesh.get_node(id).filter(|_| !whole.contains(id.0));
-        node.filter(|node| node.is_member() && node.is_leased(mesh.now()))
+        node.filter(|node| node.is_member() && mesh.now() < node.lease.expires_at + PERIOD)
     };
+    let replacements = survey.list_partial_replacements(mesh);
     let pairs = gaps.iter().map(NodeId).filter_map(find_unknown).flat_map(|node| {
-        let peers = mesh.iter_peers(node.id()).filter_map(find_unknown);
+        let mut peers = RoaringBitmap::from_iter(mesh.iter_peers(node.id()).map(|id| id.0));
+        peers |= if replacements.contains(node.id().0) { &gaps } else { &replacements };
+        let peers = peers.into_iter().map(NodeId).filter_map(find_unknown);
         let is_first = |peer: &&Node| node.id() < peer.id() || !gaps.contains(peer.id().0);
         peers.filter(is_first).flat_map(move |peer| [[node, peer], [peer, node]])
     });

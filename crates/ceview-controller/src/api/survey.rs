@@ -169,6 +169,12 @@ impl Survey {
                 || purpose == Purpose::Impact && survey.partial_nodes.contains(peer.0)
         };
         third.extend(metered.iter().filter(|&id| mesh.iter_peers(NodeId(id)).any(has_gap)));
+        if purpose == Purpose::Impact {
+            let replacements = survey.list_partial_replacements(mesh);
+            let has_replacement = |set: &RoaringBitmap| !set.is_disjoint(&replacements);
+            third |= (scope.unite_sets(0, has_replacement) | scope.unite_sets(1, has_replacement))
+                & &metered;
+        }
         let exclusions = third.iter().map(NodeId).map(|id| {
             let peers = mesh.iter_peers(id).filter(|peer| survey.whole_nodes.contains(peer.0));
             (id, Vec::from_iter(peers))
@@ -177,6 +183,12 @@ impl Survey {
         survey.add_responses(responses.await, mesh, max_age);
         survey.unheard_nodes = unheard - (metered - third) - &survey.heard_nodes;
         survey
+    }
+
+    /// Lists the nodes whose record is short because they have replaced another node, at least in part.
+    pub fn list_partial_replacements(&self, mesh: &Mesh) -> RoaringBitmap {
+        let nodes = self.partial_nodes.iter().filter_map(|id| mesh.get_node(NodeId(id)));
+        nodes.filter(|node| mesh.is_replacement(node)).map(|node| node.id().0).collect()
     }
 
     /// Returns a function that says how far back the reports cover every pair that a rule of `scope`

@@ -237,3 +237,22 @@ fn restart_of_one_end_closes_its_connections_and_of_both_makes_the_impact_unknow
     assert_eq!(site.preview_grants(&[])["unknown_pair_count"], 1);
     site.cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "neither end reported");
 }
+
+#[test]
+fn a_stopped_node_and_a_restarted_or_replaced_peer_make_the_impact_unknown() {
+    let mut site = Site::start(1, ["", ""]);
+    // A record that starts within 10 s of the enrollment counts as whole.
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    send_signal(site.agents[0].get_pid(), Signal::TERM);
+    site.agents[0].wait_for_exit();
+    site.agents[1].restart();
+    site.agents[1].wait_until_forwarding();
+    site.cluster.write_file("policy.hujson", render_policy(&[]));
+    site.cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "neither end reported");
+
+    site.cluster.succeed("settings set prepeer_small_group_size=0");
+    site.agents[1].kill();
+    std::fs::remove_dir_all(&site.agents[1].data_directory).unwrap();
+    let _server = site.cluster.start_agent("server", "--replace server", "");
+    site.cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "neither end reported");
+}

@@ -1,0 +1,13 @@
+# `--max-ended 0` removed a rule in use, although neither end reported
+
+**Found by** a model tester, on unreleased code. Release 0.3.0 has it too.
+
+| the gateway is offline, and | cause | fix |
+|---|---|---|
+| it had shut down cleanly, and the server restarted | Only ends with a lease counted. A released lease says nothing about the last day | Each end that can have forwarded within 24 h counts |
+| the server was replaced | Only current peerings counted, and a replacement has none unless it is peered ahead of use | A replacement with a short record counts as a peer of every node that its rules select |
+
+**Test.** `a_stopped_node_and_a_restarted_or_replaced_peer_make_the_impact_unknown`, whose first case failed without the fix.
+
+**Cost.** For a day after a replacement, a dry run that affects it asks the metered nodes at the other side of the rule. It
+compares each such replacement with each node that gave no report.
