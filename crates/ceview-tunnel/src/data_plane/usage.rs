@@ -15,6 +15,7 @@ pub(super) const MAX_ENTRIES_PER_CALL: usize = 4096;
 
 /// The uses of the filters that the data plane has discarded.
 pub(super) struct UsageArchive {
+    /// No later use has been forgotten, except as an entry of `peers` says.
     started_at: Instant,
     pub peers: HashMap<NodeId, ServiceHistory>,
 }
@@ -33,6 +34,14 @@ impl UsageArchive {
             self.peers.retain(|_, it| it.iter().any(|(_, at)| at + UsageQuery::MAX_AGE > now));
         }
         filter.archive_flows(self.peers.entry(peer_id).or_default());
+    }
+
+    /// Forgets the peers that `is_kept` rejects, and shortens the coverage to exclude their uses.
+    pub fn retain_peers(&mut self, is_kept: impl Fn(NodeId) -> bool) {
+        for (_, history) in self.peers.extract_if(|&peer_id, _| !is_kept(peer_id)) {
+            let times = history.iter().map(|(_, used_at)| used_at).chain(history.forgotten_until);
+            self.started_at = times.fold(self.started_at, Instant::max);
+        }
     }
 }
 

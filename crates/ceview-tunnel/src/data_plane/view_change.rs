@@ -96,6 +96,15 @@ impl DataPlane {
         for edit in edits.iter().filter(|edit| edit.id != view.local.id) {
             self.handle_peer_edit(context, edit);
         }
+        // A restored cluster gives the IDs of lost nodes to others.
+        if change.has_new_epoch {
+            self.usage.retain_peers(|id| {
+                match (change.previous_records.get(&id), view.get_record(id)) {
+                    (Some(Some(previous)), Some(current)) => !is_another_node(previous, current),
+                    (previous, current) => previous.is_none() && current.is_some(),
+                }
+            });
+        }
         if !edits.is_empty() {
             self.sweep_tunnels(context);
             self.release_early_initiations(context);

@@ -116,3 +116,28 @@ fn connection_that_a_rule_change_reset_is_not_open_once_it_is_allowed_again() {
         }
     }
 }
+
+#[test]
+fn a_restore_ends_the_record_of_an_id_that_another_node_may_get() {
+    for (is_peer, is_another_node) in [(true, false), (true, true), (false, false)] {
+        let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+        network.run_for(seconds(100));
+        open_connection(&mut network);
+        assert_passes(&mut network, 0, &build_tcp(get_client(), get_server(), "R", 101, Some(501)));
+        network.run_for(seconds(1000));
+        let mut snapshot = network[0].view.clone();
+        snapshot.head.epoch += 1;
+        if is_another_node {
+            let record = &mut snapshot.peers.get_mut(&NodeId(1)).unwrap().record;
+            std::sync::Arc::make_mut(&mut record.identity).name = "other".into();
+            record.keys = ceview_model::Keys::Single(ceview_model::WireguardKey([9; 32]));
+        } else if !is_peer {
+            snapshot.peers.remove(&NodeId(1));
+        }
+        let change = network[0].view.apply_snapshot(snapshot);
+        network.call(0, |data_plane, context| data_plane.handle_view_change(context, &change));
+        let report = query_usage(&mut network, 0, UsageQuery::MAX_AGE);
+        let expected = if is_peer && !is_another_node { (1, 1100) } else { (0, 1000) };
+        assert_eq!((report.uses.len(), report.coverage.as_secs()), expected);
+    }
+}
