@@ -105,6 +105,9 @@ pub(crate) struct Recovery {
     /// Until then, a node that enrolled in the lost history may forward.
     #[serde(with = "ceview_model::encoding::added")]
     lost_lease_end: ClusterTime,
+    /// Until then, a node of `awaited` may hold the lease of a tag that the lost history gave it.
+    #[serde(with = "ceview_model::encoding::added")]
+    retagged_lease_end: ClusterTime,
 }
 
 impl Recovery {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ceview_model::control::LeaseGrant;
+use ceview_model::control::{LeaseGrant, LeaseTerms};
 use ceview_model::{Generation, Head, NodeId};
 
 use super::Members;
@@ -70,6 +70,15 @@ impl Members {
             self.end_lease(node_id);
         }
         observer.notify(node_id, Notice::LeaseReleased);
+        self.notify_released_lease(node_id, observer);
+    }
+
+    /// Makes a process renew if its copy has released the lease (R33): no lease has these terms.
+    pub(super) fn notify_released_lease(&self, node_id: NodeId, observer: &mut dyn Observer) {
+        if self.nodes[node_id].lease.is_released {
+            let terms = LeaseTerms { duration: Duration::ZERO, allows_offline_start: false };
+            observer.notify(node_id, Notice::LeaseTerms(terms));
+        }
     }
 
     /// Keeps the end of a released lease from carrying over to the next one, which may be shorter.
@@ -119,7 +128,7 @@ impl Members {
         now: ClusterTime,
     ) -> bool {
         self.get(node_id).is_some_and(|node| {
-            (node.acked < generation && node.is_leased(now))
+            (node.acked < generation && !node.lease.is_released && now < self.get_lease_end(node))
                 || node.instances.get_replaced_lease_end(generation, now).is_some()
         })
     }

@@ -34,7 +34,7 @@ impl Mesh {
     fn is_unreferenced(&self, node: &Node) -> bool {
         let mut retags = self.policies.queue().iter().flat_map(|queued| queued.retags.iter());
         self.common.members.is_deletable(node.id())
-            && self.now() >= node.cut_off_at.max(node.lease.expires_at)
+            && self.now() >= node.cut_off_at.max(self.common.members.get_lease_end(node))
             && self.common.peerings.get(node.id()).is_empty()
             && !self.revocations.is_revoking(node.id())
             && retags.all(|&(node_id, _)| node_id != node.id())

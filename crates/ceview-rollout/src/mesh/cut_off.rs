@@ -194,6 +194,7 @@ impl Mesh {
         }
         if !common.version.precedes_version_5() {
             common.members.suspect_lost_nodes(now, &common.settings);
+            common.members.await_lost_retags();
             common.members.suspect_lost_leases(now, &common.settings);
             self.skip_lost_addresses();
         }

@@ -96,7 +96,7 @@ impl Mesh {
         }
         let counts_leases = matches!(change.kind, ChangeKind::Policy | ChangeKind::Revocation);
         if counts_leases && node.replica.is_none() {
-            return node.lease.expires_at;
+            return self.common.members.get_lease_end(node);
         }
         let cut_off_at = self.get_cut_off_time(id, response);
         cut_off_at.map_or(node.cut_off_at, |at| at.min(node.cut_off_at))

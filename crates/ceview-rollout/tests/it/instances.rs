@@ -1,6 +1,7 @@
 //! Copies of a node's disk (R28), and restores (R21).
 
 mod copies;
+mod lost_leases;
 
 use std::time::Duration;
 

@@ -88,6 +88,23 @@ impl Members {
         self.advance_recovery(now);
     }
 
+    /// Records that the lost history may have given any member the lease of a lost node, by a retag.
+    pub fn await_lost_retags(&mut self) {
+        let Recovery { retagged_lease_end, lost_lease_end, .. } = &mut self.recovery;
+        *retagged_lease_end = (*retagged_lease_end).max(*lost_lease_end);
+    }
+
+    /// Returns when the lease of the current instance of `node` ends, unless it is released. Until
+    /// the node has resynced after a restore, that may be a lease of the lost history.
+    pub fn get_lease_end(&self, node: &Node) -> ClusterTime {
+        let Recovery { first_generation, awaited, retagged_lease_end, .. } = &self.recovery;
+        let is_unsynced = node.acked < *first_generation && awaited.contains(node.id().0);
+        match is_unsynced && node.lease.epoch > 0 {
+            true => node.lease.expires_at.max(*retagged_lease_end),
+            false => node.lease.expires_at,
+        }
+    }
+
     /// Stops awaiting the nodes that have resynced, or whose leases have ended.
     pub fn advance_recovery(&mut self, now: ClusterTime) {
         let Recovery { first_generation, awaited, .. } = &self.recovery;

@@ -204,3 +204,22 @@ fn copy_with_the_instance_id_of_the_original_gets_its_own_key() {
     let key = fleet.get_record("server").keys.active();
     assert_ne!(key, keys.wireguard, "the copy has the key of the original");
 }
+
+#[test]
+fn a_process_renews_the_lease_that_its_copy_released() {
+    let [keys, fresh_keys] = [0, 1].map(get_server_keys);
+    for is_release_first in [true, false] {
+        let mut fleet = build_site();
+        connect_process(&mut fleet, (1, 2), keys, fresh_keys).unwrap();
+        let epoch = fleet.mesh.find_node("server").unwrap().lease.epoch;
+        let mut reports = [Report::Online, Report::ReleaseLease { epoch }];
+        reports.rotate_left(usize::from(is_release_first));
+        for report in reports {
+            fleet.notices.clear();
+            fleet.report("server", report);
+        }
+        let has_other_terms =
+            |notice: &Notice| matches!(notice, Notice::LeaseTerms(it) if it.duration != LEASE);
+        assert!(fleet.notices.iter().any(|it| has_other_terms(&it.1)), "{is_release_first}");
+    }
+}
