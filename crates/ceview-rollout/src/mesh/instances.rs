@@ -100,7 +100,16 @@ impl Mesh {
             _ if self.common.version.precedes_version_5() => return false,
             Node::LOST_NODES_NAME => self.common.members.end_lost_nodes(),
             Node::SUSPECTED_INSTANCES_NAME => {
-                for node_id in Vec::from_iter(self.common.members.iter_all().map(Node::id)) {
+                // The current disk of a node that is only switched off is no copy or old disk.
+                let may_start_offline = |node: &Node| {
+                    node.lease.is_released
+                        && self
+                            .settings()
+                            .get_lease_terms(&node.record.identity)
+                            .allows_offline_start
+                };
+                let nodes = self.common.members.iter_all().filter(|node| !may_start_offline(node));
+                for node_id in Vec::from_iter(nodes.map(Node::id)) {
                     self.end_suspected_instances(node_id);
                 }
             }

@@ -438,7 +438,15 @@ fn upgrade_suspects_the_lost_nodes_of_a_restore_until_their_leases_have_ended() 
 fn removal_waits_for_a_stored_lease_after_an_acknowledgement_or_a_confirm_down() {
     let remedies: [fn(&mut Fleet); 3] = [
         |fleet| confirm_down(fleet, "server~earlier"),
-        |fleet| confirm_down(fleet, "nodes~suspected"),
+        |fleet| {
+            confirm_down(fleet, "nodes~suspected");
+            // A node that was confirmed down can still start from its current disk.
+            if fleet.mesh.find_node("server").unwrap().lease.is_released {
+                let id = fleet.mesh.iter_open_changes().next().unwrap().id;
+                assert!(!is_complete_after(fleet, id, SETTLE_TIME));
+                confirm_down(fleet, "server~earlier");
+            }
+        },
         outlast_leases,
     ];
     for (remove_access, remedy) in

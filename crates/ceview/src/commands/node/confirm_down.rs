@@ -114,5 +114,5 @@ fn describe_result(name: &str) -> String {
     let is_group = [Node::LOST_NODES_NAME, Node::SUSPECTED_INSTANCES_NAME].contains(&name);
     let state =
         if name.ends_with(EARLIER_SUFFIX) || is_group { "has no lease" } else { "is cut off" };
-    format!("{name} {state}, and no change waits for it")
+    format!("{name} {state}")
 }
