@@ -11,3 +11,8 @@
 
 **Cost.** For a day after a replacement, a dry run that affects it asks the metered nodes at the other side of the rule. It
 compares each such replacement with each node that gave no report.
+
+**Open.** A pair whose peering was dropped, as after 6 idle hours, is not unknown although neither end reports. The state keeps no
+dropped peerings. Counting every pair that a rule relates would refuse nearly every removal for a day after any server's restart, because
+some gateway is always offline. Storing the drops for a day was not tried. `a_dropped_peering_without_a_report_makes_the_impact_unknown`
+is expected to fail.

@@ -173,7 +173,22 @@ fn build_usage(
     for (ends, key, usage) in survey.list_flows(mesh) {
         match ends {
             [Some(source), Some(destination)] => {
-                table.add_flow([source, destination], key, usage, former)
+                table.add_flow([source, destination], key, usage, former);
+                // A renumber translates the rules, but not the address of a node that has left.
+                let has_old_address = |node: &Node| {
+                    !node.is_member()
+                        && mesh
+                            .get_range()
+                            .is_some_and(|it| !it.contains(&node.record.addresses.target()))
+                };
+                incomplete_flows
+                    .extend(has_old_address(destination).then_some((0, source, key, usage)));
+                incomplete_flows.extend(has_old_address(source).then_some((
+                    1,
+                    destination,
+                    key,
+                    usage,
+                )));
             }
             [Some(source), None] => incomplete_flows.push((0, source, key, usage)),
             [None, destination] => {

@@ -256,3 +256,35 @@ fn a_stopped_node_and_a_restarted_or_replaced_peer_make_the_impact_unknown() {
     let _server = site.cluster.start_agent("server", "--replace server", "");
     site.cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "neither end reported");
 }
+
+#[test]
+#[should_panic(expected = "the former peers are not unknown")]
+fn a_dropped_peering_without_a_report_makes_the_impact_unknown() {
+    let mut site = Site::start(1, ["", ""]);
+    // This drops the peering, as its idle timeout would.
+    site.cluster.succeed("settings set prepeer_small_group_size=0");
+    site.cluster.apply_grants(&[], "--wait complete");
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    site.cluster.apply_grants(&GRANTS, "--wait complete");
+    site.agents[0].kill();
+    site.agents[1].restart();
+    site.agents[1].wait_until_forwarding();
+    site.cluster.write_file("policy.hujson", render_policy(&[]));
+    let impact = site.cluster.get_json("policy apply policy.hujson --dry-run")["impact"].take();
+    assert_ne!(impact["unknown_pair_count"], 0, "the former peers are not unknown");
+}
+
+#[test]
+fn a_use_by_a_removed_node_limits_the_observed_time_after_a_renumber() {
+    let site = Site::start(1, ["", ""]);
+    let grants = GRANTS.map(|(_, destination, service)| ("10.10.0.0/24", destination, service));
+    site.cluster.apply_grants(&grants, "");
+    // Reports count whole seconds.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    exchange_echo(&site.streams[0]).unwrap();
+    site.cluster.succeed("node remove scanner");
+    site.cluster.succeed("renumber 100.64.0.0/16 --wait complete");
+    let rules = site.query_nodes("policy usage", "")["rules"].take();
+    let [used, unused] = [0, 2].map(|index| rules[index]["observed_ms"].as_u64().unwrap());
+    assert!(used + 1000 < unused, "rules={rules}");
+}
