@@ -127,7 +127,8 @@ pub struct NodeFilter {
 #[serde(deny_unknown_fields)]
 pub struct InventoryRow {
     pub name: String,
-    /// Null allocates an address. A retag ignores it.
+    /// Null allocates an address. A retag never changes it, and needs `force` if the policy treats
+    /// the node's real address differently.
     #[schema(value_type = Option<String>)]
     pub address: Option<Ipv4Addr>,
     #[serde(default)]

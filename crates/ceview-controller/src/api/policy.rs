@@ -145,6 +145,10 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
     }
     for result in [
         mesh.check_rewritten_literals(&policy),
+        mesh.check_assumed_addresses(
+            &policy,
+            inventory.iter().filter_map(|row| Some((row.name.as_str(), row.address?))),
+        ),
         check_export_digests(mesh, &writer.name, inventory, &request.retags),
     ] {
         match result {

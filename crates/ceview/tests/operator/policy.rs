@@ -366,3 +366,26 @@ fn an_export_can_be_edited_and_applied_repeatedly_but_its_original_undoes_nothin
     cluster.write_file("export.csv", export);
     cluster.refuse(APPLY_EXPORT, 1, STALE_EXPORT);
 }
+
+#[test]
+fn a_policy_is_refused_if_it_selects_by_addresses_that_only_its_inventory_has() {
+    let cluster = Cluster::start_with_inventory();
+    let write_files = |source: &str, address: &str| {
+        cluster.write_file("policy.hujson", render_policy(&[(source, "tag:server", "tcp:443")]));
+        cluster.write_file(
+            "export.csv",
+            format!("name,address,tags\nscanner,{address},tag:scanner\n"),
+        );
+    };
+    for (source, address) in
+        [("100.64.2.0/24", "100.64.2.7"), ("10.10.1.5", "10.10.1.5"), ("10.10.2.0/24", "10.10.3.7")]
+    {
+        write_files(source, address);
+        cluster.refuse(APPLY_EXPORT, 1, "scanner has the address 10.10.2.7");
+    }
+    write_files("10.10.2.0/24", "10.10.2.8");
+    cluster.succeed(APPLY_EXPORT);
+    cluster.succeed("renumber 100.64.0.0/16 --wait complete");
+    write_files("100.64.2.0/24", "10.10.2.7");
+    cluster.succeed(APPLY_EXPORT);
+}

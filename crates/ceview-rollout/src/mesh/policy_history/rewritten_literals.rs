@@ -1,6 +1,7 @@
-//! Recognizes a policy file from before a renumber by its address literals (R10).
+//! Recognizes a policy file from before a renumber, or after a lost one, by its address literals (R10).
 
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 
 use ceview_model::{ChangeId, Rule, RuleSet, Selector};
 use ceview_policy::{LiteralUse, list_literal_uses};
@@ -32,6 +33,36 @@ impl Mesh {
         let rewrite = find_undone_in_rules(&plans, &saved.rules, &policy.rules)
             .or_else(|| find_undone_in_text(&plans, &saved.text, &policy.text));
         rewrite.map_or(Ok(()), |(old, new, id)| Err(self.describe_rewritten_literal(old, new, id)))
+    }
+
+    /// Refuses `policy` if it was written for `addresses`, by node name, under which one of its
+    /// literals selects other nodes. An address that a renumber has replaced shows only an old inventory.
+    pub fn check_assumed_addresses<'a>(
+        &self,
+        policy: &CompiledPolicy,
+        addresses: impl Iterator<Item = (&'a str, Ipv4Addr)>,
+    ) -> Result<(), Refusal> {
+        let networks = std::cell::LazyCell::new(|| list_networks(policy.rules.as_slice()));
+        for (name, assumed) in addresses {
+            let addresses = self.find_node(name)?.record.addresses;
+            if addresses.contains(assumed)
+                || self.addresses.find_successor(assumed).is_some_and(|it| addresses.contains(it))
+            {
+                continue;
+            }
+            let actual = addresses.target();
+            let network = [assumed, actual]
+                .into_iter()
+                .flat_map(|it| std::iter::successors(Some(Ipv4Net::from(it)), Ipv4Net::supernet))
+                .find(|it| it.contains(&assumed) != it.contains(&actual) && networks.contains(it));
+            if let Some(literal) = network.map(Selector::Network) {
+                return Err(Refusal::conflict(format!(
+                    "{name} has the address {actual}, not {assumed} as in the inventory, and the policy's {literal} selects only one of them"
+                ))
+                .with_help("if a restore lost a renumber, repeat it first; otherwise take the addresses from `ceview inventory export`, or give --force"));
+            }
+        }
+        Ok(())
     }
 
     fn describe_rewritten_literal(&self, old: Ipv4Net, new: Ipv4Net, id: ChangeId) -> Refusal {
