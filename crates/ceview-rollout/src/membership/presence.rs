@@ -82,6 +82,7 @@ impl Members {
         let failover_end = self.get_failover_end(&self.nodes[node_id], now);
         self.nodes[node_id].failover_ends_at = failover_end.min(now);
         self.set_presence(node_id, Some(replica), now, observer);
+        self.notify_released_lease(node_id, observer);
     }
 
     pub fn set_presence(
