@@ -48,6 +48,13 @@ impl Site {
         self.query_nodes("policy apply policy.hujson --dry-run", "/impact")
     }
 
+    /// Counts the pairs for which the impact of deny-all is unknown.
+    fn count_unknown_pairs(&self) -> u64 {
+        self.cluster.write_file("policy.hujson", render_policy(&[]));
+        let preview = self.cluster.get_json("policy apply policy.hujson --dry-run");
+        preview["impact"]["unknown_pair_count"].as_u64().unwrap()
+    }
+
     /// Repeats `line` until no node misses the timeout, and returns the JSON value at `pointer`.
     fn query_nodes(&self, line: &str, pointer: &str) -> Value {
         let query = || self.cluster.get_json(line).pointer(pointer).unwrap().clone();
@@ -247,14 +254,13 @@ fn a_stopped_node_and_a_restarted_or_replaced_peer_make_the_impact_unknown() {
     site.agents[0].wait_for_exit();
     site.agents[1].restart();
     site.agents[1].wait_until_forwarding();
-    site.cluster.write_file("policy.hujson", render_policy(&[]));
-    site.cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "neither end reported");
+    assert_eq!(site.count_unknown_pairs(), 1);
 
     site.cluster.succeed("settings set prepeer_small_group_size=0");
     site.agents[1].kill();
     std::fs::remove_dir_all(&site.agents[1].data_directory).unwrap();
-    let _server = site.cluster.start_agent("server", "--replace server", "");
-    site.cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "neither end reported");
+    site.cluster.start_agent("server", "--replace server", "");
+    assert_eq!(site.count_unknown_pairs(), 1);
 }
 
 #[test]
@@ -269,9 +275,7 @@ fn a_dropped_peering_without_a_report_makes_the_impact_unknown() {
     site.agents[0].kill();
     site.agents[1].restart();
     site.agents[1].wait_until_forwarding();
-    site.cluster.write_file("policy.hujson", render_policy(&[]));
-    let impact = site.cluster.get_json("policy apply policy.hujson --dry-run")["impact"].take();
-    assert_ne!(impact["unknown_pair_count"], 0, "the former peers are not unknown");
+    assert_ne!(site.count_unknown_pairs(), 0, "the former peers are not unknown");
 }
 
 #[test]
