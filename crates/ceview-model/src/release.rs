@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::{Delta, Operation};
+
 /// A behavior that an earlier release lacks. The value is a bit index, and is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Capability {
@@ -61,6 +63,19 @@ impl Capabilities {
 
     pub fn contains(self, capability: Capability) -> bool {
         self == self.with(capability)
+    }
+
+    /// Replaces each `RemoveIdlePeer` in `delta` with a `RemovePeer`, unless this set can decode it.
+    pub fn downgrade_delta(self, delta: &mut Delta) {
+        let downgrade = |operation: &Operation| match *operation {
+            Operation::RemoveIdlePeer(peer) => Operation::RemovePeer(peer),
+            _ => operation.clone(),
+        };
+        if !self.contains(Capability::IdleDrops)
+            && delta.iter().any(|operation| matches!(operation, Operation::RemoveIdlePeer(_)))
+        {
+            *delta = delta.iter().map(downgrade).collect();
+        }
     }
 
     pub fn contains_all(self, other: Self) -> bool {

@@ -134,7 +134,7 @@ impl Session {
                 if has_key_steps && self.capabilities.contains(Capability::KeySteps) {
                     delta = delta.iter().map(Operation::abbreviate).collect();
                 }
-                downgrade_delta(&mut delta, self.capabilities);
+                self.capabilities.downgrade_delta(&mut delta);
                 self.required_ack = head.generation;
                 self.send_update(head, Some(delta), output);
             }
@@ -334,19 +334,6 @@ impl Session {
             output.messages.push(ControllerMessage::Update(Update { from, to, deltas }));
         }
         true
-    }
-}
-
-/// Replaces the operations of `delta` that an agent with `capabilities` cannot decode.
-pub(crate) fn downgrade_delta(delta: &mut Delta, capabilities: Capabilities) {
-    let downgrade = |operation: &Operation| match *operation {
-        Operation::RemoveIdlePeer(peer) => Operation::RemovePeer(peer),
-        _ => operation.clone(),
-    };
-    if !capabilities.contains(Capability::IdleDrops)
-        && delta.iter().any(|operation| matches!(operation, Operation::RemoveIdlePeer(_)))
-    {
-        *delta = delta.iter().map(downgrade).collect();
     }
 }
 

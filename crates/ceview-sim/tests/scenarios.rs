@@ -364,6 +364,15 @@ fn changes_behind_a_deferred_idle_drop_take_effect() -> Result<()> {
 }
 
 #[test]
+fn stored_idle_drop_stays_readable_for_an_earlier_release() -> Result<()> {
+    let mut simulation = commit_idle_drop()?;
+    simulation.run_for(10 * SECOND)?;
+    let log = format!("{:?}", simulation.machines[SERVER].disk.log);
+    assert!(log.contains("RemovePeer") && !log.contains("RemoveIdlePeer"), "log={log}");
+    Ok(())
+}
+
+#[test]
 fn backlog_for_an_earlier_release_has_a_plain_drop() -> Result<()> {
     let mut simulation = commit_idle_drop()?;
     simulation.machines[SERVER].block_control(u64::MAX);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use ceview_model::control::{ControllerMessage, PeerTarget};
-use ceview_model::{Head, NodeId, NodeView, Operation, Update};
+use ceview_model::{Capabilities, Head, NodeId, NodeView, Operation, Update};
 use smol_str::SmolStr;
 
 use super::Node;
@@ -37,7 +37,7 @@ fn build_empty_update(head: Head) -> Update {
 }
 
 impl Deferral {
-    fn append_update(&mut self, update: Update, view: &NodeView, now: Instant) {
+    fn append_update(&mut self, mut update: Update, view: &NodeView, now: Instant) {
         for operation in update.iter_operations() {
             match operation {
                 &Operation::RemoveIdlePeer(id) => {
@@ -58,6 +58,8 @@ impl Deferral {
         if update.to != update.from && now >= self.started_at + GRANT_TIMEOUT {
             self.dropped_peers.clear();
         }
+        // The node stores the update, and its directory has to open after a downgrade.
+        update.deltas.iter_mut().for_each(|(_, delta)| Capabilities::NONE.downgrade_delta(delta));
         self.update.to = update.to;
         self.update.deltas.extend(update.deltas);
     }

@@ -5,7 +5,6 @@ use ceview_model::{
     Capability, Head, IdentityKey, KeyChain, MembershipStamp, NodeId, Release, Update,
 };
 
-use crate::session::downgrade_delta;
 use crate::{
     Enrollment, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync, Session,
     SessionOutput, TokenHash,
@@ -223,7 +222,7 @@ impl AdmissionRequest {
         let version = mesh.common.members.endpoints_version();
         let mut peers = Vec::new();
         if let Some(mut update) = replay {
-            update.deltas.iter_mut().for_each(|(_, it)| downgrade_delta(it, release.capabilities));
+            update.deltas.iter_mut().for_each(|(_, it)| release.capabilities.downgrade_delta(it));
             required_ack = update.deltas.last().map_or(node.acked, |&(generation, _)| generation);
             output.messages.push(ControllerMessage::Update(update));
             let endpoints =
