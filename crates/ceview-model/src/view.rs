@@ -78,6 +78,10 @@ pub struct ViewChange {
     pub has_rule_changes: bool,
     /// Meaningful if `has_rule_changes`.
     pub edited_services: EditedServices,
+    /// The `EditRules` operations. One can undo another.
+    pub rule_edit_count: usize,
+    /// The subject of each `SetIdentity` operation.
+    pub identity_edits: Vec<NodeId>,
     /// The record from before the update of each node that was edited, the local one included.
     /// `None` marks a node that was not a peer.
     pub previous_records: BTreeMap<NodeId, Option<NodeRecord>>,
@@ -92,7 +96,7 @@ impl ViewChange {
             has_rule_changes: true,
             edited_services: EditedServices::Any,
             previous_records,
-            has_new_epoch: false,
+            ..Self::default()
         }
     }
 
@@ -240,8 +244,12 @@ impl NodeView {
             let entry = change.previous_records.entry(node_id);
             entry.or_insert_with(|| self.get_record(node_id).cloned());
         }
+        if let Operation::SetIdentity(node_id, _) = operation {
+            change.identity_edits.push(*node_id);
+        }
         match operation {
             Operation::EditRules(delta) => {
+                change.rule_edit_count += 1;
                 if !std::mem::replace(&mut change.has_rule_changes, true) {
                     change.edited_services = EditedServices::Only(SmallVec::new());
                 }

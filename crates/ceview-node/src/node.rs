@@ -498,6 +498,9 @@ impl Node {
         if !std::mem::replace(&mut self.is_refused, is_refused) && is_refused {
             self.run_unchecked(now, output, DataPlane::stop_relays);
         }
+        if stop_reason == Some(StopReason::Revoked) {
+            self.run_unchecked(now, output, DataPlane::reset_all_flows);
+        }
     }
 
     /// Checks the lease first, so that a process that was paused past its expiry sends nothing.

@@ -236,6 +236,16 @@ fn revoked_connection_stops_in_both_directions() {
 }
 
 #[test]
+fn a_revoked_node_resets_its_own_connections() {
+    let mesh = Mesh::start(&["tcp:7", "tcp:80"]);
+    let (mut client, server) = mesh.connect_to_service();
+    client.write_all(b"a").unwrap();
+    assert_eq!(read_array(&server).unwrap(), *b"a");
+    mesh.cluster.submit_change(&["node", "revoke", "client"], "complete");
+    assert_eq!(read_array::<1>(&client).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
 fn refusals_name_their_reason() {
     let mesh = Mesh::start(&["tcp:7", "tcp:9"]);
     exchange_echo(&connect_through_socks(mesh.socks, "server", 7).unwrap()).unwrap();

@@ -116,6 +116,16 @@ impl DataPlane {
         }
     }
 
+    /// Ends every flow, also a suspended one, because the node will not forward again.
+    pub fn reset_all_flows(&mut self, context: &mut Context<'_>) {
+        for peer_id in
+            Vec::from_iter(self.peers.keys().chain(self.suspensions.peers.keys()).copied())
+        {
+            self.reset_peer(context, peer_id);
+            self.reset_suspended_flows(context, peer_id);
+        }
+    }
+
     /// Keeps the suspended flows of `peer_id` until a controller answers. The caller knows that the
     /// peering was probably dropped for being idle.
     pub fn extend_suspension(&mut self, peer_id: NodeId) {

@@ -1,11 +1,13 @@
 //! Runs the timers of the data plane, and keeps each peer's derived state current.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use ceview_model::NodeId;
+use ceview_model::{EditedServices, NodeId, TCP, ViewChange};
 
 use super::{Context, DataPlane, PeerState};
 use crate::filter::FilterContext;
+use crate::packet_queue::QUEUE_TIMEOUT;
 use crate::time::Deadline;
 use crate::tunnel::{LocalChange, TunnelContext, get_replaced_key};
 use crate::{DropReason, Event};
@@ -23,9 +25,32 @@ pub(super) struct RevocationSweep {
     due_at: Option<Instant>,
     remaining: Vec<NodeId>,
     is_pass_needed: bool,
+    /// The edits that the sweep has yet to act on. If two concern one connection, the peer may have
+    /// reset its end between them.
+    rule_edits: Vec<EditedServices>,
+    identity_edit_counts: BTreeMap<NodeId, usize>,
 }
 
 impl RevocationSweep {
+    pub fn record_edits(&mut self, change: &ViewChange, now: Instant) {
+        let affects_tcp = change.edited_services.may_include(|service| service.protocol == TCP);
+        let rule_edit_count = if affects_tcp { change.rule_edit_count.min(2) } else { 0 };
+        self.rule_edits.extend((0..rule_edit_count).map(|_| change.edited_services.clone()));
+        for &node_id in &change.identity_edits {
+            *self.identity_edit_counts.entry(node_id).or_default() += 1;
+        }
+        if rule_edit_count + change.identity_edits.len() > 0 {
+            self.schedule(now);
+        }
+    }
+
+    /// Counts the edits that can concern a TCP connection to `port` between `ends`.
+    fn count_edits(&self, ends: [NodeId; 2], port: u16) -> usize {
+        let has_port = |it: &&EditedServices| it.may_include(|service| service.contains(TCP, port));
+        self.rule_edits.iter().filter(has_port).count()
+            + ends.iter().filter_map(|id| self.identity_edit_counts.get(id)).sum::<usize>()
+    }
+
     pub fn schedule(&mut self, now: Instant) {
         self.is_pass_needed = true;
         self.due_at.get_or_insert(now + REVOCATION_SWEEP_DELAY);
@@ -238,19 +263,27 @@ impl DataPlane {
             sweep.remaining = self.peers.keys().copied().collect();
         }
         let batch_start = sweep.remaining.len().saturating_sub(MAX_PEERS_PER_TIMEOUT);
-        for peer_id in sweep.remaining.drain(batch_start..) {
+        let mut keepalives = Vec::new();
+        for peer_id in sweep.remaining.split_off(batch_start) {
             if let Some((state, peer)) = self.peers.get_mut(&peer_id).zip(view.peers.get(&peer_id))
             {
                 let (peer, rule_version) = (&peer.record, &self.rule_version);
                 let filter_context =
                     FilterContext { view, peer, rule_version, origins: &self.origins, now };
                 state.filter.reset_revoked(&filter_context, context.output);
+                let may_be_reset = |port| sweep.count_edits([view.local.id, peer_id], port) > 1;
+                keepalives.extend(state.filter.build_keepalives(now, may_be_reset));
             }
         }
         if !sweep.remaining.is_empty() {
             sweep.due_at = Some(now);
         } else if sweep.is_pass_needed {
             sweep.schedule(now);
+        } else {
+            *sweep = RevocationSweep::default();
+        }
+        for keepalive in keepalives {
+            self.send_packet(context, &keepalive, now + QUEUE_TIMEOUT);
         }
     }
 }

@@ -7,7 +7,7 @@ use ceview_model::{ICMP, TCP};
 
 use super::origins::is_server_port;
 use super::{AddressPair, Direction, FilterContext, FlowAddresses, ServiceKey};
-use crate::packet::{Port, SegmentKind, TcpFields, write_reset};
+use crate::packet::{Port, SegmentKind, TcpFields, build_keepalive, write_reset};
 use crate::{Event, FlowRefusal, Output, RefusalReason};
 
 const TCP_ESTABLISHED_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -17,6 +17,8 @@ const TCP_CLOSING_TIMEOUT: Duration = Duration::from_secs(20 * 60);
 const TCP_TRANSITORY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A closed connection needs its addresses for this long, to answer a retransmitted FIN.
 const TCP_CLOSE_GRACE: Duration = Duration::from_secs(3);
+/// A more recent packet does the work of a keepalive.
+const MIN_KEEPALIVE_IDLE_TIME: Duration = Duration::from_millis(200);
 /// A revoked entry stays, so that its packets are not taken for those of another flow.
 const REVOKED_TIMEOUT: Duration = Duration::from_secs(600);
 pub(crate) const DATAGRAM_TIMEOUT: Duration = Duration::from_secs(180);
@@ -247,6 +249,15 @@ impl Flow {
     pub fn to_refusal(&self, ports: FlowPorts, reason: RefusalReason) -> FlowRefusal {
         let (local, remote) = ports.to_ends(self.addresses.application);
         FlowRefusal { protocol: ports.protocol, local, remote, reason }
+    }
+
+    /// Returns a keepalive in the application's name, if that waits for data on a TCP connection.
+    pub fn build_keepalive(&self, ports: FlowPorts, now: Instant) -> Option<Vec<u8>> {
+        (now >= self.used_at + MIN_KEEPALIVE_IDLE_TIME).then_some(())?;
+        // A SYN acknowledges nothing.
+        let (sent, expected) = self.tcp.local_numbers.filter(|&(_, expected)| expected != 0)?;
+        (!self.tcp.is_reset && self.tcp.fins[Direction::Inbound as usize] == FinState::Unsent)
+            .then(|| build_keepalive(ports.to_ends(self.addresses.application), sent, expected))
     }
 
     /// Tells the local application that the flow has ended, unless it has closed the flow itself.

@@ -347,6 +347,20 @@ impl Filter {
         });
     }
 
+    /// Returns a keepalive for each open TCP connection whose service port satisfies `is_selected`.
+    pub fn build_keepalives(
+        &self,
+        now: Instant,
+        is_selected: impl Fn(u16) -> bool,
+    ) -> Vec<Vec<u8>> {
+        (self.flows.iter())
+            .filter(|(ports, flow)| {
+                flow.is_open(now) && is_selected(ports.get_service_port(flow.origin))
+            })
+            .filter_map(|(ports, flow)| flow.build_keepalive(ports, now))
+            .collect()
+    }
+
     /// Tells the application of every flow that it has ended with the peering, and passes each
     /// datagram flow to `record_flow`.
     pub fn reset_all(

@@ -79,6 +79,21 @@ pub(crate) fn build_forward_reset(packet: &Packet) -> Option<Vec<u8>> {
     Some(build_reset(&flow, tcp.sequence, acknowledgment))
 }
 
+/// Returns a keepalive from `local`, whose next sequence number is `sequence`.
+/// A remote end that has closed answers it with a reset.
+pub(crate) fn build_keepalive(
+    (local, remote): (SocketAddrV4, SocketAddrV4),
+    sequence: u32,
+    acknowledgment: u32,
+) -> Vec<u8> {
+    let builder = PacketBuilder::ipv4(local.ip().octets(), remote.ip().octets(), TIME_TO_LIVE)
+        .tcp(local.port(), remote.port(), sequence.wrapping_sub(1), 0)
+        .ack(acknowledgment);
+    let mut bytes = Vec::with_capacity(builder.size(0));
+    builder.write(&mut bytes, &[]).expect("a keepalive fits in a packet");
+    bytes
+}
+
 fn build_reset(flow: &FlowRefusal, sequence: u32, acknowledgment: u32) -> Vec<u8> {
     debug_assert_eq!(flow.protocol, TCP);
     let builder =

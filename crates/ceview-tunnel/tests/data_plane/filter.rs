@@ -3,10 +3,10 @@
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
-use ceview_model::{ICMP, Identity, NodeId, Operation, Rule, Selector, TCP, UDP};
+use ceview_model::{ICMP, Identity, NodeId, Operation, Rule, RuleSet, Selector, TCP, UDP};
 use ceview_tunnel::{DropReason, OriginWrite, RefusalReason};
 use etherparse::icmpv4::DestUnreachableHeader;
-use etherparse::{IcmpEchoHeader, Icmpv4Type};
+use etherparse::{IcmpEchoHeader, Icmpv4Type, TcpHeaderSlice};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -523,6 +523,61 @@ fn idle_revoked_connection_is_reset_at_both_ends_and_others_are_not() {
         assert_eq!(network[index].take_refusals(), [RefusalReason::DeniedByPolicy]);
     }
     assert_passes(&mut network, 1, &build_tcp(kept_server, get_client(), "S", 1, Some(2)));
+}
+
+/// The server's kernel answers the keepalive with a reset.
+#[test]
+fn an_end_that_skips_a_removal_probes_its_connection() {
+    let source = Selector::Tag("tag:scanner".into());
+    let rules = RuleSet::from(vec![Rule { source, ..build_rule(0, 1, TCP, Some(22)) }]);
+    let retag = |tag: &str| {
+        let identity = Identity { name: "node-0".into(), tags: vec![tag.into()], user: None };
+        Operation::SetIdentity(NodeId(0), Arc::new(identity))
+    };
+    let [removal, addition] = [rules.diff(&RuleSet::default()), RuleSet::default().diff(&rules)]
+        .map(|delta| Operation::EditRules(Arc::new(delta)));
+    for edits in [[removal, addition.clone()], [retag("tag:lost"), retag("tag:scanner")]] {
+        for is_backlog in [true, false] {
+            let mut network = create_network(&[]);
+            network.broadcast(retag("tag:scanner"));
+            BOTH.iter().for_each(|&index| network.apply(index, vec![addition.clone()]));
+            network.run_for(seconds(1));
+            open_connection(&mut network);
+            network[0].inbox.clear();
+            for edit in &edits {
+                network.apply(1, vec![edit.clone()]);
+                network.run_for(seconds(1));
+            }
+            assert_eq!(parse_reset(&network[1].take_packets()[0]), Some((101, 501)));
+            assert!(network[0].inbox.is_empty());
+            for batch in edits.chunks(if is_backlog { 2 } else { 1 }) {
+                network.apply(0, batch.to_vec());
+            }
+            network.run_for(seconds(1));
+            let keepalives = network[1].take_packets();
+            assert_eq!(keepalives.len(), 1, "is_backlog={is_backlog} edits={edits:?}");
+            let header = TcpHeaderSlice::from_slice(&keepalives[0][20..]).unwrap();
+            assert_eq!((header.sequence_number(), header.acknowledgment_number()), (100, 501));
+            assert_passes(&mut network, 1, &build_tcp(get_server(), get_client(), "R", 501, None));
+        }
+    }
+}
+
+/// An open bug: `journal/bugs/restored-rule-leaves-dead-connection.md`.
+#[test]
+#[should_panic(expected = "the keepalive is not repeated")]
+fn a_lost_probe_of_a_reset_connection_is_repeated() {
+    let rules = [build_rule(0, 1, TCP, Some(22))];
+    let mut network = create_network(&rules);
+    open_connection(&mut network);
+    network.set_rules(&[0], &[]);
+    network.set_rules(&[0], &rules);
+    network[1].inbox.clear();
+    for (loss_rate, duration) in [(1.0, seconds(1)), (0.0, seconds(300))] {
+        network.loss_rate = loss_rate;
+        network.run_for(duration);
+    }
+    assert!(!network[1].inbox.is_empty(), "the keepalive is not repeated");
 }
 
 #[test]
