@@ -174,6 +174,23 @@ mod tests {
 
     use super::*;
 
+    /// An open bug: see `journal/bugs/slow-disks-send-nodes-away.md`. With syncs of 2 s, a commit
+    /// waits for the running sync and for its own.
+    #[test]
+    #[should_panic(expected = "the replica sends its nodes away")]
+    fn a_replica_with_steadily_slow_commits_keeps_its_nodes() {
+        let mut now = Instant::now();
+        let mut batcher = Batcher::<()>::new(ReplicaId(1), now);
+        for commit_count in 0..10 {
+            assert!(batcher.poll_command(now).is_some());
+            now += Duration::from_secs(4);
+            assert!(batcher.poll_command(now).is_none());
+            let is_serving = batcher.health() != Health::Stalled;
+            assert!(is_serving || commit_count < 5, "the replica sends its nodes away");
+            batcher.handle_commit(Reply::Applied, now);
+        }
+    }
+
     #[test]
     fn a_batch_takes_fewer_reports_that_are_expensive_to_apply() {
         let (now, generation) = (Instant::now(), Generation(1));
