@@ -15,6 +15,12 @@
 path ends a probe. Only a TLS frame suppresses a relay's request. Every node obeys the request unless its socket has a backlog, and a periodic
 test delays no other. The longest gap is now 1.9 s. On real processes, it fell from 2.7 s to 1.3 s.
 
+**Still open.** A later model tester saw TCP pause for 3.4 s when only its replies lost UDP, as before this fix. The fallback ends close to the
+retransmission at 1.7 s, and the next is at 3.4 s. `a_retransmitted_request_is_answered_in_time_when_only_the_replies_lose_udp` is expected to fail.
+
+**Failed attempts.** A repeated request to a public peer started its probe by timer, 0.3 s sooner. That test then passed, but 7 of 12 such
+connections on real processes still paused for 3.4 s, as did 2 of 6 whose requests lost UDP, with a debug build on a busy machine. It was not kept.
+
 **Tests.** `a_one_way_flow_survives_the_loss_of_udp_in_its_own_direction` and
 `a_sender_notices_a_loss_of_udp_that_follows_its_periodic_test` in `ceview-tunnel`, which failed without the fix.
 

@@ -10,7 +10,8 @@ use ceview_tunnel::{Config, DEFAULT_MTU, DataPlane, Entropy};
 use crate::support::NatKind::Symmetric;
 use crate::support::packets::build_udp;
 use crate::support::{
-    Datagram, Nat, Network, RELAY, RELAYS, build_rule, get_old_address, millis, seconds, to_ipv6,
+    Datagram, ECHO_PORT, Nat, Network, RELAY, RELAYS, build_rule, get_old_address, millis, seconds,
+    to_ipv6,
 };
 
 const SERVER: usize = 0;
@@ -712,4 +713,43 @@ fn a_distant_node_is_reachable_in_time_after_it_loses_udp() {
     let gap = network.echo_for(seconds(10)).max_gap;
     assert!(gap < seconds(4), "no fallback: gap={gap:?}");
     assert!(gap < MAX_GAP, "the fallback exceeds the limit: gap={gap:?}");
+}
+
+/// An open bug: `journal/bugs/udp-fails-in-one-direction.md`.
+#[test]
+#[should_panic(expected = "a reply exceeds the limit")]
+fn a_retransmitted_request_is_answered_in_time_when_only_the_replies_lose_udp() {
+    // Linux retransmits at these intervals, in milliseconds, if the round trip is short.
+    const INTERVALS: [u64; 6] = [210, 210, 420, 840, 1680, 500];
+    let faults: [fn(&Datagram) -> bool; 2] = [
+        |sent| sent.destination.ip() == GATEWAY_PUBLIC_IP || sent.destination.port() == 10_001,
+        |sent| sent.source.ip() == SERVER_PUBLIC_IP || sent.source.port() == 10_000,
+    ];
+    let mut gaps = Vec::new();
+    for is_blocked in faults {
+        for nat_index in [None, Some(GATEWAY), Some(SERVER)] {
+            let measure_gap = |phase| {
+                let network = &mut create_network(false, |network| {
+                    nat_index
+                        .inspect(|&it| network[it].nat = Some(Nat::new(Symmetric, 2 - it as u8)));
+                });
+                let server = (get_old_address(SERVER), ECHO_PORT);
+                let request = build_udp((get_old_address(GATEWAY), 1), server, b"request");
+                for _ in 0..30 + 3 * phase {
+                    network.send(GATEWAY, &request);
+                    network.run_for(millis(101) + 2 * network.delay);
+                }
+                network[GATEWAY].inbox.clear();
+                network.is_blocked = is_blocked;
+                let started_at = network.now;
+                for interval in INTERVALS {
+                    network.send(GATEWAY, &request);
+                    network.run_for(millis(interval));
+                }
+                network[GATEWAY].inbox[0].0 - started_at
+            };
+            gaps.push((0..8).map(measure_gap).max().unwrap());
+        }
+    }
+    assert!(gaps.iter().all(|&gap| gap < MAX_GAP), "a reply exceeds the limit: gaps={gaps:?}");
 }
