@@ -53,6 +53,8 @@ pub(crate) struct Lease {
     pub epoch: u64,
     pub expires_at: Millis,
     renews_at: Millis,
+    /// When a renewal that was overdue is so again. Its next connection can fail too.
+    overdue_again_at: Option<Millis>,
     duration_ms: u64,
     pub allows_offline_start: bool,
 }
@@ -86,6 +88,7 @@ impl LeaseState {
                 epoch: stored.epoch,
                 expires_at: now.boot_ms.saturating_add(remaining_ms),
                 renews_at: now.boot_ms,
+                overdue_again_at: None,
                 duration_ms: remaining_ms,
                 allows_offline_start: true,
             })
@@ -148,10 +151,23 @@ impl LeaseState {
     }
 
     /// Returns true once for a request that is still unanswered when half of the lease has passed,
-    /// or after [`UNLEASED_ANSWER_TIMEOUT_MS`] without a lease.
+    /// or after [`UNLEASED_ANSWER_TIMEOUT_MS`] without a lease. Until the lease is renewed, it returns
+    /// true again whenever half of the remainder has passed.
     pub fn take_overdue_request(&mut self, now: Millis) -> bool {
-        let Renewal::Requested { overdue_at, .. } = &mut self.renewal else { return false };
-        overdue_at.take_if(|time| *time <= now).is_some()
+        let take_due = |time: &mut Option<Millis>| time.take_if(|time| *time <= now).is_some();
+        let mut is_overdue = match &mut self.renewal {
+            Renewal::Requested { overdue_at, .. } => take_due(overdue_at),
+            Renewal::Idle | Renewal::Granted { .. } => false,
+        };
+        if let Ok(lease) = &mut self.current {
+            is_overdue |= take_due(&mut lease.overdue_again_at);
+            if is_overdue {
+                let delay_ms = lease.expires_at.saturating_sub(now) / 2;
+                lease.overdue_again_at =
+                    (delay_ms >= MIN_ANSWER_TIMEOUT_MS).then_some(now + delay_ms);
+            }
+        }
+        is_overdue
     }
 
     /// Returns whether `grant` answers the open request.
@@ -165,6 +181,7 @@ impl LeaseState {
             epoch: grant.epoch,
             expires_at: asked_at.saturating_add(duration_ms),
             renews_at: asked_at.saturating_add(get_renewal_interval_ms(duration_ms, request_id)),
+            overdue_again_at: None,
             duration_ms,
             allows_offline_start: grant.allows_offline_start,
         };
@@ -218,7 +235,8 @@ impl LeaseState {
             Renewal::Idle | Renewal::Granted { .. } => None,
         };
         let deadlines = self.current.iter().flat_map(|lease| [lease.renews_at, lease.expires_at]);
-        deadlines.filter(|&deadline| deadline > now).chain(overdue_at).min()
+        let overdue_again_at = self.current.ok().and_then(|it| Some(it.overdue_again_at?.max(now)));
+        deadlines.filter(|&deadline| deadline > now).chain(overdue_at).chain(overdue_again_at).min()
     }
 }
 

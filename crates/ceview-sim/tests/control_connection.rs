@@ -548,3 +548,31 @@ fn a_node_without_grace_left_survives_a_route_loss_beside_a_hostile_proxy() {
         assert_no_cut_off_after_route_loss(&mut simulation);
     }
 }
+
+#[test]
+fn a_node_keeps_its_lease_past_a_hostile_proxy_and_a_controller_that_sends_no_welcome() -> Result<()>
+{
+    (0..14).try_for_each(|phase| block_proxy_and_next_controller(phase * SECOND / 4))
+}
+
+fn block_proxy_and_next_controller(delay: Duration) -> Result<()> {
+    let settings = Settings { offline_deadline: 10 * SECOND, ..Settings::default() };
+    let mut simulation = start_hostile_proxies(settings, ProxyFault::default())?;
+    simulation.run_for(delay)?;
+    let fault = ProxyFault { until_ms: u64::MAX, ..hold_messages(HeldMessages::ToNode) };
+    [0, 3].into_iter().for_each(|slot| simulation.set_proxy_fault(slot, fault));
+    let is_direct =
+        |it: &Machine| it.get_replica_index().is_some() && it.get_proxy_slot().is_none();
+    let mut proxied_slots = vec![1, 2, 4, 5];
+    while !proxied_slots.is_empty() {
+        simulation.run_until(5 * SECOND, |it| {
+            proxied_slots.iter().any(|&slot| is_direct(&it.machines[slot]))
+        })?;
+        proxied_slots.retain(|&slot| {
+            let machine = &mut simulation.machines[slot];
+            let index = machine.get_replica_index().filter(|_| is_direct(machine));
+            index.inspect(|&index| machine.replica_blocked_until_ms[index] = u64::MAX).is_none()
+        });
+    }
+    simulation.run_for(15 * SECOND)
+}
