@@ -30,9 +30,13 @@ An old export still revived a retag that its own operator had aborted, and undid
 no version, so each was the same request as a deliberate one.
 
 **Fix.** Each exported row has `export_digest`, a hash of the node's tags and user. A row that would change a node with another hash
-needs `--force`. An edited row passes if only the operator's own inventories have changed the node, so one export can be edited
-repeatedly. A change ID was rejected: it would depend on the retained history, and on one state for all pages of an export.
+needs `--force`. A change ID was rejected: it would depend on the retained history, and on one state for all pages of an export.
+The digest also ends three cases in which a model tester revived another operator's aborted retag.
 
-**Tests.** `an_old_export_does_not_*`, now on the command line, and `an_export_can_be_edited_and_applied_repeatedly_*`.
+**Failed attempts.** An edited row first passed if only the operator's own inventories had changed the node. A model tester restored
+a removed tag that way, with a second file. The digest was also exported in a mixed cluster, whose old controllers refuse it.
 
-**Cost.** One column and two API fields. A controller of 0.3.0 exports no digest, and refuses a row that has one.
+**Tests.** `an_old_export_does_not_*`, now on the command line, and `an_export_does_not_undo_what_another_inventory_*`.
+
+**Cost.** One column and two API fields. A second edit of one row needs a new export. A row without a digest, as before state
+version 5 or from the command line of 0.3.0, has only the earlier checks.

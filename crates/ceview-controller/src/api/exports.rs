@@ -15,10 +15,9 @@ pub fn compute_export_digest(identity: &Identity) -> String {
 }
 
 /// Refuses the `retags` whose rows in `inventory` were exported with other tags or another user than
-/// their nodes have now. `actor` may edit again a row that only its own inventories have changed.
+/// their nodes have now.
 pub fn check_export_digests(
     mesh: &Mesh,
-    actor: &str,
     inventory: &[InventoryRow],
     retags: &[Identity],
 ) -> Result<(), Refusal> {
@@ -28,17 +27,11 @@ pub fn check_export_digests(
             .filter_map(|row| Some((to_identity(row).name, row.export_digest.as_ref()?))),
     );
     let queued = mesh.list_queued_identities();
-    let replaced = std::cell::LazyCell::new(|| mesh.list_identities_replaced_by(actor));
     let mut stale_names = Vec::new();
     for retag in retags {
         let Some(digest) = digests.get(&retag.name) else { continue };
-        let is_exported = |it: &Identity| compute_export_digest(it).eq_ignore_ascii_case(digest);
-        let node = mesh.find_node(&retag.name)?;
-        let is_edited_again = || {
-            !is_exported(retag)
-                && replaced.get(&node.id()).into_iter().flatten().any(|it| is_exported(it))
-        };
-        if !is_exported(node.to_subject(&queued).identity) && !is_edited_again() {
+        let current = mesh.find_node(&retag.name)?.to_subject(&queued).identity;
+        if !compute_export_digest(current).eq_ignore_ascii_case(digest) {
             stale_names.push(&retag.name);
         }
     }

@@ -58,9 +58,9 @@ fn to_node(
             tags: identity.tags.iter().map(SmolStr::to_string).collect(),
             user: identity.user.as_deref().map(String::from),
         }),
-        export_digest: Some(compute_export_digest(
-            queued.get(&node.id()).unwrap_or(&record.identity),
-        )),
+        // A controller of release 0.3.0 refuses a row that has one.
+        export_digest: (!mesh.format_version().precedes_version_5())
+            .then(|| compute_export_digest(node.to_subject(queued).identity)),
         generation: node.acked.0,
         agent_version: mesh.get_agent_version(node).map(String::from),
         lag: mesh.count_backlog(node.id()) as u64,

@@ -149,7 +149,7 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
             &policy,
             inventory.iter().filter_map(|row| Some((row.name.as_str(), row.address?))),
         ),
-        check_export_digests(mesh, &writer.name, inventory, &request.retags),
+        check_export_digests(mesh, inventory, &request.retags),
     ] {
         match result {
             Err(refusal) if writer.query.force || writer.query.dry_run => {

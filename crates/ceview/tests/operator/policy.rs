@@ -354,15 +354,18 @@ fn an_old_export_does_not_undo_a_started_retag_after_a_read_of_the_policy() {
 }
 
 #[test]
-fn an_export_can_be_edited_and_applied_repeatedly_but_its_original_undoes_nothing() {
+fn an_export_does_not_undo_what_another_inventory_of_its_operator_applied() {
     let cluster = Cluster::start_with_inventory();
     cluster.apply_grants(&[], "");
     let export = cluster.succeed("inventory export");
-    for tag in ["tag:north", "tag:south", "tag:south", "tag:east"] {
-        cluster.write_file("export.csv", export.replace("tag:scanner", tag));
+    let edited = export.replace("tag:scanner", "tag:north");
+    for text in [&edited, &edited, &edited.replace("tag:server", "tag:south")] {
+        cluster.write_file("export.csv", text);
         cluster.succeed(APPLY_EXPORT);
-        assert_eq!(cluster.get_json("node show scanner")["tags"], json!([tag]));
+        assert_eq!(cluster.get_json("node show scanner")["tags"], json!(["tag:north"]));
     }
+    cluster.write_file("export.csv", export.replace("tag:scanner", "tag:scanner east"));
+    cluster.refuse(APPLY_EXPORT, 1, STALE_EXPORT);
     cluster.write_file("export.csv", export);
     cluster.refuse(APPLY_EXPORT, 1, STALE_EXPORT);
 }

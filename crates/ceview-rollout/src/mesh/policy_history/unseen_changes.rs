@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Identity, NodeId};
+use ceview_model::{ChangeId, Identity};
 
 use crate::mesh::enrollment::normalize_identity;
 use crate::{ChangeKind, EventKind, Mesh, PolicyVersion, VersionEntry, VersionState};
@@ -81,38 +81,6 @@ impl Mesh {
             descriptions,
             previous_text: previous_text.map(|id| self.policies.texts().build_text(id)),
         })
-    }
-
-    /// Returns, for each node, the identities that inventories of `actor` have replaced since the
-    /// last other retag. Queued changes count.
-    pub fn list_identities_replaced_by(&self, actor: &str) -> BTreeMap<NodeId, Vec<&Identity>> {
-        let started = self.policies.iter_versions().filter(|it| it.state != VersionState::Aborted);
-        let mut retags = Vec::from_iter(started.flat_map(|VersionEntry { version, .. }| {
-            version.retags.iter().map(move |retag| (version, retag.origin, &*retag.previous))
-        }));
-        retags.reverse();
-        let mut queued_identities = BTreeMap::new();
-        for queued in self.policies.queue() {
-            for (node_id, identity) in queued.retags.iter() {
-                let Some(node) = self.get_node(*node_id) else { continue };
-                let previous =
-                    queued_identities.insert(node_id, identity).unwrap_or(&node.record.identity);
-                retags.push((&queued.version, self.policies.get_origin(*node_id), previous));
-            }
-        }
-        let mut by_origin = BTreeMap::<_, Vec<_>>::new();
-        for (version, origin, previous) in retags {
-            if version.actor == actor && version.is_text_from_actor {
-                by_origin.entry(origin).or_default().push(previous);
-            } else {
-                by_origin.remove(&origin);
-            }
-        }
-        // A replacement shares its origin with its predecessors, and has the highest ID.
-        let node_ids = (0..self.common.members.get_next_id().0).rev().map(NodeId);
-        node_ids
-            .filter_map(|id| Some((id, by_origin.remove(&self.policies.get_origin(id))?)))
-            .collect()
     }
 
     /// Describes each change that another operator has aborted, if it is the last retag of a node
