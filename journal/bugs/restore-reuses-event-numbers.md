@@ -12,3 +12,9 @@ log is searched by number, and the last events are counted instead of computed f
 **Tests.** `a_position_in_a_lost_history_precedes_every_event_after_the_restore` in `ceview-rollout`.
 
 **Cost.** Sequence numbers have a gap at a restore, of which the follower warns.
+
+## A second restore from a newer source
+
+A model tester restored an older source and then a newer one. The skip grew with the source's age, so the numbers went back, and a
+follower printed nothing more. The number after a restore is now 1,000,000 plus 10 for each millisecond of Unix time, whatever the
+source is. Numbers then have 14 digits. The test is `event_numbers_increase_when_a_newer_source_is_restored_after_an_older_one`.

@@ -68,8 +68,12 @@ impl EventLog {
     /// Continues past the sequence numbers that a lost history can have used by `unix_ms`, so that
     /// a reader's position in that history precedes every new event (R21).
     pub fn skip_lost_sequences(&mut self, unix_ms: u64) {
-        let elapsed_ms = self.all.back().map_or(0, |newest| unix_ms.saturating_sub(newest.unix_ms));
-        self.last_sequence += LOST_EVENT_BURST_COUNT + elapsed_ms * LOST_EVENTS_PER_MS;
+        // The number depends on no source, so that it also increases from one restore to the next.
+        let sequence = LOST_EVENT_BURST_COUNT + unix_ms * LOST_EVENTS_PER_MS;
+        self.last_sequence = match sequence > self.last_sequence {
+            true => sequence,
+            false => self.last_sequence + LOST_EVENT_BURST_COUNT,
+        };
     }
 
     pub fn last_sequence(&self) -> u64 {

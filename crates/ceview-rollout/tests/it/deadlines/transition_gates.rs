@@ -321,3 +321,14 @@ fn each_request_for_keys_has_its_own_grace_period() {
     fleet.run_for(Duration::from_secs(4));
     assert!(matches!(fleet.get_node_state("scanner-1"), NodeState::CutOff(_)));
 }
+
+#[test]
+fn event_numbers_increase_when_a_newer_source_is_restored_after_an_older_one() {
+    let mut fleet = Fleet::new(&[]);
+    let mut older = fleet.mesh.clone();
+    fleet.run_for(60 * SECOND);
+    fleet.operate(Action::Audit("later".into())).unwrap();
+    older.skip_lost_events(fleet.now_ms);
+    fleet.mesh.skip_lost_events(fleet.now_ms + 1000);
+    assert!(fleet.mesh.last_event_sequence() > older.last_event_sequence() + 1000);
+}
