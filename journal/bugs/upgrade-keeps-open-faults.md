@@ -22,12 +22,16 @@ a node that enrolled during a renumber, leave nothing to repair from. The change
 | bug | cause | fix at the upgrade | cost |
 |---|---|---|---|
 | [A new node got a quarantined address](enrollment-in-renumber-reuses-address.md) | only the start of a renumber carried the quarantine into the new range | it does so for an open renumber | none |
-| [A later move freed a held address](later-move-frees-held-address.md) | version 4 has only the generation of the latest retirement | that counts for every retained plan | an interface that has not reported since holds the addresses of up to 16 plans |
+| [A later move freed a held address](later-move-frees-held-address.md) | version 4 has only the generation of the latest retirement | that counts for every retained plan | an interface that has been offline since holds the addresses of up to 16 plans |
 | [A follower skipped events](restore-reuses-event-numbers.md) | a restore by 0.3.0 skipped no numbers | it skips them in a mesh that was ever restored, and the follower warns of the gap | one gap |
 
 **Tests.** `a_quarantine_holds_in_a_renumber_from_before_the_upgrade`,
 `an_unreported_address_stays_held_through_moves_from_before_the_upgrade` and
 `a_position_in_a_lost_history_precedes_every_event_after_the_upgrade`.
+
+**A bug of the second fix.** A model tester found that live interfaces held such addresses for ever, because an agent does not report
+on a retirement in which it has no part. An acknowledgement of the bound now ends the hold:
+`upgrade_holds_no_address_on_which_a_live_interface_has_reported`.
 
 **Open.** In these cases 0.3.0 has done the damage before the upgrade. The expected failures are `upgrade_repairs_*` and
 `interrupted_resyncs_with_the_previous_release_keep_the_committed_key`.

@@ -43,6 +43,13 @@ impl HeldAddress<'_> {
     }
 }
 
+struct FormerAddress {
+    address: Ipv4Addr,
+    retired_at: Generation,
+    /// `retired_at` is that of a later plan, because version 4 stored only the latest one.
+    is_upper_bound: bool,
+}
+
 impl AddressReports {
     /// The list has duplicates, and also addresses that their owners still have.
     pub fn list_held_addresses(&self, pool: &AddressPool, common: &Common) -> Vec<HeldAddress<'_>> {
@@ -63,8 +70,14 @@ impl AddressReports {
             }
             for owner in common.peerings.iter_peers(holder).chain([holder]) {
                 let former = former_addresses.get(&owner).into_iter().flatten();
-                for &(address, _) in former.take_while(|it| !covers_retirement(report, it.1)) {
-                    add_address(address, owner, None);
+                for former in former.take_while(|it| !covers_retirement(report, it.retired_at)) {
+                    // No report follows a retirement in which the holder has no part.
+                    if !(former.is_upper_bound
+                        && common.members[holder].acked >= former.retired_at
+                        && report.omitted_flow_count == 0)
+                    {
+                        add_address(former.address, owner, None);
+                    }
                 }
             }
         }
@@ -77,7 +90,7 @@ impl AddressReports {
         &self,
         pool: &AddressPool,
         common: &Common,
-    ) -> HashMap<NodeId, Vec<(Ipv4Addr, Generation)>> {
+    ) -> HashMap<NodeId, Vec<FormerAddress>> {
         let is_version_4 = common.version.precedes_version_5();
         let reports =
             self.iter_kernel_nodes().filter(|(id, _)| common.members.active().contains(id.0));
@@ -90,7 +103,9 @@ impl AddressReports {
         }));
         let generations = std::iter::once(&self.retired_at).chain(&self.earlier_retirements);
         let mut former_addresses: HashMap<_, Vec<_>> = HashMap::default();
+        let mut later_generation = None;
         for ((_, plan), &generation) in pool.iter_retired_plans().rev().zip(generations) {
+            let is_upper_bound = later_generation.replace(generation) == Some(generation);
             if oldest.is_none_or(|report| covers_retirement(report, generation)) {
                 break;
             }
@@ -98,7 +113,11 @@ impl AddressReports {
                 plan.iter_moves().filter_map(|(old, new)| Some((old, owners.remove(&new)?)));
             for (old, owner) in Vec::from_iter(moves) {
                 owners.insert(old, owner);
-                former_addresses.entry(owner).or_default().push((old, generation));
+                former_addresses.entry(owner).or_default().push(FormerAddress {
+                    address: old,
+                    retired_at: generation,
+                    is_upper_bound,
+                });
             }
         }
         former_addresses

@@ -208,6 +208,20 @@ fn upgrade_repairs_an_address_that_the_previous_release_assigned() {
 }
 
 #[test]
+fn upgrade_holds_no_address_on_which_a_live_interface_has_reported() {
+    let mut fleet = build_version_4_site();
+    import_node(&mut fleet, "printer", "10.10.0.9").unwrap();
+    report_interface(&mut fleet);
+    complete_renumber(&mut fleet, OLD_RANGE, &[("server-1", "10.10.0.50")]);
+    report_interface(&mut fleet);
+    move_printer(&mut fleet, OLD_RANGE, 1);
+    let Head { epoch, generation, .. } = fleet.mesh.head();
+    fleet.report("scanner-1", Report::Ack { epoch, generation });
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    import_node(&mut fleet, "guest", "10.10.0.1").unwrap();
+}
+
+#[test]
 fn an_unreported_address_stays_held_through_moves_from_before_the_upgrade() {
     let mut fleet = build_version_4_site();
     import_node(&mut fleet, "printer", "10.10.0.9").unwrap();
