@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ceview_model::control::{OldAddressUse, PeerTarget};
-use ceview_model::{Generation, Keys, NodeId, NodeView, ViewChange};
+use ceview_model::{Addresses, Generation, Keys, NodeId, NodeView, ViewChange};
 
 use crate::Millis;
 
@@ -116,6 +116,8 @@ pub(crate) struct OldAddressReports {
     interval_ends_at: Millis,
     reported_peers: BTreeSet<NodeId>,
     unsent: BTreeMap<NodeId, OldAddressUse>,
+    /// The latest use of each old address that is not retired yet.
+    latest: BTreeMap<NodeId, OldAddressUse>,
 }
 
 impl OldAddressReports {
@@ -128,6 +130,23 @@ impl OldAddressReports {
         }
         if self.reported_peers.insert(old_use.peer) {
             self.unsent.insert(old_use.peer, old_use);
+            self.latest.insert(old_use.peer, old_use);
+        }
+    }
+
+    /// Forgets the uses of retired addresses, and repeats the others if a restore may have lost them.
+    pub fn handle_view_change(&mut self, view: &NodeView, change: &ViewChange) {
+        for &peer in change.previous_records.keys() {
+            let addresses = || view.get_record(peer).map(|record| record.addresses);
+            if self.latest.contains_key(&peer)
+                && !matches!(addresses(), Some(Addresses::Switched { .. }))
+            {
+                self.latest.remove(&peer);
+            }
+        }
+        if change.has_new_epoch {
+            self.unsent = self.latest.clone();
+            self.reported_peers.clear();
         }
     }
 

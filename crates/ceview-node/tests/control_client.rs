@@ -771,3 +771,27 @@ fn interrupt_resyncs(names_committed_key: bool) {
         harness.restart();
     }
 }
+
+#[test]
+fn a_use_of_an_old_address_is_reported_again_after_a_restore() {
+    let (mut harness, peer_id) = (Harness::start(false), NodeId(8));
+    let old_use = ceview_model::control::OldAddressUse { peer: peer_id, protocol: 6, port: 443 };
+    for epoch in [0, 1] {
+        let ControllerMessage::Snapshot(mut view) = build_snapshot(2, Keys::Single(FIRST_KEY))
+        else {
+            panic!("expected a snapshot")
+        };
+        let addresses =
+            Addresses::Switched { old: [10, 10, 0, 2].into(), new: [10, 20, 0, 2].into() };
+        let record = NodeRecord { id: peer_id, addresses, ..view.local.clone() };
+        view.peers.insert(peer_id, ceview_model::Peer { record, endpoints: Arc::default() }.into());
+        view.head.epoch = epoch;
+        harness.receive(ControllerMessage::Snapshot(view));
+        harness.persist();
+        if epoch == 0 {
+            harness.client.report_old_address_use(old_use, harness.clock.boot_ms);
+        }
+        let expected = NodeMessage::ReportOldAddressUses(vec![old_use]);
+        assert!(harness.take_messages().contains(&expected), "epoch={epoch}");
+    }
+}

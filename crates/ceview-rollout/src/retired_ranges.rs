@@ -40,6 +40,14 @@ impl RetiredRanges {
         }
     }
 
+    pub fn transfer_attempts(&mut self, replaced: NodeId, successor: NodeId) {
+        for RetiredRange { attempts, .. } in &mut self.0 {
+            if let Some(attempt) = attempts.remove(&replaced) {
+                attempts.insert(successor, attempt);
+            }
+        }
+    }
+
     pub fn release_range(&mut self, range: Ipv4Net) -> Result<(), Refusal> {
         if self.0.extract_if(.., |it| it.range == range).count() > 0 {
             return Ok(());

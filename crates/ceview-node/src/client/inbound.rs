@@ -315,6 +315,7 @@ impl ControlClient {
         }
         self.confirmations.handle_view_change(view, change);
         self.peering_requests.handle_view_change(view, change);
+        self.old_address_reports.handle_view_change(view, change);
         if view.local.is_cut_off {
             self.discard_lease(StopReason::CutOff);
         }

@@ -236,6 +236,12 @@ impl Mesh {
                 }
                 let successor = self.insert_reserved(identity, addresses);
                 self.policies.redirect_retags(id, successor);
+                if !self.common.version.precedes_version_5() {
+                    self.retired_ranges.transfer_attempts(id, successor);
+                    self.renumber
+                        .iter_mut()
+                        .for_each(|it| it.transfer_old_address_uses(id, successor));
+                }
                 successor
             }
             TokenScope::Replace { name: replaced } => {

@@ -156,6 +156,21 @@ impl Renumber {
         };
     }
 
+    /// The programs of `successor` probably have the addresses that those of `replaced` had.
+    pub fn transfer_old_address_uses(&mut self, replaced: NodeId, successor: NodeId) {
+        let translate = |end| if end == replaced { successor } else { end };
+        let uses = self.old_address_uses.clone();
+        for (ends, &(old_use, time)) in
+            uses.iter().filter(|(ends, _)| ends.0 == replaced || ends.1 == replaced)
+        {
+            self.old_address_uses.remove(ends);
+            self.old_address_uses.insert(
+                (translate(ends.0), translate(ends.1)),
+                (OldAddressUse { peer: translate(ends.1), ..old_use }, time),
+            );
+        }
+    }
+
     pub fn record_old_address_uses(
         &mut self,
         source: NodeId,

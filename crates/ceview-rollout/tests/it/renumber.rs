@@ -196,3 +196,36 @@ fn a_large_switch_continues_in_the_next_entry_from_version_4() {
         }
     }
 }
+
+#[test]
+fn a_client_of_an_old_address_stays_listed_after_its_cut_off_and_its_replacement() {
+    let mut fleet = Fleet::new_site();
+    let request = RenumberRequest { is_retire_manual: true, ..make_request("100.64.0.0/10", &[]) };
+    let id = fleet.submit(Action::Renumber(request));
+    fleet.run_for(SETTLE);
+    let old_use = OldAddressUse { peer: fleet.get_id("server-1"), protocol: 6, port: 443 };
+    fleet.report("scanner-1", Report::OldAddressUses(vec![old_use]));
+    let assert_listed = |fleet: &Fleet| {
+        let entries = fleet.mesh.iter_old_address_entries(id).unwrap().flat_map(|it| it.1);
+        let ends = entries.filter(|it| it.kind == OldAddressKind::NewFlow).map(|it| it.ends);
+        assert_eq!(Vec::from_iter(ends), [["scanner-1", "server-1"].map(|it| fleet.get_id(it))]);
+    };
+    let replace_node = |fleet: &mut Fleet, name: &str| {
+        let token = fleet.create_token(TokenScope::Replace { name: name.into() });
+        fleet.enroll_with(name, token).unwrap()
+    };
+    fleet.take_offline("scanner-1");
+    fleet.operate(Action::ConfirmDown("scanner-1".into())).unwrap();
+    assert_listed(&fleet);
+    for name in ["scanner-1", "server-1"] {
+        replace_node(&mut fleet, name);
+        assert_listed(&fleet);
+    }
+
+    fleet.submit(Action::ApproveRetire(id));
+    fleet.run_for(2 * SETTLE);
+    let target = ceview_model::control::PeerTarget::Address([10, 10, 0, 1].into());
+    fleet.report("scanner-1", Report::RequestPeering(target));
+    let successor = replace_node(&mut fleet, "scanner-1");
+    assert!(fleet.mesh.get_retired_ranges()[0].attempts.keys().eq([&successor]));
+}
