@@ -28,3 +28,9 @@ which was in `offline_start_tags` within twice the longest lease.
 **Tests.** `upgrade_suspects_the_old_disk_of_a_*` and `upgrade_suspects_no_node_whose_stored_leases_have_expired_or_never_existed`.
 
 **Cost.** The history does not say when a retag started, so a node that lost such a tag long ago is suspected too, for one lease.
+
+## Removed nodes, and two restores
+
+A model tester found that the upgrade skipped removed nodes, which the fix above includes, and knew only the last restore. It now
+suspects the lost nodes of every restore in the audit log. The tests are `upgrade_suspects_the_stored_lease_of_a_removed_node` and
+`upgrade_suspects_the_lost_nodes_of_an_earlier_restore`.
