@@ -31,3 +31,13 @@ shares the key.
 such reboot would make a whole site resync and change its keys after an outage.
 That was not tried. A copy that cannot write its disk cannot keep a new key at all. The expected failure is
 `copy_with_the_instance_id_of_the_original_gets_its_own_key`; `key rotate --node` separates the two machines.
+
+## During a rotation
+
+**Open.** A model tester took a node over while its rotation waited for an offline peer. Both machines then have the switched key, and
+online peers follow whichever spoke last, until that rotation ends and the owed one runs.
+
+**Attempt.** A node listens on two keys, and needs three here. Replacing the switched key whenever only live peers have it passed
+10,000 seeds, but retires a key before those peers confirm, against P4. A peer that had just lost its controller would lose the node
+after a plain crash. It was undone. A fix needs a third key in the view and the data plane. The expected failure is
+`copy_that_takes_over_during_a_rotation_gets_its_own_key`.

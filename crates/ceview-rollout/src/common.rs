@@ -61,6 +61,15 @@ impl Common {
         self.generations.get_pending(generation).is_disjoint(self.members.reachable())
     }
 
+    /// Returns whether two nodes have a peering that more than a suspected instance can use (R33).
+    pub fn is_peering_in_use(&self, first: NodeId, second: NodeId) -> bool {
+        self.peerings.get(first).get(&second).is_some_and(|peering| {
+            !peering.is_dropped
+                || self.version.precedes_version_5()
+                || !self.peerings.is_only_suspected(first, second, &self.members, self.now())
+        })
+    }
+
     /// Returns since when `node` has been offline or has left a generation unacknowledged.
     pub fn get_silence_start(&self, node: &Node) -> Option<ClusterTime> {
         let oldest = self.generations.iter_unacked(node).next();

@@ -14,7 +14,7 @@ use crate::generations::Draft;
 use crate::invariant::ensure;
 use crate::membership::Members;
 use crate::node_map::NodeMap;
-use crate::{ClusterTime, Gate, InvariantError, Node};
+use crate::{ClusterTime, FormatVersion, Gate, InvariantError, Node};
 
 /// One end's half of a peering.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -121,6 +121,21 @@ impl Peerings {
         })
     }
 
+    /// Returns whether the peering of two nodes was dropped, and only a suspected instance can still
+    /// be using it (R33).
+    pub fn is_only_suspected(
+        &self,
+        first: NodeId,
+        second: NodeId,
+        members: &Members,
+        now: ClusterTime,
+    ) -> bool {
+        self.dropped.get(&sort_pair(first, second)).is_some_and(|&generation| {
+            let is_lagging = |end| members.has_lagging_instance(end, generation, now);
+            !is_dropped_peering_used([first, second], members, is_lagging)
+        })
+    }
+
     pub fn insert_node(&mut self, node_id: NodeId) {
         self.by_node.insert(node_id, NodePeerings::default());
     }
@@ -174,17 +189,21 @@ impl Peerings {
     }
 
     /// Forgets the dropped peerings that neither end can be using, and returns them. It keeps those
-    /// between two of `unsynced`, which can run a lost history even if both are revoked (R9).
+    /// between two nodes that can run a lost history (R9).
     pub fn forget_unused(
         &mut self,
         members: &Members,
-        unsynced: &roaring::RoaringBitmap,
+        version: FormatVersion,
         now: ClusterTime,
     ) -> Vec<(NodeId, NodeId)> {
-        let is_unused = |&(first, second): &(NodeId, NodeId)| {
-            let is_used = self.may_use_dropped(first, second, members, now)
-                || self.may_use_dropped(second, first, members, now)
-                || (unsynced.contains(first.0) && unsynced.contains(second.0));
+        let is_unused = |pair: &(NodeId, NodeId)| {
+            let (ends, generation) = ([pair.0, pair.1], self.dropped[pair]);
+            let is_lagging = |end| members.may_enforce_older(end, generation, now);
+            let is_counted = ends.iter().any(|&end| members[end].is_member())
+                || !Gate::RevokedEnds.is_open(version.precedes_version_5());
+            let is_used = is_counted && is_dropped_peering_used(ends, members, is_lagging)
+                || !version.precedes_version_5()
+                    && ends.iter().all(|end| members.recovery().awaited().contains(end.0));
             Gate::DroppedPeering.is_open(!is_used)
         };
         let unused: Vec<_> = self.dropped.keys().copied().filter(is_unused).collect();
@@ -242,4 +261,14 @@ impl Peerings {
         ensure!(dropped_end_count == 2 * self.dropped.len(), "dropped has a forgotten peering");
         Ok(())
     }
+}
+
+/// A revoked end acknowledges nothing, so it counts only if the other end is revoked too (R8).
+fn is_dropped_peering_used(
+    ends: [NodeId; 2],
+    members: &Members,
+    is_lagging: impl Fn(NodeId) -> bool,
+) -> bool {
+    ends.iter().any(|&end| members[end].is_member() && is_lagging(end))
+        || ends.into_iter().all(is_lagging)
 }

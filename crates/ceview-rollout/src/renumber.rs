@@ -84,7 +84,9 @@ impl Renumber {
         let mut participants = RoaringBitmap::from_iter(moves.iter().map(|(_, node_id)| node_id.0));
         for &(_, node_id) in moves.iter().take_while(|_| plan.is_within_range()) {
             let peers = common.peerings.get(node_id).keys();
-            let members = peers.filter(|&&id| common.members[id].is_member());
+            let members = peers.filter(|&&id| {
+                common.members[id].is_member() && common.is_peering_in_use(node_id, id)
+            });
             participants.extend(members.map(|id| id.0));
         }
         let mut moves = moves.into_iter().peekable();

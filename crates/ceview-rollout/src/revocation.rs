@@ -78,8 +78,11 @@ impl Revocations {
             .keys()
             .filter(|&&peer| common.members[peer].acked < generation);
         common.generations.get_pending(generation).is_disjoint(awaited)
-            && !peers
-                .any(|&peer| awaited.contains(peer.0) && may_accept_revoked(peer, revoked, common))
+            && !peers.any(|&peer| {
+                awaited.contains(peer.0)
+                    && may_accept_revoked(peer, revoked, common)
+                    && common.is_peering_in_use(peer, revoked)
+            })
     }
 
     /// Returns whether no peer can accept the node of revocation `id` any more.
@@ -95,7 +98,7 @@ impl Revocations {
         let (revoked, generation) = self.open[&id];
         let since = common.generations.get_emitted_at(generation).unwrap_or(common.now());
         let peers = common.peerings.get(revoked).keys().copied();
-        let peers = peers.chain(self.iter_revoked_peers(id));
+        let peers = BTreeSet::from_iter(peers.chain(self.iter_revoked_peers(id))).into_iter();
         peers.map(|peer| PendingResponse::new(peer, ResponseKind::Ack, since)).collect()
     }
 
@@ -106,7 +109,7 @@ impl Revocations {
     }
 
     /// Lists the access that remains for the node of revocation `id`, and for each node that was
-    /// revoked earlier at a peer that is revoked too. Only the earlier revocation waits for that.
+    /// revoked earlier at a peer that is revoked too.
     pub fn list_flows_of(&self, id: ChangeId, common: &Common) -> Vec<OpenFlow> {
         let earlier = self.revoked_peers.range(..(id, NodeId(0)));
         let earlier = earlier.map(|(id, peer)| build_flow(self.open[id].0, *peer));

@@ -177,7 +177,7 @@ impl RuleChanges {
                 response.exempt_from_deadline(common.version)
             }
         };
-        let awaited = reachable | flows.list_ends(generation, true);
+        let awaited = reachable | flows.list_all_ends(generation);
         iter_ids(&awaited).filter(|&id| is_included(id)).map(build_response).collect()
     }
 

@@ -180,6 +180,9 @@ impl Mesh {
         let (last, others) =
             names.split_last().ok_or_else(|| Refusal::invalid("no node is named"))?;
         self.confirm_all_down(names, observer)?;
+        if !self.common.version.precedes_version_5() {
+            self.forget_dropped_peerings();
+        }
         let describe = |name| format!("confirm that {name} is down");
         for name in others {
             let sequence = self.events.last_sequence();

@@ -130,11 +130,8 @@ impl Mesh {
 
     pub(super) fn forget_dropped_peerings(&mut self) {
         let now = self.now();
-        let unsynced = match self.common.version.precedes_version_5() {
-            true => &roaring::RoaringBitmap::new(),
-            false => self.common.members.recovery().awaited(),
-        };
-        let mut pairs = self.common.peerings.forget_unused(&self.common.members, unsynced, now);
+        let mut pairs =
+            self.common.peerings.forget_unused(&self.common.members, self.common.version, now);
         // An earlier instance never confirms a key, and is promised no traffic (R28).
         if !self.rotations.open().is_empty() {
             pairs.extend(self.common.peerings.iter_abandoned(&self.common.members, now));

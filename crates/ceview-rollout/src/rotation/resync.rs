@@ -25,7 +25,7 @@ pub(super) fn iter_unaware_peers(
     generation: Generation,
     common: &Common,
 ) -> impl Iterator<Item = NodeId> {
-    peers.filter(move |peer| common.peerings.get(node_id).contains_key(peer)).filter(move |&peer| {
+    peers.filter(move |&peer| common.is_peering_in_use(node_id, peer)).filter(move |&peer| {
         let node = &common.members[peer];
         node.is_active()
             && (node.acked < node.snapshot_generation

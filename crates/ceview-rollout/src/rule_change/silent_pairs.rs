@@ -41,13 +41,21 @@ pub(super) struct SilentPairs {
 /// Returns whether `ends` may both forward under a generation before `generation`. One updated end
 /// closes a flow (R7), and so does an end that may not forward.
 pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
-    // The peering of two revoked nodes is forgotten without an acknowledgement from either.
+    // Version 4 forgot the peering of two revoked nodes without an acknowledgement from either.
     let are_both_revoked = || {
         !common.version.is_migrating()
             && !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()))
     };
     ends.iter().all(|&end| common.members.may_enforce_older(end, generation, common.now()))
         && (common.peerings.get(ends[0]).contains_key(&ends[1]) || are_both_revoked())
+}
+
+/// Like [`is_pair_behind`], without the instances that are only suspected (R33).
+pub(super) fn is_pair_known_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
+    let (members, now) = (&common.members, common.now());
+    ends.iter().all(|&end| members.has_lagging_instance(end, generation, now))
+        && is_pair_behind(ends, generation, common)
+        && !common.peerings.is_only_suspected(ends[0], ends[1], members, now)
 }
 
 impl PairGroup {
@@ -101,20 +109,12 @@ impl SilentPairs {
 
     /// Returns whether a pair is behind a removal up to `last` without any suspected instance (R33).
     pub fn has_lagging_pair(&self, last: Generation, common: &Common) -> bool {
-        let is_lagging =
-            |end, generation| common.members.has_lagging_instance(end, generation, common.now());
         self.groups.iter().any(|PairGroup { removals, pairs, .. }| {
             let Some(newest) = removals.iter().map(|it| it.generation).rfind(|&it| it <= last)
             else {
                 return false;
             };
-            pairs.iter().any(|&pair @ [first, second]| {
-                let dropped_in =
-                    || common.peerings.dropped().get(&(first.min(second), first.max(second)));
-                pair.iter().all(|&end| is_lagging(end, newest))
-                    && is_pair_behind(pair, newest, common)
-                    && dropped_in().is_none_or(|&it| pair.iter().any(|&end| is_lagging(end, it)))
-            })
+            pairs.iter().any(|&pair| is_pair_known_behind(pair, newest, common))
         })
     }
 

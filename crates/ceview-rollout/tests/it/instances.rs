@@ -590,3 +590,104 @@ fn upgrade_suspects_lost_nodes_for_the_lease_that_was_in_force_at_the_restore() 
         assert!(is_complete_after(&mut fleet, id, LEASE));
     }
 }
+
+/// Returns a site whose server always has a suspected old disk.
+fn build_site_with_offline_start() -> Fleet {
+    let mut fleet = build_site();
+    fleet.edit_settings(|it| it.offline_start_tags = ["tag:server".into()].into());
+    fleet.bring_online("server");
+    fleet
+}
+
+#[test]
+fn suspected_peer_of_a_revoked_node_does_not_hold_the_queue() {
+    let mut fleet = build_site_with_offline_start();
+    fleet.submit(Action::Remove("scanner".into()));
+    fleet.take_offline("server");
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    assert_only_completion_waits(&mut fleet, id);
+}
+
+#[test]
+fn suspected_former_peer_holds_neither_a_move_nor_the_enforcement_of_a_revocation() {
+    let mut fleet = build_site_with_offline_start();
+    fleet.apply_grants(&[]);
+    fleet.run_for(SETTLE_TIME);
+    assert!(!fleet.mesh.are_peered(fleet.get_id("scanner"), fleet.get_id("server")));
+    fleet.freeze("server");
+    let request = crate::renumber::make_request("10.10.0.0/16", &[("scanner", "10.10.0.50")]);
+    let id = fleet.submit(Action::Renumber(request));
+    assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+    let id = fleet.submit(Action::Revoke("scanner".into()));
+    assert_eq!(fleet.get_state(id), ChangeState::Enforced);
+}
+
+#[test]
+fn deadline_cuts_off_no_node_for_a_flow_that_needs_a_suspected_instance() {
+    let mut fleet = build_site_with_offline_start();
+    fleet.take_offline("scanner");
+    let (request, deadline) =
+        (fleet.make_policy_request(&KEEP_HTTPS), Some(Duration::from_secs(1)));
+    let id = fleet.submit(Action::ApplyPolicy(PolicyRequest { deadline, ..request }));
+    assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME));
+    assert_eq!(fleet.get_node_state("scanner"), NodeState::Offline);
+    let (_, reason) = fleet.mesh.predict_cut_off(fleet.get_id("scanner")).unwrap();
+    assert_eq!(reason, CutOffReason::LeaseExpired);
+}
+
+#[test]
+fn upgrade_suspects_the_stored_lease_of_a_removed_node() {
+    let mut fleet = build_site_with_withdrawn_offline_start(true);
+    fleet.submit(Action::Remove("server".into()));
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    assert_only_completion_waits(&mut fleet, id);
+}
+
+#[test]
+fn upgrade_suspects_the_lost_nodes_of_an_earlier_restore() {
+    let mut fleet = build_site();
+    fleet.edit_settings(|it| it.offline_deadline = 4 * LEASE);
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+    for _ in 0..2 {
+        fleet.run_for(SETTLE_TIME);
+        ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
+        ["scanner", "server"].iter().for_each(|name| fleet.load_snapshot(name));
+        fleet.edit_settings(|it| it.offline_deadline = LEASE);
+    }
+    fleet.run_for(2 * LEASE);
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    assert!(!is_complete_after(&mut fleet, id, LEASE));
+    assert!(is_complete_after(&mut fleet, id, LEASE));
+}
+
+/// A known issue: see `journal/bugs/takeover-shares-key.md`.
+#[test]
+#[should_panic(expected = "the copy has the key of the original")]
+fn copy_that_takes_over_during_a_rotation_gets_its_own_key() {
+    let mut fleet = build_site();
+    fleet.take_offline("scanner");
+    let selection = NodeSelection::Node("server".into());
+    fleet.submit(Action::RotateKeys { selection, deadline: None });
+    fleet.run_for(SETTLE_TIME);
+    fleet.take_offline("server");
+    let server = fleet.mesh.find_node("server").unwrap();
+    let original_key = server.record.keys.active();
+    let resync = Resync {
+        incarnation: server.incarnation,
+        instance: InstanceId(2),
+        held_keys: fleet
+            .mesh
+            .iter_identity_keys(server.id())
+            .chain([get_server_keys(9).identity])
+            .collect(),
+        offer: Some((fleet.mesh.head().generation, get_server_keys(9))),
+        ..Resync::default()
+    };
+    fleet.report("server", Report::Resync(resync.into()));
+    assert_eq!(fleet.mesh.get_instance(fleet.mesh.find_node("server").unwrap()), InstanceId(2));
+    let key = fleet.get_record("server").keys.active();
+    assert_ne!(key, original_key, "the copy has the key of the original");
+}

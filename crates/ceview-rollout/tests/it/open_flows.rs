@@ -95,7 +95,7 @@ fn a_revocation_and_later_changes_name_the_peer_that_still_accepts_the_node() {
     let second = fleet.submit(Action::Revoke("server-1".into()));
     fleet.run_for(SECOND);
     let denial = allow_services(&mut fleet, &[], None);
-    assert_eq!([second, denial].map(|id| fleet.get_state(id)), [ChangeState::Complete; 2]);
+    assert_eq!([second, denial].map(|id| fleet.get_state(id)), [ChangeState::Enforced; 2]);
     for id in [first, second, denial] {
         assert_eq!(list_open_flows(&fleet, id), ["scanner-1 server-1"], "id={id}");
     }

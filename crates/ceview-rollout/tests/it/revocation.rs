@@ -37,11 +37,18 @@ fn revoking_the_awaited_peer_does_not_complete_a_revocation() {
         fleet.run_for(2 * SECOND);
         // The server has heard of neither, and still accepts the scanner.
         assert_eq!(fleet.list_awaited(first), ["server-1"]);
-        assert_eq!(fleet.get_state(second), ChangeState::Complete);
-        let rule_change = fleet.apply_grants(&[]);
-        assert_eq!(fleet.get_state(rule_change), ChangeState::Complete);
+        assert_eq!(fleet.list_awaited(second), ["scanner-1"]);
+        let removal = fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:1")]);
+        let later = fleet.apply_grants(&[]);
+        fleet.run_for(3 * SECOND);
+        assert_eq!(
+            [removal, later].map(|id| fleet.get_state(id)),
+            [ChangeState::Enforced, ChangeState::Queued]
+        );
         remedy(&mut fleet);
-        assert_eq!(fleet.get_state(first), ChangeState::Complete);
+        for id in [first, second, removal, later] {
+            assert_eq!(fleet.get_state(id), ChangeState::Complete, "id={id}");
+        }
     }
 }
 
