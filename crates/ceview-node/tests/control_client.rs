@@ -784,7 +784,7 @@ fn a_use_of_an_old_address_is_reported_again_after_a_restore() {
         let addresses =
             Addresses::Switched { old: [10, 10, 0, 2].into(), new: [10, 20, 0, 2].into() };
         let record = NodeRecord { id: peer_id, addresses, ..view.local.clone() };
-        view.peers.insert(peer_id, ceview_model::Peer { record, endpoints: Arc::default() }.into());
+        view.peers.insert(peer_id, ceview_model::Peer { record, endpoints: Arc::default() });
         view.head.epoch = epoch;
         harness.receive(ControllerMessage::Snapshot(view));
         harness.persist();
