@@ -5,7 +5,7 @@ mod control;
 mod deferral;
 mod idle;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -76,7 +76,9 @@ pub struct Node {
     /// The open connection has carried `proxy_state`.
     is_proxy_state_sent: bool,
     saves_timestamp_at: Option<Instant>,
-    /// The requested addresses in retired ranges, oldest first, each with the time of its refusal.
+    /// The addresses that this node saw retired within a current range, and has seen no owner of since.
+    vacated_addresses: BTreeSet<Ipv4Addr>,
+    /// The requested addresses that are retired or vacated, sorted by the time of their refusal.
     retired_requests: VecDeque<(Instant, Ipv4Addr)>,
     /// Built on the first lookup by name. Entries of former peers are removed.
     peers_by_name: Option<HashMap<SmolStr, NodeId>>,
@@ -115,6 +117,7 @@ impl Node {
             proxy_state: None,
             is_proxy_state_sent: false,
             saves_timestamp_at: None,
+            vacated_addresses: BTreeSet::new(),
             retired_requests: VecDeque::new(),
             peers_by_name: None,
         };
@@ -422,6 +425,9 @@ impl Node {
                 });
             }
             ClientEvent::PeeringRefused { target: PeerTarget::Address(address), reason } => {
+                if self.is_vacated(address) {
+                    self.retired_requests.retain(|&(_, requested)| requested != address);
+                }
                 self.run_data_plane(now, output, |plane, context| {
                     plane.handle_peering_refusal(context, address, reason)
                 });

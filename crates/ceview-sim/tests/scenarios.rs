@@ -335,7 +335,10 @@ fn connection_on_a_peering_that_was_dropped_as_idle_needs_no_controller() -> Res
                 false => simulation.machines[slot].block_control(until_ms),
             }
         }
-        for _ in 0..180 {
+        for second in 0..180 {
+            if second == 4 {
+                change_rules(&mut simulation, [1, 2, 3].map(Grant::allow_all))?;
+            }
             simulation.run_for(SECOND)?;
             SCANNER_FLOWS.into_iter().for_each(|index| assert_has_no_gap(&simulation, index));
         }

@@ -14,8 +14,7 @@ use crate::wakers::Source;
 
 /// A turn takes commands until it has handled this many packets, or this many other commands.
 const MAX_PACKETS_PER_TURN: usize = 128;
-/// Longer than a failover from a silent leader.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
+const LOOKUP_TIMEOUT: Duration = ceview_node::Node::LOOKUP_TIMEOUT;
 const MAX_LOOKUP_COUNT: usize = 1 << 14;
 /// How long a clean shutdown waits for the release of the lease.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -163,7 +162,10 @@ impl NodeTask {
             Ok(None) if lookup.probed_at.is_some() && now.instant < lookup.expires_at => {
                 Err(Refusal::AddressRetired)
             }
-            Ok(None) => Err(Refusal::PeeringTimeout),
+            Ok(None) => Err(match lookup.target {
+                PeerTarget::Address(it) if self.node.is_vacated(it) => Refusal::AddressRetired,
+                _ => Refusal::PeeringTimeout,
+            }),
             // The node is starting, which usually takes a few milliseconds.
             Err(Refusal::Stopped(StopReason::NoLease | StopReason::ListenersNotBound))
                 if can_wait && now.instant < self.started_at + LOOKUP_TIMEOUT =>

@@ -15,6 +15,9 @@ use crate::suspend::Now;
 const BASE_NEW_OWNER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Node {
+    /// How long a first contact waits for a controller. Longer than a failover from a silent leader.
+    pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
+
     /// Describes the node's kernel interface. After a step of a renumber, the caller does so before
     /// it polls for messages.
     pub fn set_interface_report(&mut self, interface: InterfaceReport, now: Instant) {
@@ -91,29 +94,46 @@ impl Node {
     }
 
     /// Forgets the addresses that `change` has retired within a current range. A node that is no peer
-    /// can get one without any update for this node, so only a controller may refuse it.
+    /// can get one without any update for this node, so a controller has to be asked first.
     pub(super) fn forget_reusable_addresses(&mut self, change: &ViewChange) {
         let records = change.previous_records.values().flatten();
         for address in records.flat_map(|record| record.addresses.iter()) {
-            if self.is_in_current_range(address) {
-                self.data_plane.iter_mut().for_each(|plane| plane.forget_retired_address(address));
+            if self.is_in_current_range(address)
+                && let Some(plane) = self.data_plane.as_mut().filter(|it| it.is_retired(address))
+            {
+                plane.forget_retired_address(address);
+                self.vacated_addresses.insert(address);
             }
         }
+        let Some(view) = self.client.view() else { return };
+        let records = change.previous_records.keys().filter_map(|&id| view.get_record(id));
+        for address in records.flat_map(|record| record.addresses.iter()) {
+            self.vacated_addresses.remove(&address);
+        }
+    }
+
+    /// Returns whether `address` counts as retired if no controller answers in [`Self::LOOKUP_TIMEOUT`].
+    pub fn is_vacated(&self, address: Ipv4Addr) -> bool {
+        self.vacated_addresses.contains(&address)
     }
 
     /// Requests the peering for which the data plane holds packets to `address`.
     pub(super) fn request_address_owner(&mut self, address: Ipv4Addr, now: Instant) {
         self.client.request_peering(PeerTarget::Address(address));
-        if self.is_in_retired_range(address) {
-            self.retired_requests.push_back((now + self.get_new_owner_timeout(), address));
-        }
+        let deadline = match self.is_in_retired_range(address) {
+            true => now + self.get_new_owner_timeout(),
+            false if self.is_vacated(address) => now + Self::LOOKUP_TIMEOUT,
+            false => return,
+        };
+        let index = self.retired_requests.partition_point(|&(other, _)| other <= deadline);
+        self.retired_requests.insert(index, (deadline, address));
     }
 
     /// Refuses the packets that still wait for an owner in a retired range, as a controller would.
     pub(super) fn expire_retired_requests(&mut self, now: Now, output: &mut Output) {
         while let Some((_, address)) = self.retired_requests.pop_front_if(|it| it.0 <= now.instant)
         {
-            if self.is_in_retired_range(address) {
+            if self.is_in_retired_range(address) || self.is_vacated(address) {
                 self.run_data_plane(now, output, |plane, context| {
                     plane.handle_peering_refusal(context, address, PeeringRefusal::AddressRetired)
                 });

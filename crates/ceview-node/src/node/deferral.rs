@@ -4,7 +4,7 @@
 //! generation, requests the peering, and applies the drop and the grant as one update. To the
 //! controllers that is a delayed message: the dropped peering counts in every gate meanwhile (R2).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use ceview_model::control::{ControllerMessage, PeerTarget};
@@ -13,9 +13,8 @@ use smol_str::SmolStr;
 
 use super::Node;
 
-/// A generation that arrives this long after the drop ends the deferral. The controllers then have a
-/// majority, and changes must not wait for a request that they have lost or queued.
-const GRANT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A change of leader can lose a request, so a later update or heartbeat repeats it.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Deferral {
     /// Every update since the view's head, merged.
@@ -24,12 +23,13 @@ pub(super) struct Deferral {
     dropped_peers: BTreeMap<SmolStr, DroppedPeer>,
     /// The messages that have to be handled after `update`.
     messages: Vec<ControllerMessage>,
-    started_at: Instant,
+    /// The names that `update` gives to another node. A request for one would get no answer.
+    reassigned_names: BTreeSet<SmolStr>,
 }
 
 struct DroppedPeer {
     id: NodeId,
-    is_requested: bool,
+    requested_at: Option<Instant>,
 }
 
 fn build_empty_update(head: Head) -> Update {
@@ -37,27 +37,40 @@ fn build_empty_update(head: Head) -> Update {
 }
 
 impl Deferral {
-    fn append_update(&mut self, mut update: Update, view: &NodeView, now: Instant) {
+    fn new(head: Head) -> Self {
+        Self {
+            update: build_empty_update(head),
+            dropped_peers: BTreeMap::new(),
+            messages: Vec::new(),
+            reassigned_names: BTreeSet::new(),
+        }
+    }
+
+    fn record_name(&mut self, node_id: NodeId, name: &SmolStr, view: &NodeView) {
+        if view.get_record(node_id).is_none_or(|record| record.identity.name != *name) {
+            self.reassigned_names.insert(name.clone());
+        }
+    }
+
+    fn append_update(&mut self, mut update: Update, view: &NodeView) {
         for operation in update.iter_operations() {
             match operation {
                 &Operation::RemoveIdlePeer(id) => {
                     let name = view.peers.get(&id).map(|peer| peer.record.identity.name.clone());
-                    let peer = DroppedPeer { id, is_requested: false };
+                    let peer = DroppedPeer { id, requested_at: None };
                     self.dropped_peers.extend(name.map(|name| (name, peer)));
                 }
-                // The peer can return with another name, or another node with its name.
                 Operation::AddPeer(peer) => {
-                    for record in view.get_record(peer.record.id).into_iter().chain([&peer.record])
-                    {
+                    if let Some(record) = view.get_record(peer.record.id) {
                         self.dropped_peers.remove(&record.identity.name);
                     }
+                    self.record_name(peer.record.id, &peer.record.identity.name, view);
                 }
+                Operation::SetIdentity(id, identity) => self.record_name(*id, &identity.name, view),
                 _ => {}
             }
         }
-        if update.to != update.from && now >= self.started_at + GRANT_TIMEOUT {
-            self.dropped_peers.clear();
-        }
+        self.dropped_peers.retain(|name, _| !self.reassigned_names.contains(name));
         // The node stores the update, and its directory has to open after a downgrade.
         update.deltas.iter_mut().for_each(|(_, delta)| Capabilities::NONE.downgrade_delta(delta));
         self.update.to = update.to;
@@ -78,18 +91,13 @@ impl Node {
         if let (None, ControllerMessage::Update(update)) = (&self.deferral, &message)
             && update.iter_operations().any(|it| matches!(it, Operation::RemoveIdlePeer(_)))
         {
-            self.deferral = Some(Box::new(Deferral {
-                update: build_empty_update(view.head),
-                dropped_peers: BTreeMap::new(),
-                messages: Vec::new(),
-                started_at: now,
-            }));
+            self.deferral = Some(Box::new(Deferral::new(view.head)));
         }
         let Some(deferral) = &mut self.deferral else { return (message, Vec::new()) };
         let empty_update = build_empty_update(view.head);
         match message {
             ControllerMessage::Update(update) if update.from == deferral.update.to => {
-                deferral.append_update(update, view, now)
+                deferral.append_update(update, view)
             }
             ControllerMessage::Update(_) | ControllerMessage::Snapshot(_) => {
                 self.deferral = None;
@@ -102,10 +110,7 @@ impl Node {
                 deferral.dropped_peers.remove(&name);
                 self.client.cancel_peering(&PeerTarget::Name(name));
             }
-            // A change of leader can lose a request.
-            ControllerMessage::Heartbeat => {
-                deferral.dropped_peers.values_mut().for_each(|peer| peer.is_requested = false)
-            }
+            ControllerMessage::Heartbeat => {}
             ControllerMessage::Endpoints { .. } => deferral.messages.push(message),
             // A released range stays until the update has retired the node's address in it.
             ControllerMessage::Ranges(_) => {
@@ -119,7 +124,8 @@ impl Node {
         for (name, peer) in &mut deferral.dropped_peers {
             if self.is_forwarding && data_plane.is_peer_in_use(peer.id) {
                 is_grant_pending = true;
-                if !std::mem::replace(&mut peer.is_requested, true) {
+                if peer.requested_at.is_none_or(|time| now >= time + REQUEST_INTERVAL) {
+                    peer.requested_at = Some(now);
                     self.client.request_peering(PeerTarget::Name(name.clone()));
                 }
             }
@@ -128,6 +134,47 @@ impl Node {
             Some(deferral) => (ControllerMessage::Update(deferral.update), deferral.messages),
             // If the drop is in the backlog, this establishes the connection for the request.
             None => (ControllerMessage::Update(empty_update), Vec::new()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ceview_model::{Addresses, Generation, Identity, Keys, NodeRecord, Peer, WireguardKey};
+
+    use super::*;
+
+    fn build_record(id: u8) -> NodeRecord {
+        NodeRecord {
+            id: NodeId(id.into()),
+            identity: Identity { name: format!("n{id}").into(), tags: Vec::new(), user: None }
+                .into(),
+            addresses: Addresses::Single([10, 10, 0, id].into()),
+            keys: Keys::Single(WireguardKey([id; 32])),
+            is_cut_off: false,
+        }
+    }
+
+    #[test]
+    fn deferral_ends_if_another_peer_takes_the_requested_name() {
+        let peers =
+            [1, 2].map(|id| Peer { record: build_record(id), endpoints: Default::default() });
+        let view = NodeView {
+            head: Head::default(),
+            local: build_record(0),
+            key_request: None,
+            rules: Default::default(),
+            peers: peers.map(|peer| (peer.record.id, peer)).into(),
+        };
+        let removal = Operation::RemoveIdlePeer(NodeId(1));
+        let rename = Operation::SetIdentity(NodeId(2), build_record(1).identity);
+        for (operations, expected_count) in
+            [(vec![&removal], 1), (vec![&removal, &rename], 0), (vec![&rename, &removal], 0)]
+        {
+            let mut deferral = Deferral::new(view.head);
+            let deltas = vec![(Generation(1), operations.into_iter().cloned().collect())];
+            deferral.append_update(Update { deltas, ..build_empty_update(view.head) }, &view);
+            assert_eq!(deferral.dropped_peers.len(), expected_count);
         }
     }
 }

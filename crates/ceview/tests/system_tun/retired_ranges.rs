@@ -77,6 +77,18 @@ fn first_packet_reaches_the_new_owner_of_an_address_in_the_range() {
 
 #[test]
 #[ignore = "needs root and iproute2"]
+fn a_connection_to_the_former_address_of_a_peer_is_refused_without_a_controller() {
+    let (testbed, client, _server) = start_pair();
+    wait_for_echo(&client.namespace, "10.10.0.2:7");
+    testbed.run_json("renumber --node server=10.10.9.1 --wait complete");
+    run_script("ip link set port1 down");
+    let (address, timeout) = ("10.10.0.2:7".parse().unwrap(), Duration::from_secs(20));
+    let result = client.namespace.run(|| TcpStream::connect_timeout(&address, timeout));
+    assert_eq!(result.unwrap_err().kind(), ErrorKind::ConnectionRefused);
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
 fn a_node_that_missed_the_retirement_and_the_release_follows_both() {
     let (testbed, mut client, _server) = start_pair();
     client.agent.kill();
