@@ -24,10 +24,14 @@ simulation, because the data plane no longer sees that drop. `changes_behind_a_d
 **Cost.** A new operation, which a session replaces for an agent of 0.3.0; that end still waits. Changes behind a deferred drop reach that node one
 commit later. If the node loses its controllers meanwhile, they wait for its return.
 
-A model tester broke the first version in three ways:
+A model tester broke the first version in four ways:
 
 | how it showed | fix | test |
 |---|---|---|
 | another peer was renamed to the requested name, so no answer came, and the node withheld a revocation | that rename ends the deferral, and the flows are suspended as before | `deferral_ends_if_another_peer_takes_the_requested_name` |
 | 0.3.0 could not open the stored update | it is stored without the mark | `stored_idle_drop_stays_readable_for_an_earlier_release` |
 | a generation after 2 s ended the deferral, although the request had not arrived | that timeout is gone, and the request is repeated | the first test above has a rule change |
+| a relayed flow still stopped | relays serve a dropped peering of two related members until it is acknowledged | `relays_serve_an_idle_drop_until_it_is_acked_or_an_end_is_revoked` |
+
+That tester also showed the cost: if the majority is lost before the answer, the node does not apply a revocation that it has received behind the drop.
+The revocation stays open, as for a node that had received neither.

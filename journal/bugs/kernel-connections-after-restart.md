@@ -16,7 +16,10 @@ Probing at each new session would let the other end find a dead connection by it
 `connections_survive_a_retirement_that_precedes_their_probes`, `a_restart_resets_the_other_end_of_a_connection_on_retired_addresses` and
 `datagrams_of_a_container_leave_a_deleted_source_address`.
 
-**Cost.** A connection on retired addresses now ends when the node forwards, and not at its start. The peer's reset is sent once, and needs the flow
+Another model tester found that in a staged renumber, a resumed accepted connection got the old source in the tunnel, as a new one would. It now keeps the
+pair that its client dialed (`an_accepted_connection_resumes_after_a_restart_in_a_staged_renumber`).
+
+**Cost.** A probe resets a socket whose peer has closed and forgotten it; its unread data stays readable. A connection on retired addresses now ends when the node forwards, and not at its start. The peer's reset is sent once, and needs the flow
 log, which 0.3.0 did not write. Another peer that had the same ports counts it as a drop. A connection that was half-closed at the restart can hold a
 retired address for 24 h after its end.
 

@@ -59,7 +59,7 @@ impl RelayDirectory for CachedDirectory<'_> {
     fn are_peered(&mut self, first: NodeId, second: NodeId) -> bool {
         let pair = (first, second);
         if let Some(mesh) = self.read_state() {
-            if mesh.are_peered(first, second) {
+            if mesh.may_exchange_packets(first, second) {
                 self.peerings.insert(pair);
             } else {
                 self.peerings.remove(&pair);

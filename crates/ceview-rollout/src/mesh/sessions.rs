@@ -7,6 +7,21 @@ use crate::node_map::iter_ids;
 use crate::{Mesh, Node};
 
 impl Mesh {
+    /// Like [`Self::are_peered`], but also true while an end can still defer their idle drop.
+    pub fn may_exchange_packets(&self, first: NodeId, second: NodeId) -> bool {
+        let is_dropped_as_idle = || {
+            let (node, peer) = self.get_node(first).zip(self.get_node(second))?;
+            let rules = &self.policies.current().rules;
+            Some(
+                node.is_member()
+                    && peer.is_member()
+                    && self.common.peerings.get(first).contains_key(&second)
+                    && rules.relates(node.record.as_subject(), peer.record.as_subject()),
+            )
+        };
+        self.are_peered(first, second) || is_dropped_as_idle() == Some(true)
+    }
+
     /// Returns whether the next entry continues a step of a transition (R23).
     pub fn has_unfinished_step(&self) -> bool {
         self.rotations.has_due_wave(&self.common)

@@ -46,6 +46,25 @@ fn an_idle_peering_is_dropped_unless_its_groups_are_small() {
 }
 
 #[test]
+fn relays_serve_an_idle_drop_until_it_is_acked_or_an_end_is_revoked() {
+    let mut fleet = Fleet::new_site();
+    fleet.edit_settings(|settings| settings.prepeer_small_group_size = 0);
+    fleet.run_for(Duration::from_secs(1));
+    let server = fleet.get_id("server-1");
+    fleet.freeze("scanner-1");
+    for (name, expected) in [("scanner-2", false), ("scanner-1", true)] {
+        let scanner = fleet.get_id(name);
+        fleet.report(name, Report::Idle(vec![server]));
+        fleet.report("server-1", Report::Idle(vec![scanner]));
+        fleet.run_for(Duration::from_secs(1));
+        assert!(!fleet.mesh.are_peered(scanner, server));
+        assert_eq!(fleet.mesh.may_exchange_packets(scanner, server), expected);
+        fleet.submit(Action::Revoke(name.into()));
+        assert!(!fleet.mesh.may_exchange_packets(scanner, server));
+    }
+}
+
+#[test]
 fn a_dropped_peering_holds_a_rotation_until_its_drop_is_acked() {
     let mut fleet = Fleet::new_site();
     fleet.take_offline("scanner-1");

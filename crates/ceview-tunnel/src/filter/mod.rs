@@ -534,6 +534,10 @@ impl Filter {
         if !context.allows(origin, ports) {
             return Err(Denial::NotAllowed);
         }
+        let addresses = match (direction, kind) {
+            (Direction::Outbound, SegmentKind::Tcp(_)) => addresses.with_origin(origin),
+            _ => addresses,
+        };
         let mut flow = Flow::new(context, origin, addresses);
         flow.is_reversed = is_reply && origin == direction;
         flow.observe(context.now, direction, kind);
@@ -573,7 +577,7 @@ impl Filter {
         if let Ok(addresses) = self.select_addresses(context, Direction::Outbound, ports, input)
             && context.allows(origin, ports)
         {
-            let mut flow = Flow::new(context, origin, addresses);
+            let mut flow = Flow::new(context, origin, addresses.with_origin(origin));
             flow.expires_at = context.now + INHERITED_TIMEOUT;
             self.flows.insert(ports, flow, |_| false, context.get_flow_limit(), context.now);
             self.new_origin = Some((ports, origin));

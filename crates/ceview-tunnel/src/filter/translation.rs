@@ -32,6 +32,15 @@ pub(crate) struct FlowAddresses {
 }
 
 impl FlowAddresses {
+    /// Corrects the addresses that an outbound segment selected for a connection whose entry was lost.
+    /// An accepted one has the pair that its client dialed.
+    pub(super) fn with_origin(self, origin: Direction) -> Self {
+        match origin {
+            Direction::Inbound => Self { wire: self.application, ..self },
+            Direction::Outbound => self,
+        }
+    }
+
     /// Returns the pair with which packets in `direction` enter the filter.
     pub(super) fn get_input(self, direction: Direction) -> AddressPair {
         match direction {

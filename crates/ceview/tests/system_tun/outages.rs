@@ -232,6 +232,21 @@ fn a_connection_that_conntrack_forgot_fails_after_its_removal() {
 }
 
 #[test]
+#[ignore = "needs root and iproute2"]
+fn an_accepted_connection_resumes_after_a_restart_in_a_staged_renumber() {
+    let (testbed, client, mut server) = start_pair();
+    let id = testbed.run_json("renumber 100.64.0.0/10 --staged --wait saved")["id"].clone();
+    testbed.run_json(&format!("change advance {id} --node server --wait saved"));
+    std::thread::sleep(PROBE_DURATION);
+    let listener = server.namespace.run(|| TcpListener::bind("0.0.0.0:1883")).unwrap();
+    let stream = client.namespace.run(|| connect_tcp(([100, 64, 0, 2], 1883)));
+    let mut accepted = listener.accept().unwrap().0;
+    server.namespace.run(|| server.agent.restart());
+    accepted.write_all(b"1").unwrap();
+    assert_eq!(read_array(&stream).unwrap(), *b"1");
+}
+
+#[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn a_connection_fails_after_a_cut_off() {
     for is_renumbered in [false, true] {

@@ -199,7 +199,12 @@ impl Interface {
                 expected.keep_address(address, &installed);
             }
         }
-        let result = self.local_flows.update_flows(&view.local, &installed, &expected.addresses);
+        let result = self.local_flows.update_flows(
+            &view.local,
+            &installed,
+            &expected.addresses,
+            &self.dependencies,
+        );
         result.context("cannot list sockets with sock_diag")?;
         let held = self.local_flows.flows.iter().map(|flow| flow.local);
         expected.addresses.extend(held.filter(|&address| !is_peer(address)));

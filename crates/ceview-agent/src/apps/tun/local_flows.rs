@@ -7,7 +7,7 @@ use std::io;
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
-use ceview_model::{FlowSummary, Listener, NodeRecord, TCP, UDP};
+use ceview_model::{Dependency, DependencyKind, FlowSummary, Listener, NodeRecord, TCP, UDP};
 
 use super::plan::Configuration;
 use super::sockets::{Connection, list_bindings, list_open_connections, list_udp_connections};
@@ -30,8 +30,16 @@ impl LocalFlows {
         node: &NodeRecord,
         installed: &Configuration,
         kept_addresses: &BTreeSet<Ipv4Addr>,
+        dependencies: &BTreeSet<Dependency>,
     ) -> io::Result<()> {
-        let addresses = installed.addresses.iter().copied();
+        // A socket with an address of the underlay may mean that one, and must not prolong the collision.
+        let is_in_underlay = |address: &Ipv4Addr| {
+            dependencies.iter().any(|Dependency { kind, network }| {
+                !matches!(kind, DependencyKind::Route | DependencyKind::Resolver)
+                    && network.contains(address)
+            })
+        };
+        let addresses = installed.addresses.iter().copied().filter(|it| !is_in_underlay(it));
         let replaced = BTreeSet::from_iter(addresses.filter(|&it| node.addresses.has_replaced(it)));
         if replaced.is_empty() {
             *self = Self::default();
@@ -64,5 +72,37 @@ impl LocalFlows {
         self.flows = connections.filter_map(to_flow).collect();
         self.scanned_at = Some(Instant::now());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ceview_model::{Addresses, Identity, Keys, NodeId, WireguardKey};
+
+    use super::*;
+
+    #[test]
+    fn socket_holds_no_address_of_the_underlay() {
+        let old = Ipv4Addr::new(127, 0, 0, 77);
+        let socket = std::net::UdpSocket::bind((old, 0)).unwrap();
+        socket.connect((old, 514)).unwrap();
+        let node = NodeRecord {
+            id: NodeId(0),
+            identity: Identity { name: "node".into(), tags: Vec::new(), user: None }.into(),
+            addresses: Addresses::Single([10, 10, 0, 1].into()),
+            keys: Keys::Single(WireguardKey([0; 32])),
+            is_cut_off: false,
+        };
+        let installed = Configuration { addresses: [old].into(), ..Configuration::default() };
+        for (kind, is_held) in [
+            (DependencyKind::Route, true),
+            (DependencyKind::Gateway, false),
+            (DependencyKind::Endpoint, false),
+        ] {
+            let (mut local, dependency) =
+                (LocalFlows::default(), Dependency { kind, network: old.into() });
+            local.update_flows(&node, &installed, &BTreeSet::new(), &[dependency].into()).unwrap();
+            assert_eq!(!local.flows.is_empty(), is_held, "kind={kind}");
+        }
     }
 }

@@ -23,7 +23,7 @@ impl RelayDirectory for Directory<'_> {
     }
 
     fn are_peered(&mut self, first: NodeId, second: NodeId) -> bool {
-        self.mesh.are_peered(first, second)
+        self.mesh.may_exchange_packets(first, second)
     }
 
     fn get_endpoints(&mut self, node_id: NodeId) -> Option<Arc<Endpoints>> {
