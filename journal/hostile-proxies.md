@@ -78,3 +78,5 @@ sound node behind a faulty proxy. Each fix has a regression test. Seeds 1,100,00
 
 The 5 s for a removal hold for a hostile proxy and one unreachable controller in these seeds, but not by construction: a node
 that loses its new path after the prompt at 3 s waits for its own timeout.
+Seed 7349194 did that, and `a_route_loss_just_after_a_slow_proxy_*` is the expected failure. The proxy had taken 3.7 s, so the node would
+have to give up on a `Welcome` within 1 s. Every slow admission after a proxy's failure would then be a second dial. That was not tried.

@@ -16,3 +16,6 @@ The seeds' schedules have since changed, so `a_node_refuses_a_replica_that_has_m
 
 **The excuse for overdue keys was still too wide,** because 12 s exceed every `grace` of the random runs. It now also ends 1 s after
 the first update that the node applies after its fault.
+
+**Seed 7367618** reported a lockout of a node that had been removed and deleted. The check read the node's ID from its process, which
+had just shut down. It now reads the disk if there is no process.

@@ -576,3 +576,22 @@ fn block_proxy_and_next_controller(delay: Duration) -> Result<()> {
     }
     simulation.run_for(15 * SECOND)
 }
+
+/// A known issue: see `journal/hostile-proxies.md`.
+#[test]
+#[should_panic(expected = "R30")]
+fn a_route_loss_just_after_a_slow_proxy_delays_a_rule_change_for_less_than_five_seconds() {
+    for phase in 0..8 {
+        let fault = hold_messages(HeldMessages::Updates);
+        let mut simulation = start_hostile_proxies(Settings::default(), fault).unwrap();
+        simulation.run_for(phase * SECOND / 4).unwrap();
+        let change = RuleChange::from_grants([Grant::allow_all(1)]);
+        simulation.operate(Operation::ChangeRules(change), None).unwrap();
+        let get_index =
+            |it: &Machine| it.get_replica_index().filter(|_| it.get_proxy_slot().is_none());
+        simulation.run_until(5 * SECOND, |it| get_index(&it.machines[1]).is_some()).unwrap();
+        let index = get_index(&simulation.machines[1]).unwrap();
+        simulation.machines[1].replica_blocked_until_ms[index] = u64::MAX;
+        simulation.run_for(5 * SECOND).unwrap();
+    }
+}

@@ -130,9 +130,10 @@ impl Simulation {
         self.mesh().find_node(&format_name(slot)).ok().map(|node| node.get_state(self.mesh().now()))
     }
 
-    /// Returns whether the node that runs on `slot` was removed, and has since been deleted.
+    /// Returns whether the node on `slot` was removed, and has since been deleted.
     fn is_deleted(&self, slot: Slot) -> bool {
-        let view = self.machines[slot].get_view();
+        let machine = &self.machines[slot];
+        let view = machine.get_view().or(machine.disk.checkpoint.as_ref().map(|it| &it.view));
         view.is_some_and(|view| self.mesh().get_node(view.local.id).is_none())
     }
 
