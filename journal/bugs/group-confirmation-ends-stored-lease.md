@@ -13,3 +13,6 @@ own disk without a controller, and connected.
 **Test.** `removal_waits_for_a_stored_lease_after_an_acknowledgement_or_a_confirm_down`, which had required the early completion.
 
 **Cost.** One more name to confirm for each such node.
+
+**Failed attempt.** The first fix read the node's current tags and settings, and a second model tester removed those first. The state
+now records when a stored lease ends: `a_group_confirmation_keeps_a_lease_that_was_stored_under_earlier_settings`.

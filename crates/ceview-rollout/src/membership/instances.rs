@@ -23,6 +23,9 @@ pub(crate) struct Instances {
     /// The lock of the process that connected last.
     #[serde(with = "ceview_model::encoding::added")]
     lock_id: LockId,
+    /// Until then, the node's disk can hold a lease for an offline start.
+    #[serde(with = "ceview_model::encoding::added")]
+    stored_lease_end: ClusterTime,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -38,6 +41,10 @@ impl Instances {
 
     pub fn lock_id(&self) -> LockId {
         self.lock_id
+    }
+
+    pub fn may_start_offline(&self, now: ClusterTime) -> bool {
+        now < self.stored_lease_end
     }
 
     /// Returns whether `instance` can connect without replacing another.

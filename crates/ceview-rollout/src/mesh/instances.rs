@@ -102,11 +102,7 @@ impl Mesh {
             Node::SUSPECTED_INSTANCES_NAME => {
                 // The current disk of a node that is only switched off is no copy or old disk.
                 let may_start_offline = |node: &Node| {
-                    node.lease.is_released
-                        && self
-                            .settings()
-                            .get_lease_terms(&node.record.identity)
-                            .allows_offline_start
+                    node.lease.is_released && node.instances.may_start_offline(self.now())
                 };
                 let nodes = self.common.members.iter_all().filter(|node| !may_start_offline(node));
                 for node_id in Vec::from_iter(nodes.map(Node::id)) {

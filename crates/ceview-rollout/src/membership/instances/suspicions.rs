@@ -37,7 +37,7 @@ impl Members {
         if node.is_leased(now)
             && settings.get_lease_terms(&node.record.identity).allows_offline_start
         {
-            suspect_instance(&mut self.nodes[node_id], generation, now);
+            suspect_disk(&mut self.nodes[node_id], generation, now);
         }
     }
 
@@ -45,7 +45,7 @@ impl Members {
     /// generation that dates, and kept no suspicion of a node that was confirmed down.
     pub fn suspect_unrecorded_stored_lease(&mut self, node_id: NodeId, now: ClusterTime) {
         if now < self.nodes[node_id].lease.expires_at {
-            suspect_instance(&mut self.nodes[node_id], Generation(0), now);
+            suspect_disk(&mut self.nodes[node_id], Generation(0), now);
         }
     }
 
@@ -85,6 +85,11 @@ impl Members {
     pub fn end_lost_nodes(&mut self) {
         self.recovery.lost_lease_end = ClusterTime::default();
     }
+}
+
+fn suspect_disk(node: &mut Node, acked: Generation, now: ClusterTime) {
+    node.instances.stored_lease_end = node.instances.stored_lease_end.max(node.lease.expires_at);
+    suspect_instance(node, acked, now);
 }
 
 fn suspect_instance(node: &mut Node, acked: Generation, now: ClusterTime) {

@@ -223,3 +223,17 @@ fn a_process_renews_the_lease_that_its_copy_released() {
         assert!(fleet.notices.iter().any(|it| has_other_terms(&it.1)), "{is_release_first}");
     }
 }
+
+#[test]
+fn a_group_confirmation_keeps_a_lease_that_was_stored_under_earlier_settings() {
+    let mut fleet = build_site();
+    fleet.edit_settings(|it| it.offline_start_tags = ["tag:server".into()].into());
+    fleet.bring_online("server");
+    ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
+    confirm_down(&mut fleet, "server");
+    fleet.edit_settings(|it| it.offline_start_tags.clear());
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    confirm_down(&mut fleet, "nodes~suspected");
+    assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME));
+    assert!(is_complete_after(&mut fleet, id, LEASE));
+}
