@@ -54,3 +54,8 @@ pub struct ServiceUse {
     /// The time since the last packet.
     pub age_s: u32,
 }
+
+impl ServiceUse {
+    /// The `peer` of a use from before a restore, whose own ID may now be that of another node.
+    pub const UNKNOWN_PEER: NodeId = NodeId(u32::MAX);
+}

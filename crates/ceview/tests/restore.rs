@@ -4,7 +4,7 @@ mod support;
 
 use std::process::{Child, Stdio};
 
-use support::{Cluster, allocate_address, wait_until};
+use support::{Cluster, allocate_address, exchange_echo, start_echo_server, wait_until};
 
 /// One controller, which is killed when this is dropped.
 struct Controller(Child);
@@ -113,4 +113,30 @@ fn node_rejoins_with_a_key_chain_of_several_pages() {
     }
     let _restored = restore_backup(&cluster, &host, controller);
     wait_for_live_count(&cluster, 1);
+}
+
+#[test]
+fn a_use_by_a_lost_node_makes_the_impact_unknown() {
+    let (cluster, host, controller) = start_cluster();
+    let path = cluster.get_path("policy.hujson");
+    let apply_port = |port: u16, options: &[&str]| {
+        let grant = format!(r#"{{"src": ["*"], "dst": ["*"], "ip": ["tcp:{port}"]}}"#);
+        std::fs::write(&path, format!(r#"{{"grants": [{grant}]}}"#)).unwrap();
+        cluster.run_json(&[&["policy", "apply", path.to_str().unwrap()], options].concat())
+    };
+    apply_port(443, &[]);
+    let (echo, address) = (start_echo_server(), allocate_address());
+    let _server = cluster.start_agent("server", &["--expose", &format!("tcp:443={echo}")]);
+    take_backup(&cluster);
+    let client =
+        cluster.start_agent("client", &["--forward", &format!("tcp:{address}=server:443")]);
+    exchange_echo(&std::net::TcpStream::connect(address).unwrap()).unwrap();
+    drop(client);
+    let _restored = restore_backup(&cluster, &host, controller);
+    wait_for_live_count(&cluster, 1);
+    let preview = wait_until(
+        || apply_port(22, &["--dry-run"]),
+        |it| it["impact"]["unheard_nodes"]["total_count"] == 0,
+    );
+    assert_eq!(preview["impact"]["unknown_pair_count"], 1);
 }

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_api::{EndedConnections, Impact, NodeNames, NodePair, NodeState};
-use ceview_model::{NodeId, Rule, RuleSet, Service, subtract_services};
+use ceview_model::{NodeId, Rule, RuleSet, Selector, Service, ServiceUse, subtract_services};
 use ceview_rollout::{Mesh, Node, PolicyRequest, PolicyStep, Refusal};
 use roaring::RoaringBitmap;
 
 use super::context::{Api, get_unix_ms};
 use super::convert::get_node_state;
 use super::error::ApiError;
-use super::survey::{FlowUse, Purpose, Scope, Survey};
+use super::survey::{FlowKey, FlowUse, Purpose, Scope, Survey};
 
 const PERIOD: Duration = Duration::from_hours(24);
 const MAX_GROUP_COUNT: usize = 1000;
@@ -130,8 +130,25 @@ fn list_unknown_pairs<'a>(
     denied.map(|((ends, _), _)| *ends).collect()
 }
 
+/// Returns whether `steps` may deny the flow `key`, of which a restore has made one end unknown.
+fn may_deny_unknown_peer(steps: &[PolicyStep], ends: [Option<&Node>; 2], key: FlowKey) -> bool {
+    let may_allow = |rule: &Rule| {
+        let mut sides = [&rule.source, &rule.destination].into_iter().zip(ends);
+        rule.service.contains(key.protocol, key.port)
+            && sides.all(|(selector, end)| {
+                *selector == Selector::SameUser
+                    || end.is_none_or(|it| selector.matches(it.record.as_subject()))
+            })
+    };
+    [key.source, key.destination].contains(&ServiceUse::UNKNOWN_PEER)
+        && steps.iter().any(|it| !it.retags.is_empty() || it.rules.removed.iter().any(may_allow))
+}
+
 fn build_impact(mesh: &Mesh, steps: &[PolicyStep], survey: &Survey, max_examples: usize) -> Impact {
-    let flows = survey.list_flows(mesh).into_iter().filter_map(|(ends, key, usage)| {
+    let flows = survey.list_flows(mesh);
+    let unknown_peer_count =
+        flows.iter().filter(|it| may_deny_unknown_peer(steps, it.0, it.1)).count();
+    let flows = flows.into_iter().filter_map(|(ends, key, usage)| {
         let ends = Some([ends[0]?, ends[1]?]).filter(|it| it.iter().all(|end| end.is_member()))?;
         let service = Service { protocol: key.protocol, first_port: key.port, last_port: key.port };
         Some(((ends, vec![service]), (ends, key, usage)))
@@ -167,7 +184,7 @@ fn build_impact(mesh: &Mesh, steps: &[PolicyStep], survey: &Survey, max_examples
         unheard_nodes: list_names(mesh, &survey.unheard_nodes),
         partial_nodes: list_names(mesh, &survey.partial_nodes),
         unknown_live_pair_count: live_pairs.count() as u64,
-        unknown_pair_count: unknown_pairs.len() as u64,
+        unknown_pair_count: (unknown_pairs.len() + unknown_peer_count) as u64,
     }
 }
 

@@ -15,7 +15,6 @@ pub(super) const MAX_ENTRIES_PER_CALL: usize = 4096;
 
 /// The uses of the filters that the data plane has discarded.
 pub(super) struct UsageArchive {
-    /// No later use has been forgotten, except as an entry of `peers` says.
     started_at: Instant,
     pub peers: HashMap<NodeId, ServiceHistory>,
 }
@@ -36,11 +35,10 @@ impl UsageArchive {
         filter.archive_flows(self.peers.entry(peer_id).or_default());
     }
 
-    /// Forgets the peers that `is_kept` rejects, and shortens the coverage to exclude their uses.
+    /// Moves the uses of the peers that `is_kept` rejects to [`ServiceUse::UNKNOWN_PEER`].
     pub fn retain_peers(&mut self, is_kept: impl Fn(NodeId) -> bool) {
-        for (_, history) in self.peers.extract_if(|&peer_id, _| !is_kept(peer_id)) {
-            let times = history.iter().map(|(_, used_at)| used_at).chain(history.forgotten_until);
-            self.started_at = times.fold(self.started_at, Instant::max);
+        for (_, history) in Vec::from_iter(self.peers.extract_if(|&peer_id, _| !is_kept(peer_id))) {
+            self.peers.entry(ServiceUse::UNKNOWN_PEER).or_default().merge_history(&history);
         }
     }
 }

@@ -31,7 +31,7 @@ impl ServiceHistory {
         self.record_use(ports.to_service_key(flow.origin), flow.used_at);
     }
 
-    pub(super) fn merge_history(&mut self, other: &Self) {
+    pub fn merge_history(&mut self, other: &Self) {
         other.iter().for_each(|(key, used_at)| self.record_use(key, used_at));
         self.forgotten_until = self.forgotten_until.max(other.forgotten_until);
     }

@@ -137,7 +137,12 @@ fn a_restore_ends_the_record_of_an_id_that_another_node_may_get() {
         let change = network[0].view.apply_snapshot(snapshot);
         network.call(0, |data_plane, context| data_plane.handle_view_change(context, &change));
         let report = query_usage(&mut network, 0, UsageQuery::MAX_AGE);
-        let expected = if is_peer && !is_another_node { (1, 1100) } else { (0, 1000) };
-        assert_eq!((report.uses.len(), report.coverage.as_secs()), expected);
+        let expected =
+            if is_peer && !is_another_node { NodeId(1) } else { ServiceUse::UNKNOWN_PEER };
+        assert_eq!(
+            Vec::from_iter(report.uses.iter().map(|it| (it.peer, it.age_s))),
+            [(expected, 1000)]
+        );
+        assert_eq!(report.coverage.as_secs(), 1100);
     }
 }
