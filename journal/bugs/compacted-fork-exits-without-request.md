@@ -7,8 +7,7 @@ and exited instead of rejoining. Restarted voters then waited for it.
 
 **Cause.** It searched its log for requests, and took missing entries for some.
 
-**Fix.** The state machine remembers the last client request that it has applied. A received snapshot still counts as one.
+**Failed attempt.** The state machine remembered the last client request that it had applied. A compacted fork then
+[discarded the requests of an earlier process](fork-discards-saved-request.md) without exiting. That is worse, so the change was reverted.
 
-**Test.** `a_fork_with_a_compacted_log_exits_only_if_it_has_saved_a_request`.
-
-**Cost.** None.
+**Open.** `a_compacted_fork_without_a_request_rejoins` is expected to fail. Deleting `forked` lets the controller rejoin.

@@ -28,3 +28,6 @@ the status is 3.
 The tests are `a_replacement_by_release_0_3_0_removes_no_controller_once_its_join_is_refused` and
 `a_refused_replacement_removes_no_controller_and_can_be_repeated`. The second replaces one that asserted the removal.
 The cost is that `controller remove` needs an upgraded command line, as `join` and `backup` do.
+
+A model tester showed that a controller of 0.3.0 ignores the join in the removal. The command line therefore checks the peer address itself,
+which costs one status request. The second test asserts that no removal is requested.

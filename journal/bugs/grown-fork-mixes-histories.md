@@ -35,11 +35,19 @@ The test is `a_grown_fork_gives_no_stale_read_once_the_original_cluster_reaches_
 While the other side dials it, that controller serves no client without a stamp, such as one of 0.3.0. That also holds for an
 original controller that a fork dials. A controller that lags behind a join needs one linearizable read for such a client.
 
+**Fourth fix.** A model tester ended that refusal with `controller status` or a `--stale` read, whose answer gave the client the fork's stamp.
+A controller now sends such a client no stamp while it lacks that of a recent peer:
+`a_request_without_a_majority_does_not_end_the_refusal_of_a_reached_fork`.
+
 **What remains.** The fork serves its own clients: the operator file that grew it, and those that it has answered. Its new members,
 which the original never dials, serve anyone who knows no later membership. Neither side can stop: each is a valid continuation of one
 disk, and if the image was taken between two processes, exchanging the words "original" and "fork" changes no state. Any rule that stops
 the fork therefore lets an old image stop the real cluster, as in `fork-displaces-current-controllers.md`. It would also miss every
 answer from before the first contact. `a_grown_fork_gives_no_stale_read_to_its_own_client` is expected to fail.
+
+The tester also showed that a fork of three voters refuses nobody if the original has two. The original's second voter reports the same as a
+controller that has joined an old image, so it exits and dials no more. Refusing clients for good after such a report would let that image lock
+them out of the real cluster. `a_grown_fork_gives_no_stale_read_once_an_original_of_two_voters_reaches_it` is expected to fail.
 
 Both checks need a history that reaches back far enough, about 500 elections: the one between controllers to the fork's last
 command, and the one of a client to the join of a member that has been removed since. Any bound on a snapshot's size has such a limit.

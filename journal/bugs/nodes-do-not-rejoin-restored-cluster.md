@@ -21,9 +21,17 @@ knows which restore is current, so a fix has to start from a command.
 
 **Fix of the clock case.** Only the command `restore` chooses an epoch, so no running cluster can take nodes back. It records the epoch
 in `FILE.epoch`, which stays when the operator's file is moved away, and exceeds the one that it finds there. For a restore on another
-machine, `--after-epoch` gives it. The restore then runs at that epoch's time plus the source's age. That bounds what the wrong clock shows
-by now, so change IDs and event numbers also pass those of the replaced restore, and two restores with one `--after-epoch` stay in order.
-The test is `a_node_follows_each_restore_although_the_clock_is_behind_the_epoch_of_the_first`. Two events carry that later time.
+machine, `--after-epoch` gives it. The restore takes the next epoch, and its change IDs also skip what the replaced cluster can have issued in the source's age.
+The test is `a_node_follows_each_restore_although_the_clock_is_behind_the_epoch_of_the_first`. Two events carry the new epoch's time.
+
+At first the epoch included the source's age too. A model tester showed that a day-old backup then turned 20 s of clock error into a day in which
+nodes refused restores on other machines, and that a newer source got a lower epoch. The test is
+`the_epoch_of_a_restore_does_not_depend_on_the_age_of_its_source`. Two cases remain, with tests that are expected to fail:
+
+- `two_restores_after_the_same_future_epoch_are_ordered`. They get equal epochs. An offset that ordered them would put the epoch further
+  ahead, which was the bug. The operator must pass the latest epoch.
+- `a_restore_skips_the_events_of_a_replaced_future_epoch`. One second is 10,000 event numbers. With the source's age added, the numbers of
+  every restore in the next day would go backwards.
 
 A restore with neither the file nor the option has the inputs of a first restore, so it cannot know the epoch. It logs the epoch of
 the first node that it refuses, and a repetition with that value works at once.

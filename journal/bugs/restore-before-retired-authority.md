@@ -12,10 +12,13 @@ Test: `only_a_new_token_makes_a_node_trust_a_retired_authority_again`.
 
 Cost: one more file in the data directory. An old token that the agent has never seen counts as new.
 
-A model tester upgraded an agent only after such a restore, and its first start counted the new token as seen. One in the file `token` now
-counts as new, because 0.3.0 deletes that file once it has used it: `the_first_start_after_an_upgrade_trusts_a_new_token_file`. In `--token` or
-`CEVIEW_TOKEN`, the new token can differ from the one that enrolled the node only in its secret, which 0.3.0 did not store. Trusting it would
-undo `retire-ca` at every upgrade. `the_first_start_after_an_upgrade_trusts_a_new_token_option` is expected to fail.
+A model tester upgraded an agent only after such a restore, and its first start counted the new token as seen. **That is open:** such an agent
+needs a second token, and `the_first_start_after_an_upgrade_trusts_a_new_token` is expected to fail. The new token can differ from the one that
+enrolled the node only in its secret, which 0.3.0 did not store.
+
+A failed attempt counted a token in the file `token` as new, because 0.3.0 deletes that file once it has used it. Another model tester wrote the
+enrollment token there again, as provisioning does, and the node trusted a retired authority. That is worse, so the change was reverted.
+`a_token_is_new_only_once_and_only_after_a_recorded_start` covers tokens from every source again.
 
 At first this needed one old address, because a token with only new ones could be another mesh's. Its controllers would reject the
 node, and after a restore of their own would stop it for good. Now every new token adds its anchors. If it lists no known controller,

@@ -101,7 +101,7 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
     }
     // All nodes have the same token.
     let token = options.nodes.first().and_then(|config| config.token.as_deref());
-    let trust_result = trust_new_token(&host, token, token == file_token.as_deref()).await;
+    let trust_result = trust_new_token(&host, token).await;
     if let Err(error) = &trust_result {
         tracing::warn!(
             "cannot store the token's trust anchors; the next start tries again: {error:#}"

@@ -17,20 +17,13 @@ const FILE_NAME: &str = "seen-tokens";
 
 /// Call it before the nodes start. The token counts as seen only once every stored node has its
 /// anchors, so the next start repeats one that fails or is killed.
-pub(crate) async fn trust_new_token(
-    host: &Host,
-    token: Option<&str>,
-    is_from_file: bool,
-) -> anyhow::Result<()> {
+pub(crate) async fn trust_new_token(host: &Host, token: Option<&str>) -> anyhow::Result<()> {
     let token: Option<EnrollmentToken> = token.and_then(|text| text.parse().ok());
     let path = host.data_directory().join(FILE_NAME);
     let line = token.as_ref().map(|it| format!("{}\n", blake3::hash(it.to_string().as_bytes())));
     let line = line.unwrap_or_default();
     let seen_lines = match std::fs::read_to_string(&path) {
-        // Releases before 0.4.0 recorded no token, but deleted the file of one that they had used.
-        Err(error) if error.kind() == ErrorKind::NotFound && is_from_file && token.is_some() => {
-            String::new()
-        }
+        // Releases before 0.4.0 recorded no token, so this start cannot tell whether `token` is new.
         Err(error) if error.kind() == ErrorKind::NotFound => {
             return Ok(write_secret_file(&path, line.as_bytes())?);
         }
@@ -83,14 +76,12 @@ mod tests {
     #[tokio::test]
     async fn anchors_are_unconfirmed_only_if_their_token_has_no_known_controller() {
         let (_directory, host) = open_sample_host();
-        trust_new_token(&host, None, false).await.unwrap();
+        trust_new_token(&host, None).await.unwrap();
         let original = host.export_disk("gateway").await.unwrap();
         let known = &original.0.header.cluster.controllers;
         for (address, expected) in [(known[0].as_str(), false), ("other:7100", true)] {
             host.import_disk("gateway", original.clone()).await.unwrap();
-            trust_new_token(&host, Some(&build_token(address, 2).to_string()), false)
-                .await
-                .unwrap();
+            trust_new_token(&host, Some(&build_token(address, 2).to_string())).await.unwrap();
             let header = host.export_disk("gateway").await.unwrap().0.header;
             assert!(header.cluster.trust_anchors.contains(&vec![2]), "address={address}");
             assert_eq!(header.has_unconfirmed_anchors, expected, "address={address}");
@@ -105,30 +96,21 @@ mod tests {
         for (anchor, is_new) in [(1, false), (2, true), (2, false), (1, false)] {
             host.import_disk("gateway", original.clone()).await.unwrap();
             let token = build_token("127.0.0.1:7100", anchor).to_string();
-            trust_new_token(&host, Some(&token), false).await.unwrap();
+            trust_new_token(&host, Some(&token)).await.unwrap();
             let cluster = host.export_disk("gateway").await.unwrap().0.header.cluster;
             assert_eq!(cluster.trust_anchors.contains(&vec![anchor]), is_new, "anchor={anchor}");
         }
     }
 
-    async fn assert_first_start_trusts_token(is_from_file: bool) {
-        let (_directory, host) = open_sample_host();
-        let token = build_token("127.0.0.1:7100", 2).to_string();
-        trust_new_token(&host, Some(&token), is_from_file).await.unwrap();
-        let cluster = host.export_disk("gateway").await.unwrap().0.header.cluster;
-        assert!(cluster.trust_anchors.contains(&vec![2]), "the token's anchor is missing");
-    }
-
-    #[tokio::test]
-    async fn the_first_start_after_an_upgrade_trusts_a_new_token_file() {
-        assert_first_start_trusts_token(true).await;
-    }
-
-    /// A known issue: the option may still hold the token that enrolled the node.
+    /// A known issue: the token may be the one that enrolled the node.
     #[tokio::test]
     #[should_panic(expected = "the token's anchor is missing")]
-    async fn the_first_start_after_an_upgrade_trusts_a_new_token_option() {
-        assert_first_start_trusts_token(false).await;
+    async fn the_first_start_after_an_upgrade_trusts_a_new_token() {
+        let (_directory, host) = open_sample_host();
+        let token = build_token("127.0.0.1:7100", 2).to_string();
+        trust_new_token(&host, Some(&token)).await.unwrap();
+        let cluster = host.export_disk("gateway").await.unwrap().0.header.cluster;
+        assert!(cluster.trust_anchors.contains(&vec![2]), "the token's anchor is missing");
     }
 
     #[test]

@@ -39,6 +39,8 @@ pub async fn check_membership(
     if let Some(value) = later.and_then(|stamp| stamp.to_string().try_into().ok())
         && response.status() != StatusCode::UNAUTHORIZED
         && !response.status().is_server_error()
+        // With this stamp, the client would pass `is_history_ambiguous` from then on.
+        && replica.list_missing_peer_stamps(known).is_empty()
     {
         response.headers_mut().insert(MEMBERSHIP_HEADER, value);
     }

@@ -94,8 +94,17 @@ pub fn check_addresses_unused(
     id: ControllerId,
     addresses: &ControllerAddresses,
 ) -> Result<(), Refusal> {
-    let mut others = cluster.membership.nodes().filter(|&(&other, _)| other != id);
-    match others.find(|(_, other)| other.addresses.peer_address == addresses.peer_address) {
+    let members = cluster.membership.nodes().map(|(&id, member)| (id, &member.addresses));
+    check_peer_address_unused(members, id, addresses)
+}
+
+/// Fails if one of `members` other than `id` has the peer address of `addresses`.
+pub fn check_peer_address_unused<'a>(
+    mut members: impl Iterator<Item = (ControllerId, &'a ControllerAddresses)>,
+    id: ControllerId,
+    addresses: &ControllerAddresses,
+) -> Result<(), Refusal> {
+    match members.find(|(other, it)| *other != id && it.peer_address == addresses.peer_address) {
         None => Ok(()),
         Some((other, _)) => Err(Refusal::conflict(format!(
             "controller {other} has peer_address={}",

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::MembershipStamp;
+use ceview_rollout::{Action, Command};
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,7 @@ use super::messages::{MAX_SNAPSHOT_BYTES, Purpose, Request, Response, SNAPSHOT_C
 use super::planning::get_published_stamp;
 use super::replica::{RecoveryPhase, Replica};
 use super::snapshot::{ClusterState, decode_snapshot};
-use super::state_machine::{StateMachine, apply_to_cluster, is_client_command};
+use super::state_machine::{StateMachine, apply_to_cluster};
 use super::storage::{DISCARDED_FILE_NAME, FORK_FILE_NAME, REPLACEMENT_FILE_NAME};
 use super::transfer::exchange_until_stalled;
 use super::types::{ControllerId, LogData, LogEntry, LogId, decode_command};
@@ -184,21 +185,34 @@ impl Replica {
     /// Returns whether a client that knows at most `known` could belong to another history, whose
     /// controllers take this one for a member. Neither side is small enough to discard its state.
     pub(crate) async fn is_history_ambiguous(&self, known: Option<MembershipStamp>) -> bool {
-        let own = self.machine.read_cluster().get_membership_stamp();
-        if known.is_some_and(|stamp| stamp.newest_member == own.newest_member) {
-            return false;
-        }
-        for report in self.connections.list_recent_reports() {
-            if report.committed.newest_member != own.newest_member
-                && report.committed.cluster_id.is_some()
-                && report.upper_bound.is_none()
-                && self.report_membership().upper_bound.is_none()
-                && self.must_refuse_client(&report.committed, true).await
-            {
+        for stamp in self.list_missing_peer_stamps(known) {
+            if self.must_refuse_client(&stamp, true).await {
                 return true;
             }
         }
         false
+    }
+
+    /// Lists the stamps of recent peers that the applied state lacks, unless `known` names its newest
+    /// member. It needs no majority, so it also lists them if this controller is only behind.
+    pub(crate) fn list_missing_peer_stamps(
+        &self,
+        known: Option<MembershipStamp>,
+    ) -> Vec<MembershipStamp> {
+        let own = self.machine.read_cluster().get_membership_stamp();
+        if known.is_some_and(|stamp| stamp.newest_member == own.newest_member) {
+            return Vec::new();
+        }
+        let is_missing = |report: &MembershipReport| {
+            report.committed.newest_member != own.newest_member
+                && report.committed.cluster_id.is_some()
+                && report.upper_bound.is_none()
+                && self.report_membership().upper_bound.is_none()
+                && (report.committed.is_ahead_of(&own)
+                    || self.machine.read_cluster().contradicts_stamp(&report.committed))
+        };
+        let reports = self.connections.list_recent_reports();
+        reports.into_iter().filter(is_missing).map(|report| report.committed).collect()
     }
 
     /// Returns the stamp that clients should send from now on.
@@ -383,10 +397,11 @@ impl Replica {
         matches!(verdict, Ok(None | Some(RollbackVerdict::RepeatRecovery)))
     }
 
-    /// Compaction removes only applied entries, which the state machine has classified.
+    /// Also returns `true` if compaction has removed entries after `start_log`.
     async fn has_saved_request_after(&self, start_log: Option<LogId>) -> Result<bool> {
-        let entries = self.log.clone().try_get_log_entries(start_log.next_index()..).await?;
-        Ok(entries.iter().any(is_client_request) || self.machine.get_last_request() > start_log)
+        let indexes = start_log.next_index()..self.log.get_last_log_id().next_index();
+        let entries = self.log.clone().try_get_log_entries(indexes.clone()).await?;
+        Ok(entries.len() < indexes.count() || entries.iter().any(is_client_request))
     }
 
     async fn store_file(&self, name: &str, contents: Vec<u8>) -> Result<()> {
@@ -441,7 +456,15 @@ impl Replica {
 /// Returns whether `entry` is an operator's request or an enrollment.
 fn is_client_request(entry: &LogEntry) -> bool {
     let EntryPayload::Normal(LogData::Mesh { command, .. }) = &entry.payload else { return false };
-    decode_command(command).ok().is_none_or(|command| is_client_command(&command))
+    match decode_command(command) {
+        // `actor` does not identify an internal request, because an operator can have any name.
+        Ok(Command::Operate(request)) => !matches!(
+            request.action,
+            Action::SetCluster(_) | Action::UpgradeToVersion4 | Action::UpgradeToVersion5
+        ),
+        Ok(Command::Enroll(_)) | Err(_) => true,
+        Ok(_) => false,
+    }
 }
 
 #[cfg(test)]

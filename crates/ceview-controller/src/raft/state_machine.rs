@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
-use ceview_rollout::{Command, Entry, Mesh, Reply};
+use ceview_rollout::{Entry, Mesh, Reply};
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
@@ -108,8 +108,6 @@ struct Inner {
     disk_error: Mutex<Option<String>>,
     /// When the last snapshot started, and its cost. `None` while one is being written.
     last_snapshot: Mutex<Option<(Instant, SnapshotCost)>>,
-    /// The last applied client request, or the end of an installed snapshot, which can hold one.
-    last_request: Mutex<Option<LogId>>,
     /// The queue of the one thread that applies entries. Threads of a pool would each keep a part
     /// of the freed state in their own heaps.
     apply_jobs: mpsc::Sender<Box<dyn FnOnce() + Send>>,
@@ -138,7 +136,6 @@ impl StateMachine {
             snapshot_file,
             disk_error: Mutex::default(),
             last_snapshot: Mutex::new(Some((Instant::now(), SnapshotCost::default()))),
-            last_request: Mutex::default(),
             apply_jobs,
         }))
     }
@@ -158,10 +155,6 @@ impl StateMachine {
 
     pub fn get_disk_error(&self) -> Option<String> {
         self.0.disk_error.lock().clone()
-    }
-
-    pub fn get_last_request(&self) -> Option<LogId> {
-        *self.0.last_request.lock()
     }
 
     pub fn is_applying(&self) -> bool {
@@ -199,11 +192,8 @@ impl StateMachine {
         backlog.bytes += get_entry_bytes(&entry) as u64;
         let reply = match &entry.payload {
             EntryPayload::Normal(LogData::Mesh { stamp, command }) => {
-                let decoded = decode_command(command)?;
-                if is_client_command(&decoded) {
-                    *self.0.last_request.lock() = Some(entry.log_id);
-                }
-                let reply = self.0.state.apply(&Entry { stamp: *stamp, command: decoded });
+                let reply =
+                    self.0.state.apply(&Entry { stamp: *stamp, command: decode_command(command)? });
                 tracing::debug!(
                     index = entry.log_id.index,
                     bytes = command.len(),
@@ -256,15 +246,6 @@ impl StateMachine {
     ) -> io::Result<T> {
         let machine = self.clone();
         crate::heap::spawn_blocking(move || job(machine)).await?
-    }
-}
-
-/// Returns whether `command` is an operator's request or an enrollment.
-pub fn is_client_command(command: &Command) -> bool {
-    match command {
-        Command::Operate(request) => request.actor != "controller",
-        Command::Enroll(_) => true,
-        Command::Tick | Command::Reports { .. } => false,
     }
 }
 
@@ -351,7 +332,6 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
         self.run_blocking(|machine| {
             let mut backlog = machine.0.backlog.lock();
             machine.0.state.replace(mesh);
-            *machine.0.last_request.lock() = cluster.last_applied;
             machine.0.cluster.send_replace(cluster);
             *backlog = Backlog::default();
             Ok(())

@@ -189,9 +189,9 @@ impl Mesh {
         common.members.start_recovery(generation, now);
         if !common.version.ignores_lost_enrollments_and_changes() {
             common.members.await_lost_enrollments(now, &common.settings);
-            let first_unix_ms = self.events.iter_audit().next().map_or(0, |event| event.unix_ms);
-            self.changes.skip_lost_ids(first_unix_ms, common.clock.unix_ms());
+            self.skip_lost_change_ids(self.common.clock.unix_ms());
         }
+        let common = &mut self.common;
         if !common.version.precedes_version_5() {
             common.members.suspect_lost_nodes(now, &common.settings);
             common.members.await_lost_retags();

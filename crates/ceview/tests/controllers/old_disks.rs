@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ceview_api::controllers::ControllerRole;
 use ceview_api::{Client, Config};
+use rustix::process::Signal;
 
 use crate::administration::Agent;
 use crate::cluster::{Cluster, PEER_PORT, SHORT_TIMEOUT, build_policy, copy_directory, wait_until};
@@ -516,14 +517,14 @@ fn an_isolated_image_gives_no_stale_read_to_an_operator_file_from_before_the_gro
 
 /// Returns a fork of three voters that controller 2 of the `original_count` original ones has
 /// reached, and the configuration from before both growths.
-fn start_reached_fork(original_count: usize) -> (Cluster, Config) {
+fn start_reached_fork(original_count: usize, stop_signal: Signal) -> (Cluster, Config) {
     let (mut cluster, old_config) = grow_cluster(1, 3);
     for machine in (5..).take(original_count - 3) {
         cluster.create(machine, "join --non-voting");
     }
     cluster.assert_policy(&[1], 1);
-    // A clean shutdown stores the committed membership.
-    cluster.send_signal(1, rustix::process::Signal::TERM);
+    // Only a clean shutdown is certain to store the committed membership.
+    cluster.send_signal(1, stop_signal);
     cluster.wait_for_exit(1);
     cluster.kill(&[0, 2]);
     start_grown_fork(&mut cluster, &old_config);
@@ -543,19 +544,42 @@ fn assert_no_stale_read(cluster: &Cluster, config: &Config) {
 
 #[test]
 fn a_grown_fork_gives_no_stale_read_once_the_original_cluster_reaches_it() {
-    for original_count in [3, 4] {
-        let (mut cluster, old_config) = start_reached_fork(original_count);
+    for (original_count, stop_signal) in [(3, Signal::KILL), (3, Signal::TERM), (4, Signal::TERM)] {
+        let (mut cluster, old_config) = start_reached_fork(original_count, stop_signal);
         assert_no_stale_read(&cluster, &old_config);
         cluster.kill(&[1]);
         wait_for_fork(&cluster, &old_config);
     }
 }
 
+#[test]
+fn a_request_without_a_majority_does_not_end_the_refusal_of_a_reached_fork() {
+    let (cluster, old_config) = start_reached_fork(3, Signal::TERM);
+    old_config.save(&cluster.get_path("old.toml")).unwrap();
+    for command in ["controller status", "node list --stale"] {
+        cluster.run(&format!("{command} --config old.toml"));
+        let output = cluster.build_command("policy get --config old.toml --timeout 2s").output();
+        assert!(!output.unwrap().status.success(), "the fork answers after `{command}`");
+    }
+}
+
+/// A known issue: the second voter cannot be told from a controller that has joined an old image.
+#[test]
+#[should_panic(expected = "a read lacks a saved change")]
+fn a_grown_fork_gives_no_stale_read_once_an_original_of_two_voters_reaches_it() {
+    let (mut cluster, old_config) = grow_cluster(1, 2);
+    cluster.kill(&[0, 1]);
+    start_grown_fork(&mut cluster, &old_config);
+    cluster.spawn(1);
+    cluster.wait_for_exit(1);
+    assert_no_stale_read(&cluster, &old_config);
+}
+
 /// A known issue: the states of the two sides do not show which one is the original.
 #[test]
 #[should_panic(expected = "a read lacks a saved change")]
 fn a_grown_fork_gives_no_stale_read_to_its_own_client() {
-    let (cluster, _) = start_reached_fork(3);
+    let (cluster, _) = start_reached_fork(3, Signal::TERM);
     assert_no_stale_read(&cluster, &Config::load(&cluster.get_path("fork.toml")).unwrap());
 }
 
@@ -601,33 +625,90 @@ fn a_voter_whose_recovery_relied_on_removed_controllers_does_not_exit_as_a_fork(
     cluster.assert_policy(&[0], 2);
 }
 
-#[test]
-fn a_fork_with_a_compacted_log_exits_only_if_it_has_saved_a_request() {
-    for has_request in [true, false] {
-        let (mut cluster, old_config) = grow_cluster(1, 3);
-        cluster.kill(&[0, 1, 2]);
-        let path = cluster.get_path("old-0/controller.toml");
-        let text = std::fs::read_to_string(&path).unwrap();
-        std::fs::write(path, text.replace("entries = 20000", "entries = 4")).unwrap();
-        start_from_old_image(&mut cluster, 0);
-        let client = wait_for_fork(&cluster, &old_config);
-        if has_request {
-            cluster.try_save_policy(&client, build_policy(2)).unwrap();
-        }
-        let directory = cluster.get_data_directory(0);
-        let read_snapshot = || std::fs::read(directory.join("snapshot")).unwrap();
-        for _ in 0..4 {
-            let previous = read_snapshot();
-            wait_until("there is a new snapshot", || (read_snapshot() != previous).then_some(()));
-        }
-        (1..3).for_each(|machine| cluster.spawn(machine));
-        let file_name = wait_until("controller 1 stops", || {
-            ["forked", "discarded.backup"].into_iter().find(|name| directory.join(name).exists())
-        });
-        assert_eq!(file_name == "forked", has_request);
-        match has_request {
-            true => assert_eq!(cluster.wait_for_exit(0), Some(1)),
-            false => cluster.assert_policy(&[0, 1, 2], 1),
-        }
+/// Returns a fork of one voter that writes a snapshot every `entry_count` entries, and the
+/// configuration from before the growth.
+fn start_sole_fork(entry_count: usize) -> (Cluster, Config) {
+    let (mut cluster, old_config) = grow_cluster(1, 3);
+    cluster.kill(&[0, 1, 2]);
+    let path = cluster.get_path("old-0/controller.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    let text = text.replace("entries = 20000", &format!("entries = {entry_count}"));
+    std::fs::write(path, text).unwrap();
+    start_from_old_image(&mut cluster, 0);
+    wait_for_fork(&cluster, &old_config);
+    (cluster, old_config)
+}
+
+fn wait_for_compaction(cluster: &Cluster) {
+    let read_snapshot = || std::fs::read(cluster.get_data_directory(0).join("snapshot")).unwrap();
+    for _ in 0..4 {
+        let previous = read_snapshot();
+        wait_until("there is a new snapshot", || (read_snapshot() != previous).then_some(()));
     }
+}
+
+/// Starts the original cluster, and returns whether the fork exits instead of discarding its state.
+fn does_reached_fork_exit(cluster: &mut Cluster) -> bool {
+    (1..3).for_each(|machine| cluster.spawn(machine));
+    let directory = cluster.get_data_directory(0);
+    let file_name = wait_until("controller 1 stops", || {
+        ["forked", "discarded.backup"].into_iter().find(|name| directory.join(name).exists())
+    });
+    if file_name == "forked" {
+        assert_eq!(cluster.wait_for_exit(0), Some(1));
+    }
+    file_name == "forked"
+}
+
+fn assert_fork_keeps_request(is_compacted: bool, is_restarted: bool) {
+    let (mut cluster, config) = start_sole_fork(if is_compacted { 4 } else { 20_000 });
+    cluster.try_save_policy(&wait_for_fork(&cluster, &config), build_policy(2)).unwrap();
+    if is_restarted {
+        cluster.kill(&[0]);
+        cluster.spawn(0);
+        wait_for_fork(&cluster, &config);
+    }
+    if is_compacted {
+        wait_for_compaction(&cluster);
+    }
+    assert!(does_reached_fork_exit(&mut cluster), "the fork discarded a saved request");
+}
+
+#[test]
+fn a_fork_with_a_compacted_request_exits_also_after_a_restart() {
+    assert_fork_keeps_request(true, false);
+    assert_fork_keeps_request(true, true);
+}
+
+/// A known issue: only the entries since the process started are searched for requests.
+#[test]
+#[should_panic(expected = "the fork discarded a saved request")]
+fn a_fork_exits_for_a_request_of_an_earlier_process() {
+    assert_fork_keeps_request(false, true);
+}
+
+/// A known issue: compacted entries count as requests.
+#[test]
+#[should_panic(expected = "the fork exited without a saved request")]
+fn a_compacted_fork_without_a_request_rejoins() {
+    let (mut cluster, _) = start_sole_fork(4);
+    wait_for_compaction(&cluster);
+    assert!(!does_reached_fork_exit(&mut cluster), "the fork exited without a saved request");
+    cluster.assert_policy(&[0, 1, 2], 1);
+}
+
+#[test]
+fn a_fork_exits_for_a_request_of_an_operator_named_controller() {
+    let mut cluster = Cluster::start(1);
+    let output = cluster.run("token create --json --operator controller");
+    let created: serde_json::Value = serde_json::from_str(&output).unwrap();
+    let mut config = cluster.load_config();
+    config.token = created["token"].as_str().unwrap().into();
+    cluster.kill(&[0]);
+    copy_directory(&cluster.get_data_directory(0), &cluster.get_path("old-0"));
+    cluster.grow_to(3);
+    cluster.kill(&[0, 1, 2]);
+    start_from_old_image(&mut cluster, 0);
+    cluster.try_save_policy(&wait_for_fork(&cluster, &config), build_policy(2)).unwrap();
+    assert!(does_reached_fork_exit(&mut cluster), "the fork discarded a saved request");
 }

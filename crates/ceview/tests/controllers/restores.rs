@@ -216,3 +216,31 @@ fn a_node_follows_each_restore_although_the_clock_is_behind_the_epoch_of_the_fir
         cluster.read_log(0).contains(&format!("node_epoch={epoch}")).then_some(())
     });
 }
+
+/// Restores as on another machine, and returns the new epoch.
+fn restore_after_epoch(cluster: &mut Cluster, epoch: u64) -> u64 {
+    std::fs::remove_file(cluster.get_path("operator.toml.epoch")).ok();
+    run_restore(cluster, &format!("restore backup --accept-loss --after-epoch {epoch}"));
+    wait_for_json(cluster, "overview", |_| true)["epoch"].as_u64().unwrap()
+}
+
+#[test]
+fn the_epoch_of_a_restore_does_not_depend_on_the_age_of_its_source() {
+    let mut cluster = Cluster::start(1);
+    cluster.run("controller backup backup");
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let epoch = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 86_400;
+    assert_eq!(restore_after_epoch(&mut cluster, epoch), epoch + 1);
+}
+
+/// A known issue: the second restore cannot know of the first.
+#[test]
+#[should_panic(expected = "the epoch did not increase")]
+fn two_restores_after_the_same_future_epoch_are_ordered() {
+    let mut cluster = Cluster::start(1);
+    cluster.run("controller backup backup");
+    let epoch = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 86_400;
+    let first_epoch = restore_after_epoch(&mut cluster, epoch);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert!(restore_after_epoch(&mut cluster, epoch) > first_epoch, "the epoch did not increase");
+}

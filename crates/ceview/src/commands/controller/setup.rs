@@ -11,7 +11,7 @@ use ceview_controller::config::{ControllerConfig, Listener};
 use ceview_controller::provision::{
     NewCluster, SavedState, create_data_directory, prepare_data_directory,
 };
-use ceview_controller::raft::ControllerId;
+use ceview_controller::raft::{ControllerId, check_peer_address_unused};
 use ceview_proto::CertificateAuthority;
 use ipnet::Ipv4Net;
 use serde_json::json;
@@ -157,6 +157,11 @@ async fn replace_controller(
     replaced_id: u64,
     request: &JoinRequest,
 ) -> Result<u64> {
+    // A controller of release 0.3.0 ignores `request` in the removal.
+    let status = client.get_current_cluster_status().await?;
+    let members = status.controllers.iter().map(|it| (ControllerId(it.id), &it.addresses));
+    check_peer_address_unused(members, ControllerId(replaced_id), &request.addresses)
+        .map_err(|it| Failure::failed(it.message).with_help(it.help.unwrap_or_default()))?;
     client.remove_controller(replaced_id, Some(request.clone())).await?;
     note(&format!("removed controller {replaced_id}"));
     let to_failure = |error| {
