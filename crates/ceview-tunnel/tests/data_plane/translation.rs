@@ -186,10 +186,10 @@ impl Run {
     }
 }
 
-#[test]
-fn applications_see_the_addresses_of_the_reference_model() {
-    let mut outcome_counts = BTreeMap::<_, usize>::new();
-    for seed in 0..200 {
+/// Returns how often each outcome of a new connection occurred.
+fn run_seeds(seeds: std::ops::Range<u64>) -> BTreeMap<&'static str, usize> {
+    let mut outcome_counts = BTreeMap::new();
+    for seed in seeds {
         println!("seed={seed}");
         let mut network = create_network(&[TCP, UDP].map(|it| build_rule(0, 1, it, None)));
         network.rng = rand::SeedableRng::seed_from_u64(seed);
@@ -209,6 +209,18 @@ fn applications_see_the_addresses_of_the_reference_model() {
         }
         run.connections.clone().into_iter().for_each(|it| run.check_connection(it));
     }
+    outcome_counts
+}
+
+#[test]
+#[should_panic(expected = "left: []")]
+fn a_connection_opens_beside_a_translated_one_with_the_same_ports() {
+    run_seeds(579..580);
+}
+
+#[test]
+fn applications_see_the_addresses_of_the_reference_model() {
+    let outcome_counts = run_seeds(0..200);
     assert!(
         outcome_counts.len() == 5 && outcome_counts.values().all(|&count| count >= 10),
         "{outcome_counts:?}"
