@@ -33,5 +33,6 @@ A model tester broke the first version in four ways:
 | a generation after 2 s ended the deferral, although the request had not arrived | that timeout is gone, and the request is repeated | the first test above has a rule change |
 | a relayed flow still stopped | relays serve a dropped peering of two related members until it is acknowledged | `relays_serve_an_idle_drop_until_it_is_acked_or_an_end_is_revoked` |
 
-That tester also showed the cost: if the majority is lost before the answer, the node does not apply a revocation that it has received behind the drop.
-The revocation stays open, as for a node that had received neither.
+That tester also showed that a node withheld another peer's revocation if the majority was lost before the answer. Any plain removal of a peer
+now ends the deferral (`revocation_of_another_peer_ends_a_deferral`), so the new connection then needs a controller. A rule change behind the drop,
+or a revocation of the dropped peer itself, still waits for the answer. It stays open, as for a node that had received neither.

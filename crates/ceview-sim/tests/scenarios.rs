@@ -396,6 +396,18 @@ fn revocation_of_a_peer_that_was_reported_idle_is_not_deferred() -> Result<()> {
 }
 
 #[test]
+fn revocation_of_another_peer_ends_a_deferral() -> Result<()> {
+    let mut simulation = commit_idle_drop()?;
+    for slot in [SCANNER, SERVER] {
+        simulation.machines[slot].uplink_blocked_until_ms = u64::MAX;
+    }
+    let id = simulation.machines[GATEWAY].get_view().unwrap().local.id;
+    submit(&mut simulation, Operation::Revoke(GATEWAY), None)?;
+    simulation
+        .run_until(SECOND, |it| !it.machines[SERVER].get_view().unwrap().peers.contains_key(&id))
+}
+
+#[test]
 fn node_with_an_old_disk_and_an_earlier_clock_reconnects() -> Result<()> {
     let mut simulation = start_mesh()?;
     let backup = simulation.machines[SCANNER].disk.clone();

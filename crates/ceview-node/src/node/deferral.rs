@@ -25,6 +25,8 @@ pub(super) struct Deferral {
     messages: Vec<ControllerMessage>,
     /// The names that `update` gives to another node. A request for one would get no answer.
     reassigned_names: BTreeSet<SmolStr>,
+    /// `update` removes a peer that may be revoked, which must not wait for an answer.
+    has_removal: bool,
 }
 
 struct DroppedPeer {
@@ -43,6 +45,7 @@ impl Deferral {
             dropped_peers: BTreeMap::new(),
             messages: Vec::new(),
             reassigned_names: BTreeSet::new(),
+            has_removal: false,
         }
     }
 
@@ -60,6 +63,7 @@ impl Deferral {
                     let peer = DroppedPeer { id, requested_at: None };
                     self.dropped_peers.extend(name.map(|name| (name, peer)));
                 }
+                Operation::RemovePeer(id) => self.has_removal |= view.peers.contains_key(id),
                 Operation::AddPeer(peer) => {
                     if let Some(record) = view.get_record(peer.record.id) {
                         self.dropped_peers.remove(&record.identity.name);
@@ -130,7 +134,7 @@ impl Node {
                 }
             }
         }
-        match self.deferral.take_if(|_| !is_grant_pending) {
+        match self.deferral.take_if(|it| it.has_removal || !is_grant_pending) {
             Some(deferral) => (ControllerMessage::Update(deferral.update), deferral.messages),
             // If the drop is in the backlog, this establishes the connection for the request.
             None => (ControllerMessage::Update(empty_update), Vec::new()),
