@@ -772,8 +772,9 @@ fn interrupt_resyncs(names_committed_key: bool) {
     }
 }
 
-#[test]
-fn a_use_of_an_old_address_is_reported_again_after_a_restore() {
+/// Asserts that a use of an old address is reported in epoch 0, and again in epoch 1.
+/// `between_epochs` runs before the snapshot of epoch 1 in which the peer has switched.
+fn assert_old_address_use_is_repeated(between_epochs: impl Fn(&mut Harness)) {
     let (mut harness, peer_id) = (Harness::start(false), NodeId(8));
     let old_use = ceview_model::control::OldAddressUse { peer: peer_id, protocol: 6, port: 443 };
     for epoch in [0, 1] {
@@ -792,6 +793,43 @@ fn a_use_of_an_old_address_is_reported_again_after_a_restore() {
             harness.client.report_old_address_use(old_use, harness.clock.boot_ms);
         }
         let expected = NodeMessage::ReportOldAddressUses(vec![old_use]);
-        assert!(harness.take_messages().contains(&expected), "epoch={epoch}");
+        assert!(harness.take_messages().contains(&expected), "no use is reported in epoch={epoch}");
+        if epoch == 0 {
+            between_epochs(&mut harness);
+        }
     }
+}
+
+#[test]
+fn a_use_of_an_old_address_is_reported_again_after_a_restore() {
+    assert_old_address_use_is_repeated(|_| {});
+}
+
+/// A known issue: see `journal/bugs/old-addresses-forgets-client.md`.
+#[test]
+#[should_panic(expected = "no use is reported in epoch=1")]
+fn a_restore_keeps_an_old_address_use_of_a_restarted_agent() {
+    assert_old_address_use_is_repeated(|harness| {
+        harness.restart();
+        harness.connect();
+        harness.send_welcome();
+    });
+}
+
+/// A known issue: see `journal/bugs/old-addresses-forgets-client.md`.
+#[test]
+#[should_panic(expected = "no use is reported in epoch=1")]
+fn a_restore_keeps_an_old_address_use_if_its_source_predates_the_switch() {
+    assert_old_address_use_is_repeated(|harness| {
+        let ControllerMessage::Snapshot(mut view) = build_snapshot(1, Keys::Single(FIRST_KEY))
+        else {
+            panic!("expected a snapshot")
+        };
+        let addresses = Addresses::Single([10, 10, 0, 2].into());
+        let record = NodeRecord { id: NodeId(8), addresses, ..view.local.clone() };
+        view.peers.insert(record.id, ceview_model::Peer { record, endpoints: Arc::default() });
+        view.head.epoch = 1;
+        harness.receive(ControllerMessage::Snapshot(view));
+        harness.persist();
+    });
 }

@@ -157,6 +157,14 @@ impl Rotations {
 
     pub fn is_enforced(&self, id: ChangeId, enforcements: &Enforcements, common: &Common) -> bool {
         let rotation = &self.open[&id];
+        // A resync starts an owed rotation, and its node becomes reachable only in a later entry.
+        if rotation.is_owed
+            && !common.version.precedes_version_5()
+            && common.now() < rotation.started_at + common.settings.step_timeout
+            && !rotation.iter_unswitched().all(RoaringBitmap::is_empty)
+        {
+            return false;
+        }
         enforcements.is_switch_enforced(
             id,
             rotation.iter_unswitched(),

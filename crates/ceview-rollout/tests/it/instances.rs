@@ -663,11 +663,9 @@ fn upgrade_suspects_the_lost_nodes_of_an_earlier_restore() {
     assert!(is_complete_after(&mut fleet, id, LEASE));
 }
 
-/// A known issue: see `journal/bugs/takeover-shares-key.md`.
-#[test]
-#[should_panic(expected = "the copy has the key of the original")]
-fn copy_that_takes_over_during_a_rotation_gets_its_own_key() {
-    let mut fleet = build_site();
+/// Resyncs a copy of the server while its rotation waits for the offline scanner. Returns the key
+/// that the original uses.
+fn take_over_during_rotation(fleet: &mut Fleet) -> ceview_model::WireguardKey {
     fleet.take_offline("scanner");
     let selection = NodeSelection::Node("server".into());
     fleet.submit(Action::RotateKeys { selection, deadline: None });
@@ -688,6 +686,35 @@ fn copy_that_takes_over_during_a_rotation_gets_its_own_key() {
     };
     fleet.report("server", Report::Resync(resync.into()));
     assert_eq!(fleet.mesh.get_instance(fleet.mesh.find_node("server").unwrap()), InstanceId(2));
+    original_key
+}
+
+#[test]
+fn owed_rotation_is_not_enforced_before_its_node_can_come_online() {
+    for is_online in [true, false] {
+        let mut fleet = build_site();
+        take_over_during_rotation(&mut fleet);
+        let id = fleet.mesh.iter_changes().next_back().unwrap().id;
+        if is_online {
+            fleet.load_snapshot("server");
+            fleet.bring_online("server");
+        }
+        fleet.run_for(SETTLE_TIME);
+        let expected = if is_online { ChangeState::Running } else { ChangeState::Enforced };
+        assert_eq!(fleet.get_state(id), expected);
+        if is_online {
+            fleet.bring_online("scanner");
+            assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+        }
+    }
+}
+
+/// A known issue: see `journal/bugs/takeover-shares-key.md`.
+#[test]
+#[should_panic(expected = "the copy has the key of the original")]
+fn copy_that_takes_over_during_a_rotation_gets_its_own_key() {
+    let mut fleet = build_site();
+    let original_key = take_over_during_rotation(&mut fleet);
     let key = fleet.get_record("server").keys.active();
     assert_ne!(key, original_key, "the copy has the key of the original");
 }

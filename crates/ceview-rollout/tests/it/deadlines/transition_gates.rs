@@ -332,3 +332,23 @@ fn event_numbers_increase_when_a_newer_source_is_restored_after_an_older_one() {
     fleet.mesh.skip_lost_events(fleet.now_ms + 1000);
     assert!(fleet.mesh.last_event_sequence() > older.last_event_sequence() + 1000);
 }
+
+/// A known issue: the count of skipped IDs grows with the age of the source's newest change.
+#[test]
+#[should_panic(expected = "the second restore has lower change IDs")]
+fn change_ids_increase_when_a_newer_source_is_restored_after_an_older_one() {
+    let [first_id, second_id] = [false, true].map(|is_newer| {
+        let mut fleet = Fleet::new_site();
+        let rotate_keys = |fleet: &mut Fleet| {
+            fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: None })
+        };
+        fleet.run_for(60 * SECOND);
+        if is_newer {
+            rotate_keys(&mut fleet);
+            fleet.run_for(10 * SECOND);
+        }
+        fleet.mesh.skip_lost_change_ids(fleet.now_ms);
+        rotate_keys(&mut fleet)
+    });
+    assert!(second_id > first_id, "the second restore has lower change IDs");
+}
