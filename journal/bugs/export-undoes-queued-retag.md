@@ -40,3 +40,7 @@ a removed tag that way, with a second file. The digest was also exported in a mi
 
 **Cost.** One column and two API fields. A second edit of one row needs a new export. A row without a digest, as before state
 version 5 or from the command line of 0.3.0, has only the earlier checks.
+
+**Still open.** The command line of 0.3.0 drops the column, so its request for an old export equals a deliberate retag. Refusing rows
+without a digest would refuse every retag of that command line, and every inventory that is no export. The changelog has an upgrade step.
+The expected failure is `an_old_export_without_its_digest_does_not_undo_a_retag`, which removes the column itself.

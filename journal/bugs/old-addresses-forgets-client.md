@@ -13,5 +13,9 @@
 **Tests.** `a_client_of_an_old_address_stays_listed_after_its_cut_off_and_its_replacement` and
 `a_use_of_an_old_address_is_reported_again_after_a_restore`.
 
-**Cost.** An agent keeps one entry for each such peer. It is not stored, so a restore still loses a use if the agent has restarted
-since, or if the source predates the switch or the peering.
+**Cost.** An agent keeps one entry for each such peer.
+
+**Still open.** That entry is not stored, and ends with a view in which the peer has not switched. So a restore loses a use if the
+agent has restarted since, or if the source predates the switch or the peering. The client's next dial is listed again. A fix needs a new
+record on the agent's disk, and a way to tell a repeated switch from that of another renumber. It was not tried. The expected failures
+are `a_restore_keeps_an_old_address_use_*`.

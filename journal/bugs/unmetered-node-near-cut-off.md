@@ -37,3 +37,7 @@ schedule, so it no longer reaches the fault.
 required the cut-off after `step_timeout`, which is this bug. They now require it after 5 s, and no sooner.
 
 **Cost.** A flapping node delays each step of an overdue change by up to 5 s instead of 2 s.
+
+**Still open.** In the simulation, a `grace` of 0, 1 or 2 s cut a node off at 1 of 24 times of its route loss, and one of 2.9 s at none.
+Until the node arrives, the controllers cannot tell it from a failed one, so a fix would have to refuse or exceed the operator's `grace`.
+The expected failure is `a_node_with_a_grace_of_one_second_survives_a_route_loss`.
