@@ -17,4 +17,5 @@ because it examines short records only for current peerings.
 **Tests.** `a_restore_ends_the_record_of_an_id_that_another_node_may_get` and `a_use_by_a_lost_node_makes_the_impact_unknown`,
 which failed without the fix.
 
-**Cost.** Former peers that the restore did not lose become unknown too. For a day, `--max-ended` then refuses retags that they may concern.
+**Cost.** Former peers that the restore did not lose become unknown too. For a day, `--max-ended` then refuses retags, and edits of a
+rule's selectors, that they may concern. It also refused wider ports, until a third model tester showed that.

@@ -119,12 +119,12 @@ fn node_rejoins_with_a_key_chain_of_several_pages() {
 fn a_use_by_a_lost_node_makes_the_impact_unknown() {
     let (cluster, host, controller) = start_cluster();
     let path = cluster.get_path("policy.hujson");
-    let apply_port = |port: u16, options: &[&str]| {
-        let grant = format!(r#"{{"src": ["*"], "dst": ["*"], "ip": ["tcp:{port}"]}}"#);
+    let apply_ports = |ports: &str, options: &[&str]| {
+        let grant = format!(r#"{{"src": ["*"], "dst": ["*"], "ip": ["tcp:{ports}"]}}"#);
         std::fs::write(&path, format!(r#"{{"grants": [{grant}]}}"#)).unwrap();
         cluster.run_json(&[&["policy", "apply", path.to_str().unwrap()], options].concat())
     };
-    apply_port(443, &[]);
+    apply_ports("443", &[]);
     let (echo, address) = (start_echo_server(), allocate_address());
     let _server = cluster.start_agent("server", &["--expose", &format!("tcp:443={echo}")]);
     take_backup(&cluster);
@@ -135,8 +135,9 @@ fn a_use_by_a_lost_node_makes_the_impact_unknown() {
     let _restored = restore_backup(&cluster, &host, controller);
     wait_for_live_count(&cluster, 1);
     let preview = wait_until(
-        || apply_port(22, &["--dry-run"]),
+        || apply_ports("22", &["--dry-run"]),
         |it| it["impact"]["unheard_nodes"]["total_count"] == 0,
     );
     assert_eq!(preview["impact"]["unknown_pair_count"], 1);
+    assert_eq!(apply_ports("400-500", &["--dry-run"])["impact"]["unknown_pair_count"], 0);
 }

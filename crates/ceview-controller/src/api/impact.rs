@@ -140,8 +140,14 @@ fn may_deny_unknown_peer(steps: &[PolicyStep], ends: [Option<&Node>; 2], key: Fl
                     || end.is_none_or(|it| selector.matches(it.record.as_subject()))
             })
     };
+    let may_deny = |step: &PolicyStep| {
+        let added = step.rules.added.iter().filter(|rule| may_allow(rule));
+        let added = BTreeSet::from_iter(added.map(|rule| [&rule.source, &rule.destination]));
+        let mut removed = step.rules.removed.iter().filter(|rule| may_allow(rule));
+        removed.any(|rule| !added.contains(&[&rule.source, &rule.destination]))
+    };
     [key.source, key.destination].contains(&ServiceUse::UNKNOWN_PEER)
-        && steps.iter().any(|it| !it.retags.is_empty() || it.rules.removed.iter().any(may_allow))
+        && steps.iter().any(|it| !it.retags.is_empty() || may_deny(it))
 }
 
 fn build_impact(mesh: &Mesh, steps: &[PolicyStep], survey: &Survey, max_examples: usize) -> Impact {
