@@ -16,3 +16,6 @@ own disk without a controller, and connected.
 
 **Failed attempt.** The first fix read the node's current tags and settings, and a second model tester removed those first. The state
 now records when a stored lease ends: `a_group_confirmation_keeps_a_lease_that_was_stored_under_earlier_settings`.
+
+A third model tester confirmed the group before the node. That path also read the current tags and settings, and now uses the
+recorded end too: `a_lease_stored_under_earlier_settings_survives_a_confirmation_before_its_release`.

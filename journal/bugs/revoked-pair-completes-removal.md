@@ -13,3 +13,8 @@ changes denied still connected.
 
 **Cost.** Such a pair holds a removal of its flows, and the queue behind that, as two offline peers do: until a lease ends or one is
 confirmed down. A revoked node acknowledges nothing, so this includes two online peers that are revoked within one round trip.
+
+A second model tester showed that with `node revoke a b` and a pause of 0.3 s. The fix stays: the queue says what it waits for, while the
+old bug reported a removal as `complete` that was not. If the pair held only `complete`, its flow could outlast a third rule set (P2).
+Releasing online peers needs a last acknowledgement from a revoked node, which was not built. The expected failure is
+`two_revoked_peers_do_not_hold_the_queue`.

@@ -59,6 +59,17 @@ impl Members {
         if !self.nodes[node_id].instances.suspected.is_empty() {
             self.nodes[node_id].instances.suspected = Vec::new();
             self.suspect_stored_lease(node_id, self.nodes[node_id].acked, now, settings);
+            // The current disk can also hold a lease from earlier tags or settings.
+            let node = &mut self.nodes[node_id];
+            if node.instances.suspected.is_empty()
+                && node.is_leased(now)
+                && node.instances.may_start_offline(now)
+            {
+                let lease_expires_at = node.instances.stored_lease_end;
+                node.instances
+                    .suspected
+                    .push(EarlierInstance { acked: node.acked, lease_expires_at });
+            }
         }
     }
 

@@ -237,3 +237,38 @@ fn a_group_confirmation_keeps_a_lease_that_was_stored_under_earlier_settings() {
     assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME));
     assert!(is_complete_after(&mut fleet, id, LEASE));
 }
+
+#[test]
+fn a_lease_stored_under_earlier_settings_survives_a_confirmation_before_its_release() {
+    let mut fleet = build_site();
+    fleet.edit_settings(|it| it.offline_start_tags = ["tag:server".into()].into());
+    fleet.bring_online("server");
+    ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
+    fleet.edit_settings(|it| it.offline_start_tags.clear());
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    ["nodes~suspected", "server"].iter().for_each(|name| confirm_down(&mut fleet, name));
+    assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME));
+    confirm_down(&mut fleet, "server~earlier");
+    assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+}
+
+/// A known issue: a revoked node acknowledges nothing, so the pair may still carry a removed flow.
+#[test]
+#[should_panic(expected = "two revoked peers hold the queue")]
+fn two_revoked_peers_do_not_hold_the_queue() {
+    let mut fleet = build_site();
+    ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
+    for name in ["scanner", "server"] {
+        fleet.submit(Action::Revoke(name.into()));
+    }
+    fleet.apply_grants(&KEEP_HTTPS);
+    let id = fleet.apply_grants(&[]);
+    fleet.run_for(SETTLE_TIME);
+    let state = fleet.get_state(id);
+    confirm_down(&mut fleet, "scanner");
+    assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+    confirm_down(&mut fleet, "server");
+    fleet.run_for(SETTLE_TIME);
+    assert_eq!(fleet.mesh.iter_open_changes().count(), 0);
+    assert_ne!(state, ChangeState::Queued, "two revoked peers hold the queue");
+}
