@@ -13,7 +13,8 @@ a restart, and are reported as flows of the node with itself.
 **Test.** `a_connection_to_the_own_address_is_reported_and_survives_a_renumber_and_a_restart` (root), which failed without the fix.
 
 A model tester showed that this prolonged a collision: the underlay's sockets held an address that the uplink or gateway also had. An address of the
-underlay is now never held this way (`socket_holds_no_address_of_the_underlay`).
+underlay is now never held this way (`socket_holds_no_address_of_the_underlay`). That exception first covered whole on-link subnets, which
+brought the bug back on a host in 10.0.0.0/8, as another model tester showed.
 
 **Cost.** That scan lists all of the machine's connections between two packets, every 10 s and before an address is deleted. It was not timed on a hub.
 A connected UDP socket holds its address until it is closed. An unconnected one, or one in a container, is not seen.

@@ -35,8 +35,10 @@ impl LocalFlows {
         // A socket with an address of the underlay may mean that one, and must not prolong the collision.
         let is_in_underlay = |address: &Ipv4Addr| {
             dependencies.iter().any(|Dependency { kind, network }| {
-                !matches!(kind, DependencyKind::Route | DependencyKind::Resolver)
-                    && network.contains(address)
+                !matches!(
+                    kind,
+                    DependencyKind::Route | DependencyKind::Subnet | DependencyKind::Resolver
+                ) && network.contains(address)
             })
         };
         let addresses = installed.addresses.iter().copied().filter(|it| !is_in_underlay(it));
@@ -96,6 +98,7 @@ mod tests {
         let installed = Configuration { addresses: [old].into(), ..Configuration::default() };
         for (kind, is_held) in [
             (DependencyKind::Route, true),
+            (DependencyKind::Subnet, true),
             (DependencyKind::Gateway, false),
             (DependencyKind::Endpoint, false),
         ] {
