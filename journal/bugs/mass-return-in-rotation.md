@@ -19,6 +19,20 @@
   in time was not checked. Late edits of one operator also overlapped, and one replaced another: without `if_match`, only other
   operators' changes count as unseen.
 
+**On an idle machine.** One run of each on commit cd0e948, with all 32 cores. Both still fail.
+
+- **`rotations-with-outages`** passed P1 to P6, so no gap was over its limit. The CPUs were at most 84% busy over 5 s. 139 gateways were
+  offline 10 s after their return, and the last recovered after 15.8 s. The two surviving controllers again refused nodes at the open-file
+  limit, which cannot be raised on that machine. The kernel dropped 6,267 datagrams at full receive buffers as the 8,000 gateways returned, and
+  none at any other time, which is the likely cause of the earlier gaps.
+- **`changes-with-controller-faults`** passed P1, P2, P4 and P5, so nothing was `enforced` early. One TCP flow paused for 3.3 s against a
+  limit of 3.0 s, and there were 11,325 findings of a node that was late for a change. The CPUs were 97-99% busy for the 15 s around the gap and the ten
+  findings that were printed, just after the majority returned. The one gateway that was traced applied its backlog about 13 s after that return,
+  and was listed as `offline` until then.
+
+**At a load average of 86,** `rotations-with-outages` on commit 5cc9a66 failed P3, P4 and P6. The one hub that was traced had been
+cut off, although it had no fault but the lack of CPU time. Its peers then retired their keys.
+
 **Wrong guess.** An idle share of 10-40% seemed to rule out a shortage of CPU time. That figure covers the whole machine, and was 27%
 while the run's own cores were saturated.
 
