@@ -36,3 +36,4 @@ A model tester broke the first version in four ways:
 That tester also showed that a node withheld another peer's revocation if the majority was lost before the answer. Any plain removal of a peer
 now ends the deferral (`revocation_of_another_peer_ends_a_deferral`), so the new connection then needs a controller. A rule change behind the drop,
 or a revocation of the dropped peer itself, still waits for the answer. It stays open, as for a node that had received neither.
+`revocation_of_the_dropped_peer_ends_a_deferral` is expected to fail: a dropped peering gets no second removal.

@@ -18,3 +18,7 @@ application's name, unless the connection is busy or has received a FIN. A peer 
 
 **Still open.** The keepalive is sent once. If it is lost, or the peer still lacks the restored rule, the connection stays open until its
 application sends. `a_lost_probe_of_a_reset_connection_is_repeated` is expected to fail. Repeating it would need a timer for each flow.
+
+A model tester found two more open cases, for which no fix was tried (`a_restored_rule_is_probed_*`). An unrelated edit 0.3 s earlier starts
+the sweep's timer, so the sweep takes a streaming flow for an active one and skips it. And the peer's stateful firewall can drop the
+keepalive, which its agent would have to answer.

@@ -36,3 +36,5 @@ pays nothing.
 | 300 ms, 10% loss | 1 echo a second | 1.30, 1.39 | 18, 25 |
 
 The megabytes exclude the handshakes of those dials.
+
+**With an agent of 0.3.0 at one end,** a model tester still measured gaps from 3 s to over 25 s, as before this fix. No test covers that.

@@ -408,6 +408,19 @@ fn revocation_of_another_peer_ends_a_deferral() -> Result<()> {
 }
 
 #[test]
+#[should_panic(expected = "the server still accepts the revoked peer")]
+fn revocation_of_the_dropped_peer_ends_a_deferral() {
+    let mut simulation = commit_idle_drop().unwrap();
+    for slot in [SCANNER, SERVER] {
+        simulation.machines[slot].uplink_blocked_until_ms = u64::MAX;
+    }
+    submit(&mut simulation, Operation::Revoke(SCANNER), None).unwrap();
+    simulation.run_for(2 * SECOND).unwrap();
+    let peer_count = simulation.machines[SERVER].get_view().unwrap().peers.len();
+    assert_eq!(peer_count, 1, "the server still accepts the revoked peer");
+}
+
+#[test]
 fn node_with_an_old_disk_and_an_earlier_clock_reconnects() -> Result<()> {
     let mut simulation = start_mesh()?;
     let backup = simulation.machines[SCANNER].disk.clone();

@@ -581,6 +581,40 @@ fn a_lost_probe_of_a_reset_connection_is_repeated() {
 }
 
 #[test]
+#[should_panic(expected = "the sweep sent no keepalive")]
+fn a_restored_rule_is_probed_just_after_another_edit() {
+    let rules = [22, 443].map(|port| build_rule(0, 1, TCP, Some(port)));
+    let mut network = create_network(&rules);
+    open_connection(&mut network);
+    network.run_for(seconds(2));
+    network.set_rules(&[0], &rules[..1]);
+    network.run_for(seconds(2) / 5);
+    network.send(1, &build_tcp(get_server(), get_client(), "", 501, Some(101)));
+    network.run_for(seconds(1) / 20);
+    network.set_rules(&[0], &[]);
+    network.set_rules(&[0], &rules[..1]);
+    network[1].inbox.clear();
+    network.run_for(seconds(10));
+    assert!(!network[1].inbox.is_empty(), "the sweep sent no keepalive");
+}
+
+/// No kernel answers the keepalive, as behind a stateful firewall.
+#[test]
+#[should_panic(expected = "the prober got no reset")]
+fn a_restored_rule_is_probed_through_a_firewall() {
+    let rules = [build_rule(0, 1, TCP, Some(22))];
+    let mut network = create_network(&rules);
+    open_connection(&mut network);
+    network[0].inbox.clear();
+    network.set_rules(&[1], &[]);
+    network.run_for(seconds(1));
+    network.set_rules(&[0], &[]);
+    network.set_rules(BOTH, &rules);
+    network.run_for(seconds(10));
+    assert!(!network[0].inbox.is_empty(), "the prober got no reset");
+}
+
+#[test]
 fn denied_packet_is_answered_at_once() {
     let mut network = create_network(&[]);
     network.send(0, &build_tcp(get_client(), get_server(), "S", 100, None));
