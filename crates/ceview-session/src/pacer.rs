@@ -6,7 +6,8 @@
 //! for all earlier ones.
 //!
 //! The start of a burst leaves at the interface's rate, and the receipts of the nearest nodes
-//! advance at that rate. It is measured between two receipts, so no round trip enters it.
+//! advance at that rate. It is measured between two receipts, so no round trip enters it. Later
+//! messages leave at the pacer's own rate, so their receipts give only a lower bound.
 
 use std::time::{Duration, Instant};
 
@@ -22,9 +23,12 @@ const SAMPLE_RESOLUTION: Duration = Duration::from_millis(1);
 /// heartbeats and further reports.
 const PACKET_COST_FACTOR: f64 = 2.5;
 
-/// The number of packets that had been sent when a message was.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct ReceiptId(f64);
+pub struct ReceiptId {
+    /// The number of packets up to and including the message.
+    sent_count: f64,
+    sent_at: Instant,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Receipt {
@@ -39,12 +43,10 @@ pub(crate) struct Pacer {
     newest_receipt: Receipt,
     /// The first receipt of this burst.
     first_receipt: Option<Receipt>,
-    /// From the start of a burst until its first receipt.
+    /// That of the first receipt.
     round_trip_time: Duration,
     /// The packets that are known or assumed to have left the interface, and as of when.
     drained: (f64, Instant),
-    /// When the interface was last idle.
-    burst_started_at: Instant,
     /// The packets a second that the fan-out may send.
     rate: f64,
     /// `rate` is from an earlier burst.
@@ -55,11 +57,13 @@ impl Pacer {
     pub fn new(now: Instant) -> Self {
         Self {
             sent_count: 0.0,
-            newest_receipt: Receipt { id: ReceiptId(0.0), received_at: now },
+            newest_receipt: Receipt {
+                id: ReceiptId { sent_count: 0.0, sent_at: now },
+                received_at: now,
+            },
             first_receipt: None,
             round_trip_time: Duration::ZERO,
             drained: (0.0, now),
-            burst_started_at: now,
             rate: MIN_RATE,
             is_rate_stale: true,
         }
@@ -68,26 +72,32 @@ impl Pacer {
     /// Records a message of `packet_count` packets, and returns what its receipt will confirm.
     pub fn record_sent(&mut self, packet_count: f64, now: Instant) -> ReceiptId {
         if self.drained.0 >= self.sent_count {
-            self.newest_receipt = Receipt { id: ReceiptId(self.sent_count), received_at: now };
-            (self.burst_started_at, self.first_receipt, self.is_rate_stale) = (now, None, true);
+            self.newest_receipt = Receipt {
+                id: ReceiptId { sent_count: self.sent_count, sent_at: now },
+                received_at: now,
+            };
+            (self.first_receipt, self.is_rate_stale) = (None, true);
         }
         self.sent_count += packet_count;
-        ReceiptId(self.sent_count)
+        ReceiptId { sent_count: self.sent_count, sent_at: now }
     }
 
     pub fn handle_receipt(&mut self, receipt: Receipt) {
-        if receipt.id.0 <= self.newest_receipt.id.0 {
+        if receipt.id.sent_count <= self.newest_receipt.id.sent_count {
             return;
         }
         self.newest_receipt = receipt;
         let first = *self.first_receipt.get_or_insert(receipt);
-        self.round_trip_time = first.received_at.saturating_duration_since(self.burst_started_at);
-        let packet_count = receipt.id.0 - first.id.0;
+        self.round_trip_time = first.received_at.saturating_duration_since(first.id.sent_at);
+        let packet_count = receipt.id.sent_count - first.id.sent_count;
         if packet_count >= MIN_SAMPLE_PACKET_COUNT {
             let duration = receipt.received_at.saturating_duration_since(first.received_at);
             let rate =
                 packet_count / (duration + SAMPLE_RESOLUTION).as_secs_f64() / PACKET_COST_FACTOR;
-            self.rate = rate.max(if self.is_rate_stale { MIN_RATE } else { self.rate });
+            let send_duration = receipt.id.sent_at.saturating_duration_since(first.id.sent_at);
+            let is_limited_by_interface = duration > send_duration + SAMPLE_RESOLUTION;
+            let replaces_rate = self.is_rate_stale && is_limited_by_interface;
+            self.rate = rate.max(if replaces_rate { MIN_RATE } else { self.rate });
             self.is_rate_stale = false;
         }
     }
@@ -100,7 +110,8 @@ impl Pacer {
         // While receipts arrive, the rate accounts only for the packets that they cannot cover yet.
         if now < received_at + round_trip_time + RECEIPT_TIMEOUT {
             let unconfirmed_count = self.rate * round_trip_time.as_secs_f64();
-            drained_count = drained_count.min(id.0 + unconfirmed_count).max(self.drained.0);
+            drained_count =
+                drained_count.min(id.sent_count + unconfirmed_count).max(self.drained.0);
         }
         self.drained = (drained_count.min(self.sent_count), self.drained.1 + elapsed);
         self.sent_count - self.drained.0

@@ -26,14 +26,23 @@ fn take_released(mailbox: &Mailbox) -> Option<(usize, Option<ReceiptId>)> {
 /// Returns the milliseconds until the last packet has left, and the interface's longest queue.
 fn run_fan_out(packets_per_ms: usize, round_trip_ms: Option<u64>) -> (u64, usize) {
     let start = Instant::now();
+    run_burst(&mut FanOut::new(start), start, packets_per_ms, |_| round_trip_ms)
+}
+
+/// `get_round_trip_ms` takes a node's index in the burst, and returns `None` if it never answers.
+fn run_burst(
+    fan_out: &mut FanOut,
+    start: Instant,
+    packets_per_ms: usize,
+    get_round_trip_ms: impl Fn(usize) -> Option<u64>,
+) -> (u64, usize) {
     let at = |time_ms| start + Duration::from_millis(time_ms);
-    let mut fan_out = FanOut::new(start);
+    let mut round_trips_ms = (0..).map(get_round_trip_ms);
     let mut mailboxes = VecDeque::from_iter((0..8000).map(|_| create_mailbox(None)));
     mailboxes.iter().for_each(|it| fan_out.deliver_notice(it, create_notice(Priority::RuleChange)));
-    let (mut interface, mut receipts, mut max_length) = (VecDeque::new(), VecDeque::new(), 0);
+    let (mut interface, mut receipts, mut max_length) = (VecDeque::new(), Vec::new(), 0);
     for now_ms in 0.. {
-        let is_due = |it: &mut (_, u64)| round_trip_ms.is_some_and(|delay| it.1 + delay <= now_ms);
-        while let Some((id, _)) = receipts.pop_front_if(is_due) {
+        for (id, _) in receipts.extract_if(.., |&mut (_, due_ms)| due_ms <= now_ms) {
             fan_out.handle_receipt(Receipt { id, received_at: at(now_ms) });
         }
         fan_out.release_mailboxes(at(now_ms));
@@ -42,7 +51,7 @@ fn run_fan_out(packets_per_ms: usize, round_trip_ms: Option<u64>) -> (u64, usize
         }
         max_length = max_length.max(interface.len());
         let departed = interface.drain(..packets_per_ms.min(interface.len()));
-        receipts.extend(departed.map(|id| (id, now_ms + 1)));
+        receipts.extend(departed.filter_map(|id| Some((id, now_ms + 1 + round_trips_ms.next()??))));
         if interface.is_empty() && !fan_out.has_backlog() {
             return (now_ms + 1, max_length);
         }
@@ -65,6 +74,23 @@ fn a_fan_out_follows_the_interface_without_overflowing_it() {
         let case = format!("packets_per_ms={packets_per_ms} round_trip_ms={round_trip_ms:?}");
         assert!(duration_ms <= max_duration_ms, "{case}: duration_ms={duration_ms}");
         assert!(max_length < 1000, "{case}: max_length={max_length}");
+    }
+}
+
+/// Near nodes later in a burst answer before the distant ones at its start.
+#[test]
+fn distant_nodes_at_the_start_of_each_burst_do_not_reduce_the_rate() {
+    for distant_count in [700, 900, 1500] {
+        let mut now = Instant::now();
+        let mut fan_out = FanOut::new(now);
+        for burst_index in 0..4 {
+            let get_round_trip_ms = |index| Some(if index < distant_count { 30 } else { 2 });
+            let (duration_ms, max_length) = run_burst(&mut fan_out, now, 120, get_round_trip_ms);
+            let case = format!("distant_count={distant_count} burst_index={burst_index}");
+            assert!(duration_ms <= 200, "{case}: duration_ms={duration_ms}");
+            assert!(max_length < 1000, "{case}: max_length={max_length}");
+            now += Duration::from_secs(1);
+        }
     }
 }
 
