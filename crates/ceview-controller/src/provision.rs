@@ -150,6 +150,7 @@ impl NewCluster {
             max_controller_id: id,
             authority,
             history: Default::default(),
+            max_request_index: None,
         };
         let new_cluster = Self { config, cluster, state: SharedState::default() };
         new_cluster.state.replace(mesh);

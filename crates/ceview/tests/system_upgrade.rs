@@ -3,6 +3,11 @@
 //! `CEVIEW_PREVIOUS_RELEASE` names that binary. Without it, the git history provides the source.
 
 mod app_support;
+#[allow(dead_code)]
+#[path = "controllers/cluster.rs"]
+mod cluster;
+#[path = "system_upgrade/controllers.rs"]
+mod controllers;
 mod support;
 
 use std::fs::File;

@@ -17,7 +17,6 @@ pub(crate) struct RestartRequired;
 impl Replica {
     /// Recovers, and then takes part in the cluster.
     pub(crate) async fn run(self, peer_listener: TcpListener) -> Result<RestartRequired> {
-        let start_log = self.log.get_last_log_id();
         tokio::spawn(server::serve(peer_listener, self.clone()));
         let participate = async {
             let raft = self.start_raft().await?;
@@ -28,7 +27,7 @@ impl Replica {
             verdict = self.rollback.verdict.wait() => verdict,
             Err(error) = participate => return Err(error),
         };
-        self.prepare_restart(verdict, start_log).await.map(|()| RestartRequired)
+        self.prepare_restart(verdict).await.map(|()| RestartRequired)
     }
 
     /// Hands over the leadership, stops Raft and closes the log.

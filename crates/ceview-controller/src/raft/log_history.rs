@@ -103,6 +103,19 @@ impl LogHistory {
         None
     }
 
+    /// Returns the last index through which both logs are provably equal. Entry 0 creates a cluster,
+    /// so all its logs share that one.
+    pub fn find_last_shared_index(&self, other: &Self) -> u64 {
+        let find_shared_end = |(position, segment): (usize, &LogSegment)| {
+            let previous = position.checked_sub(1).map(|it| self.segments[it].last_log.index);
+            let first_index = previous.map_or(segment.last_log.index, |index| index + 1);
+            let counterpart = other.segments.get(other.find_position(first_index))?;
+            (segment.get_clock_id().is_some() && counterpart.matches(segment))
+                .then(|| segment.last_log.index.min(counterpart.last_log.index))
+        };
+        self.segments.iter().enumerate().rev().find_map(find_shared_end).unwrap_or(0)
+    }
+
     /// Returns the `join_key` of controller `id`, if this history reaches back to its join.
     pub fn find_join_key(&self, id: u64) -> Option<u64> {
         self.segments.iter().find_map(|segment| {
@@ -166,6 +179,28 @@ mod tests {
             let last_applied = Some(build_log_id(term, index));
             let actual = build_history(segments).can_follow(&committed, last_applied);
             assert_eq!(actual, expected, "segments={segments:?}, index={index}");
+        }
+    }
+
+    #[test]
+    fn two_logs_are_equal_through_their_last_shared_command() {
+        let committed = build_history(&[(2, 4, 0), (2, 10, 7), (4, 11, 0), (4, 20, 8)]);
+        let test_cases: [(&[_], _); 8] = [
+            (&[(2, 6, 7)], 6),
+            (&[(2, 10, 7), (4, 11, 0), (4, 25, 8)], 20),
+            // The image has entries that a later leader replaced.
+            (&[(2, 4, 0), (2, 15, 7)], 10),
+            // Reused log IDs, after one restart and after two.
+            (&[(2, 5, 7), (2, 15, 9)], 5),
+            (&[(2, 5, 7), (2, 8, 9), (2, 15, 6)], 5),
+            (&[(2, 5, 7), (2, 10, 9), (4, 11, 0)], 5),
+            // Histories without a common command.
+            (&[(1, 3, 6)], 0),
+            (&[], 0),
+        ];
+        for (segments, expected) in test_cases {
+            let actual = build_history(segments).find_last_shared_index(&committed);
+            assert_eq!(actual, expected, "segments={segments:?}");
         }
     }
 

@@ -6,8 +6,8 @@
 //!   `state_machine` applies entries and `snapshot` stores their result;
 //! - network: `peer_connections` makes connections, `network` sends Raft's messages and `server` answers;
 //! - restart: `recovery` holds the rule (R20) and `startup` carries it out; `rollback`,
-//!   `log_history` and `origin_file` cover a disk with one or two voters; `migration` comes
-//!   first for a directory of release 0.1.0;
+//!   `log_history`, `origin_file` and `state_replacement` cover a disk with one or two voters;
+//!   `migration` comes first for a directory of release 0.1.0;
 //! - requests: `requests` sends them to `leader`, which executes what `planning` has checked;
 //! - tasks: `lifecycle` starts and stops them, `leadership` keeps an unfit controller from
 //!   leading, and `maintenance` has the other periodic ones.
@@ -41,6 +41,7 @@ pub(crate) mod snapshot;
 pub(crate) mod snapshot_migration;
 mod startup;
 mod state_machine;
+mod state_replacement;
 mod status;
 pub(crate) mod storage;
 #[cfg(test)]

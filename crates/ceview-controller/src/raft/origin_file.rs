@@ -8,7 +8,10 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use super::data_file::replace_data_file;
+use super::data_file::{replace_data_file, write_data_file};
+
+/// Replaces the creation time in a directory that is known to be old.
+const OUTDATED_MARK: &[u8] = b"outdated\n";
 
 pub struct OriginFile {
     pub path: PathBuf,
@@ -25,6 +28,15 @@ impl OriginFile {
             let text = format_creation_time(&file.metadata()?);
             file.write_all(text.as_bytes())
         })
+    }
+
+    /// Afterwards [`Self::is_copy`] holds too.
+    pub fn mark_outdated(&self) -> io::Result<()> {
+        if self.is_outdated() { Ok(()) } else { write_data_file(&self.path, OUTDATED_MARK) }
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        std::fs::read(&self.path).is_ok_and(|text| text == OUTDATED_MARK)
     }
 
     /// Returns `false` without the file: earlier releases wrote none, and an operator deletes it to

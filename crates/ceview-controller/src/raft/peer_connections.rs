@@ -292,8 +292,10 @@ impl PeerConnections {
         };
         stream.send(&response).await?;
         result?;
-        self.peers.lock().entry(greeting.sender).or_default().greeted_address =
-            Some(greeting.sender_address.clone());
+        if !self.reporter.as_ref().is_some_and(|it| it.may_share_member_id(&greeting.report)) {
+            self.peers.lock().entry(greeting.sender).or_default().greeted_address =
+                Some(greeting.sender_address.clone());
+        }
         Ok((greeting, io))
     }
 

@@ -13,31 +13,22 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::MembershipStamp;
-use ceview_rollout::{Action, Command};
-use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
-use tokio::time::sleep;
 
-use super::data_file::write_data_file;
 use super::log_history::{LogHistory, LogSegment};
 use super::log_store::LogStore;
-use super::messages::{MAX_SNAPSHOT_BYTES, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES};
+use super::messages::{Purpose, Request, Response};
 use super::planning::get_published_stamp;
-use super::replica::{RecoveryPhase, Replica};
-use super::snapshot::{ClusterState, decode_snapshot};
+use super::replica::Replica;
 use super::state_machine::{StateMachine, apply_to_cluster};
-use super::storage::{DISCARDED_FILE_NAME, FORK_FILE_NAME, REPLACEMENT_FILE_NAME};
 use super::transfer::exchange_until_stalled;
-use super::types::{ControllerId, LogData, LogEntry, LogId, decode_command};
+use super::types::{ControllerId, LogId};
 
 /// With more voters, old disks on all of them would be half of a cluster of up to six.
 const MAX_SMALL_VOTER_COUNT: usize = 2;
-/// The peer first encodes its state.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What a controller tells its peers about its membership. Release 0.3.0 sends the default.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -79,6 +70,13 @@ impl MembershipReporter {
         }
     }
 
+    /// Returns whether `peer` may have joined another history under the ID of a member of this one.
+    /// A controller that lacks the membership of `peer` needs its address, so it returns `false`.
+    pub fn may_share_member_id(&self, peer: &MembershipReport) -> bool {
+        !self.build_report().lacks_membership(&peer.committed)
+            && self.machine.read_cluster().contradicts_stamp(&peer.committed)
+    }
+
     /// Fails if `peer` has applied a command where this controller has applied another entry, and
     /// the memberships do not show which of the two must discard its state.
     pub fn check_history(&self, peer: &MembershipReport) -> Result<()> {
@@ -102,8 +100,6 @@ pub enum RollbackVerdict {
     DiscardState {
         /// A committed membership that its log lacks.
         missing: MembershipStamp,
-        /// The controller that has `missing`.
-        peer: ControllerId,
         /// Otherwise its log is older than the peer's history, and cannot be verified.
         is_certain: bool,
     },
@@ -161,7 +157,7 @@ impl Replica {
     }
 
     /// Returns whether the voters that this controller relies on could all predate `stamp`.
-    fn lacks_membership(&self, stamp: &MembershipStamp) -> bool {
+    pub(super) fn lacks_membership(&self, stamp: &MembershipStamp) -> bool {
         self.report_membership().lacks_membership(stamp)
     }
 
@@ -183,7 +179,7 @@ impl Replica {
     }
 
     /// Returns whether a client that knows at most `known` could belong to another history, whose
-    /// controllers take this one for a member. Neither side is small enough to discard its state.
+    /// controllers take this one for a member.
     pub(crate) async fn is_history_ambiguous(&self, known: Option<MembershipStamp>) -> bool {
         for stamp in self.list_missing_peer_stamps(known) {
             if self.must_refuse_client(&stamp, true).await {
@@ -206,8 +202,6 @@ impl Replica {
         let is_missing = |report: &MembershipReport| {
             report.committed.newest_member != own.newest_member
                 && report.committed.cluster_id.is_some()
-                && report.upper_bound.is_none()
-                && self.report_membership().upper_bound.is_none()
                 && (report.committed.is_ahead_of(&own)
                     || self.machine.read_cluster().contradicts_stamp(&report.committed))
         };
@@ -282,7 +276,7 @@ impl Replica {
         if !is_replaying
             && reports.iter().all(|it| it.is_some_and(|it| it.lacks_membership(&missing)))
         {
-            return Ok(Some(RollbackVerdict::DiscardState { missing, peer, is_certain: true }));
+            return Ok(Some(RollbackVerdict::DiscardState { missing, is_certain: true }));
         }
         // A snapshot from a voter of release 0.3.0 explains a short history.
         let is_mixed = reports.iter().flatten().any(|it| it.committed.cluster_id.is_none());
@@ -314,9 +308,7 @@ impl Replica {
         Ok(match cluster.history.can_follow(&committed, last_applied) {
             Some(true) => (self.rollback.is_recovery_outdated(&missing, &committed))
                 .then_some(RollbackVerdict::RepeatRecovery),
-            result => {
-                Some(RollbackVerdict::DiscardState { missing, peer, is_certain: result.is_some() })
-            }
+            result => Some(RollbackVerdict::DiscardState { missing, is_certain: result.is_some() }),
         })
     }
 
@@ -328,142 +320,6 @@ impl Replica {
             Response::History(history) => Ok(history),
             _ => bail!("controller {id} sent an unexpected response"),
         }
-    }
-
-    /// Stops Raft, and stores a peer's state for the next start if `verdict` requires that.
-    /// `start_log` was the end of the log when this process started.
-    pub(super) async fn prepare_restart(
-        &self,
-        verdict: &RollbackVerdict,
-        start_log: Option<LogId>,
-    ) -> Result<()> {
-        let RollbackVerdict::DiscardState { missing, peer, is_certain } = verdict else {
-            tracing::warn!("restarting, to recover with the voters of a later membership");
-            return Ok(());
-        };
-        let problem = "its disk is from before the cluster grew";
-        tracing::warn!("stopping this controller: {problem}");
-        *self.recovery.lock() = RecoveryPhase::Blocked(problem.into());
-        self.detach_from_leader();
-        if let Some(raft) = self.raft.get() {
-            raft.shutdown().await?;
-        }
-        let is_forked = *is_certain
-            && self.has_saved_request_after(start_log).await?
-            && !self.is_log_contained(*missing, *peer).await;
-        if is_forked {
-            let message = format!(
-                "controller {0} may have saved requests that its cluster lacks, because {problem}. \
-                 To discard them and rejoin, delete the file {FORK_FILE_NAME:?} in its data \
-                 directory, or run `ceview controller join --replace {0}`; then repeat them",
-                self.id
-            );
-            self.store_file(FORK_FILE_NAME, message.clone().into())
-                .await
-                .context(message.clone())?;
-            bail!(message);
-        }
-        let (cluster, snapshot) = self.fetch_current_state(missing, problem).await;
-        self.check_still_member(cluster.membership.get_node(&self.id).is_none())?;
-        let [own_key, current_key] = [&self.get_membership(), &cluster.membership]
-            .map(|membership| membership.get_node(&self.id).map(|member| member.join_key));
-        ensure!(
-            own_key.is_none() || own_key == current_key,
-            "two controllers have joined with id={}, one of them through a controller with an old \
-             disk; this directory is unchanged. Stop that side, and join its machines with empty \
-             data directories",
-            self.id
-        );
-        ensure!(
-            cluster.membership.voter_ids().any(|voter| voter != self.id),
-            "controller {} is the only voter, and {problem}; run `ceview controller restore` on \
-             the newest data directory",
-            self.id
-        );
-        // An earlier process may have saved requests in a fork.
-        self.store_file(DISCARDED_FILE_NAME, self.machine.encode_state().await?).await?;
-        self.store_file(REPLACEMENT_FILE_NAME, snapshot).await?;
-        tracing::warn!(
-            "restarting with the cluster's state; {DISCARDED_FILE_NAME} has the old one"
-        );
-        Ok(())
-    }
-
-    /// Returns whether the history of `peer` provably contains this log, whose requests then came from
-    /// the cluster. Raft must have stopped, because a sole voter can extend its log at any time.
-    async fn is_log_contained(&self, missing: MembershipStamp, peer: ControllerId) -> bool {
-        let Ok(response) = self.fetch_probe(peer).await else { return false };
-        let verdict = self.compare_histories(missing, peer, &response.report).await;
-        matches!(verdict, Ok(None | Some(RollbackVerdict::RepeatRecovery)))
-    }
-
-    /// Also returns `true` if compaction has removed entries after `start_log`.
-    async fn has_saved_request_after(&self, start_log: Option<LogId>) -> Result<bool> {
-        let indexes = start_log.next_index()..self.log.get_last_log_id().next_index();
-        let entries = self.log.clone().try_get_log_entries(indexes.clone()).await?;
-        Ok(entries.len() < indexes.count() || entries.iter().any(is_client_request))
-    }
-
-    async fn store_file(&self, name: &str, contents: Vec<u8>) -> Result<()> {
-        let path = self.directory.join(name);
-        let context = format!("cannot write {path:?}");
-        self.machine.run_blocking(move |_| write_data_file(&path, &contents)).await.context(context)
-    }
-
-    /// Asks each peer in turn, until one has applied `proof`.
-    async fn fetch_current_state(
-        &self,
-        proof: &MembershipStamp,
-        problem: &str,
-    ) -> (ClusterState, Vec<u8>) {
-        loop {
-            let mut reason = format!(
-                "{problem}, and it needs the state of a controller of this release, or `ceview \
-                 controller join --replace {}`",
-                self.id
-            );
-            for id in self.connections.list_peers() {
-                match self.fetch_state(id).await {
-                    Ok(state) if !proof.is_ahead_of(&state.0.get_membership_stamp()) => {
-                        return state;
-                    }
-                    Ok(_) => reason += &format!("; controller {id} is behind"),
-                    Err(error) => reason += &format!("; controller {id}: {error:#}"),
-                }
-            }
-            *self.recovery.lock() = RecoveryPhase::Blocked(reason);
-            sleep(RETRY_INTERVAL).await;
-        }
-    }
-
-    async fn fetch_state(&self, id: ControllerId) -> Result<(ClusterState, Vec<u8>)> {
-        let mut connection = self.connections.connect(id, Purpose::Call).await?;
-        let mut snapshot = Vec::new();
-        loop {
-            let request = Request::ReadState { offset: snapshot.len() as u64 };
-            let response = exchange_until_stalled(&mut connection, &request, FETCH_TIMEOUT).await?;
-            let Response::SnapshotChunk(chunk) = response else { bail!("unexpected response") };
-            snapshot.extend_from_slice(&chunk);
-            ensure!(snapshot.len() <= MAX_SNAPSHOT_BYTES, "the snapshot is too large");
-            if chunk.len() < SNAPSHOT_CHUNK_BYTES {
-                let verify = move || Ok((decode_snapshot(&snapshot)?.0, snapshot));
-                return tokio::task::spawn_blocking(verify).await?;
-            }
-        }
-    }
-}
-
-/// Returns whether `entry` is an operator's request or an enrollment.
-fn is_client_request(entry: &LogEntry) -> bool {
-    let EntryPayload::Normal(LogData::Mesh { command, .. }) = &entry.payload else { return false };
-    match decode_command(command) {
-        // `actor` does not identify an internal request, because an operator can have any name.
-        Ok(Command::Operate(request)) => !matches!(
-            request.action,
-            Action::SetCluster(_) | Action::UpgradeToVersion4 | Action::UpgradeToVersion5
-        ),
-        Ok(Command::Enroll(_)) | Err(_) => true,
-        Ok(_) => false,
     }
 }
 

@@ -34,9 +34,22 @@ pub struct ClusterState {
     /// Ends at `last_applied`. Its start differs between replicas that have run release 0.3.0.
     #[serde(with = "ceview_model::encoding::added")]
     pub history: LogHistory,
+    /// No later entry is an operator's request or an enrollment. `None` stands for `last_applied`,
+    /// as in a snapshot of release 0.3.0.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub max_request_index: Option<u64>,
 }
 
 impl ClusterState {
+    pub fn get_max_request_index(&self) -> u64 {
+        self.max_request_index.or(self.last_applied.map(|log_id| log_id.index)).unwrap_or(0)
+    }
+
+    /// Returns whether this state has provably applied every request that `other` has.
+    pub fn contains_requests_of(&self, other: &Self) -> bool {
+        other.get_max_request_index() <= other.history.find_last_shared_index(&self.history)
+    }
+
     pub fn get_membership_stamp(&self) -> MembershipStamp {
         self.build_stamp(&self.membership, self.max_controller_id)
     }

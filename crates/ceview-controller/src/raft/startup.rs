@@ -167,8 +167,13 @@ impl Replica {
                 }
                 Contact::Probed(id, ticket, response) => {
                     self.check_still_member(response.is_sender_removed)?;
-                    // A fork needs both of two voters.
-                    is_unconfirmed_copy &= response.is_copy || !response.probe.voters.contains(&id);
+                    is_unconfirmed_copy = is_unconfirmed_copy
+                        && match origin.is_outdated() {
+                            // The probe has compared this log with a later history, if there was one.
+                            true => !self.lacks_membership(&response.report.committed),
+                            // A fork needs both of two voters.
+                            false => response.is_copy || !response.probe.voters.contains(&id),
+                        };
                     self.connections.record_membership(&response.membership);
                     reports.insert(id, response.report);
                     if response.probe.membership_log > newest.0 {

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
-use ceview_rollout::{Entry, Mesh, Reply};
+use ceview_rollout::{Action, Command, Entry, Mesh, Reply};
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
@@ -175,6 +175,14 @@ impl StateMachine {
         (self.read_cluster().clone(), self.0.state.clone_mesh())
     }
 
+    /// Returns a copy that notifies no node and has no snapshot file. Blocks like [`Self::clone_state`].
+    pub fn create_detached_copy(&self) -> Self {
+        let (cluster, mesh) = self.clone_state();
+        let state = Arc::new(SharedState::default());
+        state.replace(mesh);
+        Self::new(state, cluster, SnapshotFile::new(Default::default(), None))
+    }
+
     /// Returns a snapshot of the applied state.
     pub async fn encode_state(&self) -> io::Result<Vec<u8>> {
         self.run_blocking(|machine| {
@@ -190,10 +198,14 @@ impl StateMachine {
         let start = Instant::now();
         backlog.entries += 1;
         backlog.bytes += get_entry_bytes(&entry) as u64;
+        let mut max_request_index = self.read_cluster().get_max_request_index();
         let reply = match &entry.payload {
             EntryPayload::Normal(LogData::Mesh { stamp, command }) => {
-                let reply =
-                    self.0.state.apply(&Entry { stamp: *stamp, command: decode_command(command)? });
+                let decoded = decode_command(command)?;
+                if is_client_request(&decoded) {
+                    max_request_index = entry.log_id.index;
+                }
+                let reply = self.0.state.apply(&Entry { stamp: *stamp, command: decoded });
                 tracing::debug!(
                     index = entry.log_id.index,
                     bytes = command.len(),
@@ -205,7 +217,10 @@ impl StateMachine {
             }
             _ => Reply::Applied,
         };
-        self.0.cluster.send_modify(|cluster| apply_to_cluster(cluster, entry));
+        self.0.cluster.send_modify(|cluster| {
+            cluster.max_request_index = Some(max_request_index);
+            apply_to_cluster(cluster, entry);
+        });
         backlog.apply_time += start.elapsed();
         Ok(reply)
     }
@@ -246,6 +261,19 @@ impl StateMachine {
     ) -> io::Result<T> {
         let machine = self.clone();
         crate::heap::spawn_blocking(move || job(machine)).await?
+    }
+}
+
+/// Returns whether `command` is an operator's request or an enrollment.
+fn is_client_request(command: &Command) -> bool {
+    match command {
+        // `actor` does not identify an internal request, because an operator can have any name.
+        Command::Operate(request) => !matches!(
+            request.action,
+            Action::SetCluster(_) | Action::UpgradeToVersion4 | Action::UpgradeToVersion5
+        ),
+        Command::Enroll(_) => true,
+        Command::Tick | Command::Reports { .. } => false,
     }
 }
 

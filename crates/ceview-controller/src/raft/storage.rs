@@ -138,6 +138,7 @@ fn install_replacement(path: &Path) -> Result<()> {
     check_snapshot(&cluster, identity, &LogContents::default())?;
     let last_applied = cluster.last_applied.context("the snapshot holds no entry")?;
     log_file.write(&list_reset_writes(last_applied, None))?;
+    OriginFile::new(&path.with_file_name(".")).renew()?;
     std::fs::rename(path, path.with_file_name(SNAPSHOT_FILE_NAME))?;
     Ok(std::fs::File::open(path.with_file_name("."))?.sync_all()?)
 }

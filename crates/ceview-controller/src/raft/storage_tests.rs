@@ -29,6 +29,7 @@ pub(super) fn build_empty_cluster() -> ClusterState {
         max_controller_id: ControllerId(0),
         authority: CertificateAuthority::generate(UNIX_EPOCH, Duration::from_secs(60)).unwrap(),
         history: Default::default(),
+        max_request_index: None,
     }
 }
 

@@ -21,6 +21,8 @@ pub const API_PORT: u16 = 7102;
 pub struct Cluster {
     pub directory: tempfile::TempDir,
     pub runtime: tokio::runtime::Runtime,
+    /// Runs each later command and controller.
+    pub binary: PathBuf,
     subnet: [u8; 2],
     processes: [Option<Child>; 8],
     _subnet_reservation: TcpListener,
@@ -73,6 +75,7 @@ impl Cluster {
                 .enable_all()
                 .build()
                 .unwrap(),
+            binary: env!("CARGO_BIN_EXE_ceview").into(),
             subnet,
             processes: Default::default(),
             _subnet_reservation: reservation,
@@ -109,7 +112,7 @@ impl Cluster {
     }
 
     pub fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_ceview"));
+        let mut command = Command::new(&self.binary);
         command.args(arguments.split_whitespace()).current_dir(&self.directory);
         command.env("CEVIEW_CONFIG", self.get_path("operator.toml"));
         command

@@ -2,8 +2,9 @@
 
 use std::convert::identity;
 use std::fs::File;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ceview_api::controllers::ControllerRole;
 use ceview_api::{Client, Config};
@@ -131,10 +132,14 @@ fn run_agent_until_it_stores_address(cluster: &Cluster, name: &str, machine: usi
 
 /// Starts machine 0 from its old image, and grows that fork to three voters with machines 3 and 4.
 fn start_grown_fork(cluster: &mut Cluster, old_config: &Config) {
+    grow_fork(cluster, old_config, 3..5);
+}
+
+fn grow_fork(cluster: &mut Cluster, old_config: &Config, new_machines: Range<usize>) {
     start_from_old_image(cluster, 0);
     wait_for_fork(cluster, old_config);
     old_config.save(&cluster.get_path("fork.toml")).unwrap();
-    for machine in 3..5 {
+    for machine in new_machines {
         cluster.create(machine, "join --config fork.toml");
         cluster.spawn(machine);
     }
@@ -417,9 +422,19 @@ fn a_controller_that_joined_a_fork_does_not_take_the_id_of_an_original_one() {
     cluster.kill(&[0]);
     copy_directory(&current, &cluster.get_data_directory(0));
     (0..4).for_each(|machine| cluster.spawn(machine));
-    assert_eq!(cluster.wait_for_exit(3), Some(1));
-    assert!(cluster.read_log(3).contains("two controllers have joined with id=2"));
+    wait_for_id_conflict(&cluster, 3);
     cluster.assert_policy(&[0, 1, 2], 1);
+    // It gives controller 1 no majority.
+    cluster.kill(&[1, 2]);
+    let client = cluster.connect(&[0, 3]).with_timeout(3 * SHORT_TIMEOUT);
+    cluster.try_save_policy(&client, build_policy(2)).unwrap_err();
+    assert!(!cluster.get_data_directory(3).join("discarded.backup").exists());
+}
+
+fn wait_for_id_conflict(cluster: &Cluster, machine: usize) {
+    wait_until("the controller finds its ID in another history", || {
+        cluster.read_log(machine).contains("two controllers have joined with id=2").then_some(())
+    });
 }
 
 #[test]
@@ -563,15 +578,39 @@ fn a_request_without_a_majority_does_not_end_the_refusal_of_a_reached_fork() {
     }
 }
 
-/// A known issue: the second voter cannot be told from a controller that has joined an old image.
 #[test]
-#[should_panic(expected = "a read lacks a saved change")]
 fn a_grown_fork_gives_no_stale_read_once_an_original_of_two_voters_reaches_it() {
     let (mut cluster, old_config) = grow_cluster(1, 2);
     cluster.kill(&[0, 1]);
+    let (directory, current) = (cluster.get_data_directory(0), cluster.get_path("current-0"));
+    std::fs::rename(&directory, &current).unwrap();
     start_grown_fork(&mut cluster, &old_config);
     cluster.spawn(1);
+    wait_for_id_conflict(&cluster, 1);
+    // A controller remembers one greeting for 10 s.
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_secs(12) {
+        assert_no_stale_read(&cluster, &old_config);
+    }
+    cluster.kill(&[0, 3, 4]);
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(current, directory).unwrap();
+    cluster.spawn(0);
+    cluster.assert_policy(&[0, 1], 1);
+}
+
+#[test]
+fn a_fork_of_two_voters_gives_no_stale_read_once_an_original_of_two_reaches_it() {
+    let (mut cluster, old_config) = grow_cluster(1, 2);
+    cluster.assert_policy(&[1], 1);
+    cluster.send_signal(1, Signal::TERM);
     cluster.wait_for_exit(1);
+    cluster.kill(&[0]);
+    grow_fork(&mut cluster, &old_config, 3..4);
+    cluster.spawn(1);
+    cluster.wait_for_status(1, 2, |status| {
+        status.blocked_reason.as_ref().is_some_and(|it| it.contains("different histories"))
+    });
     assert_no_stale_read(&cluster, &old_config);
 }
 
@@ -581,6 +620,24 @@ fn a_grown_fork_gives_no_stale_read_once_an_original_of_two_voters_reaches_it() 
 fn a_grown_fork_gives_no_stale_read_to_its_own_client() {
     let (cluster, _) = start_reached_fork(3, Signal::TERM);
     assert_no_stale_read(&cluster, &Config::load(&cluster.get_path("fork.toml")).unwrap());
+}
+
+/// The controllers that answer have the inputs of the fork in the test above.
+#[test]
+fn the_original_cluster_answers_while_a_voter_of_a_grown_fork_dials_it() {
+    let (mut cluster, old_config) = grow_cluster(1, 3);
+    cluster.kill(&[0, 1, 2]);
+    let current = cluster.get_path("current-0");
+    std::fs::rename(cluster.get_data_directory(0), &current).unwrap();
+    start_grown_fork(&mut cluster, &old_config);
+    cluster.kill(&[0, 4]);
+    copy_directory(&current, &cluster.get_data_directory(0));
+    (0..3).for_each(|machine| cluster.spawn(machine));
+    for number in 2..6 {
+        std::thread::sleep(SHORT_TIMEOUT / 2);
+        cluster.save_policy(&[0], number);
+        cluster.assert_policy(&[0, 1, 2], number);
+    }
 }
 
 #[test]
@@ -651,13 +708,12 @@ fn wait_for_compaction(cluster: &Cluster) {
 fn does_reached_fork_exit(cluster: &mut Cluster) -> bool {
     (1..3).for_each(|machine| cluster.spawn(machine));
     let directory = cluster.get_data_directory(0);
-    let file_name = wait_until("controller 1 stops", || {
-        ["forked", "discarded.backup"].into_iter().find(|name| directory.join(name).exists())
-    });
-    if file_name == "forked" {
+    wait_until("controller 1 stops", || directory.join("discarded.backup").exists().then_some(()));
+    let is_forked = directory.join("forked").exists();
+    if is_forked {
         assert_eq!(cluster.wait_for_exit(0), Some(1));
     }
-    file_name == "forked"
+    is_forked
 }
 
 fn assert_fork_keeps_request(is_compacted: bool, is_restarted: bool) {
@@ -672,6 +728,9 @@ fn assert_fork_keeps_request(is_compacted: bool, is_restarted: bool) {
         wait_for_compaction(&cluster);
     }
     assert!(does_reached_fork_exit(&mut cluster), "the fork discarded a saved request");
+    std::fs::remove_file(cluster.get_data_directory(0).join("forked")).unwrap();
+    cluster.spawn(0);
+    cluster.assert_policy(&[0, 1, 2], 1);
 }
 
 #[test]
@@ -680,16 +739,12 @@ fn a_fork_with_a_compacted_request_exits_also_after_a_restart() {
     assert_fork_keeps_request(true, true);
 }
 
-/// A known issue: only the entries since the process started are searched for requests.
 #[test]
-#[should_panic(expected = "the fork discarded a saved request")]
 fn a_fork_exits_for_a_request_of_an_earlier_process() {
     assert_fork_keeps_request(false, true);
 }
 
-/// A known issue: compacted entries count as requests.
 #[test]
-#[should_panic(expected = "the fork exited without a saved request")]
 fn a_compacted_fork_without_a_request_rejoins() {
     let (mut cluster, _) = start_sole_fork(4);
     wait_for_compaction(&cluster);
@@ -711,4 +766,16 @@ fn a_fork_exits_for_a_request_of_an_operator_named_controller() {
     start_from_old_image(&mut cluster, 0);
     cluster.try_save_policy(&wait_for_fork(&cluster, &config), build_policy(2)).unwrap();
     assert!(does_reached_fork_exit(&mut cluster), "the fork discarded a saved request");
+}
+
+#[test]
+fn a_fork_that_has_exited_does_not_resume_while_it_is_isolated() {
+    let (mut cluster, config) = start_sole_fork(20_000);
+    cluster.try_save_policy(&wait_for_fork(&cluster, &config), build_policy(2)).unwrap();
+    assert!(does_reached_fork_exit(&mut cluster), "the fork discarded a saved request");
+    cluster.kill(&[1, 2]);
+    std::fs::remove_file(cluster.get_data_directory(0).join("forked")).unwrap();
+    cluster.spawn(0);
+    cluster.wait_for_status(0, 1, |status| status.awaited_controllers == [2, 3]);
+    assert_no_stale_read(&cluster, &config);
 }
