@@ -72,6 +72,15 @@ impl Peerings {
         self.get(node_id).iter().filter(|(_, peering)| !peering.is_dropped).map(|(&id, _)| id)
     }
 
+    /// Iterates over the dropped peerings of `node_id`, each with the generation that dropped it.
+    pub fn iter_dropped_peers(
+        &self,
+        node_id: NodeId,
+    ) -> impl Iterator<Item = (NodeId, Generation)> {
+        let dropped = self.get(node_id).iter().filter(|(_, peering)| peering.is_dropped);
+        dropped.map(move |(&peer, _)| (peer, self.dropped[&sort_pair(node_id, peer)]))
+    }
+
     /// Iterates over the peerings in the views at the head, in order and with the lower ID first.
     pub fn iter_pairs(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
         self.by_node.iter().flat_map(|(node_id, peerings)| {

@@ -408,7 +408,6 @@ fn revocation_of_another_peer_ends_a_deferral() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the server still accepts the revoked peer")]
 fn revocation_of_the_dropped_peer_ends_a_deferral() {
     let mut simulation = commit_idle_drop().unwrap();
     for slot in [SCANNER, SERVER] {

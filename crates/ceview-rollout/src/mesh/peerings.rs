@@ -108,6 +108,20 @@ impl Mesh {
         self.common.peerings.draft_drop(draft, first, second, generation, Operation::RemovePeer);
     }
 
+    /// Removes `node_id` again from each peer that has not acknowledged the drop of their peering.
+    /// That peer may be deferring an idle drop, which only a plain removal ends (R2).
+    pub(super) fn repeat_unacked_drops(&self, draft: &mut Draft, node_id: NodeId) {
+        if self.common.version.precedes_version_5() {
+            return;
+        }
+        for (peer, generation) in self.common.peerings.iter_dropped_peers(node_id) {
+            let peer = &self.common.members[peer];
+            if peer.is_active() && peer.acked < generation {
+                draft.send(peer.id(), Operation::RemovePeer(node_id));
+            }
+        }
+    }
+
     /// Drops the peering once both ends have reported it idle, unless it is kept ahead of use.
     pub(super) fn mark_idle(&mut self, draft: &mut Draft, node_id: NodeId, peer: NodeId) {
         let members = &self.common.members;

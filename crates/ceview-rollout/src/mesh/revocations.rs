@@ -72,6 +72,7 @@ impl Mesh {
             self.tokens.revoke_replace_tokens(|name| name.eq_ignore_ascii_case(removed));
         }
         let mut draft = Draft::default();
+        self.repeat_unacked_drops(&mut draft, node_id);
         for peer in self.iter_peers(node_id).collect::<Vec<_>>() {
             self.drop_peering(&mut draft, node_id, peer);
         }
