@@ -34,6 +34,9 @@ A model tester broke the first version in four ways:
 | a relayed flow still stopped | relays serve a dropped peering of two related members until it is acknowledged | `relays_serve_an_idle_drop_until_it_is_acked_or_an_end_is_revoked` |
 
 That tester also showed that a node withheld another peer's revocation if the majority was lost before the answer. Any plain removal of a peer
-now ends the deferral (`revocation_of_another_peer_ends_a_deferral`), so the new connection then needs a controller. A rule change behind the drop,
-or a revocation of the dropped peer itself, still waits for the answer. It stays open, as for a node that had received neither.
-`revocation_of_the_dropped_peer_ends_a_deferral` is expected to fail: a dropped peering gets no second removal.
+now ends the deferral (`revocation_of_another_peer_ends_a_deferral`), so the new connection then needs a controller. A rule change behind the drop
+still waits for the answer. It stays open, as for a node that had received neither.
+
+The deferral also hid the revocation of the dropped peer itself, because a dropped peering got no second removal. From state version 5, a
+revocation removes its node again from each peer that has not acknowledged the drop. Every release ignores the removal of a node that is
+no peer. `revocation_of_the_dropped_peer_ends_a_deferral` failed without that.

@@ -51,6 +51,7 @@ pub use mesh::{
     validate_tag_count,
 };
 pub use observer::{Notice, Observer};
+pub use peering::FormerPeerings;
 pub use policy_store::{PolicyStep, PolicyVersion, VersionEntry, VersionState};
 pub use progress::{Hold, OldKey, OpenFlow, PendingResponse, Progress, ResponseKind, StepProgress};
 pub use refusal::{Refusal, RefusalKind};

@@ -1,5 +1,6 @@
 //! Which pairs of nodes can exchange packets (R2).
 
+mod former;
 mod prepeering;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use litemap::LiteMap;
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
+pub use self::former::FormerPeerings;
 pub(crate) use self::prepeering::Prepeering;
 use crate::generations::Draft;
 use crate::invariant::ensure;
@@ -38,6 +40,8 @@ pub(crate) type DroppedPeerings = Arc<BTreeMap<(NodeId, NodeId), Generation>>;
 pub(crate) struct Peerings {
     by_node: NodeMap<NodePeerings>,
     dropped: DroppedPeerings,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub former: FormerPeerings,
 }
 
 fn sort_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
@@ -46,7 +50,7 @@ fn sort_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
 
 impl Peerings {
     pub fn from_parts(by_node: NodeMap<NodePeerings>, dropped: DroppedPeerings) -> Self {
-        Self { by_node, dropped }
+        Self { by_node, dropped, former: FormerPeerings::default() }
     }
 
     /// Returns the peerings of `node_id`, including the dropped ones that still count in gates.
@@ -221,7 +225,13 @@ impl Peerings {
             for (node_id, peer) in [(first, second), (second, first)] {
                 Arc::make_mut(&mut self.by_node[node_id]).remove(&peer);
             }
+            if !version.precedes_version_5()
+                && [first, second].iter().all(|&it| members.is_member(it))
+            {
+                self.former.insert_pair((first, second), now);
+            }
         }
+        self.former.expire_pairs(now);
         unused
     }
 

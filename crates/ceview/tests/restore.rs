@@ -141,3 +141,24 @@ fn a_use_by_a_lost_node_makes_the_impact_unknown() {
     assert_eq!(preview["impact"]["unknown_pair_count"], 1);
     assert_eq!(apply_ports("400-500", &["--dry-run"])["impact"]["unknown_pair_count"], 0);
 }
+
+#[test]
+fn a_lost_peering_without_a_report_makes_the_impact_unknown() {
+    let (cluster, host, controller) = start_cluster();
+    let path = cluster.get_path("policy.hujson");
+    let apply = ["policy", "apply", path.to_str().unwrap(), "--dry-run"];
+    std::fs::write(&path, r#"{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["*"]}]}"#).unwrap();
+    cluster.run_ok(&apply[..3]);
+    cluster.run_ok(&["settings", "set", "prepeer_small_group_size=0"]);
+    let (echo, address) = (start_echo_server(), allocate_address());
+    let agents = [
+        cluster.start_agent("server", &["--expose", &format!("tcp:443={echo}")]),
+        cluster.start_agent("client", &["--forward", &format!("tcp:{address}=server:443")]),
+    ];
+    take_backup(&cluster);
+    exchange_echo(&std::net::TcpStream::connect(address).unwrap()).unwrap();
+    drop(agents);
+    let _restored = restore_backup(&cluster, &host, controller);
+    std::fs::write(&path, r#"{"grants": []}"#).unwrap();
+    assert_eq!(cluster.run_json(&apply)["impact"]["unknown_pair_count"], 2);
+}

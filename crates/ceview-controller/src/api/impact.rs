@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use ceview_api::{EndedConnections, Impact, NodeNames, NodePair, NodeState};
 use ceview_model::{NodeId, Rule, RuleSet, Selector, Service, ServiceUse, subtract_services};
-use ceview_rollout::{Mesh, Node, PolicyRequest, PolicyStep, Refusal};
+use ceview_rollout::{FormerPeerings, Mesh, Node, PolicyRequest, PolicyStep, Refusal};
 use roaring::RoaringBitmap;
 
 use super::context::{Api, get_unix_ms};
 use super::convert::get_node_state;
 use super::error::ApiError;
-use super::survey::{FlowKey, FlowUse, Purpose, Scope, Survey};
+use super::survey::{FlowKey, FlowUse, Purpose, Scope, Survey, index_former_peers};
 
-const PERIOD: Duration = Duration::from_hours(24);
+const PERIOD: Duration = FormerPeerings::RETENTION;
+/// Limits the work while any two nodes may have been peers. Beyond it, the impact is unknown.
+const MAX_CANDIDATE_PAIR_COUNT: usize = 1_000_000;
 const MAX_GROUP_COUNT: usize = 1000;
 const DEFAULT_EXAMPLE_COUNT: usize = 5;
 const MAX_NAME_COUNT: usize = 100;
@@ -38,8 +40,10 @@ pub async fn measure_impact(
     let collect = |request| api.replica.collect_usage(request);
     let survey = Survey::run(&mesh, &scope, Purpose::Impact, collect).await;
     let max_examples = max_examples.unwrap_or(DEFAULT_EXAMPLE_COUNT);
-    Ok(tokio::task::spawn_blocking(move || build_impact(&mesh, &steps, &survey, max_examples))
-        .await?)
+    Ok(tokio::task::spawn_blocking(move || {
+        build_impact(&mesh, &steps, &scope, &survey, max_examples)
+    })
+    .await?)
 }
 
 /// Refuses a change whose `impact` exceeds `max_count`, or may do so unseen.
@@ -101,11 +105,13 @@ fn find_denials(mesh: &Mesh, steps: &[PolicyStep], accesses: &[Access<'_>]) -> V
     denials
 }
 
-/// Lists the peered pairs that lose a service to `steps`, and of which neither end has a whole report.
-/// The peerings of a replaced node are unknown, so its replacement counts as a peer of every node.
+/// Lists the pairs that may have been peers within [`PERIOD`], that lose a service to `steps`, and of
+/// which neither end has a whole report. The peerings of a replaced node are unknown, so its
+/// replacement counts as a peer of every node. So does any node after an upgrade or a restore.
 fn list_unknown_pairs<'a>(
     mesh: &'a Mesh,
     steps: &[PolicyStep],
+    scope: &Scope,
     survey: &Survey,
 ) -> Vec<[&'a Node; 2]> {
     let gaps = &survey.unheard_nodes | &survey.partial_nodes;
@@ -115,14 +121,25 @@ fn list_unknown_pairs<'a>(
         node.filter(|node| node.is_member() && mesh.now() < node.lease.expires_at + PERIOD)
     };
     let replacements = survey.list_partial_replacements(mesh);
+    let former_peers = index_former_peers(mesh, &gaps);
+    let is_complete = mesh.former_peerings().is_complete(mesh.now());
     let pairs = gaps.iter().map(NodeId).filter_map(find_unknown).flat_map(|node| {
         let mut peers = RoaringBitmap::from_iter(mesh.iter_peers(node.id()).map(|id| id.0));
         peers |= if replacements.contains(node.id().0) { &gaps } else { &replacements };
+        peers.extend(former_peers.get(&node.id()).into_iter().flatten());
+        if !is_complete {
+            peers |= scope.list_other_ends(&[node.id().0].into()) - &whole;
+        }
         let peers = peers.into_iter().map(NodeId).filter_map(find_unknown);
         let is_first = |peer: &&Node| node.id() < peer.id() || !gaps.contains(peer.id().0);
         peers.filter(is_first).flat_map(move |peer| [[node, peer], [peer, node]])
     });
-    let accesses = Vec::from_iter(pairs.map(|ends| {
+    let max_count = if is_complete { usize::MAX } else { MAX_CANDIDATE_PAIR_COUNT };
+    let pairs = Vec::from_iter(pairs.take(max_count));
+    if pairs.len() == max_count {
+        return pairs;
+    }
+    let accesses = Vec::from_iter(pairs.into_iter().map(|ends| {
         let [source, destination] = ends.map(|end| end.record.as_subject());
         (ends, mesh.get_current_policy().rules.list_services(source, destination))
     }));
@@ -150,7 +167,13 @@ fn may_deny_unknown_peer(steps: &[PolicyStep], ends: [Option<&Node>; 2], key: Fl
         && steps.iter().any(|it| !it.retags.is_empty() || may_deny(it))
 }
 
-fn build_impact(mesh: &Mesh, steps: &[PolicyStep], survey: &Survey, max_examples: usize) -> Impact {
+fn build_impact(
+    mesh: &Mesh,
+    steps: &[PolicyStep],
+    scope: &Scope,
+    survey: &Survey,
+    max_examples: usize,
+) -> Impact {
     let flows = survey.list_flows(mesh);
     let unknown_peer_count =
         flows.iter().filter(|it| may_deny_unknown_peer(steps, it.0, it.1)).count();
@@ -179,7 +202,7 @@ fn build_impact(mesh: &Mesh, steps: &[PolicyStep], survey: &Survey, max_examples
     );
     groups.sort_by_key(|group| std::cmp::Reverse(group.open_count + group.recent_count));
 
-    let unknown_pairs = list_unknown_pairs(mesh, steps, survey);
+    let unknown_pairs = list_unknown_pairs(mesh, steps, scope, survey);
     let is_live = |node: &&Node| get_node_state(mesh, node) == NodeState::Live;
     let live_pairs = unknown_pairs.iter().filter(|ends| ends.iter().all(is_live));
     Impact {

@@ -101,6 +101,12 @@ impl Scope {
         }
     }
 
+    /// Lists the nodes that can be the other end of a flow of one of `nodes`.
+    pub fn list_other_ends(&self, nodes: &RoaringBitmap) -> RoaringBitmap {
+        let has_node = |set: &RoaringBitmap| !set.is_disjoint(nodes);
+        self.unite_sets(0, has_node) | self.unite_sets(1, has_node)
+    }
+
     /// Returns the union of the sets at `side` of the pairs whose other set `is_included` accepts.
     fn unite_sets(
         &self,
@@ -161,19 +167,20 @@ impl Survey {
         // An idle peering is dropped, so two metered nodes can have had a flow without being peers.
         let needed = first | second;
         let (metered, unheard) = (&survey.metered_nodes & &needed, needed - &survey.heard_nodes);
-        let has_metered = |set: &RoaringBitmap| !set.is_disjoint(&metered);
-        let mut third =
-            (scope.unite_sets(0, has_metered) | scope.unite_sets(1, has_metered)) & &metered;
+        let mut third = scope.list_other_ends(&metered) & &metered;
         let has_gap = |peer: NodeId| {
             unheard.contains(peer.0)
                 || purpose == Purpose::Impact && survey.partial_nodes.contains(peer.0)
         };
         third.extend(metered.iter().filter(|&id| mesh.iter_peers(NodeId(id)).any(has_gap)));
         if purpose == Purpose::Impact {
-            let replacements = survey.list_partial_replacements(mesh);
-            let has_replacement = |set: &RoaringBitmap| !set.is_disjoint(&replacements);
-            third |= (scope.unite_sets(0, has_replacement) | scope.unite_sets(1, has_replacement))
-                & &metered;
+            let gaps = &unheard | &survey.partial_nodes;
+            let unrecorded = match mesh.former_peerings().is_complete(mesh.now()) {
+                true => survey.list_partial_replacements(mesh),
+                false => gaps.clone(),
+            };
+            third |= scope.list_other_ends(&unrecorded) & &metered;
+            third |= roaring::MultiOps::union(index_former_peers(mesh, &gaps).values()) & &metered;
         }
         let exclusions = third.iter().map(NodeId).map(|id| {
             let peers = mesh.iter_peers(id).filter(|peer| survey.whole_nodes.contains(peer.0));
@@ -271,6 +278,16 @@ impl Survey {
             }
         }
     }
+}
+
+/// Returns the peers that each of `nodes` has lost within the last day.
+pub fn index_former_peers(mesh: &Mesh, nodes: &RoaringBitmap) -> HashMap<NodeId, RoaringBitmap> {
+    let mut index = HashMap::<_, RoaringBitmap>::default();
+    let ends = mesh.iter_recently_dropped_pairs().flat_map(|it| [it, (it.1, it.0)]);
+    for (node_id, peer) in ends.filter(|(node_id, _)| nodes.contains(node_id.0)) {
+        index.entry(node_id).or_default().insert(peer.0);
+    }
+    index
 }
 
 /// Returns how much of the last `max_age` is before the `coverage` of `node` although it may have

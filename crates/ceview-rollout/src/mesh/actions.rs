@@ -92,6 +92,7 @@ impl Mesh {
             }
             Action::StartRecoveryEpoch => {
                 self.start_recovery_epoch(observer);
+                self.mark_former_peerings_incomplete();
                 (None, format!("start recovery epoch {}", self.head().epoch))
             }
             Action::SetSettings(settings) => (None, self.set_settings(settings, observer)?),
@@ -112,6 +113,7 @@ impl Mesh {
                 if !self.upgrade_to_version_5(observer) {
                     return Ok(None);
                 }
+                self.mark_former_peerings_incomplete();
                 (None, "upgrade the mesh state to version 5".into())
             }
             Action::Refuse(refusal) => return Err(refusal.clone()),

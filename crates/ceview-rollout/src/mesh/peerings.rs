@@ -7,7 +7,7 @@ use ceview_model::{Generation, Keys, NodeId, Operation, Peer};
 use foldhash::HashMap;
 
 use crate::generations::Draft;
-use crate::{Mesh, Observer};
+use crate::{FormerPeerings, Mesh, Observer};
 
 /// A generation that adds and drops peerings.
 #[derive(Default)]
@@ -27,6 +27,25 @@ impl Mesh {
     /// Iterates over the peers in the view of `node_id` at the head.
     pub fn iter_peers(&self, node_id: NodeId) -> impl Iterator<Item = NodeId> {
         self.common.peerings.iter_peers(node_id)
+    }
+
+    /// Returns the peerings that have ended and count in no gate.
+    pub fn former_peerings(&self) -> &FormerPeerings {
+        &self.common.peerings.former
+    }
+
+    /// Iterates over the pairs whose dropped peering may have been in use within
+    /// [`FormerPeerings::RETENTION`]. A pair can repeat, or be peered again.
+    pub fn iter_recently_dropped_pairs(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        let peerings = &self.common.peerings;
+        peerings.dropped().keys().copied().chain(peerings.former.iter_pairs(self.now()))
+    }
+
+    /// Follows an upgrade or a restore, before which the state has not recorded every peering.
+    pub(super) fn mark_former_peerings_incomplete(&mut self) {
+        if !self.common.version.precedes_version_5() {
+            self.common.peerings.former.mark_incomplete(self.common.clock.now());
+        }
     }
 
     /// Accepts IDs that name no node.

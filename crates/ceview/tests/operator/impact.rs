@@ -264,18 +264,18 @@ fn a_stopped_node_and_a_restarted_or_replaced_peer_make_the_impact_unknown() {
 }
 
 #[test]
-#[should_panic(expected = "the former peers are not unknown")]
 fn a_dropped_peering_without_a_report_makes_the_impact_unknown() {
-    let mut site = Site::start(1, ["", ""]);
+    let mut site = Site::start(1, ["--metered", ""]);
     // This drops the peering, as its idle timeout would.
     site.cluster.succeed("settings set prepeer_small_group_size=0");
     site.cluster.apply_grants(&[], "--wait complete");
     std::thread::sleep(std::time::Duration::from_secs(12));
     site.cluster.apply_grants(&GRANTS, "--wait complete");
-    site.agents[0].kill();
     site.agents[1].restart();
     site.agents[1].wait_until_forwarding();
-    assert_ne!(site.count_unknown_pairs(), 0, "the former peers are not unknown");
+    assert_eq!(site.preview_grants(&[])["recent_count"], 2, "the metered end was not asked");
+    site.agents[0].kill();
+    assert_eq!(site.count_unknown_pairs(), 1, "the former peers are not unknown");
 }
 
 #[test]
