@@ -206,8 +206,8 @@ impl DataPlane {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),
             Err(Denial::Consumed) => return Ok(()),
-            Err(Denial::InvalidAddress) => {
-                // The peer may continue a flow on retired addresses that this node has lost.
+            Err(denial @ (Denial::InvalidAddress | Denial::ConnectionReset)) => {
+                // The peer may continue a flow that this node has lost or reset.
                 let bytes = output.get_staged_packet();
                 let rejection = build_rejection(&packet, bytes, RefusalReason::AddressRetired);
                 if let Some((_, answer)) = rejection {
@@ -215,7 +215,10 @@ impl DataPlane {
                     let context = &mut TunnelContext { node: context, shared, peer };
                     state.tunnel.send_packet(context, &answer);
                 }
-                return Err(DropReason::InvalidAddress);
+                return Err(match denial {
+                    Denial::InvalidAddress => DropReason::InvalidAddress,
+                    _ => DropReason::IngressDenied,
+                });
             }
             Err(Denial::OrphanFragment) => {
                 let bytes = &output.get_staged_packet()[..packet.length];

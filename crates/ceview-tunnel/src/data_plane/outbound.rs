@@ -238,7 +238,7 @@ impl DataPlane {
         let (AddressPair { local: source, remote: destination }, remote_port) = match verdict {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),
-            Err(Denial::Consumed) => return Ok(()),
+            Err(Denial::Consumed | Denial::ConnectionReset) => return Ok(()),
             Err(Denial::OrphanFragment) => {
                 return Err(Failure::Dropped(DropReason::OrphanFragment));
             }

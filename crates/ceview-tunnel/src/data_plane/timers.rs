@@ -170,6 +170,7 @@ impl DataPlane {
             || peer.record.is_cut_off
             || !can_forward;
         let released = is_wait_over.then(|| state.outbound.take_packets());
+        let keepalives = state.filter.poll_keepalives(&mut deadline);
         deadline.record(state.filter.poll_timeout());
         deadline.record(state.outbound.poll_timeout());
         deadline.record(state.orphan_fragments.poll_timeout());
@@ -182,6 +183,9 @@ impl DataPlane {
         }
         for packet in released.into_iter().flatten() {
             self.send_packet(context, &packet.bytes, packet.expires_at);
+        }
+        for keepalive in keepalives {
+            self.send_packet(context, &keepalive, now + QUEUE_TIMEOUT);
         }
     }
 
@@ -263,7 +267,7 @@ impl DataPlane {
             sweep.remaining = self.peers.keys().copied().collect();
         }
         let batch_start = sweep.remaining.len().saturating_sub(MAX_PEERS_PER_TIMEOUT);
-        let mut keepalives = Vec::new();
+        let mut probed_peers = Vec::new();
         for peer_id in sweep.remaining.split_off(batch_start) {
             if let Some((state, peer)) = self.peers.get_mut(&peer_id).zip(view.peers.get(&peer_id))
             {
@@ -272,7 +276,9 @@ impl DataPlane {
                     FilterContext { view, peer, rule_version, origins: &self.origins, now };
                 state.filter.reset_revoked(&filter_context, context.output);
                 let may_be_reset = |port| sweep.count_edits([view.local.id, peer_id], port) > 1;
-                keepalives.extend(state.filter.build_keepalives(now, may_be_reset));
+                if state.filter.start_keepalives(now, may_be_reset) {
+                    probed_peers.push(peer_id);
+                }
             }
         }
         if !sweep.remaining.is_empty() {
@@ -282,8 +288,6 @@ impl DataPlane {
         } else {
             *sweep = RevocationSweep::default();
         }
-        for keepalive in keepalives {
-            self.send_packet(context, &keepalive, now + QUEUE_TIMEOUT);
-        }
+        probed_peers.into_iter().for_each(|peer_id| self.poll_peer(context, peer_id));
     }
 }

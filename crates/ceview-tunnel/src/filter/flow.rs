@@ -97,10 +97,22 @@ struct TcpState {
     initial_sequence: Option<u32>,
     /// The last sequence number that the local application sent, and the next that it expects.
     local_numbers: Option<(u32, u32)>,
+    local_window: u16,
+    /// The peer may have reset its end, and has sent nothing since.
+    needs_keepalive: bool,
+    local_reset: Option<LocalReset>,
     /// Both indexed by `Direction`.
     has_segment: [bool; 2],
     fins: [FinState; 2],
     is_reset: bool,
+}
+
+/// The filter has reset the application, which has sent only resets since, and the rule has returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum LocalReset {
+    Sent,
+    /// A later segment has also passed, which an application that ignored the reset would answer.
+    Probed,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -165,7 +177,7 @@ impl Flow {
                 // Allowing the flow again does not undo the reset that its application got.
                 if ports.protocol == TCP && self.verdict == (Verdict::Revoked { is_reported: true })
                 {
-                    self.tcp.is_reset = true;
+                    (self.tcp.is_reset, self.tcp.local_reset) = (true, Some(LocalReset::Sent));
                     let closed_until = context.now + TCP_TRANSITORY_TIMEOUT - TCP_CLOSE_GRACE;
                     self.expires_at = self.expires_at.min(closed_until);
                 }
@@ -223,8 +235,21 @@ impl Flow {
         self.tcp.is_reset && !self.is_open(now)
     }
 
+    /// Returns whether the filter answers an inbound segment with a reset. A stateful firewall drops
+    /// the segments that follow the filter's reset, so the kernel may never do so.
+    pub fn is_reset_confirmed(&self, now: Instant) -> bool {
+        self.tcp.local_reset == Some(LocalReset::Probed)
+            && now >= self.used_at + MIN_KEEPALIVE_IDLE_TIME
+    }
+
     /// Records a segment, whether or not it passed.
     pub fn observe(&mut self, now: Instant, direction: Direction, kind: &SegmentKind) {
+        // Unanswered keepalives end with the entry, so they must not renew it.
+        if direction == Direction::Outbound
+            && matches!(kind, SegmentKind::Tcp(tcp) if self.tcp.is_pending_keepalive(tcp))
+        {
+            return;
+        }
         let timeout = match kind {
             _ if self.verdict != Verdict::Allowed => REVOKED_TIMEOUT,
             SegmentKind::Tcp(tcp) => self.tcp.observe(direction, tcp),
@@ -251,13 +276,27 @@ impl Flow {
         FlowRefusal { protocol: ports.protocol, local, remote, reason }
     }
 
-    /// Returns a keepalive in the application's name, if that waits for data on a TCP connection.
+    /// Makes the flow need keepalives until the peer's next segment.
+    pub fn request_keepalives(&mut self) {
+        self.tcp.needs_keepalive = true;
+    }
+
+    /// Returns whether the application waits for data on a TCP connection that the peer may have reset.
+    pub fn needs_keepalive(&self, now: Instant) -> bool {
+        self.tcp.needs_keepalive
+            && self.is_open(now)
+            && !self.tcp.is_reset
+            && self.tcp.fins[Direction::Inbound as usize] == FinState::Unsent
+            // A SYN acknowledges nothing.
+            && self.tcp.local_numbers.is_some_and(|(_, expected)| expected != 0)
+    }
+
+    /// Returns a keepalive in the application's name, unless the flow is busy.
     pub fn build_keepalive(&self, ports: FlowPorts, now: Instant) -> Option<Vec<u8>> {
-        (now >= self.used_at + MIN_KEEPALIVE_IDLE_TIME).then_some(())?;
-        // A SYN acknowledges nothing.
-        let (sent, expected) = self.tcp.local_numbers.filter(|&(_, expected)| expected != 0)?;
-        (!self.tcp.is_reset && self.tcp.fins[Direction::Inbound as usize] == FinState::Unsent)
-            .then(|| build_keepalive(ports.to_ends(self.addresses.application), sent, expected))
+        let ((sent, expected), window) = (self.tcp.local_numbers?, self.tcp.local_window);
+        let ends = ports.to_ends(self.addresses.application);
+        (now >= self.used_at + MIN_KEEPALIVE_IDLE_TIME)
+            .then(|| build_keepalive(ends, sent, expected, window))
     }
 
     /// Tells the local application that the flow has ended, unless it has closed the flow itself.
@@ -274,12 +313,27 @@ impl Flow {
 }
 
 impl TcpState {
+    /// Returns whether the outbound `segment` is a result of [`Flow::build_keepalive`].
+    fn is_pending_keepalive(&self, segment: &TcpFields) -> bool {
+        self.needs_keepalive
+            && !self.is_reset
+            && !segment.is_reset
+            && segment.sequence_length == 0
+            && self.local_numbers.is_some_and(|(sent, expected)| {
+                (segment.sequence, segment.acknowledgment) == (sent.wrapping_sub(1), Some(expected))
+            })
+    }
+
     /// Returns the timeout of the entry after `segment`.
     fn observe(&mut self, direction: Direction, segment: &TcpFields) -> Duration {
         if segment.is_opening() {
             self.initial_sequence = Some(segment.sequence);
         }
         self.has_segment[direction as usize] = true;
+        if direction == Direction::Inbound {
+            self.needs_keepalive = false;
+            self.local_reset = self.local_reset.and(Some(LocalReset::Probed));
+        }
         let end = segment.sequence.wrapping_add(segment.sequence_length);
         if segment.is_fin && self.fins[direction as usize] != FinState::Acknowledged {
             self.fins[direction as usize] = FinState::Sent { end };
@@ -292,7 +346,7 @@ impl TcpState {
             self.is_reset = true;
         } else if direction == Direction::Outbound {
             // The application ignores a reset with a wrong sequence number, and then sends on.
-            self.is_reset = false;
+            (self.is_reset, self.local_reset, self.local_window) = (false, None, segment.window);
             self.local_numbers = Some((end, segment.acknowledgment.unwrap_or(0)));
         }
         // The local application vouches for a connection whose entry was lost in a restart.

@@ -30,6 +30,7 @@ use translation::{FlowAddresses, TunnelAddresses};
 pub(crate) use version::RuleVersion;
 
 use crate::packet::{Packet, Payload, Port, Segment, SegmentKind};
+use crate::time::{Backoff, Deadline};
 use crate::{Event, FlowRefusal, Output, RefusalReason};
 
 /// Each peer gets an equal share of this many entries, within `FLOW_LIMIT_RANGE`.
@@ -37,6 +38,9 @@ const NODE_FLOW_BUDGET: usize = 1 << 24;
 const FLOW_LIMIT_RANGE: (usize, usize) = (1024, 65_536);
 /// For an inherited connection until its first segment. The agent probes 480,000 in this time.
 const INHERITED_TIMEOUT: Duration = Duration::from_secs(20 * 60);
+/// The first and the longest interval between two keepalives of a connection.
+const KEEPALIVE_INTERVAL_RANGE: (Duration, Duration) =
+    (Duration::from_secs(1), Duration::from_secs(600));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -136,6 +140,8 @@ pub(crate) enum Denial {
     InvalidAddress,
     /// The filter has acted on the inbound packet, and the application does not get it.
     Consumed,
+    /// The inbound segment belongs to a connection whose local end the filter has reset.
+    ConnectionReset,
     OrphanFragment,
 }
 
@@ -155,6 +161,8 @@ pub(crate) struct Filter {
     aliases: PortAliases,
     /// The flow that the last packet opened, until [`Self::update_origin_log`] takes it.
     new_origin: Option<(FlowPorts, Direction)>,
+    /// The schedule of [`Self::poll_keepalives`], while a connection may need one.
+    keepalive_backoff: Option<Backoff>,
 }
 
 impl Filter {
@@ -164,6 +172,7 @@ impl Filter {
             fragments: FragmentTable::default(),
             aliases: PortAliases::default(),
             new_origin: None,
+            keepalive_backoff: None,
         }
     }
 
@@ -347,18 +356,35 @@ impl Filter {
         });
     }
 
-    /// Returns a keepalive for each open TCP connection whose service port satisfies `is_selected`.
-    pub fn build_keepalives(
-        &self,
-        now: Instant,
-        is_selected: impl Fn(u16) -> bool,
-    ) -> Vec<Vec<u8>> {
-        (self.flows.iter())
-            .filter(|(ports, flow)| {
-                flow.is_open(now) && is_selected(ports.get_service_port(flow.origin))
-            })
-            .filter_map(|(ports, flow)| flow.build_keepalive(ports, now))
-            .collect()
+    /// Starts to probe the TCP connections whose service port satisfies `is_selected`. Returns whether
+    /// there is one, which makes [`Self::poll_keepalives`] due.
+    pub fn start_keepalives(&mut self, now: Instant, is_selected: impl Fn(u16) -> bool) -> bool {
+        let mut is_due = false;
+        self.flows.retain(|ports, flow| {
+            if ports.protocol == TCP && is_selected(ports.get_service_port(flow.origin)) {
+                flow.request_keepalives();
+                is_due |= flow.needs_keepalive(now);
+            }
+            true
+        });
+        if is_due {
+            self.keepalive_backoff = Some(Backoff::default());
+        }
+        is_due
+    }
+
+    /// Returns the keepalives that are due. A connection gets them until its peer sends a segment.
+    pub fn poll_keepalives(&mut self, deadline: &mut Deadline) -> Vec<Vec<u8>> {
+        let ((first_interval, max_interval), now) = (KEEPALIVE_INTERVAL_RANGE, deadline.now);
+        let backoff = self.keepalive_backoff.as_mut();
+        if backoff.and_then(|it| it.take_round(deadline, first_interval, max_interval)).is_none() {
+            return Vec::new();
+        }
+        let mut flows = self.flows.iter().filter(|(_, flow)| flow.needs_keepalive(now)).peekable();
+        if flows.peek().is_none() {
+            self.keepalive_backoff = None;
+        }
+        flows.filter_map(|(ports, flow)| flow.build_keepalive(ports, now)).collect()
     }
 
     /// Tells the application of every flow that it has ended with the peering, and passes each
@@ -646,6 +672,9 @@ fn continue_flow(
         && !context.get_addresses().are_valid(flow.addresses.application)
     {
         return Err(Denial::InvalidAddress);
+    }
+    if is_allowed && direction == Direction::Inbound && flow.is_reset_confirmed(context.now) {
+        return Err(Denial::ConnectionReset);
     }
     flow.observe(context.now, direction, kind);
     // The caller answers a refused outbound packet itself.

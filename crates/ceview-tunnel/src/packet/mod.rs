@@ -75,6 +75,7 @@ pub(crate) struct TcpFields {
     pub acknowledgment: Option<u32>,
     /// The payload length, plus one each for SYN and FIN.
     pub sequence_length: u32,
+    pub window: u16,
     pub is_syn: bool,
     pub is_fin: bool,
     pub is_reset: bool,
@@ -174,6 +175,7 @@ fn parse_tcp(body: &[u8]) -> Option<TcpFields> {
         sequence: header.sequence_number(),
         acknowledgment: header.ack().then(|| header.acknowledgment_number()),
         sequence_length: payload_length + u32::from(header.syn()) + u32::from(header.fin()),
+        window: header.window_size(),
         is_syn: header.syn(),
         is_fin: header.fin(),
         is_reset: header.rst(),

@@ -85,9 +85,10 @@ pub(crate) fn build_keepalive(
     (local, remote): (SocketAddrV4, SocketAddrV4),
     sequence: u32,
     acknowledgment: u32,
+    window: u16,
 ) -> Vec<u8> {
     let builder = PacketBuilder::ipv4(local.ip().octets(), remote.ip().octets(), TIME_TO_LIVE)
-        .tcp(local.port(), remote.port(), sequence.wrapping_sub(1), 0)
+        .tcp(local.port(), remote.port(), sequence.wrapping_sub(1), window)
         .ack(acknowledgment);
     let mut bytes = Vec::with_capacity(builder.size(0));
     builder.write(&mut bytes, &[]).expect("a keepalive fits in a packet");

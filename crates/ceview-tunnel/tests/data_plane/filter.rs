@@ -563,9 +563,7 @@ fn an_end_that_skips_a_removal_probes_its_connection() {
     }
 }
 
-/// An open bug: `journal/bugs/restored-rule-leaves-dead-connection.md`.
 #[test]
-#[should_panic(expected = "the keepalive is not repeated")]
 fn a_lost_probe_of_a_reset_connection_is_repeated() {
     let rules = [build_rule(0, 1, TCP, Some(22))];
     let mut network = create_network(&rules);
@@ -581,7 +579,6 @@ fn a_lost_probe_of_a_reset_connection_is_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "the sweep sent no keepalive")]
 fn a_restored_rule_is_probed_just_after_another_edit() {
     let rules = [22, 443].map(|port| build_rule(0, 1, TCP, Some(port)));
     let mut network = create_network(&rules);
@@ -600,7 +597,6 @@ fn a_restored_rule_is_probed_just_after_another_edit() {
 
 /// No kernel answers the keepalive, as behind a stateful firewall.
 #[test]
-#[should_panic(expected = "the prober got no reset")]
 fn a_restored_rule_is_probed_through_a_firewall() {
     let rules = [build_rule(0, 1, TCP, Some(22))];
     let mut network = create_network(&rules);
@@ -612,6 +608,70 @@ fn a_restored_rule_is_probed_through_a_firewall() {
     network.set_rules(BOTH, &rules);
     network.run_for(seconds(10));
     assert!(!network[0].inbox.is_empty(), "the prober got no reset");
+}
+
+#[test]
+fn keepalives_repeat_the_last_numbers_and_window_until_an_answer_or_the_expiry() {
+    for is_answered in [true, false] {
+        let rules = [build_rule(0, 1, TCP, Some(22))];
+        let mut network = create_network(&rules);
+        open_connection(&mut network);
+        network.set_rules(&[0], &[]);
+        network.set_rules(&[0], &rules);
+        network[1].inbox.clear();
+        network.run_for(seconds(4));
+        let read_fields = |packet: &Vec<u8>| {
+            let header = TcpHeaderSlice::from_slice(&packet[20..]).unwrap();
+            (header.sequence_number(), header.window_size())
+        };
+        let (_, window) = read_fields(&build_client_segment());
+        assert_ne!(window, 0);
+        let actual = Vec::from_iter(network[1].take_packets().iter().map(read_fields));
+        assert_eq!(actual, [(100, window); 3]);
+        match is_answered {
+            true => assert_passes(&mut network, 1, &build_server_segment()),
+            false => network.run_for(seconds(24 * 3600)),
+        }
+        network[1].inbox.clear();
+        network.run_for(seconds(3600));
+        assert!(network[1].inbox.is_empty(), "is_answered={is_answered}");
+    }
+}
+
+#[test]
+fn an_application_that_ignored_its_reset_keeps_the_connection_under_a_restored_rule() {
+    let rules = [build_rule(0, 1, TCP, Some(22))];
+    let mut network = create_network(&rules);
+    open_connection(&mut network);
+    for rules in [&[][..], &rules] {
+        network.set_rules(&[1], rules);
+        network.run_for(seconds(1));
+    }
+    network[1].inbox.clear();
+    for _ in 0..3 {
+        assert_passes(&mut network, 0, &build_client_segment());
+        assert_passes(&mut network, 1, &build_server_segment());
+        network.run_for(seconds(1));
+    }
+}
+
+/// An open bug: `journal/bugs/restored-rule-leaves-dead-connection.md`.
+#[test]
+#[should_panic(expected = "no keepalive reaches the client's kernel")]
+fn a_server_probes_a_client_that_has_forgotten_the_reset() {
+    let rules = [build_rule(0, 1, TCP, Some(22))];
+    let mut network = create_network(&rules);
+    open_connection(&mut network);
+    for rules in [&[][..], &rules] {
+        network.set_rules(&[0], rules);
+        network.run_for(seconds(130));
+    }
+    network[0].inbox.clear();
+    network.set_rules(&[1], &[]);
+    network.set_rules(&[1], &rules);
+    network.run_for(seconds(10));
+    let has_packet = BOTH.iter().any(|&index| !network[index].inbox.is_empty());
+    assert!(has_packet, "no keepalive reaches the client's kernel");
 }
 
 #[test]
