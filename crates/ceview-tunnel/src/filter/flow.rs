@@ -235,6 +235,11 @@ impl Flow {
         self.tcp.is_reset && !self.is_open(now)
     }
 
+    /// Returns whether the peer has answered the application's SYN with a reset.
+    pub fn is_refused(&self) -> bool {
+        self.tcp.is_reset && self.tcp.local_numbers.is_some_and(|(_, expected)| expected == 0)
+    }
+
     /// Returns whether the filter answers an inbound segment with a reset. A stateful firewall drops
     /// the segments that follow the filter's reset, so the kernel may never do so.
     pub fn is_reset_confirmed(&self, now: Instant) -> bool {

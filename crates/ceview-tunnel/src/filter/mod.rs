@@ -449,7 +449,10 @@ impl Filter {
 
     /// Iterates over the open TCP connections on `ports`.
     fn iter_connections(&self, now: Instant, ports: FlowPorts) -> impl Iterator<Item = &Flow> {
-        self.flows.get(ports).iter().filter(move |flow| ports.protocol == TCP && flow.is_open(now))
+        self.flows
+            .get(ports)
+            .iter()
+            .filter(move |flow| ports.protocol == TCP && flow.is_open(now) && !flow.is_refused())
     }
 
     fn select_addresses(

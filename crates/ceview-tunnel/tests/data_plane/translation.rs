@@ -213,7 +213,6 @@ fn run_seeds(seeds: std::ops::Range<u64>) -> BTreeMap<&'static str, usize> {
 }
 
 #[test]
-#[should_panic(expected = "left: []")]
 fn a_connection_opens_beside_a_translated_one_with_the_same_ports() {
     run_seeds(579..580);
 }
