@@ -215,12 +215,25 @@ fn datagrams_of_a_container_leave_a_deleted_source_address() {
     wait_for_source("10.10.9.1");
 }
 
-/// A known issue: without a conntrack entry, the firewall drops the probe.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_connection_that_conntrack_forgot_fails_after_its_removal() {
+    check_removal_of_an_untracked_connection("accept");
+}
+
+/// A known issue: without a conntrack entry, this firewall drops every probe.
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 #[should_panic(expected = "index=0 kind=operation would block")]
-fn a_connection_that_conntrack_forgot_fails_after_its_removal() {
+fn an_untracked_connection_fails_behind_a_firewall_that_drops_new_ones() {
+    check_removal_of_an_untracked_connection("drop");
+}
+
+fn check_removal_of_an_untracked_connection(new_connection_verdict: &str) {
     let (testbed, mut client, _server, subscriptions) = start_subscriptions();
+    client.run_script(&format!(
+        "nft add rule ip host prerouting iifname ceview0 ct state new {new_connection_verdict}"
+    ));
     client.run_script("echo 1 > /proc/sys/net/netfilter/nf_conntrack_tcp_timeout_close_wait");
     std::thread::sleep(PROBE_DURATION);
     subscriptions[0].0.shutdown(std::net::Shutdown::Write).unwrap();

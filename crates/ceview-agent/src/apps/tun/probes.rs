@@ -36,6 +36,9 @@ const TIME_TO_LIVE: u8 = 64;
 enum Probe {
     Syn,
     SynAck,
+    /// For a connection that conntrack has forgotten. Only this one is not invalid then, and the
+    /// kernel answers it because it is outside the window.
+    Ack,
 }
 
 /// Returns when the node has stopped. `is_probed` is cancelled after the first round.
@@ -68,6 +71,10 @@ async fn probe_connections(device: &AsyncDevice, routing: Routing) -> io::Result
     let connections = tokio::task::spawn_blocking(move || list_connections(routing)).await??;
     for batch in connections.chunks(PROBES_PER_BATCH) {
         for &(connection, probe) in batch {
+            // The ACK can be inside the window by chance, and then gets no answer.
+            if matches!(probe, Probe::Ack) {
+                device.send(&build_probe(connection, Probe::SynAck)).await?;
+            }
             device.send(&build_probe(connection, probe)).await?;
         }
         sleep(BATCH_INTERVAL).await;
@@ -77,10 +84,13 @@ async fn probe_connections(device: &AsyncDevice, routing: Routing) -> io::Result
 
 fn list_connections(routing: Routing) -> io::Result<Vec<(Connection, Probe)>> {
     let installed = routing.read_state()?.installed;
-    let sockets = list_open_connections()?.into_iter().chain(list_masqueraded_connections());
-    let mut connections = BTreeMap::from_iter(sockets.map(|it| (it, Probe::SynAck)));
-    for connection in list_inbound_connections() {
+    let sockets = list_open_connections()?.into_iter();
+    let mut connections = BTreeMap::from_iter(sockets.map(|it| (it, Probe::Ack)));
+    connections.extend(list_masqueraded_connections().map(|it| (it, Probe::SynAck)));
+    for connection @ Connection { local, remote } in list_inbound_connections() {
         connections.entry(connection).and_modify(|probe| *probe = Probe::Syn);
+        let reversed = Connection { local: remote, remote: local };
+        connections.entry(reversed).and_modify(|probe| *probe = Probe::SynAck);
     }
     connections.extend(list_published_connections().map(|it| (it, Probe::Syn)));
     connections.retain(|Connection { local, remote }, _| {
@@ -94,10 +104,11 @@ fn list_connections(routing: Routing) -> io::Result<Vec<(Connection, Probe)>> {
 fn build_probe(Connection { local, remote }: Connection, probe: Probe) -> Vec<u8> {
     let mut bytes = vec![0; VIRTIO_NET_HDR_LEN];
     let builder = PacketBuilder::ipv4(remote.ip().octets(), local.ip().octets(), TIME_TO_LIVE);
-    let builder = builder.tcp(remote.port(), local.port(), 0, 0).syn();
+    let builder = builder.tcp(remote.port(), local.port(), 0, 0);
     let builder = match probe {
-        Probe::Syn => builder,
-        Probe::SynAck => builder.ack(0),
+        Probe::Syn => builder.syn(),
+        Probe::SynAck => builder.syn().ack(0),
+        Probe::Ack => builder.ack(0),
     };
     builder.write(&mut bytes, &[]).expect("a vector takes any write");
     bytes
