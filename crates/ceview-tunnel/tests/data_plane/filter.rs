@@ -385,6 +385,18 @@ fn datagram_flow_from_a_low_port_to_its_former_client_ends_with_its_rule() {
     assert!(!has_request, "a request passes without its rule");
 }
 
+/// The filters see the same packets as in the previous test, so at most one of the two can pass.
+#[test]
+fn paused_subscription_keeps_its_stream_when_only_its_own_rule_remains() {
+    let subscribe = |network: &mut Network| {
+        let request = build_udp((get_server().0, 47_808), (get_client().0, 5060), b"request");
+        assert_passes(network, 1, &request);
+        network.run_for(seconds(400));
+    };
+    let [has_notification, has_renewal] = narrow_datagram_flow([5060, 47_808], 1, subscribe);
+    assert!(has_notification && has_renewal);
+}
+
 #[test]
 fn revoked_datagram_flow_stays_revoked_after_restarts_until_it_pauses() {
     let rules = [build_rule(0, 1, UDP, Some(22)), build_rule(1, 0, UDP, None)];
