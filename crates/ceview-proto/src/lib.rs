@@ -44,7 +44,7 @@ pub use relay_tls::{
     FrameQueue, FrameSender, MAX_UNSENT_BYTES, RelayAcceptor, RelayStream, SEGMENT_PROBE,
     create_frame_queue,
 };
-pub use resolver::{resolve_host, resolve_or_use_cache};
+pub use resolver::{are_lookups_succeeding, resolve_host, resolve_or_use_cache};
 pub use secret_file::{create_private_directory, replace_secret_file, write_secret_file};
 pub use socket::{
     BufferUsage, SegmentSize, StreamStatistics, bind_tcp_listener, bind_udp_socket,

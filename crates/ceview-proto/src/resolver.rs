@@ -21,6 +21,7 @@ type Answer = Result<Vec<SocketAddr>, Arc<io::Error>>;
 struct Entry {
     /// From the last lookup that succeeded.
     addresses: Option<Vec<SocketAddr>>,
+    has_last_lookup_failed: bool,
     /// The lookup in progress, which all callers share.
     lookup: Option<watch::Receiver<Option<Answer>>>,
 }
@@ -47,6 +48,13 @@ pub async fn resolve_or_use_cache(
     Ok(current.ok().and_then(Result::ok).unwrap_or(cached))
 }
 
+/// Returns whether a name has been resolved, and no name's last lookup has failed.
+pub fn are_lookups_succeeding() -> bool {
+    let entries = ENTRIES.lock();
+    entries.values().any(|entry| entry.addresses.is_some())
+        && !entries.values().any(|entry| entry.has_last_lookup_failed)
+}
+
 /// Waits for the lookup of `name` that is in progress, or starts one that calls `look_up`.
 async fn run_lookup(
     name: &str,
@@ -62,7 +70,7 @@ async fn run_lookup(
                 let mut entries = ENTRIES.lock();
                 let entry = entries.entry(name).or_default();
                 let addresses = answer.clone().ok().or(entry.addresses.take());
-                *entry = Entry { addresses, lookup: None };
+                *entry = Entry { addresses, has_last_lookup_failed: answer.is_err(), lookup: None };
                 sender.send_replace(Some(answer));
             })?;
             lookup.insert(receiver).clone()
@@ -106,6 +114,7 @@ mod tests {
             assert_eq!(&resolve_or_use_cache(NAME, lookup).await.unwrap(), expected);
             let is_success = result.is_ok();
             assert_eq!(finish_lookup(sender, result).await.is_ok(), is_success);
+            assert_eq!(are_lookups_succeeding(), is_success);
         }
     }
 }

@@ -240,8 +240,7 @@ impl AdmissionRequest {
             output.messages.push(ControllerMessage::Ranges(mesh.list_ranges()));
         }
         output.messages.push(ControllerMessage::Endpoints { version, peers });
-        let resolvers = mesh.iter_node_resolvers(node.id());
-        let owned = resolvers.filter(|&address| mesh.addresses.get_owner(address).is_some());
+        let owned = mesh.iter_assigned_resolvers(node.id());
         output.messages.extend(owned.map(ControllerMessage::ResolverIsNode));
         // An agent of release 0.3.0 has stored the description without its membership.
         let known = (self.hello.cluster_version, self.hello.membership.is_some());

@@ -88,6 +88,14 @@ impl Mesh {
         report.into_iter().flat_map(iter_resolvers)
     }
 
+    /// Like [`Self::iter_node_resolvers`], for the addresses that a node has.
+    pub(super) fn iter_assigned_resolvers(
+        &self,
+        node_id: NodeId,
+    ) -> impl Iterator<Item = Ipv4Addr> {
+        self.iter_node_resolvers(node_id).filter(|&it| self.addresses.get_owner(it).is_some())
+    }
+
     /// Like [`Self::iter_node_resolvers`], for every node with a kernel interface.
     pub(super) fn iter_all_resolvers(&self) -> impl Iterator<Item = (NodeId, Ipv4Addr)> {
         let reports = self.address_reports.iter_kernel_nodes();

@@ -60,7 +60,10 @@ impl Mesh {
                     self.common.members.set_proxy_listener(node_id, listener.clone())
                 }
                 Report::Addresses(report) => {
-                    self.record_address_report(node_id, replica, report, observer)
+                    self.record_address_report(node_id, replica, report, observer);
+                    for address in self.iter_assigned_resolvers(node_id) {
+                        observer.notify(node_id, Notice::ResolverIsNode(address));
+                    }
                 }
                 Report::RequestLease { request_id } => {
                     if !self.common.version.precedes_version_5() {

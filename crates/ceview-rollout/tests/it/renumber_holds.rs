@@ -356,6 +356,15 @@ fn node_is_told_when_its_resolver_enrolls() {
 }
 
 #[test]
+fn node_is_told_when_it_reports_a_resolver_that_is_a_node() {
+    let mut fleet = Fleet::new_site();
+    fleet.enroll("dns-1").unwrap();
+    let dependency = Dependency { kind: DependencyKind::Resolver, network: RESOLVER.into() };
+    report_interface(&mut fleet, &[], &[dependency]);
+    assert!(fleet.notices.contains(&(fleet.get_id("server-1"), Notice::ResolverIsNode(RESOLVER))));
+}
+
+#[test]
 fn node_is_told_when_another_moves_to_the_address_of_its_resolver() {
     let mut fleet = create_site_with_resolver();
     reserve_address(&mut fleet, "dns-1", Some(Ipv4Addr::new(10, 10, 0, 9)));

@@ -185,8 +185,17 @@ fn without_a_controller_only_a_resolver_that_answers_on_the_uplink_leaves_the_tu
     let mut testbed = Testbed::start();
     testbed.run_json("settings set prepeer_small_group_size=0");
     let [mut client, _server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
-    run_script("ip address add 10.10.9.53/32 dev lo");
-    let dns_server = std::net::UdpSocket::bind("10.10.9.53:53").unwrap();
+    start_dns_server("10.10.9.53");
+    client.run_script("ip rule add priority 1 ipproto tcp blackhole");
+    restart_with_resolvers(&testbed, &mut client);
+    wait_until(|| is_leaked(&client, "10.10.9.53"), |&is_leaked| is_leaked);
+    assert!(!is_leaked(&client, "10.10.0.2"));
+}
+
+/// Answers each query for `address` on the router.
+fn start_dns_server(address: &str) {
+    run_script(&format!("ip address add {address}/32 dev lo"));
+    let dns_server = std::net::UdpSocket::bind((address, 53)).unwrap();
     std::thread::spawn(move || {
         let mut message = [0; 512];
         while let Ok((length, source)) = dns_server.recv_from(&mut message) {
@@ -194,8 +203,20 @@ fn without_a_controller_only_a_resolver_that_answers_on_the_uplink_leaves_the_tu
             let _ = dns_server.send_to(&message[..length], source);
         }
     });
-    client.run_script("ip rule add priority 1 ipproto tcp blackhole");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and mount"]
+fn a_real_resolver_with_the_address_of_a_node_gets_only_dns() {
+    let mut testbed = Testbed::start();
+    testbed.run_json("settings set prepeer_small_group_size=0");
+    let [mut client, _server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
+    start_dns_server("10.10.0.2");
     restart_with_resolvers(&testbed, &mut client);
-    wait_until(|| is_leaked(&client, "10.10.9.53"), |&is_leaked| is_leaked);
-    assert!(!is_leaked(&client, "10.10.0.2"));
+    let is_answered = || {
+        let socket = client.namespace.run(|| std::net::UdpSocket::bind("0.0.0.0:0")).unwrap();
+        socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        socket.send_to(b"query", "10.10.0.2:53").and_then(|_| socket.recv(&mut [0; 16])).is_ok()
+    };
+    wait_until(|| [is_answered(), is_leaked(&client, "10.10.0.2")], |&it| it == [true, false]);
 }

@@ -27,6 +27,9 @@ const TRACKED_STATES: [u32; 2] = [1 << 1, 1 << 2];
 const HAS_OWN_MARK: Condition = Condition::Mark { value: SOCKET_MARK, mask: SOCKET_MARK_MASK };
 const SET_OWN_MARK: Condition = Condition::SetMark { value: SOCKET_MARK, mask: SOCKET_MARK_MASK };
 
+/// A protocol and a destination port.
+pub type Service = (u8, u16);
+
 pub struct Firewall<'a> {
     pub interface_name: &'a str,
     pub wireguard_port: u16,
@@ -37,6 +40,8 @@ pub struct Firewall<'a> {
     /// Those of the interface.
     pub addresses: &'a BTreeSet<Ipv4Addr>,
     pub collisions: &'a Collisions,
+    /// Hosts outside the tunnel that only the listed services may reach.
+    pub restricted_hosts: &'a [(Ipv4Addr, &'a [Service])],
 }
 
 impl Firewall<'_> {
@@ -145,6 +150,14 @@ impl Firewall<'_> {
             rules.push((conditions, verdict));
         }
         rules.push(accept_udp_ports(DHCP_CLIENT_PORT, DHCP_SERVER_PORT));
+        for &(address, services) in self.restricted_hosts {
+            let has_address = || Condition::Address { offset: IPV4_DESTINATION_OFFSET, address };
+            rules.extend(services.iter().map(|&(protocol, port)| {
+                let has_port = match_port(&(DESTINATION_PORT_OFFSET, port));
+                (vec![has_address(), Condition::Protocol(protocol), has_port], NF_ACCEPT)
+            }));
+            rules.push(drop_address(IPV4_DESTINATION_OFFSET, address));
+        }
         rules.push((vec![Condition::AddressInSet { offset: IPV4_DESTINATION_OFFSET }], NF_DROP));
         rules
     }
@@ -183,11 +196,14 @@ fn accept_udp_ports(source_port: u16, destination_port: u16) -> Rule {
 }
 
 fn accept_udp(ports: &[(usize, u16)]) -> Rule {
-    let has_port = |&(offset, port): &(usize, u16)| Condition::Transport {
-        offset,
-        value: port.to_be_bytes().into(),
-    };
-    ([Condition::Protocol(UDP)].into_iter().chain(ports.iter().map(has_port)).collect(), NF_ACCEPT)
+    (
+        [Condition::Protocol(UDP)].into_iter().chain(ports.iter().map(match_port)).collect(),
+        NF_ACCEPT,
+    )
+}
+
+fn match_port(&(offset, port): &(usize, u16)) -> Condition {
+    Condition::Transport { offset, value: port.to_be_bytes().into() }
 }
 
 fn drop_address(offset: usize, address: Ipv4Addr) -> Rule {

@@ -179,6 +179,7 @@ impl Interface {
             installed: &installed,
             needs_dns: !node.client().is_established()
                 && controllers.any(|it| it.parse::<SocketAddr>().is_err()),
+            can_resolve: ceview_proto::are_lookups_succeeding(),
             is_connected: node.client().is_established(),
             is_forwarding: node.is_forwarding(),
             now: Instant::now(),
@@ -312,6 +313,7 @@ impl Interface {
             container_names: &self.links.container_names,
             addresses,
             collisions,
+            restricted_hosts: &self.resolvers.list_restrictions(),
         };
         let ruleset = firewall.build_ruleset(plan.list_boundaries());
         self.table.install_ruleset(ruleset).context("cannot install the nftables rules")?;

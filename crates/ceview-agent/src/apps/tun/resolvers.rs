@@ -5,13 +5,14 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use ceview_model::control::{PeerTarget, PeeringRefusal};
-use ceview_model::{Addresses, Dependency, DependencyKind};
+use ceview_model::{Addresses, Dependency, DependencyKind, TCP, UDP};
 use ceview_node::ClientEvent;
 use hickory_proto::op::{Message, MessageType, OpCode, Query};
 use hickory_proto::rr::{Name, RecordType};
 use ipnet::Ipv4Net;
 use resolv_conf::ScopedIp;
 
+use super::firewall::Service;
 use super::plan::{Configuration, Target};
 
 /// systemd-resolved and NetworkManager list their upstream servers in files of their own.
@@ -31,15 +32,19 @@ pub fn list_resolvers() -> impl Iterator<Item = Ipv4Addr> {
 }
 
 const DNS_PORT: u16 = 53;
+const DNS_OVER_TLS_PORT: u16 = 853;
+const DNS_SERVICES: &[Service] = &[(UDP, DNS_PORT), (TCP, DNS_PORT), (TCP, DNS_OVER_TLS_PORT)];
 /// How often the node asks whether a resolver has become a node that it may reach.
 const QUERY_INTERVAL: Duration = Duration::from_secs(60);
 /// For this long after news about a resolver, each `PROBE_INTERVAL` has a probe.
 const PROBE_DURATION: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// After this long without a controller, a node that needs DNS tries every resolver that is no peer.
+/// After this long without a controller, a node whose lookups fail tries every resolver that is no known node.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A resolver's answer expires once it has ignored probes for this long while a controller answers.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A resolver with a node's address gets no queries while a probe has been unanswered for this long.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// No tunnel or relay message starts with the high byte of one of these.
 const PROBE_IDS: std::ops::Range<u16> = 0x2000..0x4000;
 
@@ -50,6 +55,8 @@ pub struct ResolverContext<'a> {
     pub installed: &'a Configuration,
     /// The node has no controller, and knows one by its name.
     pub needs_dns: bool,
+    /// The controllers' names resolve with the current routes.
+    pub can_resolve: bool,
     pub is_connected: bool,
     pub is_forwarding: bool,
     pub now: Instant,
@@ -79,6 +86,8 @@ struct Candidate {
     /// `control_address` has answered, so the uplink redirects DNS and `has_responded` shows nothing.
     is_redirected: bool,
     is_exempt: bool,
+    /// Limits what leaves the machine while an exempt address may be a node's.
+    allowed_services: Option<&'static [Service]>,
 }
 
 impl Candidate {
@@ -106,6 +115,7 @@ impl Candidate {
             control_address: range.network(),
             is_redirected: false,
             is_exempt: false,
+            allowed_services: None,
         }
     }
 
@@ -134,6 +144,10 @@ pub struct MeshResolvers {
     candidates: BTreeMap<Ipv4Addr, Candidate>,
     needs_dns_since: Option<Instant>,
     connected_since: Option<Instant>,
+    /// Lookups have failed after `CONNECT_TIMEOUT`, and no controller has answered since.
+    is_stranded: bool,
+    /// The machine's own addresses and gateways, which change when it joins another network.
+    uplinks: Vec<Dependency>,
     probe_id: u16,
     due_probes: Vec<Ipv4Addr>,
 }
@@ -145,6 +159,8 @@ impl MeshResolvers {
             candidates: BTreeMap::new(),
             needs_dns_since: None,
             connected_since: None,
+            is_stranded: false,
+            uplinks: Vec::new(),
             probe_id: rand::random_range(PROBE_IDS),
             due_probes: Vec::new(),
         }
@@ -166,7 +182,12 @@ impl MeshResolvers {
         self.node_addresses.retain(|address| resolvers.is_empty() || resolvers.contains(address));
         self.needs_dns_since = context.needs_dns.then(|| self.needs_dns_since.unwrap_or(now));
         self.connected_since = context.is_connected.then(|| self.connected_since.unwrap_or(now));
-        let is_stranded = self.needs_dns_since.is_some_and(|time| now >= time + CONNECT_TIMEOUT);
+        self.is_stranded = (self.is_stranded || !context.can_resolve)
+            && self.needs_dns_since.is_some_and(|time| now >= time + CONNECT_TIMEOUT);
+        let is_uplink =
+            |it: &Dependency| matches!(it.kind, DependencyKind::Endpoint | DependencyKind::Gateway);
+        let uplinks = dependencies.iter().copied().filter(is_uplink).collect();
+        let has_moved = std::mem::replace(&mut self.uplinks, uplinks) != self.uplinks;
         let (mut previous, mut queried) = (std::mem::take(&mut self.candidates), Vec::new());
         for address in resolvers {
             let containing = ranges.iter().filter(|it| it.contains(&address));
@@ -187,7 +208,9 @@ impl MeshResolvers {
             let mut candidate = previous
                 .remove(&address)
                 .unwrap_or_else(|| Candidate::new(address, range, context));
-            let is_in_doubt = candidate.verify_answer(self.connected_since, now);
+            let is_node = candidate.is_node || was_peer;
+            let is_in_doubt = candidate.verify_answer(self.connected_since, now)
+                || is_node && candidate.unanswered_since.is_some();
             let is_real = candidate.has_responded && !candidate.is_redirected;
             // A peering would take a real resolver into the tunnel, so probes come first, on an uplink
             // that works.
@@ -206,22 +229,41 @@ impl MeshResolvers {
             let is_undecided = !candidate.is_refused || candidate.is_probing(now);
             let is_urgent = if is_real { is_in_doubt } else { is_undecided };
             let probe_interval = if is_urgent { PROBE_INTERVAL } else { QUERY_INTERVAL };
-            let is_probe_due = candidate.probed_at.is_none_or(|time| now >= time + probe_interval);
+            let is_probe_due =
+                has_moved || candidate.probed_at.is_none_or(|time| now >= time + probe_interval);
             if !is_shared && !candidate.is_redirected && is_probe_due {
                 candidate.probed_at = Some(now);
                 candidate.unanswered_since.get_or_insert(now);
                 self.due_probes.extend([address, candidate.control_address]);
             }
             let awaits_query = context.is_connected && !was_peer && candidate.queried_at.is_none();
+            let awaits_answer = is_in_doubt || is_node && candidate.unanswered_since.is_some();
             candidate.needs_update = !is_shared
-                && if is_real { is_in_doubt } else { awaits_query || candidate.is_probing(now) };
-            let may_be_real = is_stranded
-                || candidate.is_refused && !candidate.is_node
+                && if is_real { awaits_answer } else { awaits_query || candidate.is_probing(now) };
+            let may_be_real = (self.is_stranded || candidate.is_refused) && !candidate.is_node
                 || candidate.was_exempt && is_undecided;
             candidate.is_exempt = is_shared || is_real || may_be_real && !was_peer;
+            // A gateway, a controller or a host on a local subnet is outside the tunnel anyway.
+            let has_other_role = dependencies.iter().any(|Dependency { kind, network }| {
+                !matches!(kind, DependencyKind::Resolver | DependencyKind::Route)
+                    && network.contains(&address)
+            });
+            let is_answering =
+                is_real && candidate.unanswered_since.is_none_or(|time| now < time + PROBE_TIMEOUT);
+            candidate.allowed_services = match is_node {
+                _ if !candidate.is_exempt || is_shared || has_other_role => None,
+                true => Some(if is_answering { DNS_SERVICES } else { &[] }),
+                false => (!is_real && !candidate.is_refused).then_some(DNS_SERVICES),
+            };
             self.candidates.insert(address, candidate);
         }
         queried
+    }
+
+    /// Lists the exempt resolvers that may be nodes, each with the services that may reach it.
+    pub fn list_restrictions(&self) -> Vec<(Ipv4Addr, &'static [Service])> {
+        let candidates = self.candidates.iter();
+        candidates.filter_map(|(&address, it)| Some((address, it.allowed_services?))).collect()
     }
 
     /// Returns whether `address` stays outside the tunnel even if it is a peer's.
@@ -253,6 +295,7 @@ impl MeshResolvers {
         for (&address, candidate) in &mut self.candidates {
             if source == address {
                 candidate.unanswered_since = None;
+                is_changed |= candidate.allowed_services.is_some_and(<[_]>::is_empty);
                 is_changed |= !std::mem::replace(&mut candidate.has_responded, true);
             } else if source == candidate.control_address {
                 is_changed |= !std::mem::replace(&mut candidate.is_redirected, true);
@@ -309,6 +352,7 @@ mod tests {
         has_dns_server: bool,
         has_redirect: bool,
         needs_dns: bool,
+        can_resolve: bool,
         was_peer: bool,
         is_peer: bool,
         is_stopped: bool,
@@ -320,6 +364,28 @@ mod tests {
 
     /// Returns whether `RESOLVER` is exempt at first, after the answers, and after all timeouts.
     fn list_exemptions(scenario: Scenario) -> [bool; 3] {
+        list_clear_text(scenario).map(|it| it != ClearText::Tunneled)
+    }
+
+    /// What happens to the machine's packets for `RESOLVER`.
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum ClearText {
+        Tunneled,
+        Dropped,
+        DnsOnly,
+        Unrestricted,
+    }
+
+    fn get_clear_text(resolvers: &MeshResolvers, dependency: &Dependency) -> ClearText {
+        match resolvers.list_restrictions()[..] {
+            _ if !resolvers.is_exempt(dependency) => ClearText::Tunneled,
+            [] => ClearText::Unrestricted,
+            [(_, [])] => ClearText::Dropped,
+            _ => ClearText::DnsOnly,
+        }
+    }
+
+    fn list_clear_text(scenario: Scenario) -> [ClearText; 3] {
         let Scenario { installed, events, has_dns_server, has_redirect, needs_dns, .. } = scenario;
         let (mut resolvers, start, mut is_peer) =
             (MeshResolvers::new(), Instant::now(), scenario.is_peer);
@@ -332,6 +398,7 @@ mod tests {
                 dependencies: &[dependency].into(),
                 installed: &installed,
                 needs_dns,
+                can_resolve: scenario.can_resolve,
                 is_connected: !needs_dns && elapsed >= scenario.outage,
                 is_forwarding: !scenario.is_stopped,
                 now: start + elapsed,
@@ -347,7 +414,7 @@ mod tests {
                     resolvers.handle_datagram(server, &query);
                 }
             }
-            resolvers.is_exempt(&dependency)
+            get_clear_text(&resolvers, &dependency)
         })
     }
 
@@ -433,6 +500,7 @@ mod tests {
                 dependencies: &[dependency].into(),
                 installed: &Configuration::default(),
                 needs_dns: false,
+                can_resolve: true,
                 is_connected: true,
                 is_forwarding: true,
                 now: start + elapsed,
@@ -530,14 +598,81 @@ mod tests {
         assert!(!is_exempt, "a packet for the new node leaves by the uplink");
     }
 
-    /// A known issue: the resolver may be a real one that ignores probes, such as one that needs TLS.
     #[test]
-    #[should_panic(expected = "a packet for a node can leave by the uplink")]
     fn silent_resolver_stays_inside_the_tunnel_while_named_controllers_are_unreachable() {
         let scenario =
             Scenario { events: &[IS_NODE, REFUSAL], needs_dns: true, ..Scenario::default() };
         let [_, is_exempt_before_timeout, is_exempt] = list_exemptions(scenario);
         assert!(!is_exempt_before_timeout);
         assert!(!is_exempt, "a packet for a node can leave by the uplink");
+    }
+
+    #[test]
+    fn unidentified_resolver_gets_only_dns_and_only_if_lookups_fail() {
+        use ClearText::*;
+        for (can_resolve, expected) in [(true, Tunneled), (false, DnsOnly)] {
+            let scenario = Scenario { needs_dns: true, can_resolve, ..Scenario::default() };
+            assert_eq!(list_clear_text(scenario), [Tunneled, Tunneled, expected]);
+        }
+    }
+
+    /// A known issue: a real resolver that needs TLS gives the same inputs, as in the previous test.
+    #[test]
+    #[should_panic(expected = "a query for a node can leave by the uplink")]
+    fn unidentified_resolver_gets_no_query() {
+        let [.., is_exempt] = list_exemptions(Scenario { needs_dns: true, ..Scenario::default() });
+        assert!(!is_exempt, "a query for a node can leave by the uplink");
+    }
+
+    #[test]
+    fn exempt_resolver_that_is_a_node_gets_only_dns_and_only_if_it_answers() {
+        use ClearText::*;
+        for (events, has_dns_server, expected) in [
+            (&[IS_NODE, REFUSAL][..], false, [DnsOnly, Dropped, Tunneled]),
+            (&[IS_NODE], true, [DnsOnly; 3]),
+            (&[], true, [DnsOnly, Unrestricted, Unrestricted]),
+            (&[REFUSAL], false, [DnsOnly, Unrestricted, Unrestricted]),
+        ] {
+            let routes = [(RESOLVER.into(), Target::Underlay)].into();
+            let installed = Configuration { routes, ..Configuration::default() };
+            let scenario = Scenario { installed, events, has_dns_server, ..Scenario::default() };
+            assert_eq!(list_clear_text(scenario), expected, "events={events:?}");
+        }
+    }
+
+    #[test]
+    fn queries_for_a_node_stop_when_the_machine_leaves_the_network_of_the_real_resolver() {
+        let (mut resolvers, start) = (MeshResolvers::new(), Instant::now());
+        let dependency = Dependency { kind: DependencyKind::Resolver, network: RESOLVER.into() };
+        for (elapsed_s, network_index, expected) in [
+            (0, 0, ClearText::Tunneled),
+            (1, 0, ClearText::DnsOnly),
+            (20, 1, ClearText::DnsOnly),
+            (22, 1, ClearText::Dropped),
+            (23, 0, ClearText::Dropped),
+            (23, 0, ClearText::DnsOnly),
+        ] {
+            let network = Ipv4Addr::new(192, 168, network_index, 2).into();
+            let context = ResolverContext {
+                own: Addresses::Single([10, 10, 0, 1].into()),
+                ranges: &["10.10.0.0/16".parse().unwrap()],
+                dependencies: &[dependency, Dependency { kind: DependencyKind::Endpoint, network }]
+                    .into(),
+                installed: &Configuration::default(),
+                needs_dns: false,
+                can_resolve: true,
+                is_connected: false,
+                is_forwarding: true,
+                now: start + Duration::from_secs(elapsed_s),
+            };
+            resolvers.update_resolvers(&context, |_| false);
+            assert_eq!(get_clear_text(&resolvers, &dependency), expected, "elapsed_s={elapsed_s}");
+            resolvers.handle_event(&IS_NODE, context.now);
+            while let Some((server, query)) = resolvers.take_probe() {
+                if network_index == 0 && server.ip() == RESOLVER {
+                    resolvers.handle_datagram(server, &query);
+                }
+            }
+        }
     }
 }
