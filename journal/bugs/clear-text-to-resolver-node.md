@@ -52,7 +52,33 @@ offsets. A model tester showed that one lost probe in such a renumber acts like 
 mesh whose machines list the new address of a DNS node ahead of time. And a node without a controller cannot learn that its resolver has enrolled
 (`resolver_that_enrolled_while_the_agent_was_down_gets_no_clear_text`, expected to fail).
 
-A silent resolver can be a node, or a real one that needs TLS. A node that has reached no named controller for 10 s
-therefore tries it. One that was already outside the tunnel stays there until a controller answers.
+**Seventh fix.** A silent resolver can be a node, or a real one that needs TLS, so a node that had reached no named controller for 10 s
+tried it. It did so even if a controller had called it a node, or another resolver worked. And every exemption covered all ports, although only
+DNS needs it. Now:
+
+- A resolver that a controller has called a node is not tried, and no other is while the controllers' names resolve.
+- The firewall lets only ports 53 and 853 out to an exempt resolver that is unidentified, or that has a node's address. The latter gets
+  nothing unless it answers probes. Dropping, unlike tunneling, requests no peering, so an outage does not lose a real resolver sooner than before.
+- A new address or gateway of the machine causes a probe at once.
+- A controller also identifies a resolver when a node reports it. One that answered was otherwise unidentified until the next connection.
+
+The tests are `silent_resolver_stays_inside_the_tunnel_while_named_controllers_are_unreachable`, `unidentified_resolver_gets_only_dns_and_only_if_lookups_fail`,
+`exempt_resolver_that_is_a_node_gets_only_dns_and_only_if_it_answers`, `queries_for_a_node_stop_when_the_machine_leaves_the_network_of_the_real_resolver`,
+`node_is_told_when_it_reports_a_resolver_that_is_a_node` and, on real processes, `a_real_resolver_with_the_address_of_a_node_gets_only_dns`.
+
+It costs availability. A real resolver with a node's address loses its other services. If it also ignores probes, and every controller gets another
+IP address, the agent needs a restart.
+
+## What no agent can tell
+
+In each row, two machines have the same disk and receive the same packets, so any decision is wrong for one of them.
+
+| expected failure | the other machine | what closing the leak does to it |
+|---|---|---|
+| `unidentified_resolver_gets_no_query`: no name resolves, and no controller has answered this run | its real resolver needs TLS | it never finds a controller. A stored verdict does the same: it says that a node has the address, not that no resolver has |
+| `resolver_that_enrolled_while_the_agent_was_down_gets_no_clear_text` | its resolver is still the real one | it has no DNS whenever its agent is down, since only rules that were installed beforehand act then |
+| `resolver_returns_to_the_tunnel_when_the_real_one_is_gone`: the resolver goes, and the uplink stays | its resolver is still there | any query may be the first after the loss, so it could send none. More probes only shorten the minute |
+
+`real_resolver_survives_its_outage` is the mirror image of the last row: during the outage, the inputs are those of a resolver that has gone for good.
 
 **Test.** `a_resolver_that_is_a_node_is_reached_without_a_peering_and_stays_closed_after_its_revocation`.

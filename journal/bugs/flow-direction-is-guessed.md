@@ -37,3 +37,14 @@ answer, as between NTP peers, both rule sets allow it. The headers and their ord
 rules alone pass that sequence too, so P2 holds for the packets. Blocking it would break P3 for as long as B keeps asking.
 `datagram_flow_between_equal_ports_ends_with_its_rule`, which is expected to fail, and
 `symmetric_peer_keeps_its_answers_when_only_its_own_rule_remains` send the same packets.
+
+**Attempts.** Each opposite decision was built. It made its expected failure pass, and stopped traffic that both rule sets allow:
+
+| change | tests that then failed |
+|---|---|
+| no replies on a revoked flow with equal ports | `symmetric_peer_keeps_its_answers_when_only_its_own_rule_remains` |
+| the first sender opens a flow without a record | `ports_decide_for_a_flow_whose_record_a_crash_has_lost` and three more |
+| the first sender opens a flow [to its former client](flow-record-outlives-flow.md) | `paused_subscription_keeps_its_stream_when_only_its_own_rule_remains` and one more |
+
+Sockets do not tell either: in each pair of cases, both programs can use one bound, unconnected socket. Only the payload's meaning
+differs. In every case the datagrams that pass are those that the remaining rule would admit as replies.

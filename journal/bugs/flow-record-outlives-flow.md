@@ -46,4 +46,5 @@ counts as missing. The end is recorded up to 1 min late. For 3 min after a crash
 
 After a pause of over 3 min, a datagram from the former server is a late reply or the start of a new flow. Both look the same. If it goes
 from a port below 32,768 to the same port above that which had opened the flow, it counts as a reply, as for a subscription. Otherwise it opens
-a flow. `datagram_flow_from_a_low_port_to_its_former_client_ends_with_its_rule` is expected to fail.
+a flow. `datagram_flow_from_a_low_port_to_its_former_client_ends_with_its_rule` is expected to fail, and
+`paused_subscription_keeps_its_stream_when_only_its_own_rule_remains` sends the same packets. [The opposite decision](flow-direction-is-guessed.md) swaps their results.

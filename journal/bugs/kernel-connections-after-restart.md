@@ -23,6 +23,11 @@ pair that its client dialed (`an_accepted_connection_resumes_after_a_restart_in_
 log, which 0.3.0 did not write. Another peer that had the same ports counts it as a drop. A connection that was half-closed at the restart can hold a
 retired address for 24 h after its end.
 
-**What remains.** Conntrack forgets a half-closed connection after 60 s of silence, and takes one with a repeated FIN for closed. A stateful firewall
-then drops the SYN-ACK. By the kernel's state table, a SYN would open a new entry that makes the real segments invalid, so that was not tried. Any other
-probe needs the sequence numbers. `a_connection_that_conntrack_forgot_fails_after_its_removal` is expected to fail.
+**A connection that conntrack has forgotten.** Conntrack forgets a half-closed connection after 60 s of silence, and a stateful firewall then
+drops the SYN-ACK as invalid. By the kernel's state table, a SYN would open a new entry that makes the real segments invalid. An ACK needs
+valid sequence numbers only while there is an entry, so a socket without one now also gets an ACK, which the kernel answers because it is outside the window.
+`a_connection_that_conntrack_forgot_fails_after_its_removal` failed before. It costs one more local packet, and conntrack then takes the peer for the client.
+
+**What remains.** A firewall that also drops new inbound connections drops that ACK, and so does conntrack while it takes a connection with a
+repeated FIN for closed. `an_untracked_connection_fails_behind_a_firewall_that_drops_new_ones` is expected to fail. Aborting the socket through
+`sock_diag` would cover a removal, but not a cut-off, and was not tried.

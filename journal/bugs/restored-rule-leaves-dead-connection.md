@@ -16,9 +16,23 @@ application's name, unless the connection is busy or has received a FIN. A peer 
 
 **Cost.** Two datagrams of 108 bytes for each such connection, and a handshake if its session has expired.
 
-**Still open.** The keepalive is sent once. If it is lost, or the peer still lacks the restored rule, the connection stays open until its
-application sends. `a_lost_probe_of_a_reset_connection_is_repeated` is expected to fail. Repeating it would need a timer for each flow.
+## One keepalive was not enough
 
-A model tester found two more open cases, for which no fix was tried (`a_restored_rule_is_probed_*`). An unrelated edit 0.3 s earlier starts
-the sweep's timer, so the sweep takes a streaming flow for an active one and skips it. And the peer's stateful firewall can drop the
-keepalive, which its agent would have to answer.
+Model testers found three cases in which the connection still stayed open.
+
+| how it showed | fix | test, which failed before |
+|---|---|---|
+| the keepalive was lost, or the peer still lacked the restored rule | the flow is marked until the peer's next segment. One timer for each peer repeats the keepalives after 1 s, 2 s and so on, up to 10 min | `a_lost_probe_of_a_reset_connection_is_repeated` |
+| an unrelated edit had started the sweep's timer, so a streaming flow looked busy | a busy flow is marked too, and only skips a round | `a_restored_rule_is_probed_just_after_another_edit` |
+| the peer's stateful firewall dropped it | a filter that has reset its application answers the second segment itself. The first passes, because the application may have ignored that reset | `a_restored_rule_is_probed_through_a_firewall` |
+
+The keepalive also announced a window of 0, which a peer that has missed the last segment would accept, and each one lowered the recorded
+sequence number. It now carries the application's last window, and leaves the entry unchanged, so the entry's expiry ends the probing
+(`keepalives_repeat_the_last_numbers_and_window_until_an_answer_or_the_expiry`).
+
+**Cost.** A connection whose peer never answers gets about 150 keepalives in 24 h, most with a handshake.
+
+**Still open.** A filter forgets a reset connection after 10 min, or 2 min after the rule's return. A server that learns of both changes
+even later gets no answer, because the client's filter drops a segment without a flow. So does a client, if the server's firewall drops it.
+`a_server_probes_a_client_that_has_forgotten_the_reset` is expected to fail. A reset for every such segment would end live connections
+whose entry was evicted. Passing those that the flow log knows was not tried.
