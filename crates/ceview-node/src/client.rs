@@ -163,7 +163,7 @@ impl ControlClient {
             confirmations: Confirmations::default(),
             peering_requests: PeeringRequests::default(),
             unsent_idle_peers: BTreeSet::new(),
-            old_address_reports: OldAddressReports::default(),
+            old_address_reports: OldAddressReports::restore(stored.header.old_address_uses),
             endpoints: None,
             last_edit: Generation(0),
             apply_error: None,
@@ -316,6 +316,7 @@ impl ControlClient {
             min_epoch: self.min_epoch,
             lost_ranges: self.lost_ranges.clone(),
             node_resolvers: self.node_resolvers.clone(),
+            old_address_uses: self.old_address_reports.list_uncommitted_uses(),
             lease: self.lease.to_stored(self.config.instance, now),
             listen_port: self.listen_port,
         }))
@@ -418,7 +419,9 @@ impl ControlClient {
 
     /// Reports a flow to a peer's old address, at most once a minute for each peer.
     pub fn report_old_address_use(&mut self, old_use: OldAddressUse, now: Millis) {
-        self.old_address_reports.add_use(old_use, now);
+        if self.old_address_reports.add_use(old_use, now) {
+            self.persistence.mark_header_dirty();
+        }
     }
 
     /// Makes a `Heartbeat` due. A controller must have welcomed the node.
@@ -434,6 +437,7 @@ impl ControlClient {
         (self.phase, self.is_heartbeat_due) = (Phase::Disconnected, false);
         self.lease.handle_disconnect();
         self.unsent_idle_peers.clear();
+        self.old_address_reports.handle_disconnect();
     }
 
     /// Stops forwarding for good, and then releases the lease.

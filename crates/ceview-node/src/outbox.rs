@@ -118,40 +118,74 @@ pub(crate) struct OldAddressReports {
     unsent: BTreeMap<NodeId, OldAddressUse>,
     /// The latest use of each old address that is not retired yet.
     latest: BTreeMap<NodeId, OldAddressUse>,
+    /// The peers whose latest use may be uncommitted, and whether it was sent before a lease request.
+    uncommitted: BTreeMap<NodeId, bool>,
 }
 
+/// The methods that return a `bool` say whether the header has to be rewritten.
 impl OldAddressReports {
     const INTERVAL_MS: Millis = 60_000;
 
-    pub fn add_use(&mut self, old_use: OldAddressUse, now: Millis) {
+    pub fn restore(uncommitted_uses: Vec<OldAddressUse>) -> Self {
+        let latest = BTreeMap::from_iter(uncommitted_uses.into_iter().map(|it| (it.peer, it)));
+        let uncommitted = latest.keys().map(|&peer| (peer, false)).collect();
+        Self { unsent: latest.clone(), latest, uncommitted, ..Self::default() }
+    }
+
+    pub fn list_uncommitted_uses(&self) -> Vec<OldAddressUse> {
+        self.uncommitted.keys().map(|peer| self.latest[peer]).collect()
+    }
+
+    pub fn add_use(&mut self, old_use: OldAddressUse, now: Millis) -> bool {
         if now >= self.interval_ends_at {
             self.interval_ends_at = now + Self::INTERVAL_MS;
             self.reported_peers.clear();
         }
-        if self.reported_peers.insert(old_use.peer) {
-            self.unsent.insert(old_use.peer, old_use);
-            self.latest.insert(old_use.peer, old_use);
+        if !self.reported_peers.insert(old_use.peer) {
+            return false;
         }
+        self.unsent.insert(old_use.peer, old_use);
+        self.latest.insert(old_use.peer, old_use);
+        self.uncommitted.insert(old_use.peer, false).is_none()
     }
 
     /// Forgets the uses of retired addresses, and repeats the others if a restore may have lost them.
-    pub fn handle_view_change(&mut self, view: &NodeView, change: &ViewChange) {
+    pub fn handle_view_change(&mut self, view: &NodeView, change: &ViewChange) -> bool {
+        let mut has_changed = false;
         for &peer in change.previous_records.keys() {
             let addresses = || view.get_record(peer).map(|record| record.addresses);
             if self.latest.contains_key(&peer)
                 && !matches!(addresses(), Some(Addresses::Switched { .. }))
             {
                 self.latest.remove(&peer);
+                has_changed |= self.uncommitted.remove(&peer).is_some();
             }
         }
         if change.has_new_epoch {
             self.unsent = self.latest.clone();
             self.reported_peers.clear();
         }
+        has_changed
     }
 
     pub fn take_uses(&mut self) -> Vec<OldAddressUse> {
         let unsent = std::iter::from_fn(|| self.unsent.pop_first());
         unsent.take(MAX_IDS_PER_MESSAGE).map(|(_, old_use)| old_use).collect()
+    }
+
+    pub fn handle_lease_request(&mut self) {
+        for (peer, precedes_request) in &mut self.uncommitted {
+            *precedes_request = !self.unsent.contains_key(peer);
+        }
+    }
+
+    /// The reports of a connection commit in order, so a grant confirms those before its request.
+    pub fn handle_lease_grant(&mut self) -> bool {
+        self.uncommitted.extract_if(.., |_, precedes_request| *precedes_request).count() > 0
+    }
+
+    /// Repeats the uses that the connection or its controller may have lost.
+    pub fn handle_disconnect(&mut self) {
+        self.unsent.extend(self.list_uncommitted_uses().into_iter().map(|it| (it.peer, it)));
     }
 }

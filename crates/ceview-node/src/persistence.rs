@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use ceview_model::control::ClusterInfo;
+use ceview_model::control::{ClusterInfo, OldAddressUse};
 use ceview_model::{
     Endpoints, Head, NodeId, NodeView, Operation, Update, UpdateError, WireguardKey,
 };
@@ -47,6 +47,9 @@ pub struct Header {
     /// The node's last public keys that rotations of its recovery epoch retired, newest first.
     #[serde(with = "ceview_model::encoding::added")]
     pub retired_keys: Vec<ceview_model::WireguardKey>,
+    /// The uses of old addresses that no controller is known to have committed.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub old_address_uses: Vec<OldAddressUse>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

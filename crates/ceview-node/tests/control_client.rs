@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ceview_model::control::{
     ControllerMessage, Hello, IdentityProof, LeaseGrant, LeaseTerms, NodeMessage, NodeStatus,
-    PeerTarget, Rejection, ResyncReason,
+    OldAddressUse, PeerTarget, Rejection, ResyncReason,
 };
 use ceview_model::{
     Addresses, Capability, Generation, Head, InstanceId, Keys, NodeId, NodeRecord, NodeView,
@@ -772,64 +772,59 @@ fn interrupt_resyncs(names_committed_key: bool) {
     }
 }
 
-/// Asserts that a use of an old address is reported in epoch 0, and again in epoch 1.
-/// `between_epochs` runs before the snapshot of epoch 1 in which the peer has switched.
-fn assert_old_address_use_is_repeated(between_epochs: impl Fn(&mut Harness)) {
-    let (mut harness, peer_id) = (Harness::start(false), NodeId(8));
-    let old_use = ceview_model::control::OldAddressUse { peer: peer_id, protocol: 6, port: 443 };
-    for epoch in [0, 1] {
-        let ControllerMessage::Snapshot(mut view) = build_snapshot(2, Keys::Single(FIRST_KEY))
-        else {
-            panic!("expected a snapshot")
-        };
-        let addresses =
-            Addresses::Switched { old: [10, 10, 0, 2].into(), new: [10, 20, 0, 2].into() };
-        let record = NodeRecord { id: peer_id, addresses, ..view.local.clone() };
-        view.peers.insert(peer_id, ceview_model::Peer { record, endpoints: Arc::default() });
-        view.head.epoch = epoch;
-        harness.receive(ControllerMessage::Snapshot(view));
-        harness.persist();
-        if epoch == 0 {
-            harness.client.report_old_address_use(old_use, harness.clock.boot_ms);
-        }
-        let expected = NodeMessage::ReportOldAddressUses(vec![old_use]);
-        assert!(harness.take_messages().contains(&expected), "no use is reported in epoch={epoch}");
-        if epoch == 0 {
-            between_epochs(&mut harness);
-        }
-    }
+const OLD_ADDRESS_USE: OldAddressUse = OldAddressUse { peer: NodeId(8), protocol: 6, port: 443 };
+
+fn load_switched_peer(harness: &mut Harness, epoch: u64) {
+    let ControllerMessage::Snapshot(mut view) = build_snapshot(2, Keys::Single(FIRST_KEY)) else {
+        panic!("expected a snapshot")
+    };
+    let addresses = Addresses::Switched { old: [10, 10, 0, 2].into(), new: [10, 20, 0, 2].into() };
+    let record = NodeRecord { id: OLD_ADDRESS_USE.peer, addresses, ..view.local.clone() };
+    view.peers.insert(record.id, ceview_model::Peer { record, endpoints: Arc::default() });
+    view.head.epoch = epoch;
+    harness.receive(ControllerMessage::Snapshot(view));
+    harness.persist();
 }
 
 #[test]
 fn a_use_of_an_old_address_is_reported_again_after_a_restore() {
-    assert_old_address_use_is_repeated(|_| {});
+    let mut harness = Harness::start(false);
+    for epoch in [0, 1] {
+        load_switched_peer(&mut harness, epoch);
+        if epoch == 0 {
+            harness.client.report_old_address_use(OLD_ADDRESS_USE, harness.clock.boot_ms);
+        }
+        let expected = NodeMessage::ReportOldAddressUses(vec![OLD_ADDRESS_USE]);
+        assert!(harness.take_messages().contains(&expected), "no use is reported in epoch={epoch}");
+    }
 }
 
-/// A known issue: see `journal/bugs/old-addresses-forgets-client.md`.
 #[test]
-#[should_panic(expected = "no use is reported in epoch=1")]
-fn a_restore_keeps_an_old_address_use_of_a_restarted_agent() {
-    assert_old_address_use_is_repeated(|harness| {
-        harness.restart();
-        harness.connect();
-        harness.send_welcome();
-    });
-}
-
-/// A known issue: see `journal/bugs/old-addresses-forgets-client.md`.
-#[test]
-#[should_panic(expected = "no use is reported in epoch=1")]
-fn a_restore_keeps_an_old_address_use_if_its_source_predates_the_switch() {
-    assert_old_address_use_is_repeated(|harness| {
-        let ControllerMessage::Snapshot(mut view) = build_snapshot(1, Keys::Single(FIRST_KEY))
-        else {
-            panic!("expected a snapshot")
+fn a_use_of_an_old_address_is_repeated_until_a_later_lease_request_is_granted() {
+    let report = NodeMessage::ReportOldAddressUses(vec![OLD_ADDRESS_USE]);
+    for is_restart in [false, true] {
+        let mut harness = Harness::start(false);
+        let interrupt_connection = |harness: &mut Harness| {
+            harness.persist();
+            if is_restart {
+                harness.restart();
+            }
+            harness.reconnect();
         };
-        let addresses = Addresses::Single([10, 10, 0, 2].into());
-        let record = NodeRecord { id: NodeId(8), addresses, ..view.local.clone() };
-        view.peers.insert(record.id, ceview_model::Peer { record, endpoints: Arc::default() });
-        view.head.epoch = 1;
-        harness.receive(ControllerMessage::Snapshot(view));
-        harness.persist();
-    });
+        load_switched_peer(&mut harness, 0);
+        harness.client.report_old_address_use(OLD_ADDRESS_USE, harness.clock.boot_ms);
+        // This request precedes the report.
+        harness.grant_lease(2, false);
+        interrupt_connection(&mut harness);
+        let messages = harness.take_messages();
+        assert!(messages.contains(&report), "the use is lost with is_restart={is_restart}");
+
+        if let Some(request_id) = find_lease_request(&messages) {
+            harness.send_grant(request_id, 1, 2, false);
+        }
+        harness.clock.boot_ms += LEASE_MS / 2;
+        harness.grant_lease(2, false);
+        interrupt_connection(&mut harness);
+        assert!(!harness.take_messages().contains(&report));
+    }
 }

@@ -174,6 +174,9 @@ impl ControlClient {
                     return Ok(None);
                 }
                 self.activate_grant();
+                if self.old_address_reports.handle_lease_grant() {
+                    self.persistence.mark_header_dirty();
+                }
                 ClientEvent::LeaseGranted(grant)
             }
             (_, Message::LeaseTerms(terms)) => {
@@ -315,7 +318,9 @@ impl ControlClient {
         }
         self.confirmations.handle_view_change(view, change);
         self.peering_requests.handle_view_change(view, change);
-        self.old_address_reports.handle_view_change(view, change);
+        if self.old_address_reports.handle_view_change(view, change) {
+            self.persistence.mark_header_dirty();
+        }
         if view.local.is_cut_off {
             self.discard_lease(StopReason::CutOff);
         }

@@ -158,6 +158,7 @@ impl ControlClient {
     fn poll_lease(&mut self, sent: &mut Sent, now: Millis) -> Option<NodeMessage> {
         if !self.is_shutting_down {
             let request_id = self.lease.poll_request(now)?;
+            self.old_address_reports.handle_lease_request();
             return Some(NodeMessage::RequestLease { request_id });
         }
         // The release names the newest epoch, and waits until no earlier lease is left on disk.
