@@ -42,5 +42,7 @@ a removed tag that way, with a second file. The digest was also exported in a mi
 version 5 or from the command line of 0.3.0, has only the earlier checks.
 
 **Still open.** The command line of 0.3.0 drops the column, so its request for an old export equals a deliberate retag. Refusing rows
-without a digest would refuse every retag of that command line, and every inventory that is no export. The changelog has an upgrade step.
+without a digest would refuse every retag of that command line, and every inventory that is no export. Making the new export unreadable for 0.3.0 is no fix either: that
+command line builds its own export from the node list, with only names, addresses, tags and users. Such a file equals one that an operator typed
+to undo the retag, and so does its request. The changelog has an upgrade step.
 The expected failure is `an_old_export_without_its_digest_does_not_undo_a_retag`, which removes the column itself.

@@ -21,20 +21,22 @@ knows which restore is current, so a fix has to start from a command.
 
 **Fix of the clock case.** Only the command `restore` chooses an epoch, so no running cluster can take nodes back. It records the epoch
 in `FILE.epoch`, which stays when the operator's file is moved away, and exceeds the one that it finds there. For a restore on another
-machine, `--after-epoch` gives it. The restore takes the next epoch, and its change IDs also skip what the replaced cluster can have issued in the source's age.
+machine, `--after-epoch` gives it. The restore takes the next epoch, from which [its event numbers and change IDs derive](restore-reuses-event-numbers.md).
 The test is `a_node_follows_each_restore_although_the_clock_is_behind_the_epoch_of_the_first`. Two events carry the new epoch's time.
 
 At first the epoch included the source's age too. A model tester showed that a day-old backup then turned 20 s of clock error into a day in which
 nodes refused restores on other machines, and that a newer source got a lower epoch. The test is
-`the_epoch_of_a_restore_does_not_depend_on_the_age_of_its_source`. Two cases remain, with tests that are expected to fail:
+`the_epoch_of_a_restore_does_not_depend_on_the_age_of_its_source`.
 
-- `two_restores_after_the_same_future_epoch_are_ordered`. They get equal epochs. An offset that ordered them would put the epoch further
-  ahead, which was the bug. The operator must pass the latest epoch.
-- `a_restore_skips_the_events_of_a_replaced_future_epoch`. One second is 10,000 event numbers. With the source's age added, the numbers of
-  every restore in the next day would go backwards.
+Two cases have no fix. In both, nodes refuse the later restore, which lists them as offline. Repeating it with the latest epoch ends that.
 
-A restore with neither the file nor the option has the inputs of a first restore, so it cannot know the epoch. It logs the epoch of
-the first node that it refuses, and a repetition with that value works at once.
+- **No file and no option.** Let machine A restore at its clock's 12:00, and B at its clock's 11:00. Both commands have the same inputs whichever
+  ran first, so the two clusters are the same in both orders. A node that meets A and then B must follow B in one order, and must refuse it in
+  the other, where B is the replaced cluster. B logs the epoch of the first node that it refuses.
+- **The same future epoch `E` twice**: `two_restores_after_the_same_future_epoch_are_ordered`. The command knows `E` and its clock `t`. To order
+  any two, its result must exceed `E` and rise with each second of `t`, so at `t` = `E` it is ahead by the largest clock error that it supports.
+  Nodes then refuse every plain restore for that long, which is the failed attempt above. A finer unit would put every epoch above those of
+  0.3.0, whose restore is the way to downgrade.
 
 A model tester showed that the revert had also removed an independent fix. The version of a lost history's list of controllers comes
 from its clock, so a node that resynced could keep that list. A node from an earlier epoch now always gets the current one:

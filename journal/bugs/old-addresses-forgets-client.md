@@ -15,7 +15,30 @@
 
 **Cost.** An agent keeps one entry for each such peer.
 
-**Still open.** That entry is not stored, and ends with a view in which the peer has not switched. So a restore loses a use if the
-agent has restarted since, or if the source predates the switch or the peering. The client's next dial is listed again. A fix needs a new
-record on the agent's disk, and a way to tell a repeated switch from that of another renumber. It was not tried. The expected failures
-are `a_restore_keeps_an_old_address_use_*`.
+## Uses that no agent can repeat
+
+A restore still lost a use if the agent had restarted since, or if the source predated the switch or the peering.
+
+**Fix.** If a renumber was open at a restore, every member is listed as `unreported`, with the reason and the restore's time, until the
+retirement. Such an entry stands for a dial just before the restore, so `--max-ended` counts it for 24 h, like a new flow. After a
+restore by 0.3.0 the time is that of the upgrade.
+
+**Rejected.** Keeping every use on the agent's disk. An agent of 0.3.0, a replaced machine and a lost peering would still read as unused.
+The two expected failures that asked the agent for that were replaced by the first test below, which checks the operator's answer.
+
+**Tests.** `a_restore_lists_every_node_as_unreported_and_fails_max_ended`, on real processes, and
+`a_restore_dates_the_lost_reports_of_only_the_renumber_that_was_open`.
+
+**Cost.** The list of such a renumber is never empty, also if the restore lost nothing.
+
+## A report that was never committed
+
+**Found by** a model developer, by reading. An agent sent each use once. It was lost with its connection or controller, or if the agent
+restarted before it reached one, as a gateway that is offline does.
+
+**Fix.** The agent keeps a use in its header, and repeats it on each connection, until a lease that it requested afterwards is granted.
+The reports of a connection commit in order, so that needs no new message.
+
+**Test.** `a_use_of_an_old_address_is_repeated_until_a_later_lease_request_is_granted`.
+
+**Cost.** Up to two header writes for each such peer and renewal. A repeated use has the time of its repetition.

@@ -12,5 +12,4 @@ promise check and the simulation give that confirmation as their operator.
 
 **Tests.** `removal_after_a_restore_waits_for_the_nodes_that_the_backup_may_lack` in `ceview-rollout`.
 
-**Cost.** A restore has one more step, or `complete` comes up to 24 h later. A lease that only the lost settings lengthened
-is still not counted.
+**Cost.** A restore has one more step. The timeout was [later removed](restore-loses-longer-lease.md), because the lost settings can have a longer lease.

@@ -17,5 +17,21 @@ would be cut off late.
 
 **Cost.** A dead node holds `complete` after a restore for the longest lease instead of its own. `confirm-down` ends that.
 
-**Open.** If the lost history raised a deadline in the settings, no fix exists: the backup is identical to one that lost nothing, and the nodes that
-hold the longer lease are the unreachable ones. `removal_after_a_restore_waits_for_the_lease_of_a_lost_setting` is expected to fail.
+## A lost setting
+
+The lost history can also have raised `offline_deadline`. Its backup equals one that lost nothing, and the nodes that hold the longer lease
+are the unreachable ones. So no timeout is safe.
+
+**Fix.** After a restore, no rule change or revocation is `complete` until each member has resynced or is confirmed down, and the operator has
+confirmed `nodes~lost`. That name covers every machine that the source does not have as a node's current instance. The change names what
+it waits for. The queue, rotations and renumbers still wait only for the source's longest lease.
+
+**Rejected.** Learning the lost setting from nodes that resync fails when all of its holders are away. Raising leases gradually would let the
+source's age bound them, but a raise from one day to seven would then take six days.
+
+**Tests.** `removal_after_a_restore_waits_for_the_lease_of_a_lost_setting`, which was an expected failure, and
+`a_removed_node_that_may_hold_a_lost_lease_is_kept_until_it_is_confirmed_down`. Three tests expected `complete` at the end of the source's
+lease. They now require the hold at that time, and `complete` after the confirmation.
+
+**Cost.** Every restore needs `confirm-down nodes~lost`, and a confirmation of each dead node. Changes are `enforced` meanwhile, and stay open.
+A restore by 0.3.0 keeps the timeout, or the upgrade would hold the removals of every mesh that was ever restored.

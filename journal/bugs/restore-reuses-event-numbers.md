@@ -16,11 +16,21 @@ log is searched by number, and the last events are counted instead of computed f
 ## A second restore from a newer source
 
 A model tester restored an older source and then a newer one. The skip grew with the source's age, so the numbers went back, and a
-follower printed nothing more. The number after a restore is now 1,000,000 plus 10 for each millisecond of Unix time, whatever the
-source is. Numbers then have 14 digits. The test is `event_numbers_increase_when_a_newer_source_is_restored_after_an_older_one`.
+follower printed nothing more. The number then became 10 for each millisecond of the restore's time. Two bugs remained, both from model testers:
 
-**Still open: change IDs.** Their skip also grows with the source's age: in the tester's run, change 200360 was followed by 100374. The
-second cluster can later reach the IDs of the first. An ID that an operator still holds then names another change, and counts as
-read. The formula for events would give IDs of 11 digits, which operators type. Counting from the mesh's creation gives 9 after a year,
-and that time is not stored. Neither was built. The expected failure is
-`change_ids_increase_when_a_newer_source_is_restored_after_an_older_one`.
+| bug | cause |
+|---|---|
+| Change 200360 was followed by 100374, so an ID that an operator held could later name another change | the skip of IDs still grew with the source's age |
+| A restore after a future epoch reused event numbers beyond that cluster's first 10,000, which one resync of the fleet exceeds | its epoch is only 1 s later |
+
+**Fix.** Both counters derive from the epoch alone, so they are ordered whenever the restores are. Epoch `E` starts its events at
+`E` × 1,000,000, and its change IDs at `E` × 100,000. A cluster can use that many for each second until the next restore's epoch.
+
+**Rejected.** Adding the source's age breaks the order of two sources. Adding the wall clock breaks it when the first restore's clock was ahead.
+Counting from the mesh's creation would give shorter IDs, but no backup of 0.3.0 is sure to have that time.
+
+**Tests.** `event_numbers_increase_when_a_newer_source_is_restored_after_an_older_one`, and two that were expected failures:
+`change_ids_increase_when_a_newer_source_is_restored_after_an_older_one` and `a_restore_skips_the_events_of_a_replaced_future_epoch`.
+
+**Cost.** After a restore, change IDs have 15 digits and event numbers 16. A restore cannot know how many numbers the lost cluster used, so
+some limit must remain. This one is the largest power of ten that keeps event numbers within JavaScript's 53 bits.

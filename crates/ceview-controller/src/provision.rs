@@ -113,13 +113,11 @@ impl NewCluster {
             format!("restore generation {generation} from log term {term}, index {index}");
         let now_ms = to_unix_ms(SystemTime::now());
         // An epoch is a restore's time, so one that is further ahead than necessary would exceed
-        // those of later restores. The same holds for event numbers.
+        // those of later restores. The same holds for event numbers and change IDs.
         let mut epoch_ms = now_ms;
         if let Some(epoch) = replaced_epoch.filter(|&epoch| epoch >= now_ms / 1000) {
             // At least 1 s after the replaced restore.
             epoch_ms = (epoch + 2) * 1000 - 1;
-            // The replaced cluster has issued change IDs for at most the source's age.
-            saved.mesh.skip_lost_change_ids(now_ms);
         }
         saved.mesh.skip_lost_events(epoch_ms);
         let id = ControllerId(saved.cluster.max_controller_id.0 + 1);
@@ -233,9 +231,7 @@ mod tests {
     use super::*;
     use crate::config::Listener;
 
-    /// A known issue: event numbers derive from the epoch, which is only 1 s later.
     #[test]
-    #[should_panic(expected = "event numbers are reused")]
     fn a_restore_skips_the_events_of_a_replaced_future_epoch() {
         let build_config = || {
             let [node, peer, api] = [1, 2, 3]

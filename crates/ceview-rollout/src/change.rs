@@ -88,8 +88,10 @@ impl Change {
     }
 }
 
-/// A restore assumes that the history which it loses had this many changes, and one more in each
-/// interval. The second term also separates two restores of one backup.
+/// The change IDs that each recovery epoch reserves.
+const CHANGES_PER_EPOCH: u64 = 100_000;
+/// Before state version 5, a restore assumes that the history which it loses had this many changes,
+/// and one more in each interval.
 const LOST_CHANGE_BURST_COUNT: u64 = 100_000;
 const LOST_CHANGE_INTERVAL_MS: u64 = 100;
 
@@ -127,8 +129,15 @@ impl ChangeLog {
         ChangeId(self.all.get_max().map_or(1, |(newest, _)| newest.0 + 1)).max(self.min_next_id)
     }
 
-    /// Continues past the IDs that a lost history can have used by `unix_ms`, so that an ID which an
-    /// operator still holds names no other change (R21). The mesh existed at `first_unix_ms`.
+    /// Continues with the IDs of `epoch`, so that an ID which an operator holds from any earlier
+    /// epoch names no other change (R21).
+    pub fn skip_to_epoch(&mut self, epoch: u64) {
+        let (first_id, ChangeId(next_id)) = (epoch * CHANGES_PER_EPOCH + 1, self.get_next_id());
+        self.min_next_id =
+            ChangeId(if first_id > next_id { first_id } else { next_id + CHANGES_PER_EPOCH });
+    }
+
+    /// Does that before state version 5, for a restore at `unix_ms`. The mesh existed at `first_unix_ms`.
     pub fn skip_lost_ids(&mut self, first_unix_ms: u64, unix_ms: u64) {
         let newest_unix_ms = self.iter().next_back().map_or(first_unix_ms, |it| it.saved_unix_ms);
         let elapsed_ms = unix_ms.saturating_sub(newest_unix_ms);

@@ -11,10 +11,9 @@ use crate::ChangeState;
 /// The two logs have separate limits, so that a mass enrollment cannot evict audit entries.
 const MAX_AUDIT_COUNT: usize = 100_000;
 const MAX_EVENT_COUNT: usize = 20_000;
-/// A restore assumes that the history which it loses had this many events, and more at this rate.
-/// The rate also separates two restores of one backup.
-const LOST_EVENT_BURST_COUNT: u64 = 1_000_000;
-const LOST_EVENTS_PER_MS: u64 = 10;
+/// The sequence numbers that each recovery epoch reserves. A larger count would exceed the 53 bits
+/// of a number in JavaScript.
+const EVENTS_PER_EPOCH: u64 = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EventKind {
@@ -65,15 +64,17 @@ impl EventLog {
         self.all.binary_search_by_key(&sequence, |event| event.sequence)
     }
 
-    /// Continues past the sequence numbers that a lost history can have used by `unix_ms`, so that
-    /// a reader's position in that history precedes every new event (R21).
-    pub fn skip_lost_sequences(&mut self, unix_ms: u64) {
-        // The number depends on no source, so that it also increases from one restore to the next.
-        let sequence = LOST_EVENT_BURST_COUNT + unix_ms * LOST_EVENTS_PER_MS;
-        self.last_sequence = match sequence > self.last_sequence {
-            true => sequence,
-            false => self.last_sequence + LOST_EVENT_BURST_COUNT,
-        };
+    /// Continues with the sequence numbers of `epoch`, so that a reader's position in any earlier
+    /// epoch precedes every new event (R21).
+    pub fn skip_lost_sequences(&mut self, epoch: u64) {
+        if self.last_sequence >= epoch * EVENTS_PER_EPOCH {
+            self.last_sequence += EVENTS_PER_EPOCH;
+        }
+        self.skip_to_epoch(epoch);
+    }
+
+    pub fn skip_to_epoch(&mut self, epoch: u64) {
+        self.last_sequence = self.last_sequence.max(epoch * EVENTS_PER_EPOCH);
     }
 
     pub fn last_sequence(&self) -> u64 {

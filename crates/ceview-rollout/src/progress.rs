@@ -44,8 +44,10 @@ pub enum Hold {
     CutOffApproval,
     /// This many nodes may still run a history that a restore lost (R21).
     LostHistory { node_count: u64 },
-    /// Nodes that a restore lost may forward until `lease_end` (R33).
-    LostNodes { lease_end: ClusterTime },
+    /// Nodes that a restore lost may forward until `lease_end`, or else until they are confirmed down (R33).
+    LostNodes { lease_end: Option<ClusterTime> },
+    /// The nodes of `Mesh::iter_unconfirmed_nodes` may hold a lease of settings that a restore lost (R33).
+    LostLeases,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]

@@ -116,13 +116,24 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
             None,
         ),
         rollout::Hold::LostNodes { lease_end } => Hold {
-            until_unix_ms: Some(mesh.to_unix_ms(lease_end)),
+            until_unix_ms: lease_end.map(|time| mesh.to_unix_ms(time)),
             ..build(
                 HoldKind::LostHistory,
                 "nodes that enrolled after the restored backup may still run",
                 Some(format!("ceview node confirm-down {}", rollout::Node::LOST_NODES_NAME)),
             )
         },
+        rollout::Hold::LostLeases => {
+            let names = mesh.iter_unconfirmed_nodes().map(rollout::Node::get_unique_name);
+            let names = format_examples(names, ", ");
+            build(
+                HoldKind::LostHistory,
+                &format!(
+                    "nodes that may hold a longer lease from settings that a restore lost: {names}"
+                ),
+                Some("ceview node confirm-down NAME...".into()),
+            )
+        }
         rollout::Hold::RetireApproval => build(
             HoldKind::RetireApproval,
             "an operator has to approve retiring the old addresses",

@@ -26,7 +26,7 @@ pub async fn approve_retire(
     let WriteQuery { max_ended, dry_run, .. } = submission.get_writer().query;
     let prepare = move |mesh: &Mesh| {
         let is_recent = |entry: &OldAddressEntry| {
-            entry.kind != rollout::OldAddressKind::NewFlow
+            !entry.kind.is_historical()
                 || entry.reported_at.is_none_or(|time| mesh.now() < time + RECENT_USE_PERIOD)
         };
         let entries = Vec::from_iter(iter_entries(mesh, id).filter(is_recent));

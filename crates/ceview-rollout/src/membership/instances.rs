@@ -4,11 +4,11 @@
 mod suspicions;
 mod transitions;
 
-use ceview_model::{Generation, InstanceId, LockId};
+use ceview_model::{Generation, InstanceId, LockId, NodeId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterTime, Gate};
+use crate::{ClusterTime, Gate, Hold};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Instances {
@@ -115,6 +115,16 @@ pub(crate) struct Recovery {
     /// Until then, a node of `awaited` may hold the lease of a tag that the lost history gave it.
     #[serde(with = "ceview_model::encoding::added")]
     retagged_lease_end: ClusterTime,
+    /// After a restore by release 0.3.0, this is the time of the upgrade.
+    #[serde(with = "ceview_model::encoding::added")]
+    started_at: Option<ClusterTime>,
+    /// The members at the restore that have neither resynced nor been confirmed down. The lost
+    /// settings may have granted leases of any duration, so no timeout removes one.
+    #[serde(with = "ceview_model::encoding::added")]
+    unconfirmed: RoaringBitmap,
+    /// The same holds for the machines that the restored state lacks.
+    #[serde(with = "ceview_model::encoding::added")]
+    has_unconfirmed_lost_nodes: bool,
 }
 
 impl Recovery {
@@ -126,10 +136,27 @@ impl Recovery {
         &self.awaited
     }
 
-    /// Returns until when a node that the restored state lacks may forward. No rule change or
-    /// revocation reaches it, so none completes before.
-    pub fn get_lost_lease_end(&self, now: ClusterTime) -> Option<ClusterTime> {
-        (now < self.lost_lease_end).then_some(self.lost_lease_end)
+    pub fn started_at(&self) -> Option<ClusterTime> {
+        self.started_at
+    }
+
+    pub fn unconfirmed(&self) -> &RoaringBitmap {
+        &self.unconfirmed
+    }
+
+    pub fn confirm_stop(&mut self, node_id: NodeId) {
+        self.unconfirmed.remove(node_id.0);
+    }
+
+    /// Returns why no rule change or revocation may complete, even once `awaited` is empty (R33).
+    pub fn get_removal_hold(&self, now: ClusterTime) -> Option<Hold> {
+        if self.has_unconfirmed_lost_nodes {
+            Some(Hold::LostNodes { lease_end: None })
+        } else if now < self.lost_lease_end {
+            Some(Hold::LostNodes { lease_end: Some(self.lost_lease_end) })
+        } else {
+            (!Gate::LostHistory.is_open(self.unconfirmed.is_empty())).then_some(Hold::LostLeases)
+        }
     }
 
     /// Returns whether changes may complete. The rules, peerings, keys and addresses of the lost

@@ -91,6 +91,7 @@ impl Members {
     /// Records that `node_id` is known to have stopped forwarding.
     pub fn end_lease(&mut self, node_id: NodeId) {
         self.nodes[node_id].lease.is_released = true;
+        self.recovery.confirm_stop(node_id);
         self.reachable.remove(node_id.0);
     }
 

@@ -8,10 +8,7 @@ use ceview_model::{AddressReport, ChangeId, Listener, NodeId};
 
 use crate::address_reports::HeldAddress;
 use crate::node_map::iter_ids;
-use crate::{
-    AddressPlan, Collision, Mesh, Notice, Observer, OldAddressEntry, OldAddressKind, Refusal,
-    ReplicaId,
-};
+use crate::{AddressPlan, Collision, Mesh, Notice, Observer, OldAddressEntry, Refusal, ReplicaId};
 
 impl Mesh {
     /// Lists what has addresses of the new range of `plan`, which has not started (R27).
@@ -55,7 +52,7 @@ impl Mesh {
     }
 
     /// Iterates over the active nodes, each with what it knows to use the old addresses of `id`.
-    /// A cut-off node can return, so it is included if it has dialed one.
+    /// A cut-off node can return, so it is included if it may have dialed one.
     pub fn iter_old_address_entries(
         &self,
         id: ChangeId,
@@ -67,7 +64,7 @@ impl Mesh {
         Ok(self.iter_nodes().filter(|node| node.is_member()).filter_map(|node| {
             let mut entries =
                 renumber.list_old_address_entries(node, &self.address_reports, &self.common);
-            entries.retain(|entry| node.is_active() || entry.kind == OldAddressKind::NewFlow);
+            entries.retain(|entry| node.is_active() || entry.kind.is_historical());
             (node.is_active() || !entries.is_empty()).then_some((node.id(), entries))
         }))
     }

@@ -33,13 +33,7 @@ impl Mesh {
 
     /// Prepares a state that is restored at `unix_ms`. Call it before the restore logs any event.
     pub fn skip_lost_events(&mut self, unix_ms: u64) {
-        self.events.skip_lost_sequences(unix_ms);
-    }
-
-    /// Continues past the change IDs that a lost history can have used by `unix_ms`. Calls add up.
-    pub fn skip_lost_change_ids(&mut self, unix_ms: u64) {
-        let first_unix_ms = self.events.iter_audit().next().map_or(0, |event| event.unix_ms);
-        self.changes.skip_lost_ids(first_unix_ms, unix_ms);
+        self.events.skip_lost_sequences(self.get_next_epoch(unix_ms));
     }
 
     pub fn last_event_sequence(&self) -> u64 {

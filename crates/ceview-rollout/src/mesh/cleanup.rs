@@ -35,6 +35,7 @@ impl Mesh {
         let mut retags = self.policies.queue().iter().flat_map(|queued| queued.retags.iter());
         self.common.members.is_deletable(node.id())
             && self.now() >= node.cut_off_at.max(self.common.members.get_lease_end(node))
+            && !self.common.members.recovery().unconfirmed().contains(node.id().0)
             && self.common.peerings.get(node.id()).is_empty()
             && !self.revocations.is_revoking(node.id())
             && retags.all(|&(node_id, _)| node_id != node.id())

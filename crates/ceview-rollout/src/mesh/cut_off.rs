@@ -175,9 +175,13 @@ impl Mesh {
         }
     }
 
+    /// Returns the epoch of a restore at `unix_ms`. The clock separates two restores of one backup.
+    pub(super) fn get_next_epoch(&self, unix_ms: u64) -> u64 {
+        (self.head().epoch + 1).max(unix_ms / 1000)
+    }
+
     pub(super) fn start_recovery_epoch(&mut self, observer: &mut dyn Observer) {
-        // The wall clock separates two restores of the same backup.
-        let epoch = (self.head().epoch + 1).max(self.common.clock.unix_ms() / 1000);
+        let epoch = self.get_next_epoch(self.common.clock.unix_ms());
         let common = &mut self.common;
         common.generations.set_epoch(epoch);
         let (generation, now) = (common.generations.get_next_generation(), common.now());
@@ -189,13 +193,18 @@ impl Mesh {
         common.members.start_recovery(generation, now);
         if !common.version.ignores_lost_enrollments_and_changes() {
             common.members.await_lost_enrollments(now, &common.settings);
-            self.skip_lost_change_ids(self.common.clock.unix_ms());
+            if common.version.precedes_version_5() {
+                let first_unix_ms = self.events.iter_audit().next().map_or(0, |it| it.unix_ms);
+                self.changes.skip_lost_ids(first_unix_ms, common.clock.unix_ms());
+            }
         }
-        let common = &mut self.common;
         if !common.version.precedes_version_5() {
             common.members.suspect_lost_nodes(now, &common.settings);
             common.members.await_lost_retags();
             common.members.suspect_lost_leases(now, &common.settings);
+            common.members.suspect_lost_settings();
+            common.members.record_recovery_start(now);
+            self.changes.skip_to_epoch(epoch);
             self.skip_lost_addresses();
         }
         self.rotations.start_recovery_epoch(generation);

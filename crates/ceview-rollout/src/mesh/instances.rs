@@ -122,7 +122,12 @@ impl Mesh {
     /// Returns whether no machine, known or not, can run a history that a restore lost (R21).
     pub(super) fn has_lost_history_ended(&self) -> bool {
         let recovery = self.common.members.recovery();
-        recovery.is_finished() && recovery.get_lost_lease_end(self.now()).is_none()
+        recovery.is_finished() && recovery.get_removal_hold(self.now()).is_none()
+    }
+
+    /// Iterates over the nodes that have neither resynced nor been confirmed down since a restore.
+    pub fn iter_unconfirmed_nodes(&self) -> impl Iterator<Item = &Node> {
+        iter_ids(self.common.members.recovery().unconfirmed()).map(|id| &self.common.members[id])
     }
 
     /// Iterates over the nodes that may run a lost history, and have a peer that may too. Its rules

@@ -73,11 +73,10 @@ impl Mesh {
                 late_since: None,
             }));
         }
-        if let Some(lease_end) = self.common.members.recovery().get_lost_lease_end(self.now())
-            && matches!(change.kind, ChangeKind::Policy | ChangeKind::Revocation)
-            && change.state != ChangeState::Queued
+        if let Some(hold) = self.common.members.recovery().get_removal_hold(self.now())
+            && is_started_removal(change)
         {
-            progress.hold.get_or_insert(Hold::LostNodes { lease_end });
+            progress.hold.get_or_insert(hold);
         }
         if change.is_cut_off_held && !change.is_cut_off_approved {
             progress.hold = Some(Hold::CutOffApproval);
@@ -109,6 +108,12 @@ impl Mesh {
             return started.map(|change| change.id).collect();
         }
         let mut ids = Vec::from_iter(self.list_responses_of(node_id).into_iter().map(|(id, _)| id));
+        if self.common.members.recovery().unconfirmed().contains(node_id.0) {
+            ids.extend(
+                self.iter_open_changes().filter(|it| is_started_removal(it)).map(|it| it.id),
+            );
+            ids.sort();
+        }
         ids.dedup();
         ids
     }
@@ -176,4 +181,9 @@ impl Mesh {
         }
         responses
     }
+}
+
+fn is_started_removal(change: &Change) -> bool {
+    matches!(change.kind, ChangeKind::Policy | ChangeKind::Revocation)
+        && change.state != ChangeState::Queued
 }

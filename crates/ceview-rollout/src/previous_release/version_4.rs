@@ -38,7 +38,8 @@ impl Mesh {
         }
         if self.head().epoch > 0 {
             // Its restore skipped no event numbers, so a reader can still be ahead of the log.
-            self.events.skip_lost_sequences(self.common.clock.unix_ms());
+            self.events.skip_to_epoch(self.head().epoch);
+            self.common.members.record_recovery_start(now);
         }
         if let Some(renumber) = &mut self.renumber {
             renumber.upgrade_to_version_5(&self.common);

@@ -36,6 +36,13 @@ pub enum OldAddressKind {
     Unreported(UnreportedReason),
 }
 
+impl OldAddressKind {
+    /// Returns whether the entry stands for dials until its `reported_at`, not for a present state.
+    pub fn is_historical(self) -> bool {
+        matches!(self, Self::NewFlow | Self::Unreported(UnreportedReason::LostHistory))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
 pub enum UnreportedReason {
     #[display("its agent is too old to report")]
@@ -48,6 +55,9 @@ pub enum UnreportedReason {
     Pending,
     #[display("more flows than a report holds")]
     Truncated,
+    /// The entry's `reported_at` is the time of the restore.
+    #[display("a restore may have lost its reports")]
+    LostHistory,
 }
 
 impl Renumber {
@@ -104,6 +114,14 @@ impl Renumber {
         ));
         let reason = self.find_unreported_reason(node, report, common);
         entries.extend(reason.map(|it| build_entry(OldAddressKind::Unreported(it), None)));
+        // Any node may have peered and dialed in the lost history, and may not remember that.
+        let recovery = common.members.recovery();
+        if self.accept < recovery.first_generation() {
+            entries.push(OldAddressEntry {
+                reported_at: recovery.started_at(),
+                ..build_entry(OldAddressKind::Unreported(UnreportedReason::LostHistory), None)
+            });
+        }
         entries
     }
 

@@ -115,6 +115,14 @@ fn restore(fleet: &mut Fleet) {
     confirm_down(fleet, "nodes~lost");
 }
 
+/// Asserts that the oldest open change stays open with `expected_hold`, and then confirms `names` down.
+fn confirm_down_after_hold(fleet: &mut Fleet, expected_hold: Hold, names: &[&str]) {
+    let id = fleet.mesh.iter_open_changes().next().expect("every change is complete").id;
+    assert!(!is_complete_after(fleet, id, SETTLE_TIME));
+    assert_eq!(fleet.mesh.get_progress(id).hold, Some(expected_hold));
+    names.iter().for_each(|name| confirm_down(fleet, name));
+}
+
 #[test]
 fn second_connected_instance_is_refused_with_one_event() {
     let mut fleet = build_site();
@@ -201,7 +209,13 @@ fn no_change_completes_until_every_node_has_left_the_lost_history() {
     let remedies: [fn(&mut Fleet); 4] = [
         |fleet| connect_server(fleet, 1, 0).unwrap(),
         |fleet| confirm_down(fleet, "server"),
-        outlast_leases,
+        |fleet| {
+            outlast_leases(fleet);
+            let kind = fleet.mesh.iter_changes().next_back().unwrap().kind;
+            if matches!(kind, ChangeKind::Policy | ChangeKind::Revocation) {
+                confirm_down_after_hold(fleet, Hold::LostLeases, &["server"]);
+            }
+        },
         |fleet| {
             connect_server(fleet, 2, 0).unwrap();
             fleet.run_for(SETTLE_TIME);
@@ -388,7 +402,13 @@ const REMOVALS: [fn(&mut Fleet) -> ChangeId; 2] = [
 
 #[test]
 fn removal_after_a_restore_waits_for_the_nodes_that_the_backup_may_lack() {
-    let remedies: [fn(&mut Fleet); 2] = [|fleet| confirm_down(fleet, "nodes~lost"), outlast_leases];
+    let remedies: [fn(&mut Fleet); 2] = [
+        |fleet| confirm_down(fleet, "nodes~lost"),
+        |fleet| {
+            outlast_leases(fleet);
+            confirm_down_after_hold(fleet, Hold::LostNodes { lease_end: None }, &["nodes~lost"]);
+        },
+    ];
     for (remove_access, remedy) in
         REMOVALS.iter().flat_map(|it| remedies.map(|remedy| (it, remedy)))
     {

@@ -229,3 +229,26 @@ fn a_client_of_an_old_address_stays_listed_after_its_cut_off_and_its_replacement
     let successor = replace_node(&mut fleet, "scanner-1");
     assert!(fleet.mesh.get_retired_ranges()[0].attempts.keys().eq([&successor]));
 }
+
+#[test]
+fn a_restore_dates_the_lost_reports_of_only_the_renumber_that_was_open() {
+    let mut fleet = Fleet::new(&["server-1"]);
+    let request = RenumberRequest { is_retire_manual: true, ..make_request("100.64.0.0/10", &[]) };
+    let list_times = |fleet: &Fleet, id| {
+        let entries = fleet.mesh.iter_old_address_entries(id).unwrap().flat_map(|it| it.1);
+        Vec::from_iter(entries.filter(|it| it.kind.is_historical()).map(|it| it.reported_at))
+    };
+    let id = fleet.submit(Action::Renumber(request.clone()));
+    fleet.run_for(SETTLE);
+    fleet.views.clear();
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    let restored_at = fleet.mesh.now();
+    fleet.load_snapshot("server-1");
+    fleet.run_for(SETTLE);
+    assert_eq!(list_times(&fleet, id), [Some(restored_at)]);
+
+    fleet.submit(Action::Abort(id));
+    fleet.run_for(2 * SETTLE);
+    let id = fleet.submit(Action::Renumber(request));
+    assert_eq!(list_times(&fleet, id), []);
+}

@@ -78,6 +78,13 @@ impl Simulation {
         {
             return Some(Node::LOST_NODES_NAME.into());
         }
+        if mesh
+            .iter_open_changes()
+            .any(|it| mesh.get_progress(it.id).hold == Some(Hold::LostLeases))
+            && let Some(node) = mesh.iter_unconfirmed_nodes().find(|it| !is_running(it, false))
+        {
+            return Some(node.get_unique_name());
+        }
         let mut responses = mesh.iter_open_changes().flat_map(|change| {
             mesh.get_progress(change.id).pending_responses.into_iter().map(|it| (change.id, it))
         });

@@ -244,3 +244,33 @@ fn two_restores_after_the_same_future_epoch_are_ordered() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     assert!(restore_after_epoch(&mut cluster, epoch) > first_epoch, "the epoch did not increase");
 }
+
+#[test]
+fn a_restore_lists_every_node_as_unreported_and_fails_max_ended() {
+    // The source of a staged renumber predates the switch.
+    for option in ["--manual-retire", "--staged"] {
+        let mut cluster = Cluster::start(1);
+        let agent = Agent::enroll(&cluster);
+        cluster.run(&format!("renumber 100.64.0.0/10 {option}"));
+        let id = &wait_for_json(&cluster, "change list --kind renumber", |_| true)[0]["id"];
+        cluster.run("controller backup backup");
+        drop(agent);
+        restore_backup(&mut cluster);
+        let _agent = Agent::spawn(&cluster, "");
+        wait_for_agent(&cluster);
+        if option == "--staged" {
+            cluster.run(&format!("change advance {id} --all"));
+        }
+        let entries = wait_for_json(&cluster, &format!("change old-addresses {id}"), |entries| {
+            let mut entries = entries.as_array().unwrap().iter();
+            entries.all(|it| it["reason"] == "a restore may have lost its reports")
+        });
+        assert_eq!(entries[0]["source"], "truck", "the list claims that no old address is used");
+        let output = cluster
+            .build_command(&format!("change approve-retire {id} --max-ended 0"))
+            .output()
+            .unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains("exceeds the limit of 0"), "{message}");
+    }
+}

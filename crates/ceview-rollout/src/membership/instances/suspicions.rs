@@ -92,9 +92,16 @@ impl Members {
         }
     }
 
+    /// Records that the lost settings may have granted any machine a longer lease than the restored ones.
+    pub fn suspect_lost_settings(&mut self) {
+        self.recovery.has_unconfirmed_lost_nodes = true;
+        self.recovery.unconfirmed.extend(self.list_ids(Node::is_member).iter().map(|id| id.0));
+    }
+
     /// Records that every node that the last restore lost has stopped.
     pub fn end_lost_nodes(&mut self) {
         self.recovery.lost_lease_end = ClusterTime::default();
+        self.recovery.has_unconfirmed_lost_nodes = false;
     }
 }
 

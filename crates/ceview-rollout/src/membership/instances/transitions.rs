@@ -88,6 +88,10 @@ impl Members {
         self.advance_recovery(now);
     }
 
+    pub fn record_recovery_start(&mut self, now: ClusterTime) {
+        self.recovery.started_at = Some(now);
+    }
+
     /// Records that the lost history may have given any member the lease of a lost node, by a retag.
     pub fn await_lost_retags(&mut self) {
         let Recovery { retagged_lease_end, lost_lease_end, .. } = &mut self.recovery;
@@ -107,10 +111,13 @@ impl Members {
 
     /// Stops awaiting the nodes that have resynced, or whose leases have ended.
     pub fn advance_recovery(&mut self, now: ClusterTime) {
-        let Recovery { first_generation, awaited, .. } = &self.recovery;
+        let Recovery { first_generation, awaited, unconfirmed, .. } = &self.recovery;
         let awaited =
             iter_ids(awaited).filter(|&id| self.has_lagging_instance(id, *first_generation, now));
-        self.recovery.awaited = awaited.map(|node_id| node_id.0).collect();
+        let unconfirmed =
+            unconfirmed.iter().filter(|&index| self.nodes[NodeId(index)].acked < *first_generation);
+        (self.recovery.awaited, self.recovery.unconfirmed) =
+            (awaited.map(|node_id| node_id.0).collect(), unconfirmed.collect());
     }
 }
 

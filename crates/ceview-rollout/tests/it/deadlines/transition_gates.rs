@@ -333,9 +333,7 @@ fn event_numbers_increase_when_a_newer_source_is_restored_after_an_older_one() {
     assert!(fleet.mesh.last_event_sequence() > older.last_event_sequence() + 1000);
 }
 
-/// A known issue: the count of skipped IDs grows with the age of the source's newest change.
 #[test]
-#[should_panic(expected = "the second restore has lower change IDs")]
 fn change_ids_increase_when_a_newer_source_is_restored_after_an_older_one() {
     let [first_id, second_id] = [false, true].map(|is_newer| {
         let mut fleet = Fleet::new_site();
@@ -347,7 +345,8 @@ fn change_ids_increase_when_a_newer_source_is_restored_after_an_older_one() {
             rotate_keys(&mut fleet);
             fleet.run_for(10 * SECOND);
         }
-        fleet.mesh.skip_lost_change_ids(fleet.now_ms);
+        fleet.views.clear();
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
         rotate_keys(&mut fleet)
     });
     assert!(second_id > first_id, "the second restore has lower change IDs");

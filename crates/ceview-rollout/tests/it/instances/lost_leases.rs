@@ -13,7 +13,10 @@ fn remove_after_restore(fleet: &mut Fleet, remove_access: fn(&mut Fleet) -> Chan
 #[test]
 fn removal_after_a_restore_waits_for_the_lease_of_a_lost_tag() {
     let remedies: [fn(&mut Fleet); 2] = [
-        |fleet| fleet.run_for(2 * LEASE),
+        |fleet| {
+            fleet.run_for(2 * LEASE);
+            confirm_down_after_hold(fleet, Hold::LostLeases, &["scanner", "server"]);
+        },
         |fleet| ["scanner", "server"].iter().for_each(|name| confirm_down(fleet, name)),
     ];
     for (remove_access, remedy) in
@@ -33,14 +36,40 @@ fn removal_after_a_restore_waits_for_the_lease_of_a_lost_tag() {
 }
 
 #[test]
-#[should_panic(expected = "complete within a lease of the lost history")]
 fn removal_after_a_restore_waits_for_the_lease_of_a_lost_setting() {
+    let remedies: [fn(&mut Fleet); 2] =
+        [|fleet| confirm_down(fleet, "server"), |fleet| connect_server(fleet, 1, 0).unwrap()];
+    for (remove_access, remedy) in
+        REMOVALS.iter().flat_map(|it| remedies.map(|remedy| (it, remedy)))
+    {
+        let mut fleet = build_site();
+        let backup = fleet.mesh.clone();
+        fleet.edit_settings(|it| it.offline_deadline = 4 * LEASE);
+        ["scanner", "server"].iter().for_each(|name| fleet.bring_online(name));
+        fleet.mesh = backup;
+        let id = remove_after_restore(&mut fleet, *remove_access);
+        let is_complete = is_complete_after(&mut fleet, id, 3 * LEASE);
+        assert!(!is_complete, "complete within a lease of the lost history");
+        assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::LostLeases));
+        assert_eq!(fleet.mesh.list_awaiting_changes(fleet.get_id("server")), [id]);
+        confirm_down(&mut fleet, "scanner");
+        assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME));
+        remedy(&mut fleet);
+        assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+    }
+}
+
+#[test]
+fn a_removed_node_that_may_hold_a_lost_lease_is_kept_until_it_is_confirmed_down() {
     let mut fleet = build_site();
-    let backup = fleet.mesh.clone();
-    fleet.edit_settings(|it| it.offline_deadline = 4 * LEASE);
-    ["scanner", "server"].iter().for_each(|name| fleet.bring_online(name));
-    fleet.mesh = backup;
-    let id = remove_after_restore(&mut fleet, REMOVALS[0]);
-    let is_complete = is_complete_after(&mut fleet, id, 3 * LEASE);
-    assert!(!is_complete, "complete within a lease of the lost history");
+    restore(&mut fleet);
+    // The node with the highest ID is never deleted.
+    fleet.enroll("printer").unwrap();
+    let node_id = fleet.get_id("server");
+    let id = fleet.submit(Action::Remove("server".into()));
+    assert!(!is_complete_after(&mut fleet, id, 3 * LEASE));
+    let name = fleet.mesh.get_node(node_id).unwrap().get_unique_name();
+    confirm_down(&mut fleet, &name);
+    assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+    assert!(fleet.mesh.get_node(node_id).is_none());
 }

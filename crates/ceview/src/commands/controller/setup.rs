@@ -23,8 +23,8 @@ use crate::options::{GlobalOptions, get_default_config_path};
 use crate::output::{note, print_result};
 
 const DEFAULT_NODE_LISTEN: &str = "[::]:7100";
-/// An epoch is a Unix time in seconds. This one is in the year 5138.
-const MAX_EPOCH: u64 = 100_000_000_000;
+/// An epoch is a Unix time in seconds. This one is in the year 2255, and its event numbers fit in 53 bits.
+const MAX_EPOCH: u64 = 9_000_000_000;
 
 #[derive(clap::Args)]
 struct ControllerArguments {
