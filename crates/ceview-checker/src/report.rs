@@ -188,7 +188,7 @@ impl Report {
                 change.enforced_ms,
                 change.complete_ms,
             ] {
-                write!(formatter, "{:>11}", format_millis(time))?;
+                write!(formatter, " {:>10}", format_millis(time))?;
             }
             writeln!(formatter)?;
         }

@@ -268,3 +268,11 @@ fn staged_renumber_measures_each_switch_from_its_own_stage() {
     });
     fixture.assert_fails(Promise::P6, "the address of node=gateway is not final");
 }
+
+#[test]
+fn durations_of_minutes_stay_in_separate_columns() {
+    let mut report = Fixture::new().assert_passes();
+    report.changes[0].node_p99_ms = Some(118_006.5);
+    report.changes[0].node_max_ms = Some(118_560.3);
+    assert!(report.to_string().contains(" 2 118006.5 ms 118560.3 ms "), "{report}");
+}
