@@ -33,7 +33,18 @@
 **At a load average of 86,** `rotations-with-outages` on commit 5cc9a66 failed P3, P4 and P6. The one hub that was traced had been
 cut off, although it had no fault but the lack of CPU time. Its peers then retired their keys.
 
-**Wrong guess.** An idle share of 10-40% seemed to rule out a shortage of CPU time. That figure covers the whole machine, and was 27%
+**The early `enforced`.** `changes-with-controller-faults` ran twice with 10,000 nodes on commit a83c0e2, on 20 cores beside five builds.
+
+- With no priority over the builds, the checker reported changes as `enforced` up to 54 s early. In the 10 s after the majority returned,
+  only about 340 nodes reconnected. The others, unheard for over 30 s, then became `offline`, and the open changes became `enforced` in
+  the same second. That is the documented meaning. The checker counts a node as live unless the scenario gave it a fault, and it does not
+  know of a lack of CPU time. One node list that still said `live` 0.1 s later had been read before: two reads of single nodes that
+  ended earlier said `offline`. The run timed out with two requests unanswered, one of which the checker reports as saved twice.
+- With priority, P1 to P5 passed, no gateway was late, and the longest TCP gap was 0.9 s. One of 2,003 changes missed the checker's bound
+  for `complete` by at most 2.3 s. It was waiting for a node when every controller was killed. The bound of 12 s from their restart likely
+  leaves no room for an election, the 10 s after which that node is offline, and the 2 s in which others still arrive.
+
+**Wrong guesses.** `nice` seemed to give a run priority, but the kernel groups processes by session first. An idle share of 10-40% seemed to rule out a shortage of CPU time. That figure covers the whole machine, and was 27%
 while the run's own cores were saturated.
 
 **Failed attempt.** A restarted replica's relay may have no route through a gateway's NAT, so the other replicas were made to send its
