@@ -311,6 +311,27 @@ fn second_start_does_not_shorten_the_pause_of_a_flow() {
     }
 }
 
+/// A steady flow renews the log's time only once in `OriginLog::TOUCH_INTERVAL`.
+#[test]
+fn revoked_flow_of_a_crashed_run_outlasts_the_last_write_of_its_log() {
+    for (log_age, is_reply_expected) in [(seconds(230), false), (seconds(250), true)] {
+        let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+        let datagram = build_udp(get_client(), get_server(), b"request, and later a reply");
+        assert_passes(&mut network, 0, &datagram);
+        let (now, log) = (network.now, &mut network[0].data_plane.get_origins_mut().log);
+        assert!(log.has_datagram_flows);
+        let Some(OriginWrite::Replace(stored)) = log.take_write() else { panic!("no first write") };
+        BOTH.iter().for_each(|&index| network.restart_without_origins(index));
+        let origins = network[0].data_plane.get_origins_mut();
+        origins.load_log(&stored);
+        origins.log.set_stored_age(log_age, now, seconds(1_800_000_000));
+        network.set_rules(BOTH, &[build_rule(1, 0, UDP, None)]);
+        network.transfer(1, 0, &build_udp(get_server(), get_client(), b"request"));
+        let has_reply = network.transfer(0, 1, &datagram).contains(&datagram);
+        assert_eq!(has_reply, is_reply_expected, "log_age={log_age:?}");
+    }
+}
+
 #[test]
 fn ports_still_decide_after_a_second_start_that_follows_one_without_a_log() {
     for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
