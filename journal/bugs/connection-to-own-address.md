@@ -16,5 +16,6 @@ A model tester showed that this prolonged a collision: the underlay's sockets he
 underlay is now never held this way (`socket_holds_no_address_of_the_underlay`). That exception first covered whole on-link subnets, which
 brought the bug back on a host in 10.0.0.0/8, as another model tester showed.
 
-**Cost.** That scan lists all of the machine's connections between two packets, every 10 s and before an address is deleted. It was not timed on a hub.
+**Cost.** That scan lists all of the machine's connections between two packets, every 10 s and before an address is deleted.
+With 80,000 sockets, on a busy machine, it delayed an echo by 235 to 345 ms in one run, against at most 10 ms outside a renumber.
 A connected UDP socket holds its address until it is closed. An unconnected one, or one in a container, is not seen.

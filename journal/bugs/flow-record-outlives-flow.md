@@ -34,7 +34,7 @@ flow is now inherited only for 3 min from the file's last write, like any pause.
 
 That fix reopened a removed flow after a crash of both agents, as another model tester found: a steady flow writes nothing, so the stop looked long.
 A run that has had a UDP flow now renews the file's time each minute, and a crashed run counts as a minute longer.
-`steady_flow_renews_the_time_of_the_log` uses a new call, so it was not run without the fix. A forward step of the wall clock still lengthens a stop.
+`steady_flow_renews_the_time_of_the_log` and `revoked_flow_of_a_crashed_run_outlasts_the_last_write_of_its_log` fail without that. A forward step of the wall clock still lengthens a stop.
 
 A second start just after a long stop made that look short, because the first had rewritten the file. An inherited record now stores when
 its run ended, in 5 bytes on disk and 8 in memory. `second_start_does_not_shorten_the_pause_of_a_flow` failed without that.
