@@ -19,6 +19,10 @@ pub struct MembershipStamp {
     /// with other keys.
     #[serde(with = "crate::encoding::added")]
     pub newest_member: Option<(u64, u64)>,
+    /// Shows a controller that another one has published the other fields. Its key is that of the
+    /// certificate authority.
+    #[serde(with = "crate::encoding::added")]
+    pub mac: Option<u64>,
 }
 
 impl MembershipStamp {
@@ -40,7 +44,8 @@ impl fmt::Display for MembershipStamp {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let cluster_id = self.cluster_id.unwrap_or(0);
         write!(formatter, "{cluster_id:016x}-{}-{}", self.settled_count, self.max_controller_id)?;
-        self.newest_member.map_or(Ok(()), |(id, key)| write!(formatter, "-{id}-{key:016x}"))
+        self.newest_member.map_or(Ok(()), |(id, key)| write!(formatter, "-{id}-{key:016x}"))?;
+        self.mac.map_or(Ok(()), |mac| write!(formatter, "-{mac:016x}"))
     }
 }
 
@@ -48,7 +53,7 @@ impl FromStr for MembershipStamp {
     type Err = std::num::ParseIntError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parts = Vec::from_iter(text.splitn(5, '-'));
+        let parts = Vec::from_iter(text.splitn(6, '-'));
         let parse_part = |index, radix| {
             u64::from_str_radix(parts.get(index).copied().unwrap_or_default(), radix)
         };
@@ -58,6 +63,7 @@ impl FromStr for MembershipStamp {
             settled_count: parse_part(1, 10)?,
             max_controller_id: parse_part(2, 10)?,
             newest_member: (parts.len() > 3).then(parse_member).transpose()?,
+            mac: (parts.len() > 5).then(|| parse_part(5, 16)).transpose()?,
         })
     }
 }

@@ -109,6 +109,13 @@ impl CertificateAuthority {
         std::iter::once(&self.certificate).chain(&self.previous_roots).cloned().collect()
     }
 
+    /// Returns a message authentication code, which only a holder of this root's key can compute.
+    pub fn compute_mac(&self, message: &[u8]) -> u64 {
+        let key = blake3::derive_key("ceview authority MAC v1", &self.private_key_der);
+        let hash = blake3::keyed_hash(&key, message);
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
     pub fn get_name(&self) -> &str {
         &self.name
     }

@@ -42,6 +42,7 @@ impl Replica {
             self.compact_log(raft),
             self.reconcile_cluster_state(raft),
             self.detect_removal(),
+            self.detect_fork_from_clients(),
             self.renew_origin_file(),
             self.maintain_idle_connections(),
             self.upgrade_mesh(raft),

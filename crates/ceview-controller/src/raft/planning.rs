@@ -183,4 +183,5 @@ pub fn get_published_stamp(
 ) -> Option<MembershipStamp> {
     Some(cluster.get_membership_stamp())
         .filter(|it| it.max_controller_id > 1 && version >= FormatVersion::V5)
+        .map(|stamp| cluster.sign_stamp(stamp))
 }

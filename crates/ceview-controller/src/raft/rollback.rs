@@ -16,6 +16,7 @@ use ceview_model::MembershipStamp;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
+use tokio::time::sleep;
 
 use super::log_history::{LogHistory, LogSegment};
 use super::log_store::LogStore;
@@ -29,6 +30,7 @@ use super::types::{ControllerId, LogId};
 /// With more voters, old disks on all of them would be half of a cluster of up to six.
 const MAX_SMALL_VOTER_COUNT: usize = 2;
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
+const CLIENT_STAMP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a controller tells its peers about its membership. Release 0.3.0 sends the default.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -114,6 +116,8 @@ pub struct RollbackState {
     required_membership: SetOnce<MembershipStamp>,
     /// The report on whose membership the recovery relied, and its first `min_log`.
     recovery: SetOnce<(MembershipReport, Option<LogId>)>,
+    /// The last authentic stamp from a client that the log lacked.
+    client_stamp: Mutex<Option<MembershipStamp>>,
     pub verdict: SetOnce<RollbackVerdict>,
 }
 
@@ -124,6 +128,7 @@ impl RollbackState {
             first_reports: Mutex::default(),
             required_membership: SetOnce::new(),
             recovery: SetOnce::new(),
+            client_stamp: Mutex::default(),
             verdict: SetOnce::new(),
         }
     }
@@ -168,6 +173,10 @@ impl Replica {
         stamp: &MembershipStamp,
         needs_majority: bool,
     ) -> bool {
+        if self.lacks_membership(stamp) && self.machine.read_cluster().sign_stamp(*stamp) == *stamp
+        {
+            *self.rollback.client_stamp.lock() = Some(*stamp);
+        }
         let is_ahead = || stamp.is_ahead_of(&self.machine.read_cluster().get_membership_stamp());
         // A fork can have any number of voters, but unlike a lagging controller it never catches up.
         self.lacks_membership(stamp)
@@ -179,14 +188,37 @@ impl Replica {
     }
 
     /// Returns whether a client that knows at most `known` could belong to another history, whose
-    /// controllers take this one for a member.
+    /// controllers or other clients take this one for a member.
     pub(crate) async fn is_history_ambiguous(&self, known: Option<MembershipStamp>) -> bool {
         for stamp in self.list_missing_peer_stamps(known) {
             if self.must_refuse_client(&stamp, true).await {
                 return true;
             }
         }
-        false
+        self.find_missing_client_stamp().is_some()
+    }
+
+    fn find_missing_client_stamp(&self) -> Option<MembershipStamp> {
+        let stamp = *self.rollback.client_stamp.lock();
+        stamp.filter(|stamp| self.lacks_membership(stamp))
+    }
+
+    /// Stops this controller if a client has shown a committed membership that its majority lacks.
+    pub(super) async fn detect_fork_from_clients(&self) -> Result<()> {
+        loop {
+            sleep(CLIENT_STAMP_CHECK_INTERVAL).await;
+            if let Some(missing) = self.find_missing_client_stamp()
+                && self.ensure_linearizable().await.is_ok()
+                && self.lacks_membership(&missing)
+            {
+                self.stop_for_rollback(RollbackVerdict::DiscardState { missing, is_certain: true });
+            }
+        }
+    }
+
+    fn stop_for_rollback(&self, verdict: RollbackVerdict) {
+        self.rollback.verdict.set(verdict).ok();
+        self.stopping.cancel();
     }
 
     /// Lists the stamps of recent peers that the applied state lacks, unless `known` names its newest
@@ -238,8 +270,7 @@ impl Replica {
             self.rollback.required_membership.set(missing).ok();
         }
         if let Some(verdict) = self.find_rollback_verdict(missing, peer, report).await? {
-            self.rollback.verdict.set(verdict).ok();
-            self.stopping.cancel();
+            self.stop_for_rollback(verdict);
             bail!("controller {peer} has a membership that this disk predates");
         }
         Ok(is_recovering)
@@ -337,6 +368,7 @@ mod tests {
             settled_count,
             max_controller_id: 3,
             newest_member: None,
+            mac: None,
         };
         let build_report = |count| MembershipReport {
             upper_bound: Some(build_stamp(count)),

@@ -67,7 +67,14 @@ impl ClusterState {
             settled_count: max_id.0.saturating_sub(pending_count as u64),
             max_controller_id: max_id.0,
             newest_member: membership.nodes().map(|(id, member)| (id.0, member.join_key)).max(),
+            mac: None,
         }
+    }
+
+    /// Returns `stamp` with the MAC of its other fields.
+    pub fn sign_stamp(&self, stamp: MembershipStamp) -> MembershipStamp {
+        let message = MembershipStamp { mac: None, ..stamp }.to_string();
+        MembershipStamp { mac: Some(self.authority.compute_mac(message.as_bytes())), ..stamp }
     }
 
     /// Returns whether this state has issued the ID of the newest member of `stamp` to another

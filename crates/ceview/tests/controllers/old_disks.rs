@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use ceview_api::controllers::ControllerRole;
 use ceview_api::{Client, Config};
+use ceview_model::MembershipStamp;
 use rustix::process::Signal;
 
 use crate::administration::Agent;
@@ -191,6 +192,64 @@ fn an_isolated_image_refuses_an_old_operator_file_that_the_grown_cluster_has_ans
 
     cluster.assert_fails("policy get --config old.toml --timeout 2s", 1, "lacks membership=");
     cluster.runtime.block_on(client.with_timeout(SHORT_TIMEOUT).get_policy()).unwrap_err();
+}
+
+fn wait_for_stopped_fork(cluster: &Cluster) {
+    wait_until("controller 1 stops", || {
+        cluster.read_log(0).contains("before the cluster grew").then_some(())
+    });
+}
+
+#[test]
+fn an_isolated_image_answers_nobody_once_a_client_of_the_grown_cluster_has_reached_it() {
+    for is_node in [false, true] {
+        let (mut cluster, old_config) = grow_cluster(1, 3);
+        cluster.run("controller refresh-config");
+        let token = cluster.run("token create --tag tag:gateway");
+        stop_agent(start_live_agent(&cluster, "truck", &format!("--token {token}")));
+        cluster.kill(&[0, 1, 2]);
+        start_from_old_image(&mut cluster, 0);
+        wait_for_fork(&cluster, &old_config);
+        if is_node {
+            let _agent = spawn_agent(&cluster, "truck", "");
+            wait_for_stopped_fork(&cluster);
+        } else {
+            cluster.assert_fails("policy get --timeout 1s", 1, "lacks membership=");
+        }
+        assert_no_stale_read(&cluster, &old_config);
+        cluster.kill(&[0]);
+        cluster.spawn(0);
+        assert_no_stale_read(&cluster, &old_config);
+        (1..3).for_each(|machine| cluster.spawn(machine));
+        cluster.assert_policy(&[0, 1, 2], 1);
+    }
+}
+
+#[test]
+fn a_forged_stamp_stops_no_controller() {
+    let cluster = Cluster::start(2);
+    let mut stamp: MembershipStamp =
+        cluster.wait_until_healthy().membership.unwrap().parse().unwrap();
+    stamp.max_controller_id += 1;
+    for mac in [stamp.mac, None] {
+        let mut config = cluster.load_config();
+        config.membership = Some(MembershipStamp { mac, ..stamp }.to_string());
+        let client = Client::new(&config).unwrap().with_timeout(SHORT_TIMEOUT);
+        cluster.runtime.block_on(client.get_policy()).unwrap_err();
+    }
+    cluster.save_policy(&[0], 1);
+    cluster.assert_policy(&[0, 1], 1);
+}
+
+#[test]
+fn a_sole_voter_that_a_client_has_stopped_resumes_once_its_origin_file_is_deleted() {
+    let (mut cluster, old_config) = start_sole_fork(20_000);
+    cluster.assert_fails("policy get --timeout 1s", 1, "lacks membership=");
+    wait_for_stopped_fork(&cluster);
+    cluster.kill(&[0]);
+    std::fs::remove_file(cluster.get_data_directory(0).join("origin")).unwrap();
+    cluster.spawn(0);
+    wait_for_fork(&cluster, &old_config);
 }
 
 pub fn spawn_agent(cluster: &Cluster, name: &str, options: &str) -> Agent {
@@ -530,6 +589,27 @@ fn an_isolated_image_gives_no_stale_read_to_an_operator_file_from_before_the_gro
     assert!(policy.ok().is_none_or(|it| it.text == build_policy(1)), "a read lacks a saved change");
 }
 
+/// The same known issue, for a node that has been offline since before the growth.
+#[test]
+#[should_panic(expected = "a revoked node has a lease")]
+fn an_isolated_image_grants_no_lease_to_a_revoked_node() {
+    let mut cluster = Cluster::start(1);
+    let (token, old_config) =
+        (cluster.run("token create --tag tag:gateway"), cluster.load_config());
+    stop_agent(start_live_agent(&cluster, "truck", &format!("--token {token}")));
+    cluster.kill(&[0]);
+    copy_directory(&cluster.get_data_directory(0), &cluster.get_path("old-0"));
+    cluster.grow_to(3);
+    cluster.run("node revoke truck --wait complete");
+    cluster.kill(&[0, 1, 2]);
+    start_from_old_image(&mut cluster, 0);
+    wait_for_fork(&cluster, &old_config);
+    let (_agent, start) = (spawn_agent(&cluster, "truck", ""), Instant::now());
+    while start.elapsed() < 15 * SHORT_TIMEOUT {
+        assert!(!is_forwarding(&cluster, "truck"), "a revoked node has a lease");
+    }
+}
+
 /// Returns a fork of three voters that controller 2 of the `original_count` original ones has
 /// reached, and the configuration from before both growths.
 fn start_reached_fork(original_count: usize, stop_signal: Signal) -> (Cluster, Config) {
@@ -708,7 +788,9 @@ fn wait_for_compaction(cluster: &Cluster) {
 fn does_reached_fork_exit(cluster: &mut Cluster) -> bool {
     (1..3).for_each(|machine| cluster.spawn(machine));
     let directory = cluster.get_data_directory(0);
-    wait_until("controller 1 stops", || directory.join("discarded.backup").exists().then_some(()));
+    wait_until("controller 1 stops", || {
+        ["forked", "discarded.backup"].into_iter().find(|name| directory.join(name).exists())
+    });
     let is_forked = directory.join("forked").exists();
     if is_forked {
         assert_eq!(cluster.wait_for_exit(0), Some(1));
