@@ -10,4 +10,8 @@ and exited instead of rejoining. Restarted voters then waited for it.
 **Failed attempt.** The state machine remembered the last client request that it had applied. A compacted fork then
 [discarded the requests of an earlier process](fork-discards-saved-request.md) without exiting. That is worse, so the change was reverted.
 
-**Open.** `a_compacted_fork_without_a_request_rejoins` is expected to fail. Deleting `forked` lets the controller rejoin.
+**Fix.** The index of that request is now part of the snapshot, so it outlasts both a compaction and a restart.
+
+**Test.** `a_compacted_fork_without_a_request_rejoins`.
+
+**Cost.** See [the same fix](fork-discards-saved-request.md#second-fix).

@@ -20,5 +20,9 @@ an operator. A mark with its own fsync would double the latency of every write, 
 same file. With several voters the recovery of R20 repairs this, as for any old disk; a sole voter loses that write.
 `a_last_record_survives_the_loss_of_both_copies_and_its_mark` is expected to fail.
 
+**Failed attempt.** A last record whose header is present, and whose copies are both invalid, was an error. The expected failure then
+passed, and `a_torn_write_of_both_copies_is_no_error` failed: an ordinary power loss kept the log from opening. It saved no data, because
+both copies are gone. It did not detect every such loss either: damage that also zeroes the header leaves the file from before the write.
+
 The binary of 0.3.0 writes a tail of 262,144 bytes, and this release reads one that it left after SIGKILL.
 The mark caused `obsolete-tail-record-replayed.md`.

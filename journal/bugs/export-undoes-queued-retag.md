@@ -37,6 +37,7 @@ The digest also ends three cases in which a model tester revived another operato
 a removed tag that way, with a second file. The digest was also exported in a mixed cluster, whose old controllers refuse it.
 
 **Tests.** `an_old_export_does_not_*`, now on the command line, and `an_export_does_not_undo_what_another_inventory_*`.
+`the_previous_release_accepts_an_export_from_an_upgraded_controller` covers the mixed cluster.
 
 **Cost.** One column and two API fields. A second edit of one row needs a new export. A row without a digest, as before state
 version 5 or from the command line of 0.3.0, has only the earlier checks.

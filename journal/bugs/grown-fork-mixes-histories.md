@@ -39,15 +39,29 @@ original controller that a fork dials. A controller that lags behind a join need
 A controller now sends such a client no stamp while it lacks that of a recent peer:
 `a_request_without_a_majority_does_not_end_the_refusal_of_a_reached_fork`.
 
+**Fifth fix.** A model tester showed that a fork of three voters refused nobody if the original had two: the original's second voter
+found its ID reissued, exited, and dialed no more. Remembering its greeting for good would let an abandoned image lock clients out of the
+real cluster. So that voter now stays up without Raft, and greets the other side each second. When that side is gone, it restarts with
+its own state. The greetings of small sides count, and small sides act on them, which also ends the stale reads of a fork of two
+voters that an original of two has reached. The tests are `a_grown_fork_gives_no_stale_read_once_an_original_of_two_voters_reaches_it` and
+`a_fork_of_two_voters_gives_no_stale_read_once_an_original_of_two_reaches_it`.
+
+The first version left the real controller 2 without a leader, because the leader dialed whichever machine had last greeted it under that
+ID. A greeting with a contradicting stamp no longer changes an address. The cost: a forgotten controller that has joined an image keeps the
+controllers that it dials from serving clients without a stamp, until it is stopped.
+
 **What remains.** The fork serves its own clients: the operator file that grew it, and those that it has answered. Its new members,
 which the original never dials, serve anyone who knows no later membership. Neither side can stop: each is a valid continuation of one
 disk, and if the image was taken between two processes, exchanging the words "original" and "fork" changes no state. Any rule that stops
 the fork therefore lets an old image stop the real cluster, as in `fork-displaces-current-controllers.md`. It would also miss every
 answer from before the first contact. `a_grown_fork_gives_no_stale_read_to_its_own_client` is expected to fail.
 
-The tester also showed that a fork of three voters refuses nobody if the original has two. The original's second voter reports the same as a
-controller that has joined an old image, so it exits and dials no more. Refusing clients for good after such a report would let that image lock
-them out of the real cluster. `a_grown_fork_gives_no_stale_read_once_an_original_of_two_voters_reaches_it` is expected to fail.
+**Failed attempt.** A dialed controller refused its own clients too. The fork's client then read from the two members that the original
+never dials, and `the_original_cluster_answers_while_a_voter_of_a_grown_fork_dials_it` failed. That test has the same inputs with the
+sides exchanged, so no rule passes both. Telling the other members would not end the stale reads either: cut off from the dialed one,
+they have the inputs of a real cluster with one voter down, which must answer.
+
+Closing the sessions of connected nodes at the first contact gains nothing. They have the fork's list of controllers, and would move to those members.
 
 Both checks need a history that reaches back far enough, about 500 elections: the one between controllers to the fork's last
 command, and the one of a client to the join of a member that has been removed since. Any bound on a snapshot's size has such a limit.

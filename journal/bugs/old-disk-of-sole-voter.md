@@ -32,7 +32,18 @@ names a later membership, the client sends it from then on, and the command line
 operator file instead would drop its comments, and race with `refresh-config`. The test is
 `an_isolated_image_refuses_an_old_operator_file_that_the_grown_cluster_has_answered`. It costs one file, written once for each membership.
 
+**Third fix.** The argument was still too wide: an image refused a client of the grown cluster, forgot that, and went on serving old
+clients and the nodes that were connected to it. A plain stamp cannot stop it, because any node could then stop a real cluster of one.
+A published stamp now has a MAC under the authority's key. An image that is shown an authentic one refuses every client at once, and stops
+if a linearizable read does not bring that membership. The tests are
+`an_isolated_image_answers_nobody_once_a_client_of_the_grown_cluster_has_reached_it` and `a_forged_stamp_stops_no_controller`.
+
+That costs up to 12 bytes in each `Hello`. A client of a grown clone now stops a real cluster of one or two, as a greeting from that clone
+already did, until the operator deletes `origin`. An image cannot verify a stamp from after a later `rotate-ca`, and then refuses only that
+client. Keeping the earlier keys for this would defeat the rotation.
+
 **What is impossible.** Take one run in which a cluster of one restarts, and one in which its image starts after a growth. The
-disk is the same, no later controller reaches it, and the client has stored nothing from the grown cluster. Every input is then
+disk is the same, no later controller or client reaches it, and the client has stored nothing from the grown cluster. Every input is then
 equal, and the first run must answer. Such a client is one that the grown cluster has never answered, the command line of 0.3.0, one
-whose directory is read-only, or an HTTP client that does not return the header.
+whose directory is read-only, or an HTTP client that does not return the header. A node that has been offline since before the growth,
+or that runs 0.3.0, is one too: `an_isolated_image_grants_no_lease_to_a_revoked_node` is expected to fail.

@@ -24,4 +24,4 @@ Once Raft has stopped, the controller now compares its log with the peer's histo
 and restarts with the peer's state. Repeating the recovery instead was rejected: it would restart as the only voter, and could lead.
 
 The test is `a_voter_whose_recovery_relied_on_removed_controllers_does_not_exit_as_a_fork`. The cost is one restart and one snapshot.
-If the peer does not answer at that moment, the controller still exits.
+The comparison now [waits for a peer's state](fork-discards-saved-request.md#second-fix).

@@ -78,7 +78,8 @@ impl Mesh {
             }
             Action::SetCluster(cluster) => {
                 let message = if cluster.controllers == self.cluster.controllers
-                    && cluster.membership == self.cluster.membership
+                    // A new authority also changes the MAC of the membership.
+&& (cluster.membership == self.cluster.membership || cluster.trust_anchors != self.cluster.trust_anchors)
                 {
                     let anchors = format_quantity(cluster.trust_anchors.len(), "trust anchor");
                     format!("announce {anchors} to the nodes")

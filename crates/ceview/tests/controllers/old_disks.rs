@@ -226,6 +226,15 @@ fn an_isolated_image_answers_nobody_once_a_client_of_the_grown_cluster_has_reach
 }
 
 #[test]
+fn a_new_authority_signs_the_stamp_again_without_a_change_of_the_controllers() {
+    let cluster = Cluster::start(2);
+    let previous = cluster.wait_until_healthy().membership;
+    cluster.run("controller rotate-ca");
+    assert_ne!(cluster.wait_until_healthy().membership, previous);
+    assert!(cluster.run("events").contains("announce 2 trust anchors"));
+}
+
+#[test]
 fn a_forged_stamp_stops_no_controller() {
     let cluster = Cluster::start(2);
     let mut stamp: MembershipStamp =
