@@ -44,7 +44,7 @@ pub enum GreetingResponse {
     Accepted,
     Refused(String),
     /// Answers a greeting that has a report.
-    AcceptedWithReport(MembershipReport),
+    AcceptedWithReport(Box<MembershipReport>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

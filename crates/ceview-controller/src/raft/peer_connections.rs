@@ -287,7 +287,7 @@ impl PeerConnections {
         let result = self.check_greeting(&greeting);
         let response = match &result {
             Ok(()) if greeting.report.committed.cluster_id.is_none() => GreetingResponse::Accepted,
-            Ok(()) => GreetingResponse::AcceptedWithReport(self.report_membership()),
+            Ok(()) => GreetingResponse::AcceptedWithReport(self.report_membership().into()),
             Err(error) => GreetingResponse::Refused(error.to_string()),
         };
         stream.send(&response).await?;
