@@ -138,6 +138,16 @@ impl Keys {
         self.iter().any(|valid| valid == key)
     }
 
+    /// Lists those of a node's `held_keys`, oldest first, that lie between its own switched keys. A
+    /// takeover has replaced them, and a peer can need one for as long as the old key stays (R28).
+    pub fn list_intermediate(
+        &self,
+        held_keys: impl Iterator<Item = WireguardKey>,
+    ) -> Vec<WireguardKey> {
+        let Self::Switched { old, new } = *self else { return Vec::new() };
+        held_keys.take_while(|&key| key != new).skip_while(|&key| key != old).skip(1).collect()
+    }
+
     /// Returns the step of a rotation that leads to these keys.
     pub fn to_step(&self) -> KeyStep {
         match *self {

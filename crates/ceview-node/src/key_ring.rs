@@ -146,7 +146,9 @@ impl KeyRing {
                 view.is_some_and(|view| view.local.keys.contains(pair.wireguard_key))
                     || committed_keys.contains(&pair.identity_key)
             };
-            let oldest = self.pairs.iter().find(|pair| !is_named(pair));
+            let intermediate = view.map(|it| self.list_intermediate_keys(it)).unwrap_or_default();
+            let unnamed = self.pairs.iter().filter(|pair| !is_named(pair));
+            let oldest = unnamed.min_by_key(|pair| intermediate.contains(&pair.wireguard_key));
             let evicted_key = oldest.map(|pair| pair.wireguard_key);
             self.retain_pairs(|pair| Some(pair.wireguard_key) != evicted_key);
         }
@@ -166,11 +168,17 @@ impl KeyRing {
     /// committed, and the view comes from a replica that is behind.
     pub fn prune_pairs(&mut self, view: &NodeView) -> bool {
         let head = KeyRequest { epoch: view.head.epoch, generation: view.head.generation };
+        let intermediate = self.list_intermediate_keys(view);
         self.retain_pairs(|pair| {
             view.local.keys.contains(pair.wireguard_key)
+                || intermediate.contains(&pair.wireguard_key)
                 || KeyRequest::from_view(view) == Some(pair.get_request())
                 || pair.get_request() > head
         })
+    }
+
+    fn list_intermediate_keys(&self, view: &NodeView) -> Vec<WireguardKey> {
+        view.local.keys.list_intermediate(self.pairs.iter().map(|pair| pair.wireguard_key))
     }
 
     fn retain_pairs(&mut self, is_retained: impl Fn(&KeyPair) -> bool) -> bool {

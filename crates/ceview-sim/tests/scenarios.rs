@@ -513,3 +513,32 @@ fn new_metered_node_leaves_a_controller_that_is_lost_before_the_first_lease() ->
     }
     Ok(())
 }
+
+#[test]
+fn takeovers_during_a_rotation_get_fresh_keys_and_keep_those_of_offline_peers() -> Result<()> {
+    for (source, destination) in [(SERVER, GATEWAY), (GATEWAY, SERVER)] {
+        let mut simulation = start_mesh()?;
+        simulation.flows.truncate(1);
+        simulation.flows.push(Flow::new(source, destination, 1));
+        let until_ms = simulation.now_ms() + 140_000;
+        simulation.machines[SCANNER].block_control(until_ms);
+        submit(&mut simulation, Operation::Rotate(Some(SERVER)), None)?;
+        simulation.run_for(10 * SECOND)?;
+        let get_keys = |it: &Simulation| it.machines[SERVER].get_view().unwrap().local.keys;
+        // In the second takeover, the gateway has only the key of the first.
+        for index in 0..2 {
+            let previous_key = get_keys(&simulation).active();
+            simulation.clone_machine(SERVER, 40_000);
+            simulation.crash_machine(SERVER, 40_000);
+            simulation.run_for(MINUTE)?;
+            assert_ne!(get_keys(&simulation).active(), previous_key, "index={index}");
+            let min_ms = Some(simulation.now_ms() - 1000);
+            assert!(simulation.flows.iter().all(|flow| flow.last_delivered_ms > min_ms));
+            simulation.machines[GATEWAY].block_control(until_ms);
+        }
+        simulation.converge(2 * MINUTE)?;
+        simulation.run_for(5 * SECOND)?;
+        assert_eq!(simulation.machines[SERVER].disk.header.keys.len(), 1);
+    }
+    Ok(())
+}

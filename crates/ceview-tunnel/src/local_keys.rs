@@ -1,6 +1,6 @@
 //! The private keys on which a node listens, and the replay protection of their handshakes.
 
-use ceview_model::WireguardKey;
+use ceview_model::{Keys, WireguardKey};
 use ceview_wireguard::{PrivateKey, Timestamp};
 
 use crate::HashMap;
@@ -18,6 +18,7 @@ struct LocalKey {
     timestamps: HashMap<WireguardKey, Timestamp>,
 }
 
+/// Oldest first.
 #[derive(Default)]
 pub(crate) struct LocalKeys(Vec<LocalKey>);
 
@@ -43,6 +44,11 @@ impl LocalKeys {
 
     pub fn contains(&self, public_key: WireguardKey) -> bool {
         self.get_private_key(public_key).is_some()
+    }
+
+    /// See [`Keys::list_intermediate`].
+    pub fn list_intermediate(&self, local: &Keys) -> Vec<WireguardKey> {
+        local.list_intermediate(self.0.iter().map(|key| key.private_key.public_key()))
     }
 
     /// Records the `timestamp` of an initiation. Returns false for a replay. Before the table grows,

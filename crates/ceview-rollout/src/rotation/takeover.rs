@@ -2,6 +2,7 @@
 //!
 //! Peers and relays know a node by its WireGuard key, and would follow whichever machine spoke last.
 
+use ceview_model::control::Hello;
 use ceview_model::{Generation, IdentityKey, NodeId};
 
 use super::resync::iter_unaware_peers;
@@ -13,6 +14,8 @@ use crate::node_map::iter_ids;
 
 /// A machine without hardware identifiers takes its node over after each crash.
 const MAX_DISPLACED_KEY_COUNT: usize = 16;
+/// Leaves room in a node's key ring, and in its `Hello`, for one more offer.
+const MAX_LISTENING_KEY_COUNT: usize = Hello::MAX_PROOF_COUNT;
 
 impl Rotations {
     /// Returns the node of a displaced instance with `held_keys`. That instance can take the node
@@ -23,8 +26,8 @@ impl Rotations {
     }
 
     /// Gives `node_id` the `offered` keys, and returns whether it did. The node keeps listening on
-    /// its previous key until its peers have the new one. It listens on two keys at most, so this
-    /// fails while its peers use two.
+    /// the oldest key that a peer may use, and on each later one, until its peers have the new one.
+    /// This fails if those exceed [`MAX_LISTENING_KEY_COUNT`].
     pub fn draft_takeover(
         &mut self,
         draft: &mut Draft,
@@ -49,11 +52,17 @@ impl Rotations {
         };
         let [older, newer] =
             used_keys.map(|it| it.filter(|keys| held_keys.contains(&keys.identity)));
-        if older.and(newer).is_some() || !self.keys.are_unused(&offered) {
+        if older.and(newer).is_some() && held_keys.len() > MAX_LISTENING_KEY_COUNT
+            || !self.keys.are_unused(&offered)
+        {
             return false;
         }
         let rotation = phase.get_rotation();
-        let displaced = self.list_displaced_keys(node_id, held_keys);
+        let displaced = match rotation {
+            // The rotation ends the access of every key from before it.
+            Some(_) => Vec::from_iter(phase.get_new_keys().map(|keys| keys.identity)),
+            None => self.list_displaced_keys(node_id, held_keys),
+        };
         let phase = older.or(newer).map_or(KeyPhase::Stable, |old_keys| KeyPhase::Resynced {
             old_keys,
             generation: common.generations.get_next_generation(),
@@ -63,9 +72,11 @@ impl Rotations {
                 .collect(),
         });
         self.set_keys(node_id, NodeKeys { phase, ..NodeKeys::new(offered, common.now()) });
-        match rotation {
-            Some(id) => self.get_rotation_mut(id).retired_count += 1,
-            None => _ = self.displaced_keys.insert(node_id, displaced),
+        if let Some(id) = rotation {
+            self.get_rotation_mut(id).retired_count += 1;
+        }
+        if !displaced.is_empty() {
+            self.displaced_keys.insert(node_id, displaced);
         }
         self.draft_record_keys(draft, node_id, common);
         true

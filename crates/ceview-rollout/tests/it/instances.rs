@@ -729,9 +729,7 @@ fn owed_rotation_is_not_enforced_before_its_node_can_come_online() {
     }
 }
 
-/// A known issue: see `journal/bugs/takeover-shares-key.md`.
 #[test]
-#[should_panic(expected = "the copy has the key of the original")]
 fn copy_that_takes_over_during_a_rotation_gets_its_own_key() {
     let mut fleet = build_site();
     let original_key = take_over_during_rotation(&mut fleet);

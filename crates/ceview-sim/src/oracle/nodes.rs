@@ -270,7 +270,9 @@ fn check_keys(
         |node: &RunningNode, key| node.client.keys().iter().any(|pair| pair.wireguard_key == key);
     let own = &initiator.view.local;
     let candidate_count = if matches!(own.keys, Keys::Switched { .. }) { 2 } else { 1 };
-    let mut candidates = own.keys.iter().take(candidate_count);
+    let held_keys = initiator.client.keys().iter().map(|pair| pair.wireguard_key);
+    let mut candidates =
+        own.keys.iter().take(candidate_count).chain(own.keys.list_intermediate(held_keys));
     let names = (&own.identity.name, &remote.identity.name);
     ensure!(
         holds(responder, remote.keys.active())

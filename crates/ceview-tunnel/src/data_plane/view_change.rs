@@ -125,9 +125,12 @@ impl DataPlane {
     }
 
     fn update_local_indexes(&mut self, previous: &NodeRecord, current: &NodeRecord) {
-        self.shared
-            .local_keys
-            .retain(|key| current.keys.contains(key) || !previous.keys.contains(key));
+        let intermediate = self.shared.local_keys.list_intermediate(&current.keys);
+        self.shared.local_keys.retain(|key| {
+            current.keys.contains(key)
+                || intermediate.contains(&key)
+                || !previous.keys.contains(key)
+        });
         if current.addresses.iter().any(|address| !previous.addresses.contains(address)) {
             self.directory.forget_retired();
         }

@@ -6,8 +6,8 @@ use crate::local_keys::{LocalKeys, StaticKeys};
 
 pub(super) struct KeyChoice {
     pub preferred: StaticKeys,
-    /// The pair with the older local key, which is the only one that a straggler knows.
-    pub fallback: Option<StaticKeys>,
+    /// The pairs with an older local key, which can be the only one that a straggler knows.
+    pub fallbacks: Vec<StaticKeys>,
 }
 
 impl KeyChoice {
@@ -24,9 +24,10 @@ impl KeyChoice {
         let oldest = get_replaced_key(local).unwrap_or(local.active());
         let mut pairs = std::iter::once(newest)
             .chain((oldest != newest).then_some(oldest))
+            .chain(local_keys.list_intermediate(local))
             .filter(|&key| local_keys.contains(key))
             .map(|local| StaticKeys { local, remote });
-        Some(Self { preferred: pairs.next()?, fallback: pairs.next() })
+        Some(Self { preferred: pairs.next()?, fallbacks: pairs.collect() })
     }
 }
 

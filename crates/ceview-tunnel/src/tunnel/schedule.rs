@@ -282,12 +282,13 @@ impl Tunnel {
 
     fn find_outdated_session(&self, context: &TunnelContext<'_, '_>) -> Option<&Session> {
         let local_keys = &context.node.view.local.keys;
-        let local = get_replaced_key(local_keys)
-            .filter(|_| context.shared.local_keys.contains(local_keys.active()));
+        let is_switched = get_replaced_key(local_keys).is_some()
+            && context.shared.local_keys.contains(local_keys.active());
         let remote = get_replaced_key(&context.peer.record.keys);
         self.sessions.iter().find(|session| {
             session.is_confirmed()
-                && (Some(session.keys.local) == local || Some(session.keys.remote) == remote)
+                && (is_switched && session.keys.local != local_keys.active()
+                    || Some(session.keys.remote) == remote)
         })
     }
 
@@ -343,7 +344,7 @@ impl Tunnel {
         let current =
             self.find_sending_index(context.node.now).map(|index| self.sessions[index].keys);
         let (local, remote) = (&context.node.view.local.keys, &context.peer.record.keys);
-        let Some(KeyChoice { preferred, fallback }) =
+        let Some(KeyChoice { preferred, fallbacks }) =
             KeyChoice::new(&context.shared.local_keys, local, remote, current)
         else {
             return SmallVec::new();
@@ -360,7 +361,7 @@ impl Tunnel {
             _ => round >= 1,
         };
         let mut key_pairs = smallvec![preferred];
-        key_pairs.extend(fallback.filter(is_fallback_due));
+        key_pairs.extend(fallbacks.into_iter().filter(is_fallback_due));
         key_pairs
     }
 }
