@@ -12,9 +12,23 @@ changes denied still connected.
 **Test.** `revoking_the_awaited_peer_does_not_complete_a_revocation`, which had required the early completion.
 
 **Cost.** Such a pair holds a removal of its flows, and the queue behind that, as two offline peers do: until a lease ends or one is
-confirmed down. A revoked node acknowledges nothing, so this includes two online peers that are revoked within one round trip.
+confirmed down.
 
-A second model tester showed that with `node revoke a b` and a pause of 0.3 s. The fix stays: the queue says what it waits for, while the
-old bug reported a removal as `complete` that was not. If the pair held only `complete`, its flow could outlast a third rule set (P2).
-Releasing online peers needs a last acknowledgement from a revoked node, which was not built. The expected failure is
-`two_revoked_peers_do_not_hold_the_queue`.
+## Two online peers held the queue
+
+**Found by** a second model tester, with `node revoke a b` and a pause of 0.3 s.
+
+**Cause.** A revoked node acknowledged nothing, so two that had stopped looked like two that were isolated.
+
+**Fix.** From state version 5, a controller sends a leased, revoked node `ResyncRequired` before the rejection. The node discards its lease, also on disk, and
+answers. The answer ends the waits for that node's acceptance of another revoked node. It closes a pair only once both ends have given it,
+because a revoked node can lie, and the guarantees assume only one unmodified end. Another instance is not asked, and another lock leaves a suspected
+instance (R33). An agent of 0.3.0 gets the reason `CutOff`, unless it may have stored its lease.
+
+**Rejected.** If the pair held only `complete`, its flow could outlast a third rule set (P2). Treating the answer as a released lease would let a hostile node
+complete a removal that its offline peer has not applied. A flag in `Hello` can be older than a lease.
+
+**Tests.** `two_revoked_peers_do_not_hold_the_queue`, `copy_of_a_revoked_node_confirms_no_stop_for_the_original`, and
+`two_peers_that_are_revoked_together_hold_no_change` on real processes.
+
+**Cost.** One commit for each revoked node that connects. An agent of 0.3.0 reads `cut_off` during it.

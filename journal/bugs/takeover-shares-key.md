@@ -7,8 +7,8 @@
 **Cause.** Both machines had one WireGuard key, and the peer followed whichever spoke last.
 
 **Fix.** From state version 5, an instance that replaces a leased one resyncs with fresh keys, and keeps the old key for
-offline peers. The displaced identity key can still take the node back until the next rotation. If peers use two keys
-already, an automatic rotation follows instead. A rotation does not wait for the sessions of an earlier instance once the
+offline peers. The displaced identity key can still take the node back until the next rotation.
+A rotation does not wait for the sessions of an earlier instance once the
 owner has confirmed.
 
 **Tests.** `copy_that_takes_over_gets_its_own_key_and_keeps_the_old_one_for_offline_peers`,
@@ -34,10 +34,22 @@ That was not tried. A copy that cannot write its disk cannot keep a new key at a
 
 ## During a rotation
 
-**Open.** A model tester took a node over while its rotation waited for an offline peer. Both machines then have the switched key, and
-online peers follow whichever spoke last, until that rotation ends and the owed one runs.
+**Symptom.** A model tester took a node over while its rotation waited for an offline peer. Both machines then had the switched key, and
+online peers followed whichever spoke last, until that rotation ended and an owed one ran.
 
-**Attempt.** A node listens on two keys, and needs three here. Replacing the switched key whenever only live peers have it passed
+**Cause.** A node listened on two keys, and needs three here.
+
+**Failed attempt.** Replacing the switched key whenever only live peers have it passed
 10,000 seeds, but retires a key before those peers confirm, against P4. A peer that had just lost its controller would lose the node
-after a plain crash. It was undone. A fix needs a third key in the view and the data plane. The expected failure is
-`copy_that_takes_over_during_a_rotation_gets_its_own_key`.
+after a plain crash. It was undone.
+
+**Fix.** The node's own view names the oldest key that a peer may use, and the newest. The node also keeps each key that it generated between those,
+answers on it and falls back to it, so no format changes. The takeover ends the node's part in the rotation, which names it while a peer has the old key.
+The original can take the node back with the switched key, and not with the one from before the rotation.
+
+**Tests.** `copy_that_takes_over_during_a_rotation_gets_its_own_key` failed without the fix, and
+`takeovers_during_a_rotation_get_fresh_keys_and_keep_those_of_offline_peers` without the fallback.
+
+**Still open.** A node listens on four keys at most. A further takeover during one peer's absence shares the fourth, and an automatic rotation follows.
+Each takeover can leave another offline peer with another key, which P4 protects, so no bounded number of keys suffices. Without a bound, a crash loop
+would grow each `Hello` and each round of handshakes. The expected failure is `copy_that_listens_on_four_keys_gets_its_own_key`.

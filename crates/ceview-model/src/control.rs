@@ -340,6 +340,10 @@ pub enum ResyncReason {
     NewEpoch,
     #[display("the node last ran from another data directory or machine")]
     NewInstance,
+    /// The answer confirms that the node has no lease, not even on disk, and `Reject` follows (R8).
+    /// It needs [`crate::Capability::StopConfirmations`].
+    #[display("the node was revoked")]
+    Revoked,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]

@@ -30,6 +30,8 @@ pub enum Capability {
     OptionalKeys = 29,
     /// Since 0.4.0: applies `Operation::RemoveIdlePeer`.
     IdleDrops = 33,
+    /// Since 0.4.0: reads `ResyncReason::Revoked`.
+    StopConfirmations = 41,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -50,6 +52,7 @@ impl Capabilities {
         .with(Capability::LostEnrollments)
         .with(Capability::KeySteps)
         .with(Capability::IdleDrops)
+        .with(Capability::StopConfirmations)
         .with(Capability::RelayVersion2)
         .with(Capability::OptionalKeys);
 

@@ -146,6 +146,9 @@ pub struct Resync {
     /// A key that the state has for the node, and the held keys that are proven to succeed it.
     #[serde(with = "ceview_model::encoding::added")]
     pub succession: Option<(IdentityKey, PublicKeys)>,
+    /// Set for a revoked node, which has no session to report its lock.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub lock_id: LockId,
 }
 
 /// A node's two public keys, which are generated and retired together.

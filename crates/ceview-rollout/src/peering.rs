@@ -144,7 +144,7 @@ impl Peerings {
         now: ClusterTime,
     ) -> bool {
         self.dropped.get(&sort_pair(first, second)).is_some_and(|&generation| {
-            let is_lagging = |end| members.has_lagging_instance(end, generation, now);
+            let is_lagging = |ends: &[NodeId]| members.are_all_lagging(ends, generation, now);
             !is_dropped_peering_used([first, second], members, is_lagging)
         })
     }
@@ -211,7 +211,7 @@ impl Peerings {
     ) -> Vec<(NodeId, NodeId)> {
         let is_unused = |pair: &(NodeId, NodeId)| {
             let (ends, generation) = ([pair.0, pair.1], self.dropped[pair]);
-            let is_lagging = |end| members.may_enforce_older(end, generation, now);
+            let is_lagging = |ends: &[NodeId]| members.may_all_enforce_older(ends, generation, now);
             let is_counted = ends.iter().any(|&end| members[end].is_member())
                 || !Gate::RevokedEnds.is_open(version.precedes_version_5());
             let is_used = is_counted && is_dropped_peering_used(ends, members, is_lagging)
@@ -286,8 +286,7 @@ impl Peerings {
 fn is_dropped_peering_used(
     ends: [NodeId; 2],
     members: &Members,
-    is_lagging: impl Fn(NodeId) -> bool,
+    is_lagging: impl Fn(&[NodeId]) -> bool,
 ) -> bool {
-    ends.iter().any(|&end| members[end].is_member() && is_lagging(end))
-        || ends.into_iter().all(is_lagging)
+    ends.iter().any(|&end| members[end].is_member() && is_lagging(&[end])) || is_lagging(&ends)
 }

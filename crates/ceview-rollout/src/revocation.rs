@@ -41,7 +41,7 @@ impl Revocations {
     }
 
     /// Keeps the revocations open that wait for `peer`, which is about to be revoked too. That does
-    /// not stop it from accepting their nodes: only the end of its lease is known to.
+    /// not stop it from accepting their nodes until it has confirmed its stop, or lost its lease.
     pub fn keep_awaiting_peer(&mut self, peer: NodeId, common: &Common) {
         for (&id, &(revoked, _)) in &self.open {
             if may_accept_revoked(peer, revoked, common) {
@@ -63,7 +63,7 @@ impl Revocations {
         self.revoked_peers.retain(|&(id, peer)| match common.version.precedes_version_5() {
             true => common.members.is_leased(peer, common.now()),
             // The peer may have been awaited only for an earlier instance.
-            false => common.members.may_enforce_older(peer, self.open[&id].1, common.now()),
+            false => common.members.may_all_enforce_older(&[peer], self.open[&id].1, common.now()),
         });
     }
 

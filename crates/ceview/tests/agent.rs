@@ -80,6 +80,19 @@ fn connection_outlives_a_rule_change_a_rotation_and_a_renumber() {
 }
 
 #[test]
+fn two_peers_that_are_revoked_together_hold_no_change() {
+    let pair = Pair::start(&[]);
+    pair.connect().unwrap();
+    let agents = [&pair.client, &pair.server];
+    agents.iter().for_each(|agent| support::send_signal(agent.get_pid(), Signal::STOP));
+    pair.cluster.run_ok(&["node", "revoke", "client", "server", "--wait", "saved"]);
+    agents.iter().for_each(|agent| support::send_signal(agent.get_pid(), Signal::CONT));
+    pair.cluster.apply_policy("{}", "complete");
+    pair.cluster.apply_policy(ALLOW_ECHO, "complete");
+    assert_eq!(agents.map(|agent| agent.get_status()["stop_reason"].take()), ["revoked"; 2]);
+}
+
+#[test]
 fn restarted_node_keeps_its_identity_and_waits_for_a_lease() {
     let mut pair = Pair::start(&[]);
     let before = pair.server.get_status();

@@ -144,6 +144,7 @@ impl ControlClient {
                     // A node that resumed offline now knows that its rules are obsolete.
                     ResyncReason::OldDisk => self.discard_lease(StopReason::NoLease),
                     ResyncReason::NewInstance => self.discard_lease(StopReason::NoLease),
+                    ResyncReason::Revoked => self.discard_lease(StopReason::Revoked),
                     ResyncReason::NewEpoch => {}
                 }
                 let key_request = key_request.map(|generation| KeyRequest { epoch, generation });

@@ -9,7 +9,7 @@ use ceview_model::{Endpoints, IdentityKey, KeyChain, Release};
 use super::{Ack, ControlClient, Phase, Sent};
 use crate::key_ring::{KeyRequest, KeyRing};
 use crate::outbox::MAX_IDS_PER_MESSAGE;
-use crate::{KeyPair, Millis};
+use crate::{KeyPair, Millis, StopReason};
 
 impl ControlClient {
     /// Returns the pair whose identity key authenticates the next connection, or `None` while the
@@ -87,6 +87,10 @@ impl ControlClient {
     ) -> Option<NodeMessage> {
         match &mut self.phase {
             &mut Phase::PreparingResync { key_request, are_keys_optional, .. } => {
+                let is_revoked = self.lease.get_lease(now) == Err(StopReason::Revoked);
+                if is_revoked && self.persistence.may_hold_lease {
+                    return None;
+                }
                 let omits_keys = are_keys_optional && self.persistence.error.is_some();
                 let offer = match key_request.filter(|_| !omits_keys) {
                     Some(request) => Some(build_offer(&self.key_ring, request, prove)?),

@@ -26,6 +26,9 @@ pub(crate) struct Instances {
     /// Until then, the node's disk can hold a lease for an offline start.
     #[serde(with = "ceview_model::encoding::added")]
     stored_lease_end: ClusterTime,
+    /// The node is revoked, and `current` says that it has discarded its lease.
+    #[serde(with = "ceview_model::encoding::added")]
+    has_stopped: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -41,6 +44,10 @@ impl Instances {
 
     pub fn lock_id(&self) -> LockId {
         self.lock_id
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        self.has_stopped
     }
 
     pub fn may_start_offline(&self, now: ClusterTime) -> bool {

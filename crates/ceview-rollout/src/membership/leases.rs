@@ -5,7 +5,7 @@ use std::time::Duration;
 use ceview_model::control::{LeaseGrant, LeaseTerms};
 use ceview_model::{Generation, Head, NodeId};
 
-use super::Members;
+use super::{Members, Node};
 use crate::node_map::iter_ids;
 use crate::{ClusterTime, Gate, Notice, Observer, Settings};
 
@@ -129,8 +129,45 @@ impl Members {
         now: ClusterTime,
     ) -> bool {
         self.get(node_id).is_some_and(|node| {
-            (node.acked < generation && !node.lease.is_released && now < self.get_lease_end(node))
+            (node.acked < generation && self.may_hold_lease(node, now))
                 || node.instances.get_replaced_lease_end(generation, now).is_some()
         })
+    }
+
+    /// Returns whether the current instance of `node` may have a lease, also one of a lost history.
+    pub fn may_hold_lease(&self, node: &Node, now: ClusterTime) -> bool {
+        !node.lease.is_released && now < self.get_lease_end(node)
+    }
+
+    /// Returns whether all of `ends` may be forwarding under a generation before `generation`.
+    pub fn may_all_enforce_older(
+        &self,
+        ends: &[NodeId],
+        generation: Generation,
+        now: ClusterTime,
+    ) -> bool {
+        let has_earlier_instance =
+            |&end: &NodeId| self[end].instances.get_earlier_lease_end(generation, now).is_some();
+        ends.iter().all(|&end| self.may_enforce_older(end, generation, now))
+            && (!self.have_all_stopped(ends) || ends.iter().any(has_earlier_instance))
+    }
+
+    /// Like [`Self::may_all_enforce_older`], without the instances that are only suspected (R33).
+    pub fn are_all_lagging(
+        &self,
+        ends: &[NodeId],
+        generation: Generation,
+        now: ClusterTime,
+    ) -> bool {
+        let has_replaced_instance =
+            |&end: &NodeId| self[end].instances.get_replaced_lease_end(generation, now).is_some();
+        ends.iter().all(|&end| self.has_lagging_instance(end, generation, now))
+            && (!self.have_all_stopped(ends) || ends.iter().any(has_replaced_instance))
+    }
+
+    /// A revoked node can lie about its stop. If every end of a flow has confirmed one, then an
+    /// unmodified end has closed the flow (R8).
+    fn have_all_stopped(&self, ends: &[NodeId]) -> bool {
+        ends.iter().all(|&end| self[end].instances.has_stopped())
     }
 }

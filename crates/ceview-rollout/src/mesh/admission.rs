@@ -74,7 +74,7 @@ impl AdmissionRequest {
         };
         let node = &mesh.common.members[node_id];
         if !node.is_member() {
-            return Admission::Reject(Rejection::Revoked);
+            return self.admit_revoked(mesh, node);
         }
         // A head from an earlier epoch says nothing about this history.
         let head = self.hello.head.filter(|head| head.epoch == mesh.head().epoch);
@@ -155,6 +155,31 @@ impl AdmissionRequest {
         let is_known = |key: &IdentityKey| mesh.find_restored_owner(key).is_some();
         let predecessor = succession.chain.find_predecessor(self.chain_end, is_known)?;
         Some((predecessor, PublicKeys { wireguard: succession.wireguard_key, identity }))
+    }
+
+    /// Rejects `node`, after its leased instance has confirmed by a `Resync` that it has stopped (R8).
+    fn admit_revoked(&self, mesh: &Mesh, node: &Node) -> Admission {
+        let Hello { instance, lock_id, .. } = self.hello;
+        let is_capable = self.hello.release.capabilities.contains(Capability::StopConfirmations);
+        if mesh.common.version.precedes_version_5()
+            || !mesh.common.members.may_hold_lease(node, mesh.now())
+            || node.instances.has_stopped()
+            || !node.instances.accepts(instance)
+            // An earlier release answers before it has erased a stored lease.
+            || !is_capable && node.instances.may_start_offline(mesh.now())
+        {
+            return Admission::Reject(Rejection::Revoked);
+        }
+        let message = ControllerMessage::ResyncRequired {
+            reason: if is_capable { ResyncReason::Revoked } else { ResyncReason::CutOff },
+            key_request: None,
+            epoch: Some(mesh.head().epoch),
+            committed_keys: Vec::new(),
+            are_keys_optional: false,
+        };
+        let resync =
+            Resync { incarnation: node.incarnation, instance, lock_id, ..Resync::default() };
+        Admission::Resync { node_id: node.id(), resync: Box::new(resync), message }
     }
 
     fn admit_unknown_key(&self, mesh: &Mesh) -> Admission {

@@ -107,6 +107,10 @@ impl Mesh {
     ) {
         let node = &self.common.members[node_id];
         if !node.is_member() {
+            if !self.common.version.precedes_version_5() && node.instances.accepts(resync.instance)
+            {
+                self.common.members.record_stop(node_id, resync.lock_id, self.now());
+            }
             return;
         }
         if self.is_duplicate(node, resync.instance) {

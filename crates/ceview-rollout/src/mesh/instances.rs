@@ -134,13 +134,14 @@ impl Mesh {
     /// are unknown, so any flow of such a pair counts as one that the restore removed (R9).
     pub(super) fn iter_lost_flow_ends(&self) -> impl Iterator<Item = NodeId> {
         let (members, recovery) = (&self.common.members, self.common.members.recovery());
-        let is_lagging = move |node_id: &NodeId| {
-            recovery.awaited().contains(node_id.0)
-                && members.has_lagging_instance(*node_id, recovery.first_generation(), self.now())
+        let is_lagging = move |ends: [NodeId; 2]| {
+            recovery.awaited().contains(ends[1].0)
+                && members.are_all_lagging(&ends, recovery.first_generation(), self.now())
         };
         let is_applicable = !self.common.version.precedes_version_5();
         iter_ids(recovery.awaited()).take_while(move |_| is_applicable).filter(move |node_id| {
-            self.common.peerings.get(*node_id).keys().any(is_lagging) && is_lagging(node_id)
+            let mut peers = self.common.peerings.get(*node_id).keys();
+            peers.any(|&peer| is_lagging([*node_id, peer]))
         })
     }
 

@@ -46,14 +46,14 @@ pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common
         !common.version.is_migrating()
             && !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()))
     };
-    ends.iter().all(|&end| common.members.may_enforce_older(end, generation, common.now()))
+    common.members.may_all_enforce_older(&ends, generation, common.now())
         && (common.peerings.get(ends[0]).contains_key(&ends[1]) || are_both_revoked())
 }
 
 /// Like [`is_pair_behind`], without the instances that are only suspected (R33).
 pub(super) fn is_pair_known_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
     let (members, now) = (&common.members, common.now());
-    ends.iter().all(|&end| members.has_lagging_instance(end, generation, now))
+    members.are_all_lagging(&ends, generation, now)
         && is_pair_behind(ends, generation, common)
         && !common.peerings.is_only_suspected(ends[0], ends[1], members, now)
 }

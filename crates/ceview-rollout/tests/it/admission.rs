@@ -123,6 +123,10 @@ fn a_node_that_cannot_replay_is_told_why() {
         ));
     }
     fleet.submit(Action::Revoke("scanner-1".into()));
+    let Admission::Resync { resync, .. } = admit(&fleet, "scanner-1", head) else {
+        panic!("the leased node is not asked to confirm its stop")
+    };
+    fleet.report("scanner-1", Report::Resync(resync));
     assert!(matches!(admit(&fleet, "scanner-1", head), Admission::Reject(Rejection::Revoked)));
 }
 

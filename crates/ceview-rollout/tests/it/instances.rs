@@ -684,8 +684,11 @@ fn upgrade_suspects_the_lost_nodes_of_an_earlier_restore() {
 }
 
 /// Resyncs a copy of the server while its rotation waits for the offline scanner. Returns the key
-/// that the original uses.
-fn take_over_during_rotation(fleet: &mut Fleet) -> ceview_model::WireguardKey {
+/// that the original uses. The copy also has `intermediate_count` keys of earlier takeovers.
+fn take_over_during_rotation(
+    fleet: &mut Fleet,
+    intermediate_count: u8,
+) -> ceview_model::WireguardKey {
     fleet.take_offline("scanner");
     let selection = NodeSelection::Node("server".into());
     fleet.submit(Action::RotateKeys { selection, deadline: None });
@@ -699,7 +702,7 @@ fn take_over_during_rotation(fleet: &mut Fleet) -> ceview_model::WireguardKey {
         held_keys: fleet
             .mesh
             .iter_identity_keys(server.id())
-            .chain([get_server_keys(9).identity])
+            .chain((9 - intermediate_count..=9).map(|index| get_server_keys(index).identity))
             .collect(),
         offer: Some((fleet.mesh.head().generation, get_server_keys(9))),
         ..Resync::default()
@@ -713,7 +716,7 @@ fn take_over_during_rotation(fleet: &mut Fleet) -> ceview_model::WireguardKey {
 fn owed_rotation_is_not_enforced_before_its_node_can_come_online() {
     for is_online in [true, false] {
         let mut fleet = build_site();
-        take_over_during_rotation(&mut fleet);
+        take_over_during_rotation(&mut fleet, 2);
         let id = fleet.mesh.iter_changes().next_back().unwrap().id;
         if is_online {
             fleet.load_snapshot("server");
@@ -731,8 +734,30 @@ fn owed_rotation_is_not_enforced_before_its_node_can_come_online() {
 
 #[test]
 fn copy_that_takes_over_during_a_rotation_gets_its_own_key() {
+    assert_takeover_replaces_key(0);
+    assert_takeover_replaces_key(1);
+}
+
+/// A known issue: see `journal/bugs/takeover-shares-key.md`.
+#[test]
+#[should_panic(expected = "the copy has the key of the original")]
+fn copy_that_listens_on_four_keys_gets_its_own_key() {
+    assert_takeover_replaces_key(2);
+}
+
+#[test]
+fn original_can_take_back_a_node_that_was_taken_over_during_a_rotation() {
     let mut fleet = build_site();
-    let original_key = take_over_during_rotation(&mut fleet);
+    // The keys that `Fleet` offers have equal bytes.
+    let switched_key = IdentityKey(take_over_during_rotation(&mut fleet, 0).0);
+    let admit = |key| AdmissionRequest::new(Hello::default(), key).admit(&fleet.mesh, REPLICA);
+    assert!(matches!(admit(switched_key), Admission::Resync { .. }));
+    assert!(matches!(admit(get_server_keys(0).identity), Admission::Reject(Rejection::UnknownKey)));
+}
+
+fn assert_takeover_replaces_key(intermediate_count: u8) {
+    let mut fleet = build_site();
+    let original_key = take_over_during_rotation(&mut fleet, intermediate_count);
     let key = fleet.get_record("server").keys.active();
     assert_ne!(key, original_key, "the copy has the key of the original");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ceview_model::{Generation, InstanceId, NodeId, Release};
+use ceview_model::{Generation, InstanceId, LockId, NodeId, Release};
 
 use super::{EarlierInstance, Recovery};
 use crate::membership::failover::MAX_FAILOVER_TIME;
@@ -49,6 +49,12 @@ impl Members {
             freeze_current_instance(node, now);
         }
         node.instances.current = instance;
+    }
+
+    /// Records that the process of the revoked `node_id` that holds `lock_id` says it has stopped.
+    pub fn record_stop(&mut self, node_id: NodeId, lock_id: LockId, now: ClusterTime) {
+        self.record_lock(node_id, lock_id, now);
+        self.nodes[node_id].instances.has_stopped = true;
     }
 
     pub fn record_duplicate_event(&mut self, node_id: NodeId, now: ClusterTime) {

@@ -1,6 +1,6 @@
 //! Copies that have the identifiers of the original (R33), and the keys of one that takes over (R28).
 
-use ceview_model::control::{ControllerMessage, IdentityProof, KeyOffer};
+use ceview_model::control::{ControllerMessage, IdentityProof, KeyOffer, ResyncReason};
 
 use super::*;
 
@@ -252,23 +252,74 @@ fn a_lease_stored_under_earlier_settings_survives_a_confirmation_before_its_rele
     assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
 }
 
-/// A known issue: a revoked node acknowledges nothing, so the pair may still carry a removed flow.
-#[test]
-#[should_panic(expected = "two revoked peers hold the queue")]
-fn two_revoked_peers_do_not_hold_the_queue() {
-    let mut fleet = build_site();
+/// Lets the revoked node `name` dial, and returns the reason of the resync before its rejection.
+fn connect_revoked(fleet: &mut Fleet, name: &str, hello: Hello) -> Option<ResyncReason> {
+    let key = fleet.mesh.iter_identity_keys(fleet.get_id(name)).next().unwrap();
+    let (mut request, mut resync_reason) = (AdmissionRequest::new(hello, key), None);
+    if let Admission::Resync { resync, message, .. } = request.admit(&fleet.mesh, REPLICA) {
+        let ControllerMessage::ResyncRequired { reason, .. } = message else { panic!() };
+        resync_reason = Some(reason);
+        fleet.report(name, request.handle_resync(resync, None));
+    }
+    assert_eq!(finish_admission(fleet, &request), Err(Rejection::Revoked));
+    resync_reason
+}
+
+fn build_hello(instance: u64, lock_id: u64) -> Hello {
+    let (instance, lock_id) = (InstanceId(instance), LockId(lock_id));
+    Hello { release: Release::CURRENT, instance, lock_id, ..Hello::default() }
+}
+
+/// Revokes both nodes before either acknowledges, and returns the second of two later rule changes.
+fn revoke_both_peers(fleet: &mut Fleet) -> ChangeId {
     ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
     for name in ["scanner", "server"] {
         fleet.submit(Action::Revoke(name.into()));
     }
     fleet.apply_grants(&KEEP_HTTPS);
-    let id = fleet.apply_grants(&[]);
+    fleet.apply_grants(&[])
+}
+
+#[test]
+fn two_revoked_peers_do_not_hold_the_queue() {
+    for ends in [[("scanner", 0), ("server", 1)], [("server", 1), ("scanner", 0)]] {
+        let mut fleet = build_site();
+        let id = revoke_both_peers(&mut fleet);
+        for (name, instance) in ends {
+            // The first confirmation can be a lie, while the other end is isolated.
+            fleet.run_for(SETTLE_TIME);
+            assert_eq!(fleet.get_state(id), ChangeState::Queued);
+            connect_revoked(&mut fleet, name, build_hello(instance, 0));
+        }
+        assert!(is_complete_after(&mut fleet, id, SETTLE_TIME), "two revoked peers hold the queue");
+        assert_eq!(fleet.mesh.iter_open_changes().count(), 0);
+    }
+}
+
+#[test]
+fn two_isolated_revoked_peers_hold_the_queue_until_one_is_confirmed_down() {
+    let mut fleet = build_site();
+    let id = revoke_both_peers(&mut fleet);
     fleet.run_for(SETTLE_TIME);
-    let state = fleet.get_state(id);
+    assert_eq!(fleet.get_state(id), ChangeState::Queued);
     confirm_down(&mut fleet, "scanner");
     assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
     confirm_down(&mut fleet, "server");
     fleet.run_for(SETTLE_TIME);
     assert_eq!(fleet.mesh.iter_open_changes().count(), 0);
-    assert_ne!(state, ChangeState::Queued, "two revoked peers hold the queue");
+}
+
+#[test]
+fn copy_of_a_revoked_node_confirms_no_stop_for_the_original() {
+    let [keys, fresh_keys] = [0, 1].map(get_server_keys);
+    for (instance, expected) in [(2, ChangeState::Queued), (1, ChangeState::Enforced)] {
+        let mut fleet = build_site();
+        connect_process(&mut fleet, (1, 1), keys, fresh_keys).unwrap();
+        let id = revoke_both_peers(&mut fleet);
+        let reason = connect_revoked(&mut fleet, "scanner", Hello::default());
+        assert_eq!(reason, Some(ResyncReason::CutOff), "an earlier release cannot read `Revoked`");
+        connect_revoked(&mut fleet, "server", build_hello(instance, 2));
+        fleet.run_for(SETTLE_TIME);
+        assert_eq!(fleet.get_state(id), expected);
+    }
 }
