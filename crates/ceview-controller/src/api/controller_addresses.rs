@@ -1,32 +1,39 @@
-//! Finds the IPv4 addresses behind the controllers' host names, which no node may get (R27).
+//! Finds the controllers' IPv4 addresses, which no node may get (R27).
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
-use ceview_model::control::ClusterInfo;
+use ceview_api::controllers::JoinRequest;
 use ceview_proto::find_source_address;
-use ceview_rollout::Mesh;
+use ceview_rollout::{Mesh, Refusal, RenumberRequest};
 use futures::future::join_all;
 use tokio::net::lookup_host;
+
+use super::context::Api;
 
 /// Allows for one silent nameserver, for which the resolver waits 5 s.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
 
 #[derive(Default)]
 pub struct ControllerAddresses {
+    literal: Vec<SocketAddrV4>,
     resolved: Vec<SocketAddrV4>,
     /// One for each name that did not resolve.
     pub warnings: Vec<String>,
 }
 
 impl ControllerAddresses {
-    /// Omits literal addresses, which the state machine checks itself.
-    pub async fn resolve_names(cluster: &ClusterInfo) -> Self {
-        let names = cluster.controllers.iter().filter(|it| it.parse::<SocketAddr>().is_err());
+    /// Each of `endpoints` is a `host:port`.
+    pub async fn resolve_names(endpoints: &[String]) -> Self {
+        let mut hosts = BTreeSet::new();
+        let names = (endpoints.iter())
+            .filter(|it| it.parse::<SocketAddr>().is_err() && hosts.insert(get_host(it)));
         let lookups = Vec::from_iter(names.map(|name| async move {
             (name, tokio::time::timeout(LOOKUP_TIMEOUT, lookup_host(name)).await)
         }));
-        let mut addresses = Self::default();
+        let literal = endpoints.iter().filter_map(|it| it.parse().ok()).collect();
+        let mut addresses = Self { literal, ..Self::default() };
         for (name, result) in join_all(lookups).await {
             match result {
                 Ok(Ok(resolved)) => addresses.resolved.extend(resolved.filter_map(to_ipv4)),
@@ -54,8 +61,83 @@ impl ControllerAddresses {
                 .filter_map(|ip| to_ipv4((ip, own.port()).into()))
                 .find(|it| is_underlay(it.ip()))
         });
-        self.resolved.iter().copied().chain(own_address).collect()
+        self.literal.iter().chain(&self.resolved).copied().chain(own_address).collect()
     }
+
+    /// Omits the API address, which operators may reach through the mesh.
+    pub async fn resolve_join(request: Option<&JoinRequest>) -> Self {
+        let addresses = request.map(|it| it.addresses.clone());
+        let endpoints = addresses.map_or(Vec::new(), |it| vec![it.node_address, it.peer_address]);
+        Self::resolve_names(&endpoints).await
+    }
+
+    /// Refuses a new controller with a node's address, whose peers would send to it in clear text.
+    pub fn check_unassigned(&self, mesh: &Mesh) -> Result<(), Refusal> {
+        let mut addresses = self.literal.iter().chain(&self.resolved).map(|it| *it.ip());
+        let find_owner = |address| {
+            mesh.find_node_by_address(address).filter(|it| it.record.addresses.contains(address))
+        };
+        let Some((address, node)) = addresses.find_map(|it| Some((it, find_owner(it)?.name())))
+        else {
+            return Ok(());
+        };
+        Err(Refusal::conflict(format!("the controller's address {address} belongs to node {node}"))
+            .with_help(format!(
+                "use another address, or move that node with `ceview renumber --node {node}=ADDRESS`"
+            )))
+    }
+}
+
+/// The controllers' addresses by whether `--tun` agents route them outside the tunnel.
+pub struct ClusterAddresses {
+    /// Those on which the controllers serve nodes.
+    exempt: ControllerAddresses,
+    /// Peer and API addresses on other hosts, which no agent knows.
+    unannounced: ControllerAddresses,
+}
+
+impl ClusterAddresses {
+    pub async fn resolve_members(api: &Api) -> Self {
+        let (mut exempt, mut others) = (api.read_state().cluster().controllers.clone(), Vec::new());
+        for member in api.replica.list_member_addresses() {
+            exempt.push(member.node_address);
+            others.extend([member.peer_address, member.api_address]);
+        }
+        others.retain(|other| exempt.iter().all(|it| get_host(it) != get_host(other)));
+        let (exempt, unannounced) = tokio::join!(
+            ControllerAddresses::resolve_names(&exempt),
+            ControllerAddresses::resolve_names(&others)
+        );
+        Self { exempt, unannounced }
+    }
+
+    /// Refuses a `request` that would cut a controller off. Returns the warnings of the lookups.
+    pub fn check_renumber(
+        &self,
+        mesh: &Mesh,
+        request: &RenumberRequest,
+    ) -> Result<Vec<String>, Refusal> {
+        let [exempt, others] = [&self.exempt, &self.unannounced].map(|it| it.list_addresses(mesh));
+        let range = request.range;
+        let is_captured = |address: &&SocketAddrV4| {
+            range.contains(address.ip())
+                && mesh.get_range().is_some_and(|current| !current.contains(address.ip()))
+                && exempt.iter().all(|it| it.ip() != address.ip())
+        };
+        if let Some(address) = others.iter().find(is_captured) {
+            let message = format!(
+                "cannot renumber to {range}: machines with --tun would lose their route to \
+                 {address}, the peer or API address of a controller"
+            );
+            return Err(Refusal::conflict(message).with_help("use another range"));
+        }
+        mesh.check_controller_addresses(request, &[exempt, others].concat())?;
+        Ok([&self.exempt.warnings[..], &self.unannounced.warnings].concat())
+    }
+}
+
+fn get_host(endpoint: &str) -> &str {
+    endpoint.rsplit_once(':').map_or(endpoint, |(host, _)| host)
 }
 
 fn to_ipv4(address: SocketAddr) -> Option<SocketAddrV4> {

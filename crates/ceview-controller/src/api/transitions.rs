@@ -10,7 +10,7 @@ use ceview_rollout::{self as rollout, Action, AddressPlan, Mesh, Refusal};
 use utoipa_axum::routes;
 
 use super::context::{Api, JsonResult, Routes};
-use super::controller_addresses::ControllerAddresses;
+use super::controller_addresses::ClusterAddresses;
 use super::convert::{describe_address_plan, qualify_tag};
 use super::extract::{Path, Query};
 use super::old_addresses::describe_entry;
@@ -35,8 +35,7 @@ pub fn build_routes() -> Routes {
     responses((status = OK, body = Outcome)))]
 async fn start_renumber(State(api): State<Api>, submission: BulkSubmission) -> JsonResult<Outcome> {
     let request: RenumberRequest = submission.parse_body()?;
-    let cluster = api.read_state().cluster().clone();
-    let controllers = ControllerAddresses::resolve_names(&cluster).await;
+    let controllers = ClusterAddresses::resolve_members(&api).await;
     let prepare = move |mesh: &Mesh| {
         let range = request.range.or(mesh.get_range());
         let addresses = request.addresses.iter().map(|(name, &address)| (name.into(), address));
@@ -47,8 +46,8 @@ async fn start_renumber(State(api): State<Api>, submission: BulkSubmission) -> J
             is_staged: request.staged,
             deadline: request.deadline,
         };
-        mesh.check_controller_addresses(&request, &controllers.list_addresses(mesh))?;
-        Ok(Proposal { action: Action::Renumber(request), warnings: controllers.warnings.clone() })
+        let warnings = controllers.check_renumber(mesh, &request)?;
+        Ok(Proposal { action: Action::Renumber(request), warnings })
     };
     submission.submit(prepare).await
 }

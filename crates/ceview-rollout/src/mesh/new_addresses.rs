@@ -1,9 +1,9 @@
 //! Chooses or validates the addresses of a new node, which has two during a renumber.
 
 use std::collections::BTreeSet;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
-use ceview_model::Addresses;
+use ceview_model::{Addresses, DependencyKind};
 use ipnet::Ipv4Net;
 
 use crate::address_pool::{AddressAllocator, validate_host};
@@ -16,6 +16,7 @@ pub(super) struct Allocators {
     target: AddressAllocator,
     /// For the range that an open renumber leaves.
     old: AddressAllocator,
+    controllers: BTreeSet<Ipv4Addr>,
 }
 
 impl Mesh {
@@ -26,10 +27,32 @@ impl Mesh {
         // A machine cannot tell a node from a real resolver with the same address (R27).
         let resolvers = self.iter_all_resolvers().map(|(_, address)| Ipv4Net::from(address));
         excluded.extend(BTreeSet::from_iter(resolvers));
+        let controllers = self.list_controller_addresses();
+        excluded.extend(controllers.iter().copied().map(Ipv4Net::from));
         let renumber = self.renumber.as_ref().filter(|_| !self.common.version.precedes_version_5());
         let counterparts = excluded.iter().filter_map(|&it| renumber?.plan().find_old_network(it));
         let old = AddressAllocator::new(counterparts.chain(excluded.iter().copied()).collect());
-        Allocators { target: AddressAllocator::new(excluded.into_iter().collect()), old }
+        Allocators {
+            target: AddressAllocator::new(excluded.into_iter().collect()),
+            old,
+            controllers,
+        }
+    }
+
+    /// Lists the addresses that `--tun` nodes route to a controller: the literal ones, and those that
+    /// they have resolved (R27). Earlier state versions ignore them.
+    fn list_controller_addresses(&self) -> BTreeSet<Ipv4Addr> {
+        if self.common.version.precedes_version_5() {
+            return BTreeSet::new();
+        }
+        let literal = self.cluster.controllers.iter().flat_map(|it| it.parse::<SocketAddrV4>());
+        let reports = self.address_reports.iter_kernel_nodes();
+        let dependencies =
+            reports.flat_map(|(_, it)| &it.interface).flat_map(|it| &it.dependencies);
+        let resolved = dependencies.filter(|it| it.kind == DependencyKind::Controller);
+        let mut addresses = BTreeSet::from_iter(literal.map(|it| *it.ip()));
+        addresses.extend(resolved.map(|it| it.network.addr()));
+        addresses
     }
 
     /// Skips the addresses that a lost history would have allocated next. Their nodes are unknown,
@@ -53,6 +76,10 @@ impl Mesh {
         let new = match requested {
             Some(address) => {
                 self.validate_requested_address(range, address, name)?;
+                if allocators.controllers.contains(&address) {
+                    let message = format!("address {address} of {name} belongs to a controller");
+                    return Err(Refusal::conflict(message));
+                }
                 address
             }
             None => allocators.target.find_free(&mut self.addresses, range)?,
@@ -66,6 +93,7 @@ impl Mesh {
         // A rule names the counterpart exactly if it names `new`, so `allocators.old` does not apply.
         let is_free = |&old: &Ipv4Addr| {
             pool.get_owner(old).is_none()
+                && !allocators.controllers.contains(&old)
                 && (may_reuse || !pool.is_quarantined(old))
                 && (!allocators.target.is_excluded(old)
                     || self.common.version.reserves_held_addresses())

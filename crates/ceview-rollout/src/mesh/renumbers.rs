@@ -41,7 +41,7 @@ impl Mesh {
         Ok(plan)
     }
 
-    /// Refuses a `request` that assigns one of `addresses`, which the controllers' names resolve to.
+    /// Refuses a `request` that assigns one of `addresses`, which belong to controllers.
     pub fn check_controller_addresses(
         &self,
         request: &RenumberRequest,

@@ -372,3 +372,43 @@ fn node_is_told_when_another_moves_to_the_address_of_its_resolver() {
     fleet.submit(Action::Renumber(make_request("10.10.0.0/16", &[("dns-1", "10.10.0.4")])));
     assert!(fleet.notices.contains(&(fleet.get_id("server-1"), Notice::ResolverIsNode(RESOLVER))));
 }
+
+fn set_controller(fleet: &mut Fleet, host: &str) {
+    let controllers = vec![format!("{host}:7100")];
+    fleet
+        .operate(Action::SetCluster(control::ClusterInfo { controllers, ..Default::default() }))
+        .unwrap();
+}
+
+#[test]
+fn new_node_gets_no_address_of_a_controller() {
+    let controller = Ipv4Addr::new(10, 10, 0, 4);
+    for (is_named, is_imported) in [(false, false), (false, true), (true, false)] {
+        let mut fleet = Fleet::new_site();
+        let dependency =
+            Dependency { kind: DependencyKind::Controller, network: controller.into() };
+        match is_named {
+            true => report_interface(&mut fleet, &[], &[dependency]),
+            false => set_controller(&mut fleet, "10.10.0.4"),
+        }
+        if is_imported {
+            reserve_address(&mut fleet, "dns-1", None);
+        }
+        fleet.enroll("dns-1").unwrap();
+        assert_eq!(fleet.get_record("dns-1").addresses.active(), Ipv4Addr::new(10, 10, 0, 5));
+        let identity = Identity { name: "dns-2".into(), tags: Vec::new(), user: None };
+        let rows = vec![Reservation { identity, address: Some(controller) }];
+        let refusal = fleet.operate(Action::ImportInventory(rows)).unwrap_err();
+        assert!(refusal.message.contains("belongs to a controller"), "{refusal:?}");
+    }
+}
+
+#[test]
+fn node_that_enrolls_in_a_renumber_gets_no_old_address_of_a_controller() {
+    let mut fleet = Fleet::new_site();
+    set_controller(&mut fleet, "10.10.0.4");
+    fleet.freeze("scanner-1");
+    fleet.submit(Action::Renumber(make_request("100.64.0.0/16", &[])));
+    fleet.enroll("dns-1").unwrap();
+    assert_eq!(fleet.get_record("dns-1").addresses.original(), Ipv4Addr::new(10, 10, 0, 5));
+}

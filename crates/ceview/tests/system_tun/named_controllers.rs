@@ -44,3 +44,72 @@ fn a_renumber_assigns_no_address_of_a_named_controller() {
         cluster.submit_change(&["renumber", "100.64.0.0/16", "--node=dock=100.64.0.2"], "saved");
     }
 }
+
+/// Starts a controller of the range 10.10.0.0/16 on a machine that also has the address `ip`.
+fn start_controller(ip: &str, address_option: &str) -> (Cluster, Process) {
+    enter_new_namespace();
+    run_script(&format!("ip address add {ip}/32 dev lo"));
+    let directory = tempfile::tempdir().unwrap();
+    let config = directory.path().join("config.toml");
+    let cluster = Cluster::attach(directory, &config);
+    let data_option = format!("--data-dir={}", cluster.get_path("one").display());
+    let range_option = "--range=10.10.0.0/16";
+    cluster.run_ok(&[
+        "controller",
+        "init",
+        &data_option,
+        range_option,
+        "--host=127.0.0.1",
+        address_option,
+    ]);
+    let controller = spawn_with_hosts_entry(&cluster, ip, "controller run --data-dir one");
+    let path = cluster.get_path("rows.csv");
+    std::fs::write(&path, "name,tags\ndock,node\n").unwrap();
+    cluster.run_ok(&["inventory", "import", path.to_str().unwrap()]);
+    (cluster, controller)
+}
+
+#[track_caller]
+fn assert_refused(cluster: &Cluster, arguments: &[&str], expected: &str) {
+    let output = cluster.run_command(arguments);
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && error.contains(expected), "error={error}");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_renumber_covers_no_peer_or_api_address_of_a_controller() {
+    for option in [
+        "--peer-address=100.64.9.9:7101",
+        "--peer-address=one.example.com:7101",
+        "--api-address=100.64.9.9:7102",
+    ] {
+        let (cluster, _controller) = start_controller("100.64.9.9", option);
+        assert_refused(&cluster, &["renumber", "100.64.0.0/16"], "peer or API address");
+        cluster.submit_change(&["renumber", "100.65.0.0/16"], "saved");
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_controller_does_not_join_with_the_address_of_a_node() {
+    let (cluster, _controller) = start_controller(CONTROLLER_IP, "--peer-address=127.0.0.1:7101");
+    let data_option = format!("--data-dir={}", cluster.get_path("two").display());
+    for option in ["--non-voting", "--replace=1"] {
+        let arguments = ["controller", "join", &data_option, "--host=10.10.0.1", option];
+        assert_refused(&cluster, &arguments, "10.10.0.1 belongs to node dock");
+    }
+    cluster.submit_change(&["renumber", "--node=dock=10.10.0.2"], "complete");
+    cluster.run_ok(&["controller", "join", &data_option, "--host=10.10.0.1", "--non-voting"]);
+}
+
+/// A known issue: the state machine knows neither peer addresses nor unreported host names.
+#[test]
+#[ignore = "needs root"]
+#[should_panic(expected = "dock has the controller's address")]
+fn an_automatic_address_skips_an_unannounced_controller() {
+    let (cluster, _controller) =
+        start_controller("10.10.0.1", "--node-address=one.example.com:7100");
+    let node = cluster.get_node("dock").to_string();
+    assert!(!node.contains("\"10.10.0.1\""), "dock has the controller's address");
+}

@@ -1,0 +1,22 @@
+# A controller's address became part of the mesh
+
+**Found by** a model tester, in two finds. Release 0.3.0 has them too.
+
+**Cause.** Only a renumber compared addresses with the controllers', and only with those on which they serve nodes.
+
+| how it showed | fix | test, which failed before |
+|---|---|---|
+| a new range contained the peer addresses. `--tun` agents on the controllers' machines took Raft into the tunnel, so not even an abort was saved. An API address was lost likewise | the API refuses a range that newly covers a peer or API address, unless nodes are served on that IP address too. No plan assigns one | `a_renumber_covers_no_peer_or_api_address_of_a_controller` |
+| an enrollment or import got a controller's address. Its `--tun` peers sent clear text to that controller's machine | under state version 5, a new node gets neither a literal address of a controller, nor one that a `--tun` node has resolved | `new_node_gets_no_address_of_a_controller`, `node_that_enrolls_in_a_renumber_gets_no_old_address_of_a_controller` |
+| `controller join` named a node's address, with the same result | the API refuses it, with `--replace` before the removal | `a_controller_does_not_join_with_the_address_of_a_node` |
+
+Announcing peer addresses to the agents lost to the refusal, because agents of 0.3.0 would still partition the controllers. Limiting a
+controller's exemption to its port for nodes would do the same.
+
+**Cost.** Such a range or join is refused even in a mesh without `--tun`. A join waits up to 6 s for its lookups. Each entry with
+enrollments visits every `--tun` node's report once more.
+
+**Still open.** The state machine knows no peer or API address, and no resolved name before a `--tun` node reports it. If the range contains
+one, a new node can get it. `an_automatic_address_skips_an_unannounced_controller` is expected to fail. Committing the
+leader's lookups to the log was not tried. Nothing refuses a controller that takes a node's address by a restore, its configuration or
+DNS. The node's `--tun` peers then report that they are failing.
