@@ -13,4 +13,5 @@ addresses for 3 s, so the translation found no free pair.
 
 **Cost.** None.
 
-**Test.** `a_connection_opens_beside_a_translated_one_with_the_same_ports` failed before.
+**Test.** `a_connection_opens_beside_a_translated_one_with_the_same_ports` and `a_refused_connection_leaves_its_source_to_a_translation`
+fail without the fix.

@@ -217,6 +217,28 @@ fn a_connection_opens_beside_a_translated_one_with_the_same_ports() {
     run_seeds(579..580);
 }
 
+/// The case of the previous test, independent of the network's random numbers.
+#[test]
+fn a_refused_connection_leaves_its_source_to_a_translation() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, None)]);
+    let (old, server) = (get_old_address(CLIENT), (get_old_address(SERVER), SERVICE_PORT));
+    let [aborted, new] = [16, 17].map(|octet| Ipv4Addr::new(172, octet, 0, 1));
+    let build_accept = |new| {
+        let staying = Addresses::Accepting { old: server.0, new: server.0 };
+        vec![
+            Operation::SetAddresses(NodeId(0), Addresses::Accepting { old, new }),
+            Operation::SetAddresses(NodeId(1), staying),
+        ]
+    };
+    let build_syn = |source, sequence| build_tcp((source, 2), server, "S", sequence, None);
+    network.apply(CLIENT, build_accept(aborted));
+    assert_eq!(network.transfer(CLIENT, SERVER, &build_syn(aborted, 1)), [build_syn(old, 1)]);
+    network.apply(CLIENT, build_accept(new));
+    assert!(network.transfer(CLIENT, SERVER, &build_syn(new, 2)).is_empty());
+    network.apply(SERVER, build_accept(new));
+    assert_eq!(network.transfer(CLIENT, SERVER, &build_syn(old, 3)), [build_syn(new, 3)]);
+}
+
 #[test]
 fn applications_see_the_addresses_of_the_reference_model() {
     let outcome_counts = run_seeds(0..200);
