@@ -51,7 +51,7 @@ pub struct Batcher<Waiter> {
     cost: usize,
     /// The commands of the current batch that are not proposed yet, each with its waiters.
     commands: VecDeque<(Command, Vec<Option<Waiter>>)>,
-    /// When the command in flight was proposed, and its waiters.
+    /// When the timeout of the command in flight started, and its waiters.
     in_flight: Option<(Instant, Vec<Option<Waiter>>)>,
     /// The earliest start of the next batch, and the latest.
     next_batch_times: (Instant, Instant),
@@ -98,7 +98,7 @@ impl<Waiter> Batcher<Waiter> {
     pub fn poll_timeout(&self) -> Option<Instant> {
         match (&self.in_flight, self.health) {
             (Some(_), Health::Stalled) => None,
-            (Some((proposed_at, _)), _) => Some(*proposed_at + HEALTH_TIMEOUT),
+            (Some((started_at, _)), _) => Some(*started_at + HEALTH_TIMEOUT),
             (None, _) if self.items.is_empty() => Some(self.next_batch_times.1),
             (None, _) => Some(self.next_batch_times.0),
         }
@@ -125,6 +125,12 @@ impl<Waiter> Batcher<Waiter> {
         let (command, waiters) = self.commands.pop_front()?;
         self.in_flight = Some((now, waiters));
         Some(command)
+    }
+
+    /// Restarts the timeout, because the whole cluster waits for a commit. A node would gain nothing
+    /// by moving.
+    pub fn record_cluster_delay(&mut self, now: Instant) {
+        self.in_flight.iter_mut().for_each(|(started_at, _)| *started_at = now);
     }
 
     /// Handles the `reply` to the command in flight, and returns the outcome for each waiter.
@@ -174,21 +180,23 @@ mod tests {
 
     use super::*;
 
-    /// An open bug: see `journal/bugs/slow-disks-send-nodes-away.md`. With syncs of 2 s, a commit
-    /// waits for the running sync and for its own.
+    /// With syncs of 2 s, a commit waits for the running sync and for its own.
     #[test]
-    #[should_panic(expected = "the replica sends its nodes away")]
     fn a_replica_with_steadily_slow_commits_keeps_its_nodes() {
         let mut now = Instant::now();
         let mut batcher = Batcher::<()>::new(ReplicaId(1), now);
         for commit_count in 0..10 {
             assert!(batcher.poll_command(now).is_some());
+            batcher.record_cluster_delay(now + Duration::from_secs(2));
             now += Duration::from_secs(4);
             assert!(batcher.poll_command(now).is_none());
             let is_serving = batcher.health() != Health::Stalled;
             assert!(is_serving || commit_count < 5, "the replica sends its nodes away");
             batcher.handle_commit(Reply::Applied, now);
         }
+        assert!(batcher.poll_command(now).is_some());
+        batcher.poll_command(now + HEALTH_TIMEOUT);
+        assert_eq!(batcher.health(), Health::Stalled, "slow commits have lengthened the timeout");
     }
 
     #[test]

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use ceview_model::NodeId;
 use ceview_rollout::{Command, Refusal, ReplicaId, Reply, Report};
 use ceview_session::{BatchItem, Batcher, Health};
+use futures::StreamExt;
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until};
@@ -83,6 +84,7 @@ async fn commit_batches(
 ) {
     let mut batcher = Batcher::new(replica_id, Instant::now());
     let (mut proposal, mut was_full) = (None, false);
+    let mut slow_commits = Box::pin(replica.watch_slow_commits().fuse());
     loop {
         while batcher.get_free_capacity() > 0
             && let Ok((item, waiter)) = queue.try_recv()
@@ -94,6 +96,7 @@ async fn commit_batches(
             state.fan_out.edit(|fan_out| fan_out.set_report_backlog(is_full));
         }
         if let Some(command) = batcher.poll_command(Instant::now()) {
+            slow_commits.set(replica.watch_slow_commits().fuse());
             proposal = Some(Box::pin(propose_until_committed(&replica, command)));
         }
         let current = batcher.health();
@@ -112,6 +115,7 @@ async fn commit_batches(
                     let _ = waiter.send(outcome);
                 }
             }
+            Some(()) = slow_commits.next() => batcher.record_cluster_delay(Instant::now()),
             Some((item, waiter)) = queue.recv(), if is_empty => batcher.push_item(item, waiter),
             () = state.unfinished_step.notified() => batcher.request_batch(),
             Some(()) = timer => {}

@@ -141,7 +141,8 @@ impl<S: Stream<Item = AppendRequest> + Unpin> AppendPipeline<'_, S> {
                     StreamEvent::Closed => bail!("the follower closed the connection"),
                 },
                 () = tokio::time::sleep_until(self.timer.next_check_at), if !self.in_flight.is_empty() => {
-                    self.timer.check_progress(&self.connection, get_transfer_timeout(in_flight_bytes))?
+                    let limit = get_transfer_timeout(in_flight_bytes);
+                    self.timer.check_progress(&self.connection, limit, HANG_TIMEOUT)?
                 }
             }
         }

@@ -11,13 +11,16 @@ use std::time::Duration;
 use anyhow::Result;
 use ceview_api::controllers::ControllerAddresses;
 use ceview_rollout::FormatVersion;
+use futures::{Stream, StreamExt};
+use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SetOnce, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::disk_health::HANG_TIMEOUT;
 use super::log_store::LogStore;
 use super::messages::AdminError;
 use super::origin_file::OriginFile;
@@ -30,6 +33,9 @@ use super::types::{ControllerId, LogId, StoredMembership, TypeConfig, Vote};
 use crate::credentials::Credentials;
 
 const MAX_PENDING_PROPOSALS: usize = 1024;
+const SLOW_COMMIT_TIME: Duration = Duration::from_secs(1);
+/// A commit waits for the running write and for its own. After that, the disks hang.
+const MAX_COMMIT_TIME: Duration = HANG_TIMEOUT.saturating_mul(2);
 /// How long one attempt, and then applying its entry locally, may take.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -191,6 +197,19 @@ impl Replica {
     /// Holds the leader while this replica is caught up with it and keeps applying its entries.
     pub fn watch_leader(&self) -> watch::Receiver<Option<ControllerId>> {
         self.working_leader.subscribe()
+    }
+
+    /// For `MAX_COMMIT_TIME`, yields after each `SLOW_COMMIT_TIME` in which an entry has stayed
+    /// uncommitted although this replica hears the leader. Its own disk alone cannot cause that.
+    pub fn watch_slow_commits(&self) -> impl Stream<Item = ()> {
+        let check_count = MAX_COMMIT_TIME.as_secs() / SLOW_COMMIT_TIME.as_secs();
+        futures::stream::iter(0..check_count).filter_map(move |_| async move {
+            let metrics = self.raft.get()?.metrics();
+            let last_index = metrics.borrow_watched().last_log_index;
+            sleep(SLOW_COMMIT_TIME).await;
+            let committed_index = metrics.borrow_watched().cluster_committed.index();
+            (committed_index < last_index && !self.is_detached()).then_some(())
+        })
     }
 
     pub(super) fn get_format_version(&self) -> FormatVersion {

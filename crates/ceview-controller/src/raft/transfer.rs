@@ -16,20 +16,29 @@ pub struct StallTimer {
     /// `None` until the first check.
     byte_count: Option<u64>,
     progress_at: Instant,
+    /// The last check at which the other end's kernel had acknowledged every byte.
+    delivered_at: Instant,
     pub next_check_at: Instant,
 }
 
 impl StallTimer {
     pub fn start() -> Self {
         let now = Instant::now();
-        Self { byte_count: None, progress_at: now, next_check_at: now + CHECK_INTERVAL }
+        Self {
+            byte_count: None,
+            progress_at: now,
+            delivered_at: now,
+            next_check_at: now + CHECK_INTERVAL,
+        }
     }
 
-    /// Call at `next_check_at`. Fails if `connection` has made no progress for `limit`.
+    /// Call at `next_check_at`. Fails if `connection` has made no progress for `limit`. The other end
+    /// gets `disk_time` more to answer what it has received.
     pub fn check_progress<In, Out>(
         &mut self,
         connection: &Connection<In, Out>,
         limit: Duration,
+        disk_time: Duration,
     ) -> Result<()> {
         let statistics = StreamStatistics::read(connection.get_ref().get_ref().0)?;
         let byte_count = statistics.acked_byte_count + statistics.received_byte_count;
@@ -37,8 +46,13 @@ impl StallTimer {
         if self.byte_count.replace(byte_count).is_some_and(|previous| previous < byte_count) {
             self.progress_at = now;
         }
-        ensure!(now < self.progress_at + limit, "no answer and no progress within {limit:?}");
-        self.next_check_at = (now + CHECK_INTERVAL).min(self.progress_at + limit);
+        if !statistics.has_unacked_data {
+            self.delivered_at = now;
+        }
+        let deadline =
+            self.delivered_at.clamp(self.progress_at, self.progress_at + disk_time) + limit;
+        ensure!(now < deadline, "no answer and no progress within {limit:?}");
+        self.next_check_at = (now + CHECK_INTERVAL).min(deadline);
         Ok(())
     }
 }
@@ -59,7 +73,7 @@ pub async fn exchange_until_stalled(
                 StreamEvent::Flushed => {}
                 StreamEvent::Closed => bail!("the other controller closed the connection"),
             },
-            () = sleep_until(timer.next_check_at) => timer.check_progress(connection, limit)?,
+            () = sleep_until(timer.next_check_at) => timer.check_progress(connection, limit, Duration::ZERO)?,
         }
     }
 }

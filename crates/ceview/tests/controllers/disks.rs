@@ -93,6 +93,20 @@ fn the_leadership_moves_to_a_voter_although_every_disk_is_slow() {
 }
 
 #[test]
+fn controllers_keep_their_nodes_although_every_disk_is_slow() {
+    let cluster = start_with_slow_disk_library(2500);
+    let token = cluster.run("token create --tag tag:scanner");
+    stop_agent(start_live_agent(&cluster, "scanner", &format!("--token {token}")));
+    let count_stalls =
+        || [0, 1, 2].map(|it| cluster.read_log(it).matches("reports are not committing").count());
+    let expected_counts = count_stalls();
+    std::fs::write(cluster.get_path("slow"), "").unwrap();
+    let _agent = start_live_agent(&cluster, "scanner", "");
+    cluster.save_policy(&[2], 1);
+    assert_eq!(count_stalls(), expected_counts);
+}
+
+#[test]
 fn two_voters_with_slow_disks_elect_a_leader() {
     let mut cluster = start_with_slow_disk_library(2100);
     let first_term = cluster.wait_for_status(0, 1, |it| it.leader == Some(3)).term;
