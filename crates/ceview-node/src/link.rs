@@ -210,6 +210,9 @@ impl ControlLink {
             let deadline =
                 dial.deadline.or(previous.and_then(|it| it.liveness.get_failover_time()));
             liveness.set_proxy_deadline(deadline.unwrap_or(now + PROXY_TIMEOUT));
+        } else if !dial.is_move && previous.is_some_and(|it| it.proxy.is_some()) {
+            // The prompts for a late acknowledgement have gone to the stalled proxy's session (R30).
+            liveness.record_prompt(PromptCause::Lateness, now);
         }
         let address = dial.targets.swap_remove(info.target_index).address;
         self.open = Some(OpenConnection {

@@ -588,9 +588,22 @@ fn block_proxy_and_next_controller(delay: Duration) -> Result<()> {
     simulation.run_for(15 * SECOND)
 }
 
-/// A known issue: see `journal/hostile-proxies.md`.
 #[test]
-#[should_panic(expected = "R30")]
+fn a_node_moves_to_no_proxy_while_its_acknowledgement_waits_for_the_disk() -> Result<()> {
+    let mut simulation = start_mesh(3, |_| {})?;
+    simulation.machines[1].disk_stalled_until_ms = simulation.now_ms() + 20_000;
+    simulation.operate(Operation::Rotate(None), None)?;
+    let settings =
+        Settings { proxy_tags: ["tag:t0".into()].into(), ..simulation.mesh().settings().clone() };
+    simulation.operate(Operation::Other(Action::SetSettings(settings)), None)?;
+    let dial_count = simulation.machines[1].dial_count;
+    simulation.run_for(19 * SECOND)?;
+    assert_eq!(simulation.machines[2].get_proxy_slot(), Some(0));
+    assert_eq!(simulation.machines[1].dial_count, dial_count);
+    simulation.run_until(5 * SECOND, |it| it.machines[1].get_proxy_slot().is_some())
+}
+
+#[test]
 fn a_route_loss_just_after_a_slow_proxy_delays_a_rule_change_for_less_than_five_seconds() {
     for phase in 0..8 {
         let fault = hold_messages(HeldMessages::Updates);

@@ -42,6 +42,8 @@ pub struct Machine {
     pub tunnel_egress_blocked_until_ms: u64,
     pub tunnel_ingress_blocked_until_ms: u64,
     pub disk_full_until_ms: u64,
+    /// No write that starts before this time ends before it.
+    pub disk_stalled_until_ms: u64,
     /// For each replica: control connections and prompts do not pass. This exempts nothing.
     pub replica_blocked_until_ms: [u64; REPLICA_COUNT],
     /// The machine skips its egress check.
@@ -98,6 +100,7 @@ impl Machine {
             tunnel_egress_blocked_until_ms: 0,
             tunnel_ingress_blocked_until_ms: 0,
             disk_full_until_ms: 0,
+            disk_stalled_until_ms: 0,
             replica_blocked_until_ms: Default::default(),
             is_hostile: false,
             is_metered: false,
@@ -501,7 +504,8 @@ impl Machine {
         }
         if let Some(write) = node.poll_write(self.clock) {
             let head = node.client().view().map(|view| view.head).unwrap_or_default();
-            process.write = Some((write, environment.draw_due_time(), head));
+            let due_ms = environment.draw_due_time().max(self.disk_stalled_until_ms);
+            process.write = Some((write, due_ms, head));
         }
     }
 
