@@ -410,7 +410,8 @@ impl RelayClient {
                 let is_translated = matches!(link.selector.get_hop(), Hop::Udp(SocketAddr::V4(_)))
                     && !self.local_addresses.contains(&binding.public_address);
                 let public_address = is_translated.then_some(binding.public_address);
-                self.translation.record_answer(link.get_relay(), public_address);
+                let is_udp = link.selector.route != Route::Tls;
+                self.translation.record_answer(link.get_relay(), is_udp, public_address);
             }
             is_valid
         });
@@ -533,6 +534,7 @@ impl RelayClient {
             .filter(|_| self.route != Route::Tls);
         let is_filtered = |hop| !matches!(hop, Hop::Udp(SocketAddr::V4(_)));
         let needs_relay = public_address.is_some()
+            || self.translation.is_udp_filtered
             || self.route == Route::Tls
             || self.get_home_hop().is_some_and(is_filtered);
         let local_addresses = self.local_addresses.iter().take(Endpoints::MAX_DIRECT_COUNT - 1);

@@ -90,6 +90,7 @@ impl RelayClient {
         let mut deadline = Deadline::new(now);
         self.poll_liveness(context, &mut deadline, backlog_delay);
         self.previous_home.take_if(|(_, until)| deadline.has_passed(*until));
+        self.poll_udp_filter(context, &mut deadline, backlog_delay);
         self.poll_standby(context, &mut deadline, backlog_delay);
         self.poll_home(context, clock, &mut deadline);
         let unchecked_relays = self.query_unchecked_relays(context);
@@ -172,18 +173,48 @@ impl RelayClient {
     /// Asks every relay once for the address of a node that its home relay sees without a NAT.
     /// Returns the relays that have yet to answer.
     fn query_unchecked_relays(&mut self, context: &mut Context<'_>) -> Vec<SocketAddr> {
-        if self.is_behind_nat() || !self.home.is_some_and(|it| self.translation.has_answered(it)) {
+        let is_decided = self.is_behind_nat() && !self.translation.is_udp_filtered;
+        if is_decided || !self.home.is_some_and(|it| self.translation.has_answered(it)) {
             return Vec::new();
         }
         let relays =
             Vec::from_iter(self.table.iter().filter(|&it| !self.translation.has_answered(it)));
         for &relay in &relays {
             let Link { selector, .. } = self.get_link(context, relay);
-            if !selector.is_querying() {
+            // A link on TLS tests UDP by itself.
+            if !selector.is_querying() && selector.route != Route::Tls {
                 selector.start_query();
             }
         }
         relays
+    }
+
+    /// Publishes the home relay while the queries of [`Self::query_unchecked_relays`] show that this
+    /// node's UDP fails to most relays.
+    fn poll_udp_filter(
+        &mut self,
+        context: &mut Context<'_>,
+        deadline: &mut Deadline,
+        backlog_delay: Duration,
+    ) {
+        let was_filtered = self.translation.is_udp_filtered;
+        if !was_filtered && (self.is_behind_nat() || self.get_home_hop().is_none()) {
+            return;
+        }
+        let mut has_failed = |Link { selector, .. }: &Link| {
+            selector.route == Route::Tls
+                || (selector.get_first_round_end())
+                    .is_some_and(|at| deadline.has_passed(at + HOME_FAILURE_DELAY + backlog_delay))
+        };
+        let failed_relays = self.table.iter().filter(|&relay| {
+            let mut links = self.links.iter().filter(|link| link.get_relay() == relay);
+            !self.translation.has_answered(relay) && (was_filtered || links.any(&mut has_failed))
+        });
+        let is_filtered = 2 * failed_relays.count() > self.table.iter().count();
+        if is_filtered != was_filtered {
+            self.translation.is_udp_filtered = is_filtered;
+            self.announce_endpoints(context);
+        }
     }
 
     fn poll_home(
