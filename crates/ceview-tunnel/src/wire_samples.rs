@@ -48,6 +48,7 @@ fn every_tunnel_message_has_a_sample_that_decodes_to_the_same_value() {
         (&[6, 172, 2, 200], TunnelMessage::MtuProbeAck { size: 300, path_number: 200 }),
         (&[7], TunnelMessage::LatePong),
         (&[8], TunnelMessage::StallNotice),
+        (&[9], TunnelMessage::FallbackNotice),
     ];
     for (bytes, expected) in samples {
         assert_eq!(decode(bytes), Some(expected));

@@ -179,6 +179,7 @@ impl Tunnel {
             path: received.path,
             is_newest: true,
             is_late: false,
+            is_fallback_notice: false,
             is_ping: false,
             is_traffic: true,
         };

@@ -36,6 +36,8 @@ pub(crate) enum TunnelMessage {
     LatePong,
     /// Shows the sender's address after its inbound packets have stopped. It answers nothing.
     StallNotice,
+    /// The sender has left a direct path that brought it no answer, for the relay of this message.
+    FallbackNotice,
 }
 
 /// What one end says about itself. Padding makes a field that the sender lacks read as zero.

@@ -107,6 +107,7 @@ pub(super) struct Arrival {
     pub is_ping: bool,
     /// A packet or a handshake response, and no message that only probes or maintains the tunnel.
     pub is_traffic: bool,
+    pub is_fallback_notice: bool,
 }
 
 struct Probe {
@@ -183,6 +184,7 @@ impl Reachability {
             return true;
         }
         let timeout = UNANSWERED_TIMEOUT.max(min_probe_interval);
+        let is_repeated = self.unanswered_since.is_some();
         let due_at = *self.unanswered_since.get_or_insert(now) + timeout;
         let is_request = self.path_heard_at.is_some_and(|at| now >= at + MAX_REPLY_DELAY);
         let starts_check = is_request
@@ -199,9 +201,10 @@ impl Reachability {
             self.start_probe(now);
             return true;
         }
-        // The way to a peer behind NAT takes longer to repair, so it cannot wait for TCP's backoff.
+        // A repair cannot wait for TCP's backoff. That of a path to a peer behind NAT takes longer,
+        // so it does not wait for the first retransmission either.
         let starts_timer = is_request
-            && context.peer.endpoints.relay.is_some()
+            && (is_repeated || context.peer.endpoints.relay.is_some())
             && self.probes_at.replace(due_at).is_none();
         starts_check || starts_timer
     }
@@ -243,7 +246,7 @@ impl Reachability {
 
     /// Records an authentic message. Returns whether the tunnel has entered or left a relay.
     pub fn record_receive(&mut self, arrival: Arrival, now: Instant) -> bool {
-        let Arrival { path, is_newest, is_late, is_ping, is_traffic } = arrival;
+        let Arrival { path, is_newest, is_late, is_ping, is_traffic, is_fallback_notice } = arrival;
         let was_probing = self.probe.is_some();
         // The peer's own search for a path must not restart this end's.
         if !(is_ping && !path.is_relayed() && self.is_traffic_waiting(now)) {
@@ -253,6 +256,7 @@ impl Reachability {
         let is_adopted = match (self.path, path) {
             (None, _) => true,
             (Some(Path::Relayed { .. }), Path::Direct(_)) => !is_ping,
+            (Some(Path::Direct(_)), Path::Relayed { .. }) if is_fallback_notice => !is_late,
             (Some(Path::Direct(_)), Path::Relayed { .. }) => {
                 // The relayed copy of a probe can arrive long after the direct one was answered.
                 (is_traffic || was_probing)

@@ -88,7 +88,16 @@ impl Tunnel {
         let is_ping = matches!(message, Some(TunnelMessage::Ping(_)));
         let is_traffic = packet_length.is_some();
         let is_unsolicited = is_ping || message == Some(TunnelMessage::StallNotice);
-        let arrival = Arrival { path, is_newest, is_late, is_ping: is_unsolicited, is_traffic };
+        let is_fallback_notice = message == Some(TunnelMessage::FallbackNotice);
+        let arrival = Arrival {
+            path,
+            is_newest,
+            is_late,
+            is_ping: is_unsolicited,
+            is_traffic,
+            is_fallback_notice,
+        };
+        let was_direct = self.get_path().is_some_and(|current| !current.is_relayed());
         // A direct path that is far slower than the relay in use attracts only an end that the relay
         // brings no answer. The other end cannot tell, because a relay can fail in one direction.
         let is_path_ignored = (is_late || message == Some(TunnelMessage::LatePong))
@@ -104,6 +113,9 @@ impl Tunnel {
         if has_switched_path && !path.is_relayed() {
             // The peer follows even if this end has no packets to send.
             self.send_pong(context);
+        } else if has_switched_path && was_direct && !is_traffic && !is_fallback_notice {
+            // The direct path may still have delivered to the peer, which has then noticed nothing.
+            self.send_message(context, TunnelMessage::FallbackNotice);
         }
         if context.peer.record.is_cut_off {
             self.close_with_notice(context);
@@ -213,7 +225,9 @@ impl Tunnel {
                 self.sessions[index].send_message(context, path, pong);
             }
             TunnelMessage::Pong(announcement) => self.record_announcement(announcement),
-            TunnelMessage::LatePong | TunnelMessage::StallNotice => {}
+            TunnelMessage::LatePong
+            | TunnelMessage::StallNotice
+            | TunnelMessage::FallbackNotice => {}
             TunnelMessage::MtuProbe { size, path_number } => {
                 let ack = TunnelMessage::MtuProbeAck { size, path_number };
                 self.sessions[index].send_message(context, path, ack);

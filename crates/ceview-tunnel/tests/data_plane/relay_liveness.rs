@@ -170,9 +170,7 @@ fn a_node_that_only_the_relay_at_its_site_reaches_is_reachable() {
     assert_connects_twice(&mut create_site_network(), (SERVER, GATEWAY));
 }
 
-/// An open bug: `journal/bugs/site-without-udp.md`.
 #[test]
-#[should_panic(expected = "the first contact exceeds the limit")]
 fn a_node_behind_an_undetected_nat_is_reachable_in_time() {
     let gap = create_site_network().echo_for(seconds(10)).max_gap;
     assert!(gap < seconds(6), "no path: gap={gap:?}");
@@ -715,24 +713,26 @@ fn a_distant_node_is_reachable_in_time_after_it_loses_udp() {
     assert!(gap < MAX_GAP, "the fallback exceeds the limit: gap={gap:?}");
 }
 
-/// An open bug: `journal/bugs/udp-fails-in-one-direction.md`.
+/// Linux retransmits at these intervals, in milliseconds, if the round trip is short.
+const RETRANSMISSION_INTERVALS: [u64; 6] = [210, 210, 420, 840, 1680, 500];
+const REPLY_FAULTS: [fn(&Datagram) -> bool; 2] = [
+    |sent| sent.destination.ip() == GATEWAY_PUBLIC_IP || sent.destination.port() == 10_001,
+    |sent| sent.source.ip() == SERVER_PUBLIC_IP || sent.source.port() == 10_000,
+];
+
+fn create_network_with_nat(nat_index: Option<usize>) -> Network {
+    create_network(false, |network| {
+        nat_index.inspect(|&it| network[it].nat = Some(Nat::new(Symmetric, 2 - it as u8)));
+    })
+}
+
 #[test]
-#[should_panic(expected = "a reply exceeds the limit")]
 fn a_retransmitted_request_is_answered_in_time_when_only_the_replies_lose_udp() {
-    // Linux retransmits at these intervals, in milliseconds, if the round trip is short.
-    const INTERVALS: [u64; 6] = [210, 210, 420, 840, 1680, 500];
-    let faults: [fn(&Datagram) -> bool; 2] = [
-        |sent| sent.destination.ip() == GATEWAY_PUBLIC_IP || sent.destination.port() == 10_001,
-        |sent| sent.source.ip() == SERVER_PUBLIC_IP || sent.source.port() == 10_000,
-    ];
     let mut gaps = Vec::new();
-    for is_blocked in faults {
+    for is_blocked in REPLY_FAULTS {
         for nat_index in [None, Some(GATEWAY), Some(SERVER)] {
             let measure_gap = |phase| {
-                let network = &mut create_network(false, |network| {
-                    nat_index
-                        .inspect(|&it| network[it].nat = Some(Nat::new(Symmetric, 2 - it as u8)));
-                });
+                let network = &mut create_network_with_nat(nat_index);
                 let server = (get_old_address(SERVER), ECHO_PORT);
                 let request = build_udp((get_old_address(GATEWAY), 1), server, b"request");
                 for _ in 0..30 + 3 * phase {
@@ -742,13 +742,43 @@ fn a_retransmitted_request_is_answered_in_time_when_only_the_replies_lose_udp() 
                 network[GATEWAY].inbox.clear();
                 network.is_blocked = is_blocked;
                 let started_at = network.now;
-                for interval in INTERVALS {
+                for interval in RETRANSMISSION_INTERVALS {
                     network.send(GATEWAY, &request);
                     network.run_for(millis(interval));
                 }
                 network[GATEWAY].inbox[0].0 - started_at
             };
             gaps.push((0..8).map(measure_gap).max().unwrap());
+        }
+    }
+    assert!(gaps.iter().all(|&gap| gap < MAX_GAP), "a reply exceeds the limit: gaps={gaps:?}");
+}
+
+/// TCP answers a repeated request only with an acknowledgement, and retransmits the reply on its own timer.
+#[test]
+fn a_retransmitted_reply_arrives_in_time_when_only_the_replies_lose_udp() {
+    let (gateway, server) = ((get_old_address(GATEWAY), 40_000), (get_old_address(SERVER), 2));
+    let (request, reply) = (build_udp(gateway, server, b"get"), build_udp(server, gateway, b"ok"));
+    let measure_gap = |is_blocked, nat_index, phase: u32| {
+        let network = &mut create_network_with_nat(nat_index);
+        network.set_rules(&[SERVER, GATEWAY], &[build_rule(GATEWAY, SERVER, UDP, None)]);
+        let run_exchange = |network: &mut Network, interval| {
+            network.send(GATEWAY, &request);
+            network.run_for(network.delay / 2);
+            network.send(SERVER, &reply);
+            network.run_for(millis(interval) - network.delay / 2);
+        };
+        (0..30 + 3 * phase).for_each(|_| run_exchange(network, 141));
+        network[GATEWAY].inbox.clear();
+        network.is_blocked = is_blocked;
+        let started_at = network.now;
+        RETRANSMISSION_INTERVALS.into_iter().for_each(|it| run_exchange(network, it));
+        network[GATEWAY].inbox.first().map_or(network.now, |it| it.0) - started_at
+    };
+    let mut gaps = Vec::new();
+    for is_blocked in REPLY_FAULTS {
+        for nat_index in [None, Some(GATEWAY), Some(SERVER)] {
+            gaps.push((0..8).map(|it| measure_gap(is_blocked, nat_index, it)).max().unwrap());
         }
     }
     assert!(gaps.iter().all(|&gap| gap < MAX_GAP), "a reply exceeds the limit: gaps={gaps:?}");
