@@ -77,6 +77,5 @@ sound node behind a faulty proxy. Each fix has a regression test. Seeds 1,100,00
 | 1033954 | A duplicate of an enrollment committed 3.4 s late, after the node had rotated its key and been removed. It enrolled the retired key again, with a reusable token. A clone of the node's first disk was then taken for that new node, and refused the `Welcome`. | An enrollment says which state its replica saw (`late-proposals.md`). |
 
 The 5 s for a removal hold for a hostile proxy and one unreachable controller in these seeds, but not by construction: a node
-that loses its new path after the prompt at 3 s waits for its own timeout.
-Seed 7349194 did that, and `a_route_loss_just_after_a_slow_proxy_*` is the expected failure. The proxy had taken 3.7 s, so the node would
-have to give up on a `Welcome` within 1 s. Every slow admission after a proxy's failure would then be a second dial. That was not tried.
+that loses its new path after the `Welcome` and the prompt at 3 s waits for its own timeout.
+Seed 7349194 lost it before the `Welcome`, which is [fixed](bugs/route-loss-after-stalled-proxy.md).

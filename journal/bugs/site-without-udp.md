@@ -69,6 +69,22 @@ endpoints keeps the time of the silence. First contact now takes under 2 s at a 
 
 **Cost.** A handshake that is unanswered for 0.6 s, instead of 3 s, causes one query to each other relay: 180 bytes with its answer.
 
-**Still open.** If the site's relay answers over UDP and only the node has none, nothing distinguishes that relay, and first contact takes
-up to 6 s. Sending those retries through every relay would double the initiations that an overloaded hub receives in those rounds, so that
-version was not kept. `a_node_behind_an_undetected_nat_is_reachable_in_time` is expected to fail.
+## Only the node lacks UDP beyond its site
+
+**Symptom.** If the site's relay answers over UDP, nothing shows a peer which relay to take, and first contact took up to 6 s.
+
+**Failed attempt.** Sending those retries through every relay would double the initiations that an overloaded hub receives in those rounds.
+
+**Cause.** The node had asked every relay for its address, and took their silence for the absence of a NAT.
+
+**Fix.** A node publishes its home relay once most relays have left that query unanswered over UDP for 1.7 s, and until half have answered.
+
+**Tests.** `a_node_behind_an_undetected_nat_is_reachable_in_time`, which failed without the fix, and
+`a_public_node_publishes_its_relay_only_while_most_relays_have_not_answered`.
+
+**Cost.** Such a node sends the keepalives of one behind NAT: 60 bytes a second, or every 12.5 s if metered. So does a public node that starts
+while most controllers are down, until a query finds them again.
+
+**Still open.** First contact still takes up to 6 s if the filter begins after the node's queries, or if half the relays are at its site.
+Repeating the queries would cost every idle public node bytes, and still leave their interval. That was not tried.
+`a_node_is_reachable_in_time_after_its_udp_is_limited_to_one_relay` is expected to fail.

@@ -35,6 +35,7 @@ schedule, so it no longer reaches the fault.
 
 **Tests.** The three `*_survives_a_route_loss*` in `ceview-sim`, which failed without the fix. Three tests in `ceview-rollout`
 required the cut-off after `step_timeout`, which is this bug. They now require it after 5 s, and no sooner.
+`a_node_moves_to_no_proxy_while_its_acknowledgement_waits_for_the_disk` covers the move to a proxy.
 
 **Cost.** A flapping node delays each step of an overdue change by up to 5 s instead of 2 s.
 

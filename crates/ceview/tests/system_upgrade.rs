@@ -8,12 +8,14 @@ mod app_support;
 mod cluster;
 #[path = "system_upgrade/controllers.rs"]
 mod controllers;
+mod nat_support;
 mod support;
 
 use std::fs::File;
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use app_support::{assert_streams_survive, connect_tcp};
 use rustix::process::Signal;
@@ -357,4 +359,42 @@ fn a_rolling_upgrade_in_the_middle_of_each_kind_of_change_keeps_traffic() {
     });
     deployment.run_all_changes(CURRENT_RELEASE, 2);
     deployment.assert_no_node_resynced();
+}
+
+/// An open bug: `journal/bugs/udp-fails-in-one-direction.md`.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the fallback exceeds the limit")]
+fn an_agent_of_the_previous_release_falls_back_in_time_without_outbound_udp() {
+    let previous_release = find_previous_release()
+        .expect("skipped without the previous release, in which the fallback exceeds the limit");
+    nat_support::enter_new_namespace();
+    let mut deployment = Deployment::start(previous_release.clone());
+    deployment.controllers.iter_mut().for_each(|it| it.restart(CURRENT_RELEASE));
+    deployment.agents[0].restart(CURRENT_RELEASE);
+    let server = &mut deployment.agents[1];
+    *server.arguments.iter_mut().find(|it| *it == "127.0.0.1:0").unwrap() = "127.0.0.1:999".into();
+    server.restart(&previous_release);
+    let [stream, ..] = deployment.open_streams();
+    // A fallback is in time if one of the old agent's own tests of UDP happens to follow the fault.
+    for round in 0..6 {
+        nat_support::run_script(
+            "nft 'add table ip fault
+                  add chain ip fault input { type filter hook input priority 0; }
+                  add rule ip fault input udp sport 999 drop'",
+        );
+        let started_at = Instant::now();
+        let result = exchange_echo(&stream);
+        let gap = started_at.elapsed();
+        assert!(
+            gap < nat_support::MAX_GAP,
+            "the fallback exceeds the limit: round={round} gap={gap:?}"
+        );
+        result.unwrap();
+        nat_support::run_script("nft delete table ip fault");
+        while started_at.elapsed() < Duration::from_secs(10) {
+            exchange_echo(&stream).unwrap();
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
 }

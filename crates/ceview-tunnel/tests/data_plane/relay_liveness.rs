@@ -178,6 +178,29 @@ fn a_node_behind_an_undetected_nat_is_reachable_in_time() {
 }
 
 #[test]
+fn a_public_node_publishes_its_relay_only_while_most_relays_have_not_answered() {
+    let network = &mut create_network(false, |network| network.relays.retain(|&it, _| it == RELAY));
+    assert_eq!(network[GATEWAY].endpoints.relay, Some(RELAY));
+    network.restart_relay(RELAYS[2]);
+    network.run_for(seconds(125));
+    assert_eq!(network[GATEWAY].endpoints.relay, None);
+}
+
+/// An open bug: `journal/bugs/site-without-udp.md`.
+#[test]
+#[should_panic(expected = "the first contact exceeds the limit")]
+fn a_node_is_reachable_in_time_after_its_udp_is_limited_to_one_relay() {
+    let network = &mut create_network(false, |_| {});
+    network.is_blocked = |sent| {
+        let ends = [sent.source, sent.destination];
+        ends.iter().any(|it| it.port() == 10_000 + GATEWAY as u16) && !ends.contains(&RELAY)
+    };
+    let gap = network.echo_for(seconds(10)).max_gap;
+    assert!(gap < seconds(6), "no path: gap={gap:?}");
+    assert!(gap < MAX_GAP, "the first contact exceeds the limit: gap={gap:?}");
+}
+
+#[test]
 fn a_node_with_udp_only_within_its_site_reaches_a_remote_relay_over_tls() {
     assert_connects_twice(&mut create_site_network(), (GATEWAY, SERVER));
 }
