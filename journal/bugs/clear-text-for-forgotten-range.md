@@ -6,12 +6,16 @@ A model tester found it on release 0.3.0. It took a restore that lost the renumb
 
 **Fix.** At a snapshot of a later epoch, a node keeps its ranges until the controllers name or release them. `range release` therefore accepts an
 unknown range after a restore. Letting nodes report such ranges for all to route was rejected, since one node could then close any network.
-A node with a kernel interface acknowledges a new range only from its disk.
+A node with a kernel interface reports a new range that is not on its disk. From state version 5, that holds its switch until the deadline.
 
-A model tester broke the first version three times. The wait for the disk had no end, so such a node held revocations and could not resync; it now
-ends with the accept step or a snapshot. Each session appended the ranges again. A mistyped part of a retired range was "released".
+A model tester broke the first version three times. The wait for the disk had no end, so such a node held revocations and could not resync.
+Each session appended the ranges again. A mistyped part of a retired range was "released".
 
-**Cost.** A `--tun` node with a full disk holds a renumber until the deadline. There is one new message, one state field and one header field.
+Another broke the second version, which withheld the acknowledgement until the accept step ended or a snapshot arrived. Acknowledgements are cumulative, so that node
+held the queue of rule changes, could not renew its lease, and was cut off by another node's rotation. The report replaced that wait.
 
-**Tests.** `the_range_of_a_lost_renumber_is_kept_until_it_is_released`, `a_kernel_interface_acks_a_new_range_only_from_the_disk`,
+**Cost.** A `--tun` node with a full disk holds a renumber until the deadline. Each `--tun` node sends one more report in a renumber. There is one new message, two state fields and one header field.
+
+**Tests.** `the_range_of_a_lost_renumber_is_kept_until_it_is_released`, `a_new_range_is_unstored_until_a_write_succeeds`,
+`an_unstored_range_holds_the_switch_until_it_is_stored_or_the_deadline`,
 `an_unknown_range_can_be_released_only_after_a_restore`.

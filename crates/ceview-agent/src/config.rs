@@ -30,6 +30,8 @@ pub struct NodeConfig {
     pub is_metered: bool,
     /// Forwards nothing until [`crate::NodeHandle::set_listeners_bound`] is called.
     pub waits_for_listeners: bool,
+    /// Acknowledges nothing until `--tun` has installed its routes and reported its listeners.
+    pub awaits_interface: bool,
     pub hooks: Hooks,
     pub platform: Arc<dyn Platform>,
 }
@@ -46,6 +48,7 @@ impl NodeConfig {
             control_source: None,
             is_metered: false,
             waits_for_listeners: false,
+            awaits_interface: false,
             hooks: Hooks::default(),
             platform: Arc::new(OperatingSystem),
         }

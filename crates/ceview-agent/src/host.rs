@@ -225,6 +225,7 @@ impl Host {
             })?;
         client.set_lock_id(self.0.lock_id);
         client.set_has_listeners(!config.waits_for_listeners);
+        client.set_awaits_interface(config.awaits_interface);
         // An enrolled node has a newer description of the cluster than its token.
         if let Some(EnrollmentToken { controllers, trust_anchors, .. }) =
             token.filter(|_| client.view().is_none())

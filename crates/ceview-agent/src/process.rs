@@ -113,6 +113,9 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
         Some(_) => load_cluster_versions(&host, &options.nodes).await?,
         None => Vec::new(),
     };
+    if let [config] = options.nodes.as_mut_slice() {
+        config.awaits_interface = options.apps.tun.is_some();
+    }
     let nodes =
         try_join_all(options.nodes.into_iter().map(|config| host.start_node(config))).await?;
     if let Some(token) = file_token {

@@ -35,7 +35,7 @@ impl AddressReport {
         self.omitted_flow_count = self.omitted_flow_count.saturating_add(excess_count as u32);
         self.flows.truncate(Self::MAX_FLOW_COUNT);
         self.flows.shrink_to_fit();
-        if let Some(InterfaceReport { listeners, dependencies, bindings, route_spans }) =
+        if let Some(InterfaceReport { listeners, dependencies, bindings, route_spans, .. }) =
             &mut self.interface
         {
             if let Some(bindings) = bindings {
@@ -90,6 +90,9 @@ pub struct InterfaceReport {
     /// Closed intervals that contain the first address of each network that `dependencies` omits.
     #[serde(with = "crate::encoding::added")]
     pub route_spans: Vec<[Ipv4Addr; 2]>,
+    /// The range of the node's new address is not on its disk, which holds its switch.
+    #[serde(with = "crate::encoding::added")]
+    pub has_unstored_range: bool,
 }
 
 impl InterfaceReport {

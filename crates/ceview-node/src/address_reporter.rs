@@ -51,6 +51,14 @@ impl AddressReporter {
         self.interface = Some(interface);
     }
 
+    pub fn set_unstored_range(&mut self, is_unstored: bool, now: Instant) {
+        if let Some(interface) = &mut self.interface
+            && std::mem::replace(&mut interface.has_unstored_range, is_unstored) != is_unstored
+        {
+            self.scan_at = Some(now);
+        }
+    }
+
     pub fn set_local_flows(&mut self, flows: &BTreeSet<FlowSummary>, now: Instant) {
         if self.local_flows != *flows {
             (self.local_flows, self.scan_at) = (flows.clone(), Some(now));

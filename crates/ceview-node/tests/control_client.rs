@@ -641,33 +641,30 @@ fn build_ranges(texts: &[&str]) -> Arc<[ipnet::Ipv4Net]> {
 }
 
 #[test]
-fn a_kernel_interface_acks_a_new_range_only_from_the_disk() {
+fn a_new_range_is_unstored_until_a_write_succeeds() {
     let (old, new) = ([10, 10, 0, 1].into(), [100, 64, 0, 1].into());
-    let is_ack = |it: &_| matches!(it, NodeMessage::Ack { .. } | NodeMessage::EarlyAck { .. });
-    for ending in ["write", "abort", "resync"] {
-        let mut harness = Harness::start(false);
-        harness.client.attach_interface();
-        harness
-            .receive(ControllerMessage::Ranges(build_ranges(&["10.10.0.0/16", "100.64.0.0/10"])));
-        harness
-            .send_generation(&[Operation::SetAddresses(LOCAL, Addresses::Accepting { old, new })]);
-        harness.fail_write();
-        assert!(!harness.take_messages().iter().any(is_ack));
-        match ending {
-            "write" => {
-                harness.clock.boot_ms += 1000;
-                harness.persist();
-            }
-            "abort" => harness.send_generation(&[Operation::SetAddresses(
-                LOCAL,
-                Addresses::Reverting { old, new },
-            )]),
-            _ => harness.receive(ControllerMessage::Snapshot(
-                harness.client.view().unwrap().clone().into(),
-            )),
-        }
-        assert!(harness.take_messages().iter().any(is_ack), "ending={ending}");
-    }
+    let mut harness = Harness::start(false);
+    harness.receive(ControllerMessage::Ranges(build_ranges(&["10.10.0.0/16", "100.64.0.0/10"])));
+    harness.send_generation(&[Operation::SetAddresses(LOCAL, Addresses::Accepting { old, new })]);
+    harness.fail_write();
+    assert!(harness.client.has_unstored_range() && harness.take_messages().iter().any(is_ack));
+    harness.clock.boot_ms += 1000;
+    harness.persist();
+    assert!(!harness.client.has_unstored_range());
+}
+
+#[test]
+fn a_node_that_awaits_its_kernel_interface_acks_nothing() {
+    let mut harness = Harness::start(false);
+    harness.client.set_awaits_interface(true);
+    harness.send_generation(&[Operation::SetCutOff(LOCAL, false)]);
+    assert!(!harness.take_messages().iter().any(is_ack));
+    harness.client.set_awaits_interface(false);
+    assert!(harness.take_messages().iter().any(is_ack));
+}
+
+fn is_ack(message: &NodeMessage) -> bool {
+    matches!(message, NodeMessage::Ack { .. } | NodeMessage::EarlyAck { .. })
 }
 
 #[test]

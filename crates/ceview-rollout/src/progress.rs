@@ -58,6 +58,8 @@ pub enum ResponseKind {
     NewKeys,
     #[display("confirmation")]
     Confirmation,
+    #[display("stored_range")]
+    StoredRange,
 }
 
 /// Something that a change needs from one node.

@@ -68,6 +68,9 @@ pub(crate) struct Renumber {
     /// It started before state version 5, which could turn a part of the old range into all of the new one.
     #[serde(with = "ceview_model::encoding::added")]
     pub may_have_widened_rules: bool,
+    /// The nodes whose kernel interface would lack the new range after a reboot (R27).
+    #[serde(with = "ceview_model::encoding::added")]
+    unstored: RoaringBitmap,
 }
 
 impl Renumber {
@@ -108,6 +111,7 @@ impl Renumber {
             services: BoundServices::default(),
             reverted: RoaringBitmap::new(),
             has_due_wave: false,
+            unstored: RoaringBitmap::new(),
             may_have_widened_rules: false,
             participants,
             accept: common.generations.get_next_generation(),
@@ -336,6 +340,11 @@ impl Renumber {
         self.reported -= common.generations.get_pending(wave);
     }
 
+    /// Lets the nodes switch that cannot store the new range. A cut-off would not store it either.
+    pub fn release_unstored_nodes(&mut self) {
+        self.unstored -= self.holds.exclude_held(&self.unstored);
+    }
+
     pub fn has_due_wave(&self) -> bool {
         self.has_due_wave
     }
@@ -349,6 +358,7 @@ impl Renumber {
             return None;
         }
         let mut ready = self.holds.exclude_held(&self.unswitched) & common.members.active();
+        ready -= &self.unstored;
         if !Gate::AddressAccepted.is_removed() {
             ready -= common.generations.get_pending(self.accept);
             // An acknowledgement from before a restore says nothing about a node's addresses (R21).

@@ -171,7 +171,7 @@ pub struct Stragglers {
 pub struct Straggler {
     pub name: String,
     pub state: NodeState,
-    /// `ack`, `new_keys` or `confirmation`.
+    /// `ack`, `new_keys`, `confirmation` or `stored_range`.
     pub awaited: String,
     pub since_unix_ms: u64,
     /// When the change stops waiting: at the node's cut-off or at the end of its lease.

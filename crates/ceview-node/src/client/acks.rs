@@ -28,7 +28,8 @@ impl ControlClient {
 
     /// Returns what the node may acknowledge now.
     pub(super) fn get_ack(&self) -> Option<Ack> {
-        let head = self.view().filter(|_| self.interface_error.is_none())?.head;
+        let is_interface_current = self.interface_error.is_none() && !self.awaits_interface;
+        let head = self.view().filter(|_| is_interface_current)?.head;
         // With an earlier epoch on its disk, a restarted node could rejoin a lost history (R21).
         let stored = self.persisted_head().filter(|it| it.epoch == head.epoch)?.generation;
         let generation = if self.must_write_before_ack() { stored } else { head.generation };
@@ -37,12 +38,11 @@ impl ControlClient {
 
     /// Keys and ranges are in the header. Waiting for them lets a key offer share the packet of the
     /// acknowledgement, and has a retired key erased and a new range stored before a gate opens. A
-    /// failed write ends the wait, except for the range of a kernel interface (R27).
+    /// failed write ends the wait. A kernel interface then reports the range as unstored (R27).
     fn must_write_before_ack(&self) -> bool {
         !self.controller_release.capabilities.contains(Capability::EarlyAcks)
             || self.persistence.may_hold_lease
             || self.persistence.expects_header_write()
-            || self.has_unstored_range()
             || self.get_key_request().is_some()
     }
 

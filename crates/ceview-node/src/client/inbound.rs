@@ -275,8 +275,6 @@ impl ControlClient {
         if self.view().is_some_and(|view| view.head.epoch < snapshot.head.epoch) {
             self.mark_ranges_lost();
         }
-        self.snapshot_address =
-            Some(snapshot.local.addresses.target()).filter(|_| self.has_interface);
         let change = if let Some(state) = &mut self.state {
             let head = state.view.head;
             if (snapshot.head.epoch, generation) < (head.epoch, head.generation) {

@@ -20,9 +20,10 @@ impl ControlClient {
         &self.node_resolvers
     }
 
-    /// Makes the node acknowledge a new range only once it is stored.
-    pub fn attach_interface(&mut self) {
-        self.has_interface = true;
+    /// Sets whether a kernel interface has yet to install its routes and report its listeners.
+    /// Nothing is acknowledged meanwhile (R25).
+    pub fn set_awaits_interface(&mut self, awaits_interface: bool) {
+        self.awaits_interface = awaits_interface;
     }
 
     pub(crate) fn set_node_resolvers(&mut self, addresses: &BTreeSet<Ipv4Addr>) {
@@ -67,14 +68,12 @@ impl ControlClient {
     }
 
     /// Returns whether a reboot without a controller would send the range of a new renumber in clear
-    /// text. An abort or a resync ends that wait, or a node that cannot write would never return.
-    pub(super) fn has_unstored_range(&self) -> bool {
+    /// text, if the node has a kernel interface.
+    pub fn has_unstored_range(&self) -> bool {
         let Some(Addresses::Accepting { new, .. }) = self.view().map(|view| view.local.addresses)
         else {
             return false;
         };
-        self.has_interface
-            && self.snapshot_address != Some(new)
-            && !self.persistence.stored_ranges.iter().any(|range| range.contains(&new))
+        !self.persistence.stored_ranges.iter().any(|range| range.contains(&new))
     }
 }

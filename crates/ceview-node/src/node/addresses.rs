@@ -21,8 +21,10 @@ impl Node {
     /// Describes the node's kernel interface. After a step of a renumber, the caller does so before
     /// it polls for messages.
     pub fn set_interface_report(&mut self, interface: InterfaceReport, now: Instant) {
-        self.address_reporter.set_interface(interface, now);
-        self.client.attach_interface();
+        let has_unstored_range = self.client.has_unstored_range();
+        self.address_reporter
+            .set_interface(InterfaceReport { has_unstored_range, ..interface }, now);
+        self.client.set_awaits_interface(false);
     }
 
     /// Adds `flows`, which stay within the machine, to the node's address reports.
@@ -143,6 +145,7 @@ impl Node {
 
     pub(super) fn update_address_report(&mut self, now: Instant) {
         if let (Some(data_plane), Some(view)) = (&self.data_plane, self.client.view()) {
+            self.address_reporter.set_unstored_range(self.client.has_unstored_range(), now);
             self.address_reporter.handle_timeout(view, data_plane, now);
         }
     }

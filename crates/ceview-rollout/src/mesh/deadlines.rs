@@ -152,6 +152,11 @@ impl Mesh {
         if !self.common.version.precedes_version_5() {
             let Deadlines { missing_keys, timed_requests, .. } = &mut self.deadlines;
             missing_keys.update_nodes(timed_requests, &self.rotations, &self.common);
+            if let Some(renumber) = &mut self.renumber
+                && self.common.now() >= self.changes.get(renumber.id()).deadline
+            {
+                renumber.release_unstored_nodes();
+            }
         }
         let sweep = (!counts_lateness && !ids.is_empty()).then(|| self.build_sweep(silent_nodes));
         for id in ids {

@@ -196,7 +196,11 @@ impl Mesh {
                     Identity { name: name.clone(), tags: tags.clone(), user: user.clone() };
                 let identity = normalize_identity(&identity)?;
                 match self.find_node(name) {
-                    Ok(node) => validate_claim(node, &identity)?,
+                    Ok(node) => {
+                        let node_id = validate_claim(node, &identity)?;
+                        self.validate_queued_retags(node_id, &identity)?;
+                        node_id
+                    }
                     Err(_)
                         if !*allows_other_names
                             && self.tokens.has_imported_rows_like(&identity) =>
@@ -257,6 +261,20 @@ impl Mesh {
         Ok(node_id)
     }
 
+    /// Refuses a row to which a queued change gives attributes that the token does not grant.
+    fn validate_queued_retags(&self, node_id: NodeId, granted: &Identity) -> Result<(), Refusal> {
+        let exceeds_grant =
+            |it: &(NodeId, Arc<Identity>)| it.0 == node_id && !is_granted(&it.1, granted);
+        match self.policies.queue().iter().find(|queued| queued.retags.iter().any(exceeds_grant)) {
+            Some(queued) if !self.common.version.precedes_version_5() => {
+                let (name, id) = (&granted.name, queued.id);
+                Err(Refusal::conflict(format!("the queued change {id} retags {name}"))
+                    .with_help("once it has started, enroll with a token that has the new tags"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn activate_node(
         &mut self,
         node_id: NodeId,
@@ -286,10 +304,7 @@ fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
                 "to replace it, use a token from `ceview token create --replace {name}`"
             )));
     }
-    // Rules ignore the user of a tagged node.
-    let is_user_granted =
-        granted.user == reserved.user || granted.user.is_none() && !granted.tags.is_empty();
-    if granted.tags != reserved.tags || !is_user_granted {
+    if !is_granted(reserved, granted) {
         // The reservation's attributes stay private, because the token does not grant them.
         let user =
             granted.user.as_ref().map(|user| format!(" and user {user}")).unwrap_or_default();
@@ -302,4 +317,11 @@ fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
         )));
     }
     Ok(node.id())
+}
+
+fn is_granted(reserved: &Identity, granted: &Identity) -> bool {
+    // Rules ignore the user of a tagged node.
+    let is_user_granted =
+        granted.user == reserved.user || granted.user.is_none() && !granted.tags.is_empty();
+    granted.tags == reserved.tags && is_user_granted
 }

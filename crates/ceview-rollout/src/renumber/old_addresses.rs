@@ -163,6 +163,12 @@ impl Renumber {
             self.services.observe_report(node_id, addresses, interface);
             self.update_listener_hold(node_id, common);
         }
+        match interface.is_some_and(|it| it.has_unstored_range)
+            && !common.version.precedes_version_5()
+        {
+            true => self.unstored.insert(node_id.0),
+            false => self.unstored.remove(node_id.0),
+        };
         // A report precedes the acknowledgement of any later wave, so that wave is still pending.
         let is_current = report.is_some_and(|report| {
             let mut later_waves = self.waves.iter().filter(|&&wave| wave > report.generation);

@@ -26,6 +26,10 @@ impl Renumber {
                     ResponseKind::Ack,
                     emitted_at.unwrap_or(node.offline_since),
                 ));
+            } else if self.unstored.contains(node.id().0) {
+                let since = common.generations.get_emitted_at(self.accept).unwrap_or(common.now());
+                let response = PendingResponse::new(node.id(), ResponseKind::StoredRange, since);
+                responses.push(response.exempt_from_deadline(common.version));
             }
         }
         responses.extend(self.iter_dropped_users(common).filter_map(|(node_id, generation)| {

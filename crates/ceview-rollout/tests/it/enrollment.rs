@@ -248,3 +248,22 @@ fn a_replace_token_ends_with_its_node() {
         assert!(refusal.message.contains("was revoked"), "{refusal}");
     }
 }
+
+#[test]
+fn a_token_does_not_enroll_a_row_whose_retag_is_queued() {
+    let mut fleet = Fleet::new_site();
+    let [identity, retag] = ["tag:scanner", "tag:admin"].map(|tag| Identity {
+        name: "scanner-3".into(),
+        tags: vec![tag.into()],
+        user: None,
+    });
+    fleet.operate(Action::ImportInventory(vec![Reservation { identity, address: None }])).unwrap();
+    ["scanner-1", "server-1"].iter().for_each(|name| fleet.take_offline(name));
+    fleet.apply_grants(&[]);
+    let request = PolicyRequest { retags: vec![retag], ..PolicyRequest::default() };
+    let id = fleet.submit(Action::ApplyPolicy(request));
+    assert_eq!(fleet.get_state(id), ChangeState::Queued);
+    assert!(fleet.enroll("scanner-3").unwrap_err().message.contains("retags scanner-3"));
+    fleet.submit(Action::Abort(id));
+    fleet.enroll("scanner-3").unwrap();
+}

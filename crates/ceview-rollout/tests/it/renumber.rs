@@ -252,3 +252,29 @@ fn a_restore_dates_the_lost_reports_of_only_the_renumber_that_was_open() {
     let id = fleet.submit(Action::Renumber(request));
     assert_eq!(list_times(&fleet, id), []);
 }
+
+#[test]
+fn an_unstored_range_holds_the_switch_until_it_is_stored_or_the_deadline() {
+    let report_range = |fleet: &mut Fleet, has_unstored_range| {
+        let interface =
+            Some(ceview_model::InterfaceReport { has_unstored_range, ..Default::default() });
+        let report = ceview_model::AddressReport { interface, ..Default::default() };
+        fleet.report("server-1", Report::Addresses(report.into()));
+    };
+    for is_stored in [true, false] {
+        let mut fleet = Fleet::new_site();
+        fleet.freeze("server-1");
+        let deadline = Some(Duration::from_secs(60));
+        let request = RenumberRequest { deadline, ..make_request("100.64.0.0/10", &[]) };
+        let id = fleet.submit(Action::Renumber(request));
+        report_range(&mut fleet, true);
+        fleet.frozen.clear();
+        fleet.run_for(Duration::from_secs(30));
+        assert!(matches!(fleet.get_record("server-1").addresses, Addresses::Accepting { .. }));
+        assert_eq!(fleet.list_awaited(id), ["server-1"]);
+        report_range(&mut fleet, !is_stored);
+        fleet.run_for(Duration::from_secs(if is_stored { 5 } else { 35 }));
+        assert_eq!(fleet.get_state(id), ChangeState::Complete);
+        assert_eq!(fleet.get_node_state("server-1"), NodeState::Live);
+    }
+}
