@@ -20,7 +20,7 @@ Only the last was built, so the others have no numbers.
 
 ## Details that mattered
 
-- **A partitioned dial waits in name resolution.** The agent takes one of its host's 96 handshake slots
+- **A partitioned dial waits before it connects.** The agent takes one of its host's 96 handshake slots
   before it connects. Offline gateways that waited in `connect` would hold the slots of healthy nodes.
 - **A FIN no longer crosses a partition.** The old shaper held messages, but a node that gave up closed its
   real socket, and the controller learned of it at once. Delayed bytes now belong to a task that outlives

@@ -32,6 +32,12 @@ pub trait Platform: Send + Sync {
     /// Resolves a `host:port`.
     fn resolve_host<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>>;
 
+    /// Precedes each `connect_tcp`, which holds a handshake slot that all nodes of a host share. A
+    /// platform that can lose `remote` while other nodes of its host reach it has to wait here.
+    fn wait_for_route(&self, _remote: SocketAddr) -> BoxFuture<'_, ()> {
+        Box::pin(std::future::ready(()))
+    }
+
     /// Connects with `TCP_NODELAY`. The caller applies a timeout.
     fn connect_tcp(
         &self,

@@ -233,6 +233,8 @@ impl NodeDialer {
     }
 
     async fn connect_tcp(&self, remote: SocketAddr) -> Result<TcpConnection, DialError> {
+        let route = timeout(MIN_CONNECT_TIMEOUT, self.platform.wait_for_route(remote));
+        route.await.map_err(|_| DialError::Timeout)?;
         let slot =
             timeout(MIN_CONNECT_TIMEOUT, self.dialer.get_handshake_slots(remote).acquire_owned());
         let _slot = slot.await.ok().and_then(Result::ok).ok_or(DialError::Busy)?;
@@ -303,4 +305,66 @@ fn get_auxiliary_timeout(round_trip_time: Duration) -> Duration {
 
 fn create_identity(keys: &KeyPair) -> IdentityKeyPair {
     IdentityKeyPair::from_seed(keys.secrets.identity)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::net::Ipv4Addr;
+
+    use futures::future::BoxFuture;
+
+    use super::*;
+    use crate::platform::{DatagramSocket, DiskWrite, OperatingSystem, StreamListener};
+
+    struct PartitionedPlatform;
+
+    impl Platform for PartitionedPlatform {
+        fn bind_udp(&self, address: SocketAddr, port: u16) -> io::Result<Box<dyn DatagramSocket>> {
+            OperatingSystem.bind_udp(address, port)
+        }
+
+        fn resolve_host<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
+            Box::pin(pending())
+        }
+
+        fn wait_for_route(&self, _: SocketAddr) -> BoxFuture<'_, ()> {
+            Box::pin(pending())
+        }
+
+        fn connect_tcp(
+            &self,
+            _: Option<IpAddr>,
+            _: SocketAddr,
+            _: SegmentSize,
+        ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+            Box::pin(pending())
+        }
+
+        fn listen_tcp(&self, address: SocketAddr) -> io::Result<Box<dyn StreamListener>> {
+            OperatingSystem.listen_tcp(address)
+        }
+
+        fn schedule_write(&self, write: DiskWrite) -> DiskWrite {
+            write
+        }
+    }
+
+    #[tokio::test]
+    async fn partitioned_nodes_leave_the_handshake_slots_to_the_rest_of_their_host() {
+        let remote = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));
+        let node = NodeDialer {
+            dialer: Arc::new(Dialer::new(CryptoBudget::new(1))),
+            platform: Arc::new(PartitionedPlatform),
+            cluster: Arc::default(),
+            source: None,
+            segment_size: SegmentSize::Full,
+            connect_timer: ConnectTimer::default(),
+        };
+        let mut dial = Box::pin(node.dial_relay(remote));
+        assert!(futures::poll!(&mut dial).is_pending());
+        let free_count = node.dialer.get_handshake_slots(remote).available_permits();
+        assert_eq!(free_count, MAX_HANDSHAKE_COUNT);
+        assert!(matches!(dial.await, Err(DialError::Timeout)));
+    }
 }

@@ -78,7 +78,7 @@ impl Platform for EmulatedPlatform {
         Ok(Box::new(EmulatedSocket::new(socket, self.link.clone())))
     }
 
-    /// A partitioned node waits here, where it holds none of its host's handshake slots.
+    /// A partitioned node's lookup gets no answer.
     fn resolve_host<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
         Box::pin(async move {
             let remotes = match address.parse().ok().and_then(|it| self.decode_address(it)) {
@@ -89,6 +89,12 @@ impl Platform for EmulatedPlatform {
                 tcp::wait_for_route(&self.link, remote).await;
             }
             Ok(remotes)
+        })
+    }
+
+    fn wait_for_route(&self, remote: SocketAddr) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            tcp::wait_for_route(&self.link, remote).await;
         })
     }
 
