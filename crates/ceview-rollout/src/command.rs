@@ -15,7 +15,7 @@ use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Refusal, Settings, Stamp, Token, TokenHash};
+use crate::{ClusterTime, Refusal, Settings, Stamp, Token, TokenHash};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -109,6 +109,9 @@ pub enum Report {
     ProxyListener(Arc<ProxyListener>),
     /// From a session whose `Hello` has another lock than the state. It precedes `Online` (R33).
     Lock(LockId),
+    /// Like `Online`, with the time of the state that admitted the node. It does not displace a
+    /// session that another replica admitted later.
+    OnlineSince(ClusterTime),
 }
 
 impl Report {

@@ -38,7 +38,8 @@ impl Members {
         if gap > MAX_REPORT_INTERVAL {
             self.replicas.values_mut().for_each(|it| it.failover.outage += gap);
         }
-        for (node_id, _) in reports.iter().filter(|(_, report)| *report == Report::Online) {
+        let is_online = |report: &Report| matches!(report, Report::Online | Report::OnlineSince(_));
+        for (node_id, _) in reports.iter().filter(|(_, report)| is_online(report)) {
             let previous = self.get(*node_id).and_then(|node| node.replica);
             if let Some(presence) = previous.and_then(|it| self.replicas.get_mut(&it)) {
                 presence.failover.last_arrival_at = Some(now);

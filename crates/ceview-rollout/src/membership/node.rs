@@ -99,6 +99,9 @@ pub struct Node {
     /// The generation that enrolled the node or, once it is removed, that removed it.
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) membership_generation: Generation,
+    /// The latest time in a [`crate::Report::OnlineSince`].
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) admitted_at: ClusterTime,
 }
 
 impl Node {
@@ -131,6 +134,7 @@ impl Node {
             failover_ends_at: ClusterTime::default(),
             key_dropped_in: Generation(0),
             membership_generation: Generation(0),
+            admitted_at: ClusterTime(0),
         }
     }
 

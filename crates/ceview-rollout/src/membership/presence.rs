@@ -71,6 +71,11 @@ impl Members {
         self.nodes[node_id].failover_ends_at = now;
     }
 
+    pub fn record_admission(&mut self, node_id: NodeId, admitted_at: ClusterTime) {
+        let node = &mut self.nodes[node_id];
+        node.admitted_at = node.admitted_at.max(admitted_at);
+    }
+
     /// Records that `replica` serves `node_id`, which ends any failover.
     pub fn connect(
         &mut self,

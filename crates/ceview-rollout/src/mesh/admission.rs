@@ -225,7 +225,10 @@ impl AdmissionRequest {
         {
             output.reports.push(Report::Lock(self.hello.lock_id));
         }
-        output.reports.push(Report::Online);
+        output.reports.push(match mesh.common.version.precedes_version_5() {
+            true => Report::Online,
+            false => Report::OnlineSince(mesh.now()),
+        });
         let takes_early_acks = !mesh.common.version.lacks_early_acks();
         let mut own_release = Release::CURRENT;
         if !takes_early_acks {

@@ -22,6 +22,7 @@ impl Mesh {
         let (mut resyncs, mut owed_rotations) = (Draft::default(), Vec::new());
         for &(node_id, ref report) in reports {
             let Some(node) = self.common.members.get(node_id) else { continue };
+            let has_moved = node.replica.is_some_and(|current| current != replica);
             match report {
                 Report::Offline if node.replica == Some(replica) => {
                     self.common.members.set_presence(node_id, None, now, observer);
@@ -34,8 +35,16 @@ impl Mesh {
                 | Report::SetEndpoints(_)
                 | Report::Path(_)
                 | Report::ProxyListener(_)
-                    if node.replica.is_some_and(|current| current != replica) => {}
-                Report::Online => {
+                    if has_moved => {}
+                // Both sessions end: `replica` may only have lagged, and otherwise the node has to
+                // repeat what the late `Identify` and `Lock` have overwritten.
+                &Report::OnlineSince(time) if has_moved && time < node.admitted_at => {
+                    observer.notify(node_id, Notice::Readmit)
+                }
+                Report::Online | Report::OnlineSince(_) => {
+                    if let &Report::OnlineSince(time) = report {
+                        self.common.members.record_admission(node_id, time);
+                    }
                     self.address_reports.record_connection(node_id);
                     self.common.members.connect(node_id, replica, now, observer)
                 }

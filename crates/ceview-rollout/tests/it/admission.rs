@@ -374,9 +374,7 @@ fn early_acks_start_with_the_upgrade_of_the_state() {
     }
 }
 
-/// An open bug: see `journal/bugs/late-reports-take-node-offline.md`.
 #[test]
-#[should_panic(expected = "left: Offline")]
 fn late_reports_of_a_paused_replica_do_not_take_a_node_that_has_moved_offline() {
     let mut fleet = Fleet::new_site();
     let node_id = fleet.get_id("scanner-1");
