@@ -77,9 +77,10 @@ impl Mesh {
                 (None, format!("initialize the mesh with range {range}"))
             }
             Action::SetCluster(cluster) => {
+                // A new authority also changes the MAC of the membership.
                 let message = if cluster.controllers == self.cluster.controllers
-                    // A new authority also changes the MAC of the membership.
-&& (cluster.membership == self.cluster.membership || cluster.trust_anchors != self.cluster.trust_anchors)
+                    && (cluster.membership == self.cluster.membership
+                        || cluster.trust_anchors != self.cluster.trust_anchors)
                 {
                     let anchors = format_quantity(cluster.trust_anchors.len(), "trust anchor");
                     format!("announce {anchors} to the nodes")
