@@ -42,3 +42,8 @@ The reports of a connection commit in order, so that needs no new message.
 **Test.** `a_use_of_an_old_address_is_repeated_until_a_later_lease_request_is_granted`.
 
 **Cost.** Up to two header writes for each such peer and renewal. A repeated use has the time of its repetition.
+
+## `range list`
+
+It had the same fault, and read `dialed by 0 nodes` after a restore. A range whose renumber started before a restore now says that attempts may be lost,
+and so does its release. The test is `a_retired_range_says_that_a_restore_may_have_lost_attempts`, and the cost is one API field.

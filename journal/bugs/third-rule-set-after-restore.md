@@ -26,3 +26,8 @@ from the controllers. In one they have peered under a lost grant, and in the oth
 controllers knew of the peering, so the restored cluster receives the same messages in both, and decides alike. To wait in the first,
 it must wait whenever any two nodes are away, or for `nodes~lost`. A fleet with offline gateways would then start no rule change for
 a day after each restore, and the lost removals would stay open between its live nodes. That was rejected.
+
+**Failed attempt.** The queue waited whenever two nodes had not resynced. The expected failure then passed, and
+`after_a_restore_only_a_pair_with_a_removed_flow_holds_the_queue` failed: unrelated offline nodes kept every removal queued. The hold stops no
+packet of the two nodes, so it only kept more removed flows open. It was undone. The same holds for two known peers after the source's longest lease:
+they may have [a longer one](restore-loses-longer-lease.md), and nothing tells them from dead nodes.

@@ -29,6 +29,8 @@ const SURVEY_DURATION: Duration = Duration::from_millis(500);
 
 /// A controller waits this long for the status of a silent one. An isolated one must not overtake it.
 const STATUS_DURATION: Duration = Duration::from_millis(700);
+/// How long to wait for a controller that reaches a leader, after the status of one that does not.
+const STATUS_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A body gets time to upload at this rate before a second controller is sent a copy.
 const UPLOAD_BYTES_PER_MS: u64 = 4000;
@@ -310,9 +312,26 @@ impl Client {
         }
     }
 
-    /// Returns every controller as one of them sees it, which needs no majority.
+    /// Returns every controller as one of them sees it, which needs no majority. One that reaches a
+    /// leader is preferred, because the first to answer may be in a partitioned minority.
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus, ClientError> {
-        parse_json(&self.get_bytes("/v1/controllers", &[], STATUS_DURATION).await?)
+        let call = &self.build_read_call("/v1/controllers", &[], STATUS_DURATION);
+        let status: ClusterStatus = parse_json(&self.send(call).await?)?;
+        let controller_count = self.transport.addresses.len();
+        if status.leader.is_some() || controller_count == 1 {
+            return Ok(status);
+        }
+        let attempts = (0..controller_count).map(|index| {
+            Box::pin(async move {
+                let body = self.transport.send(index, call, false).await.map_err(drop)?;
+                parse_json::<ClusterStatus>(&body).ok().filter(|it| it.leader.is_some()).ok_or(())
+            })
+        });
+        let attempts = futures::future::select_ok(attempts);
+        match tokio::time::timeout(STATUS_SEARCH_TIMEOUT.min(self.timeout), attempts).await {
+            Ok(Ok((status, _))) => Ok(status),
+            _ => Ok(status),
+        }
     }
 
     /// Like [`Self::get_cluster_status`], from a controller that has applied everything saved.
@@ -414,18 +433,21 @@ impl Client {
         queries: &[String],
         hold_time: Duration,
     ) -> Result<Bytes, ClientError> {
+        self.send(&self.build_read_call(path, queries, hold_time)).await
+    }
+
+    fn build_read_call(&self, path: &str, queries: &[String], hold_time: Duration) -> Call {
         let parts = queries.iter().map(String::as_str).filter(|query| !query.is_empty());
         let parts: Vec<_> = parts.chain(self.is_stale_allowed.then_some("stale=true")).collect();
         let path_and_query = format!("{path}?{}", parts.join("&"));
-        let call = Call {
+        Call {
             body_received_at: Arc::default(),
             method: Method::GET,
             path_and_query,
             body: Bytes::new(),
             idempotency_key: None,
             hold_time,
-        };
-        self.send(&call).await
+        }
     }
 
     async fn post_bytes(

@@ -33,6 +33,10 @@ pub struct Node {
     /// Which of two `addresses` the node had before the open renumber.
     #[schema(value_type = Option<String>)]
     pub old_address: Option<Ipv4Addr>,
+    /// Which of two `addresses` the policy's literals match, and the open renumber leaves.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub target_address: Option<Ipv4Addr>,
     /// Base64 WireGuard keys, the one in use first.
     pub public_keys: Vec<String>,
     pub tags: Vec<String>,
@@ -131,8 +135,9 @@ pub struct InventoryRow {
     /// the node's real address differently.
     #[schema(value_type = Option<String>)]
     pub address: Option<Ipv4Addr>,
-    #[serde(default)]
-    pub tags: Vec<String>,
+    /// Null keeps the tags of an existing node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tags: Option<Vec<String>>,
     /// An empty string means no owner. In a retag, null keeps the current one.
     pub user: Option<String>,
     /// That of the node when this row was read. A retag needs `force` if the node's tags or user

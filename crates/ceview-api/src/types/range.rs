@@ -17,6 +17,9 @@ pub struct RetiredRange {
     pub attempts: Vec<RangeAttempt>,
     /// How many nodes have dialed it.
     pub node_count: u64,
+    /// A restore since the start of the renumber may have lost further attempts.
+    #[serde(default)]
+    pub may_lack_attempts: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -16,11 +16,21 @@ pub fn qualify_tag(tag: &str) -> SmolStr {
 }
 
 pub fn to_identity(row: &InventoryRow) -> Identity {
-    let mut tags: Vec<_> = row.tags.iter().map(|tag| qualify_tag(tag)).collect();
+    let mut tags: Vec<_> = row.tags.iter().flatten().map(|tag| qualify_tag(tag)).collect();
     tags.sort();
     tags.dedup();
     let user = row.user.as_deref().filter(|user| !user.is_empty()).map(SmolStr::from);
     Identity { name: row.name.to_ascii_lowercase().into(), tags, user }
+}
+
+/// Like [`to_identity`], with the fields of `current` that `row` omits.
+pub fn merge_identity(row: &InventoryRow, current: &Identity) -> Identity {
+    let Identity { name, tags, user } = to_identity(row);
+    Identity {
+        name,
+        tags: if row.tags.is_some() { tags } else { current.tags.clone() },
+        user: if row.user.is_some() { user } else { current.user.clone() },
+    }
 }
 
 pub fn get_node_state(mesh: &Mesh, node: &rollout::Node) -> NodeState {
@@ -83,13 +93,21 @@ pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
     }
 }
 
-pub fn describe_address_plan(mesh: &Mesh, plan: &AddressPlan) -> AddressMap {
+pub fn describe_address_plan(
+    mesh: &Mesh,
+    id: ceview_model::ChangeId,
+    plan: &AddressPlan,
+) -> AddressMap {
     let mut names = HashMap::new();
     for node in mesh.iter_nodes() {
         names.extend(node.record.addresses.iter().map(|address| (address, node.name())));
     }
+    let later_plans = Vec::from_iter(mesh.iter_retired_plans_after(id));
+    let follow_moves = |address| {
+        later_plans.iter().fold(address, |address, plan| plan.get_new(address).unwrap_or(address))
+    };
     let moves = plan.iter_moves().map(|(old, new)| AddressMove {
-        name: names.get(&new).map(|name| name.to_string()),
+        name: names.get(&follow_moves(new)).map(|name| name.to_string()),
         old,
         new,
     });

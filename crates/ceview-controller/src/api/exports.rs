@@ -42,6 +42,7 @@ pub fn check_export_digests(
     let message = format!(
         "the tags or users of these nodes have changed since the inventory was exported: {names}"
     );
-    Err(Refusal::conflict(message)
-        .with_help("edit a new `ceview inventory export`, or overwrite them with --force"))
+    Err(Refusal::conflict(message).with_help(
+        "edit a new `ceview inventory export`, or overwrite them with --force, as after a restore",
+    ))
 }

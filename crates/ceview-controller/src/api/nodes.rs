@@ -14,7 +14,7 @@ use smol_str::SmolStr;
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
-use super::convert::{get_node_state, qualify_tag, resolve_node, to_identity};
+use super::convert::{get_node_state, merge_identity, qualify_tag, resolve_node, to_identity};
 use super::error::ApiError;
 use super::exports::compute_export_digest;
 use super::extract::{Path, Query};
@@ -51,6 +51,7 @@ fn to_node(
         state,
         addresses: record.addresses.iter().collect(),
         old_address: record.addresses.iter().nth(1).map(|_| record.addresses.original()),
+        target_address: record.addresses.retiring().map(|_| record.addresses.target()),
         public_keys: keys.map(|key| key.to_string()).collect(),
         tags: record.identity.tags.iter().map(SmolStr::to_string).collect(),
         user: record.identity.user.as_deref().map(String::from),
@@ -239,12 +240,10 @@ async fn remove_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonR
 async fn import_inventory(submission: BulkSubmission) -> JsonResult<Outcome> {
     let Inventory { nodes } = submission.parse_body()?;
     let to_reservation = |mesh: &Mesh, row: &InventoryRow| {
-        let mut identity = to_identity(row);
-        if row.user.is_none()
-            && let Ok(node) = mesh.find_node(&row.name)
-        {
-            identity.user = node.record.identity.user.clone();
-        }
+        let identity = match mesh.find_node(&row.name) {
+            Ok(node) => merge_identity(row, &node.record.identity),
+            Err(_) => to_identity(row),
+        };
         Reservation { identity, address: row.address }
     };
     let prepare = move |mesh: &Mesh| {

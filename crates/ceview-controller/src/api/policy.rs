@@ -10,7 +10,7 @@ use ceview_rollout::{self as rollout, Action, Mesh, Refusal, format_examples};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
-use super::convert::{qualify_tag, to_identity};
+use super::convert::{merge_identity, qualify_tag};
 use super::exports::check_export_digests;
 use super::extract::Path;
 use super::submission::{BulkSubmission, Proposal, Submission, Writer};
@@ -215,10 +215,7 @@ fn list_retags(mesh: &Mesh, inventory: &[InventoryRow]) -> Result<Vec<Identity>,
             refusal.with_help("reserve new nodes first with `ceview inventory import`")
         })?;
         let current = queued.get(&node.id()).unwrap_or(&node.record.identity);
-        let mut identity = to_identity(row);
-        if row.user.is_none() {
-            identity.user = current.user.clone();
-        }
+        let identity = merge_identity(row, current);
         if identity != **current {
             retags.push(identity);
         }

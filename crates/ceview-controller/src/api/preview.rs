@@ -125,7 +125,9 @@ fn describe_moves(
     let (selection, get_next): (_, fn(Addresses) -> Ipv4Addr) = match action {
         Action::Advance { selection, .. } => (selection, Addresses::target),
         Action::Revert { selection, .. } => (selection, Addresses::original),
-        Action::Renumber(_) | Action::Abort(_) => return Some(describe_address_plan(after, plan)),
+        Action::Renumber(_) | Action::Abort(_) => {
+            return Some(describe_address_plan(after, id, plan));
+        }
         _ => return None,
     };
     let moves = before.select_stage(id, selection).ok()?.0.into_iter().filter_map(|node_id| {

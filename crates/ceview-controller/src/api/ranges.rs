@@ -38,6 +38,9 @@ async fn release_range(submission: Submission) -> JsonResult<Outcome> {
             let names = format_examples(attempts.iter().map(|attempt| &attempt.node), ", ");
             format!("{range} was dialed by {names}; once released, such packets leave unencrypted")
         }));
+        if retired.is_some_and(|it| mesh.may_lack_attempts(it)) {
+            warnings.push(format!("a restore may have lost attempts to dial {range}"));
+        }
         if retired.is_none() && mesh.head().epoch > 0 {
             let mut listed =
                 mesh.get_retired_ranges().iter().map(|it| it.range).chain(mesh.get_range());
@@ -60,7 +63,13 @@ pub fn describe_ranges(mesh: &Mesh, attempt_limit: usize) -> Vec<RetiredRange> {
         let mut attempts = list_attempts(mesh, retired);
         let node_count = attempts.len() as u64;
         attempts.truncate(attempt_limit);
-        RetiredRange { range: retired.range, change: retired.change.0, attempts, node_count }
+        RetiredRange {
+            range: retired.range,
+            change: retired.change.0,
+            attempts,
+            node_count,
+            may_lack_attempts: mesh.may_lack_attempts(retired),
+        }
     };
     mesh.get_retired_ranges().iter().map(describe_range).collect()
 }

@@ -41,6 +41,7 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
         Action::RotateKeys { .. } => &[Keys],
         Action::Abort(id) | Action::SetDeadline { id, .. } => match mesh.get_change(*id).ok()?.kind
         {
+            ChangeKind::Policy if mesh.is_queued_retag(*id) => &[Nodes],
             // Otherwise a token for rules could cancel a queued quarantine.
             ChangeKind::Policy if !mesh.list_future_identities(&[]).ok()?.is_empty() => {
                 &[Policy, Nodes]

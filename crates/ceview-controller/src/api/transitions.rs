@@ -82,7 +82,7 @@ async fn rotate_keys(submission: Submission) -> JsonResult<Outcome> {
     responses((status = OK, body = AddressMap)))]
 async fn get_address_map(reader: Reader, Path(id): Path<ChangeId>) -> JsonResult<AddressMap> {
     reader
-        .scan_to_json(move |mesh| Ok(describe_address_plan(mesh, find_address_plan(mesh, id)?)))
+        .scan_to_json(move |mesh| Ok(describe_address_plan(mesh, id, find_address_plan(mesh, id)?)))
         .await
 }
 

@@ -92,7 +92,7 @@ impl Replica {
         let controllers = list_controllers(&membership, statuses);
         let mut warnings: Vec<_> = leader
             .is_none()
-            .then(|| "the controllers have no leader".to_owned())
+            .then(|| format!("the controllers have no leader, as seen from controller {}", self.id))
             .into_iter()
             .collect();
         warnings.extend(

@@ -83,7 +83,7 @@ impl IntendedMesh {
                 let name = plan.fleet.get_node(node).name.clone();
                 inventory.push(InventoryRow {
                     name,
-                    tags: retag.tags.clone(),
+                    tags: Some(retag.tags.clone()),
                     ..InventoryRow::default()
                 });
             }

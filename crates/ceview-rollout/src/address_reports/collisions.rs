@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use ceview_model::control::ClusterInfo;
-use ceview_model::{Dependency, DependencyKind, NodeId};
+use ceview_model::{Dependency, DependencyKind, NodeId, RuleSet};
 use ipnet::Ipv4Net;
 
 use super::AddressReports;
 use crate::address_plan::overlaps;
 use crate::address_pool::AddressPool;
+use crate::classes::Classifier;
 use crate::common::Common;
 use crate::events::format_examples;
 use crate::{AddressPlan, Node, Refusal};
@@ -39,9 +40,10 @@ impl AddressReports {
         &self,
         plan: &AddressPlan,
         cluster: &ClusterInfo,
+        rules: &RuleSet,
         common: &Common,
     ) -> Vec<Collision> {
-        self.list_collisions_among(common.members.iter(), plan, cluster, common)
+        self.list_collisions_among(common.members.iter(), plan, cluster, rules, common)
     }
 
     fn list_collisions_among<'a>(
@@ -49,6 +51,7 @@ impl AddressReports {
         nodes: impl Iterator<Item = &'a Node>,
         plan: &AddressPlan,
         cluster: &ClusterInfo,
+        rules: &RuleSet,
         common: &Common,
     ) -> Vec<Collision> {
         let mut dependencies = BTreeSet::new();
@@ -81,21 +84,35 @@ impl AddressReports {
             return Vec::new();
         }
         let new_owners = index_new_owners(plan, common);
+        let mut classifier = Classifier::new(rules.as_slice());
+        let mut get_class = classifier.build_node_classifier(&common.members);
+        let mut relations = foldhash::HashMap::default();
+        // A packet that another route takes never makes the agent ask for a missing peering.
+        let mut may_peer = |first: NodeId, second: NodeId| {
+            let get_subject = |node_id| common.members[node_id].record.as_subject();
+            common.peerings.are_peered(first, second)
+                || !common.version.precedes_version_5()
+                    && *relations
+                        .entry((get_class(first), get_class(second)))
+                        .or_insert_with(|| rules.relates(get_subject(first), get_subject(second)))
+        };
         let collisions = dependencies.into_iter().map(|(dependency, node_id)| {
-            let conflict = self.find_conflict(dependency, node_id, plan, &new_owners, common);
+            let conflict =
+                self.find_conflict(dependency, node_id, plan, &new_owners, &mut may_peer, common);
             Collision { dependency, node_id, conflict }
         });
         collisions.filter(|it| it.conflict.is_some() || !plan.is_within_range()).collect()
     }
 
     /// Only a kernel interface confuses the two kinds of address, and only those of its own node
-    /// and of that node's peers.
+    /// and of the nodes that it may peer with.
     fn find_conflict(
         &self,
         Dependency { kind, network }: Dependency,
         node_id: Option<NodeId>,
         plan: &AddressPlan,
         new_owners: &BTreeMap<Ipv4Addr, NodeId>,
+        may_peer: &mut impl FnMut(NodeId, NodeId) -> bool,
         common: &Common,
     ) -> Option<Conflict> {
         let has_interface = |node_id| self.get_interface(node_id).is_some();
@@ -112,8 +129,8 @@ impl AddressReports {
                 plan.get_new(old).filter(|_| !plan.is_within_range()).map(|new| (new, node_id))
             }
             (Some(node_id), _) => assigned.find(|&(_, owner)| {
-                (owner == node_id || common.peerings.are_peered(node_id, owner))
-                    && (has_interface(node_id) || has_interface(owner))
+                (has_interface(node_id) || has_interface(owner))
+                    && (owner == node_id || may_peer(node_id, owner))
             }),
         }?;
         Some(Conflict::Assigned(address, owner))
@@ -125,21 +142,24 @@ impl AddressReports {
         plan: &AddressPlan,
         pool: &AddressPool,
         cluster: &ClusterInfo,
+        rules: &RuleSet,
         common: &Common,
     ) -> Result<(), Refusal> {
         let refuse = |causes: &[String], help: &str| {
             let (range, causes) = (plan.new_range, format_examples(causes.iter(), "; "));
             Err(Refusal::conflict(format!("cannot renumber to {range}: {causes}")).with_help(help))
         };
-        // Only a node that has a kernel interface, or whose peer has one, can have a conflict.
-        let mut is_exposed = vec![false; common.members.get_next_id().0 as usize];
+        // Only a node that has a kernel interface, or may peer with one, can have a conflict.
+        let includes_all =
+            !common.version.precedes_version_5() && self.iter_kernel_nodes().next().is_some();
+        let mut is_exposed = vec![includes_all; common.members.get_next_id().0 as usize];
         for (node_id, _) in self.iter_kernel_nodes() {
             let node_ids = common.peerings.iter_peers(node_id).chain([node_id]);
             node_ids.for_each(|id| is_exposed[id.0 as usize] = true);
         }
         let node_ids = (0..).map(NodeId).zip(is_exposed).filter(|&(_, is_exposed)| is_exposed);
-        let nodes = node_ids.map(|(node_id, _)| &common.members[node_id]);
-        let collisions = self.list_collisions_among(nodes, plan, cluster, common);
+        let nodes = node_ids.filter_map(|(node_id, _)| common.members.get(node_id));
+        let collisions = self.list_collisions_among(nodes, plan, cluster, rules, common);
         let causes =
             Vec::from_iter(collisions.iter().filter_map(|it| it.describe_conflict(common)));
         if !causes.is_empty() {

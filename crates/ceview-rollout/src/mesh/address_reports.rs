@@ -13,7 +13,12 @@ use crate::{AddressPlan, Collision, Mesh, Notice, Observer, OldAddressEntry, Ref
 impl Mesh {
     /// Lists what has addresses of the new range of `plan`, which has not started (R27).
     pub fn list_collisions(&self, plan: &AddressPlan) -> Vec<Collision> {
-        self.address_reports.list_collisions(plan, &self.cluster, &self.common)
+        self.address_reports.list_collisions(
+            plan,
+            &self.cluster,
+            &self.policies.current().rules,
+            &self.common,
+        )
     }
 
     /// Lists the nodes whose listeners hold the open renumber (R25).

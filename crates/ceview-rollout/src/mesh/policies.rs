@@ -54,6 +54,12 @@ impl Mesh {
         Ok(identities)
     }
 
+    /// Returns whether change `id` is queued, retags a node, and keeps the policy.
+    pub fn is_queued_retag(&self, id: ChangeId) -> bool {
+        let mut queue = self.policies.queue().iter();
+        queue.any(|queued| queued.id == id && queued.rules.is_none() && !queued.retags.is_empty())
+    }
+
     /// Returns the new identity of each node that a queued change retags.
     pub fn list_queued_identities(&self) -> BTreeMap<NodeId, Arc<Identity>> {
         self.policies.queue().iter().flat_map(|queued| queued.retags.iter().cloned()).collect()

@@ -21,6 +21,12 @@ impl Mesh {
         self.retired_ranges.as_slice()
     }
 
+    /// Returns whether a restore may have lost attempts to dial `retired`.
+    pub fn may_lack_attempts(&self, retired: &RetiredRange) -> bool {
+        let generation = self.get_change(retired.change).ok().and_then(|change| change.generation);
+        generation.unwrap_or_default() < self.common.members.recovery().first_generation()
+    }
+
     /// Returns the ranges that a kernel interface routes: those in use, and the retired ones.
     pub(super) fn list_ranges(&self) -> Arc<[Ipv4Net]> {
         let mut ranges = self.list_active_ranges();

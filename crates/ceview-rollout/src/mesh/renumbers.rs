@@ -35,6 +35,7 @@ impl Mesh {
                 &plan,
                 &self.addresses,
                 &self.cluster,
+                &self.policies.current().rules,
                 &self.common,
             )?;
         }
@@ -53,7 +54,13 @@ impl Mesh {
         let controllers = addresses.iter().map(SocketAddrV4::to_string).collect();
         let cluster = ClusterInfo { controllers, ..ClusterInfo::default() };
         let plan = self.plan_renumber(request)?;
-        self.address_reports.validate_plan(&plan, &self.addresses, &cluster, &self.common)
+        self.address_reports.validate_plan(
+            &plan,
+            &self.addresses,
+            &cluster,
+            &self.policies.current().rules,
+            &self.common,
+        )
     }
 
     pub fn get_renumber_hold(&self) -> Option<Hold> {
@@ -65,6 +72,11 @@ impl Mesh {
         let open = self.renumber.iter().map(|renumber| (renumber.id(), renumber.plan()));
         let retired = self.addresses.iter_retired_plans();
         open.chain(retired).find(|&(plan_id, _)| plan_id == id).map(|(_, plan)| plan)
+    }
+
+    /// Iterates over the plans of the finished renumbers after `id`, oldest first.
+    pub fn iter_retired_plans_after(&self, id: ChangeId) -> impl Iterator<Item = &AddressPlan> {
+        self.addresses.iter_retired_plans().filter(move |it| it.0 > id).map(|(_, plan)| plan)
     }
 
     pub(super) fn start_renumber(

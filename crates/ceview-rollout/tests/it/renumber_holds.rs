@@ -253,6 +253,24 @@ fn a_collision_is_refused_only_if_it_would_strand_a_node() {
 }
 
 #[test]
+fn a_collision_with_a_related_node_is_refused_without_a_peering() {
+    for is_related in [false, true] {
+        let mut fleet = Fleet::new(&NAMES);
+        fleet.edit_settings(|settings| settings.prepeer_small_group_size = 0);
+        fleet.apply_grants(&[(if is_related { "*" } else { "scanner-2" }, "server-1", "*")]);
+        assert!(!fleet.mesh.are_peered(fleet.get_id("server-1"), fleet.get_id("scanner-1")));
+        let network = "100.64.0.2/32".parse().unwrap();
+        report_interface(
+            &mut fleet,
+            &[],
+            &[Dependency { kind: DependencyKind::Resolver, network }],
+        );
+        let plan = fleet.mesh.plan_renumber(&make_request("100.64.0.0/10", &[]));
+        assert_eq!(plan.is_err(), is_related);
+    }
+}
+
+#[test]
 fn a_retired_address_changes_its_owner_only_when_no_interface_can_hold_it() {
     let mut fleet = Fleet::new_site();
     report_interface(&mut fleet, &[], &[]);

@@ -39,13 +39,22 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         }
         Arguments::Export => options.run_with_client(async |client| {
             let nodes = client.list_nodes(&NodeFilter::default()).await?.into_iter();
-            let to_row = |Node { name, addresses, tags, user, queued, export_digest, .. }| {
+            let to_row = |Node {
+                              name,
+                              addresses,
+                              target_address,
+                              tags,
+                              user,
+                              queued,
+                              export_digest,
+                              ..
+                          }| {
                 // Like `policy get`, so that applying both undoes no queued change.
                 let (tags, user) = queued.map_or((tags, user), |it| (it.tags, it.user));
                 InventoryRow {
                     name,
-                    address: addresses.first().copied(),
-                    tags,
+                    address: target_address.or(addresses.first().copied()),
+                    tags: Some(tags),
                     user,
                     export_digest,
                 }
@@ -62,7 +71,7 @@ fn format_inventory(rows: &[InventoryRow]) -> String {
         let address = row.address.map(|address| address.to_string()).unwrap_or_default();
         let [user, digest] =
             [&row.user, &row.export_digest].map(|it| it.clone().unwrap_or_default());
-        [row.name.clone(), address, row.tags.join(" "), user, digest]
+        [row.name.clone(), address, row.tags.as_deref().unwrap_or_default().join(" "), user, digest]
     };
     write_table(["name", "address", "tags", "user", "export_digest"], rows.iter().map(to_cells))
 }

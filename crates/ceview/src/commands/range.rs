@@ -53,7 +53,9 @@ fn fetch_ranges(options: &GlobalOptions, limit: usize) -> anyhow::Result<Vec<Ret
 
 fn confirm_release(options: &GlobalOptions, range: Ipv4Net) -> anyhow::Result<()> {
     let ranges = fetch_ranges(options, SHOWN_ATTEMPT_COUNT)?;
-    let Some(retired) = ranges.iter().find(|it| it.range == range && it.node_count > 0) else {
+    let Some(retired) =
+        ranges.iter().find(|it| it.range == range && (it.node_count > 0 || it.may_lack_attempts))
+    else {
         return Ok(());
     };
     note(&render_range(retired));
@@ -70,7 +72,11 @@ fn render_list(ranges: &[RetiredRange]) -> String {
 /// Returns one line, without the attempts.
 pub fn render_summary(retired: &RetiredRange) -> String {
     let RetiredRange { range, change, node_count, .. } = retired;
-    format!("{range} by change {change}, dialed by {}", format_quantity(*node_count, "node"))
+    let suffix = if retired.may_lack_attempts { "; a restore may have lost attempts" } else { "" };
+    format!(
+        "{range} by change {change}, dialed by {}{suffix}",
+        format_quantity(*node_count, "node")
+    )
 }
 
 fn render_range(retired: &RetiredRange) -> String {

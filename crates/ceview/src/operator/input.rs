@@ -53,7 +53,7 @@ pub fn read_inventory_rows(path: &Path) -> anyhow::Result<Vec<InventoryRow>> {
         name: identity.name.into(),
         address,
         export_digest,
-        tags: identity.tags.into_iter().map(String::from).collect(),
+        tags: Some(identity.tags.into_iter().map(String::from).collect()),
         user: has_user_column.then(|| identity.user.unwrap_or_default().into()),
     };
     Ok(rows.into_iter().map(to_row).collect())

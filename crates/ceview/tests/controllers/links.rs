@@ -106,3 +106,24 @@ fn only_a_majority_answers_a_request_for_the_current_status() {
     cluster.runtime.block_on(client.download("/v1/controllers")).unwrap();
     cluster.runtime.block_on(client.download("/v1/controllers?stale=false")).unwrap_err();
 }
+
+#[test]
+fn the_status_has_the_leader_although_the_first_controller_reaches_none() {
+    let mut cluster = Cluster::start(3);
+    let clients = [cluster.connect(&[0]), cluster.connect(&[0, 3])];
+    // Machine 0 returns without the address of any current member.
+    cluster.kill(&[0]);
+    cluster.run("controller remove 1");
+    cluster.create(3, "join");
+    cluster.spawn(3);
+    for id in [2, 3] {
+        cluster.wait_until_healthy();
+        cluster.run(&format!("controller remove {id}"));
+    }
+    cluster.kill(&[1, 2]);
+    cluster.spawn(0);
+    let get_leader = |client: ceview_api::Client| {
+        cluster.runtime.block_on(client.get_cluster_status()).unwrap().leader
+    };
+    assert_eq!(clients.map(get_leader), [None, Some(4)]);
+}

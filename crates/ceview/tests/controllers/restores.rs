@@ -274,3 +274,14 @@ fn a_restore_lists_every_node_as_unreported_and_fails_max_ended() {
         assert!(message.contains("exceeds the limit of 0"), "{message}");
     }
 }
+
+#[test]
+fn a_retired_range_says_that_a_restore_may_have_lost_attempts() {
+    let mut cluster = Cluster::start(1);
+    cluster.run("renumber 100.64.0.0/10 --wait complete");
+    cluster.run("controller backup backup");
+    assert!(!cluster.run("range list").contains("restore"));
+    restore_backup(&mut cluster);
+    cluster.run("renumber 172.16.0.0/16 --wait complete");
+    assert_eq!(cluster.run("range list").matches("a restore may have lost attempts").count(), 1);
+}

@@ -138,4 +138,6 @@ fn a_token_for_rules_cannot_abort_a_queued_retag() {
         1,
         "lacks the scope nodes",
     );
+    cluster.succeed("token create --operator depot --scope nodes --write-config depot.toml");
+    cluster.succeed(&format!("change abort {} --config depot.toml", retag["id"]));
 }

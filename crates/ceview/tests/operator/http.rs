@@ -238,3 +238,13 @@ fn an_operator_gets_through_any_number_of_idle_connections() {
         assert!(events.any(|line| line.unwrap().contains(&setting)), "request={request:?}");
     }
 }
+
+#[test]
+fn an_inventory_row_without_tags_keeps_the_current_ones() {
+    let cluster = Cluster::start_with_inventory();
+    let row = json!({ "name": "server", "user": "ada@example.com" });
+    let body = json!({ "text": "{}", "inventory": [row] }).to_string();
+    assert_eq!(HttpClient::new(&cluster).send("POST /v1/policy", "", &body).0, 200);
+    let node = cluster.get_json("node show server");
+    assert_eq!([&node["tags"], &node["user"]], [&json!(["tag:server"]), &row["user"]]);
+}

@@ -249,3 +249,24 @@ fn a_suspended_deadline_is_shown_and_the_approval_names_whom_it_cuts_off() {
         assert_contains(&stderr, &["cut off offline nodes in 10s: scanner"]);
     }
 }
+
+#[test]
+fn an_address_map_keeps_its_names_after_later_moves() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.succeed("renumber 10.20.0.0/16 --wait complete");
+    let expected = cluster.succeed("change address-map 1");
+    for assignment in ["server=10.20.0.9", "scanner=10.20.1.5"] {
+        cluster.succeed(&format!("renumber --node {assignment} --wait complete"));
+        assert_eq!(cluster.succeed("change address-map 1"), expected);
+    }
+}
+
+#[test]
+fn an_export_in_a_staged_renumber_has_the_addresses_that_the_policy_matches() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.succeed("renumber 10.20.0.0/16 --staged");
+    let export = cluster.succeed("inventory export");
+    assert_contains(&export, &["server,10.20.1.5,"]);
+    cluster.write_file("export.csv", export);
+    cluster.succeed("inventory import export.csv");
+}
