@@ -77,7 +77,10 @@ impl Server {
             Ok(listener)
         };
         let listener = match use_socket_path(host.data_directory(), bind) {
-            Err(error) if UNWRITABLE_ERRORS.contains(&error.kind()) => {
+            Err(error)
+                if UNWRITABLE_ERRORS.contains(&error.kind())
+                    || error.raw_os_error() == Some(libc::EIO) =>
+            {
                 tracing::warn!(?path, %error, "cannot bind; `ceview status`, `ping` and `doctor` will not reach this agent");
                 None
             }

@@ -7,6 +7,7 @@ mod containers;
 mod host_routes;
 mod interface_limits;
 mod isolation;
+mod kernel_faults;
 mod named_controllers;
 #[path = "../nat_support/mod.rs"]
 mod nat_support;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Context;
@@ -13,6 +14,7 @@ use ceview_model::{Binding, Dependency, DependencyKind, FlowSummary, InterfaceRe
 use ceview_node::Node;
 use ceview_tunnel::{ConnectionOrigins, OldFlowScan};
 use ipnet::Ipv4Net;
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::collisions::Collisions;
@@ -21,8 +23,8 @@ use super::conntrack::{
     list_published_connections,
 };
 use super::firewall::Firewall;
-use super::ingress::IngressFilter;
-use super::links::{LinkRoles, list_links};
+use super::ingress::{IngressFilter, LinkScan};
+use super::links::LinkRoles;
 use super::local_flows::LocalFlows;
 use super::nftables::Table;
 use super::plan::Configuration;
@@ -39,6 +41,8 @@ pub struct Interface {
     routing: Routing,
     table: Table,
     ingress_filter: IngressFilter,
+    /// Another thread fills it before each refresh, so that no packet waits for the scan.
+    pub(super) link_scan: Arc<Mutex<Option<LinkScan>>>,
     wireguard_port: u16,
     controllers: BTreeSet<Ipv4Addr>,
     /// What the kernel has, or `None` if that has to be read again.
@@ -77,6 +81,7 @@ impl Interface {
             routing: Routing::new(name, index),
             table: Table::new(name),
             ingress_filter: IngressFilter::new(name),
+            link_scan: Arc::default(),
             wireguard_port,
             controllers: BTreeSet::new(),
             installed: None,
@@ -280,13 +285,16 @@ impl Interface {
         let state = self.routing.read_state().context("cannot read routes")?;
         self.routing.restore_local_routes(&state).context("cannot add a local route")?;
         let RoutingState { installed, mut dependencies, link_uses, .. } = state;
-        let links = list_links().context("cannot list the interfaces")?;
+        let scan = self.link_scan.lock().take();
+        let links = self.ingress_filter.load_links(scan).context("cannot list the interfaces")?;
         if let Some(own_link) = links.iter().find(|link| link.index == self.index) {
             own_link.limit_packet_size().context("cannot set the interface's MTU")?;
         }
         self.links = LinkRoles::classify_links(&links, &link_uses, self.index);
-        for link in links.iter().filter(|link| !self.links.external_indexes.contains(&link.index)) {
-            self.set_ingress_filter(link.index, &BTreeSet::new());
+        for link in links {
+            if !self.links.external_indexes.contains(&link.index) {
+                self.set_ingress_filter(link.index, &BTreeSet::new());
+            }
         }
         self.filtered_addresses = None;
         self.is_forwarding = is_forwarding_from(&self.name);
@@ -319,7 +327,7 @@ impl Interface {
         self.table.install_ruleset(ruleset).context("cannot install the nftables rules")?;
         let addresses = addresses - &collisions.shared_addresses;
         if self.filtered_addresses.as_ref() != Some(&addresses) {
-            for &index in &self.links.external_indexes {
+            for index in self.links.external_indexes.clone() {
                 self.set_ingress_filter(index, &addresses);
             }
             self.filtered_addresses = Some(addresses);
@@ -328,7 +336,7 @@ impl Interface {
     }
 
     /// On a kernel without `CONFIG_NET_CLS_BPF`, nftables alone drops these packets.
-    fn set_ingress_filter(&self, link_index: u32, addresses: &BTreeSet<Ipv4Addr>) {
+    fn set_ingress_filter(&mut self, link_index: u32, addresses: &BTreeSet<Ipv4Addr>) {
         if let Err(error) = self.ingress_filter.set_filter(link_index, addresses) {
             log_limited!(warn, link_index, %error, "cannot set the tc ingress filter");
         }

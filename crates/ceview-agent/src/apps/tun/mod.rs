@@ -29,6 +29,7 @@ use std::time::Duration;
 use anyhow::Context;
 use ceview_proto::netlink;
 use nix::sys::socket::SockProtocol;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -74,6 +75,7 @@ pub(super) async fn start_interface(
     device.user(rustix::process::geteuid().as_raw().cast_signed())?;
     device.persist()?;
     let PacketPort { sender, receiver } = node.open_packet_port().await;
+    let (name, link_scan) = (name.to_owned(), interface.link_scan.clone());
     node.attach_interface(interface).await;
     Ok(async move {
         let device = Arc::new(device);
@@ -82,7 +84,7 @@ pub(super) async fn start_interface(
             Ok(Err(error)) = AbortOnDropHandle::new(reader) => error,
             () = packets::write_packets(device.clone(), receiver) => return,
             () = probes::probe_after_outages(&node, &device, routing, is_probed) => return,
-            Err(error) = maintain_interface(&node) => error,
+            Err(error) = maintain_interface(&node, &name, &link_scan) => error,
         };
         node.stop_with_error(crate::AgentError::Interface(error.to_string())).await;
     })
@@ -98,13 +100,21 @@ pub fn remove_interface(name: &str) -> anyhow::Result<()> {
 }
 
 /// Has the node compare the kernel's state with its plan after each change of either.
-async fn maintain_interface(node: &NodeHandle) -> io::Result<()> {
+async fn maintain_interface(
+    node: &NodeHandle,
+    name: &str,
+    link_scan: &Mutex<Option<ingress::LinkScan>>,
+) -> io::Result<()> {
     let routes = NetlinkMonitor::open(SockProtocol::NetlinkRoute, ROUTE_GROUPS)?;
     let firewall = NetlinkMonitor::open(SockProtocol::NetlinkNetFilter, FIREWALL_GROUPS)?;
     let ((sender, mut controllers), mut state) =
         (watch::channel(BTreeSet::new()), node.watch_state());
     let mut resolver = std::pin::pin!(resolve_controllers(node, sender));
     loop {
+        let filter = ingress::IngressFilter::new(name);
+        // The node repeats a failed scan, and reports the error.
+        let scan = tokio::task::spawn_blocking(move || filter.scan_links().ok()).await;
+        *link_scan.lock() = scan.ok().flatten();
         let addresses = controllers.borrow_and_update().clone();
         let is_busy = node.refresh_interface(addresses).await;
         let wait_for_notification = async {

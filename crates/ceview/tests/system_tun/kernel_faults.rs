@@ -1,0 +1,65 @@
+//! The agent forwards although system calls that it can do without are slow, or fail.
+
+use std::time::{Duration, Instant};
+
+use crate::tun_support::{Host, Testbed};
+use crate::{exchange_echo, start_pair, wait_for_echo};
+
+/// Restarts the agent with the functions in the C `source` in place of libc's.
+fn restart_with_library(testbed: &Testbed, host: &mut Host, source: &str) {
+    let [path, library, marker] =
+        ["fault.c", "fault.so", "marker"].map(|it| testbed.cluster.get_path(it));
+    std::fs::write(&path, format!("#define MARKER {marker:?}\n{source}")).unwrap();
+    host.run_script(&format!("cc -shared -fPIC -o {library:?} {path:?}"));
+    host.agent.set_variable("LD_PRELOAD", &library);
+    host.namespace.run(|| host.agent.restart());
+}
+
+/// Delays the dumps that take the kernel's RTNL lock, once the file `MARKER` exists.
+const SLOW_DUMP_SOURCE: &str = r#"
+#include <linux/rtnetlink.h>
+#include <sys/socket.h>
+#include <unistd.h>
+ssize_t send(int descriptor, const void *bytes, size_t length, int flags) {
+    const struct nlmsghdr *header = bytes;
+    if (length >= sizeof *header && header->nlmsg_len == length && !access(MARKER, F_OK)
+        && (header->nlmsg_type == RTM_GETLINK || header->nlmsg_type == RTM_GETTFILTER))
+        sleep(3);
+    return sendto(descriptor, bytes, length, flags, 0, 0);
+}"#;
+
+#[test]
+#[ignore = "needs root, iproute2 and cc"]
+fn a_slow_scan_of_the_links_delays_no_packet() {
+    let (testbed, mut client, _server) = start_pair();
+    restart_with_library(&testbed, &mut client, SLOW_DUMP_SOURCE);
+    let stream = wait_for_echo(&client.namespace, "10.10.0.2:7");
+    std::fs::write(testbed.cluster.get_path("marker"), "").unwrap();
+    client.run_script("ip link set ceview0 mtu 1500");
+    let mut echoed_at = Instant::now();
+    let read_link = || {
+        exchange_echo(&stream).unwrap();
+        let gap = std::mem::replace(&mut echoed_at, Instant::now()).elapsed();
+        assert!(gap < Duration::from_secs(2), "gap={gap:?}");
+        client.run_script("ip link show ceview0")
+    };
+    crate::support::wait_until(read_link, |link| link.contains("mtu 1280 "));
+}
+
+const FAILING_BIND_SOURCE: &str = r#"
+#include <errno.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int bind(int descriptor, const struct sockaddr *address, socklen_t length) {
+    return address->sa_family == AF_UNIX ? (errno = EIO, -1) : syscall(SYS_bind, descriptor, address, length);
+}"#;
+
+#[test]
+#[ignore = "needs root, iproute2 and cc"]
+fn an_agent_starts_although_its_disk_fails_to_create_the_socket_file() {
+    let (testbed, mut client, _server) = start_pair();
+    restart_with_library(&testbed, &mut client, FAILING_BIND_SOURCE);
+    wait_for_echo(&client.namespace, "10.10.0.2:7");
+    assert!(client.agent.read_log().contains("cannot bind"));
+}
