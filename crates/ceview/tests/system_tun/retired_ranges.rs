@@ -209,7 +209,8 @@ fn start_dns_server(address: &str) {
 #[ignore = "needs root, iproute2 and mount"]
 fn a_real_resolver_with_the_address_of_a_node_gets_only_dns() {
     let mut testbed = Testbed::start();
-    testbed.run_json("settings set prepeer_small_group_size=0");
+    // A query before the probe's answer would make a peer of a related node, which keeps the address.
+    testbed.cluster.apply_policy(r#"{"grants": []}"#, "complete");
     let [mut client, _server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
     start_dns_server("10.10.0.2");
     restart_with_resolvers(&testbed, &mut client);
