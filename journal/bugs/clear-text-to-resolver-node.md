@@ -80,5 +80,7 @@ In each row, two machines have the same disk and receive the same packets, so an
 | `resolver_returns_to_the_tunnel_when_the_real_one_is_gone`: the resolver goes, and the uplink stays | its resolver is still there | any query may be the first after the loss, so it could send none. More probes only shorten the minute |
 
 `real_resolver_survives_its_outage` is the mirror image of the last row: during the outage, the inputs are those of a resolver that has gone for good.
+An application's query before the first probe's answer also makes that peering, in 15 of 15 runs with a query every 0.1 ms. Dropping such
+queries until the agent's own request was not tried.
 
 **Test.** `a_resolver_that_is_a_node_is_reached_without_a_peering_and_stays_closed_after_its_revocation`.
