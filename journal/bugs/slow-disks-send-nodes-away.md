@@ -20,8 +20,8 @@ Restarting the timeout at each commit of an earlier entry failed too: a batch wi
 
 **Fix.**
 
-1. For 10 s, the timeout restarts after each second in which an entry stays uncommitted although the controller hears its leader. An isolated
-   controller hears none, and the cluster commits without a single slow one, so both still send their nodes away after 3.5 s.
+1. For 10 s, the timeout restarts after each second in which an entry stays uncommitted although the leader confirms its majority. A minority
+   gets no confirmation, and the cluster commits without a single slow one, so both still send their nodes away after 3.5 s.
 2. A follower whose kernel has acknowledged every byte gets 5 s more to answer, as a voter already did.
 3. The limit for a hang grows by twice the recent writes' latency, to at most 10 s. Each write forgets a quarter of that latency.
 
@@ -33,7 +33,11 @@ Restarting the timeout at each commit of an earlier entry failed too: a batch wi
 | **all three** | 6 of 6, after 16 to 48 s | 3,000 to 4,200 |
 
 **Cost.** If the disks of a majority hang, nodes stay connected for up to 13.5 s instead of 3.5 s. The leader redials a paused follower after 7 s
-instead of 2 s. A slow disk that then hangs keeps the leadership for up to 10 s instead of 5 s. No packet is added.
+instead of 2 s. A slow disk that then hangs keeps the leadership for up to 10 s instead of 5 s. Each second of a slow commit adds one request to the leader and its heartbeats.
 
 **Tests.** `controllers_keep_their_nodes_although_every_disk_is_slow`, on real processes, and `a_large_write_to_a_steadily_slow_disk_is_no_hang`.
 `a_replica_with_steadily_slow_commits_keeps_its_nodes` now gives the batcher the new input, and checks that the timeout is unchanged without it.
+
+**Regression,** found by a model developer on real processes. The first version only required contact with the leader. A follower that was cut off together
+with it kept its nodes for 13.7 s instead of 3.8 s. `a_controller_does_not_take_a_leader_without_a_majority_for_a_slow_one` covers that.
+With that change, at a load average of 85, five of six fleets were `live` within 32 s. The sixth had reached 1,401 after 72 s, and was still growing.

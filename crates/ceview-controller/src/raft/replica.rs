@@ -200,15 +200,16 @@ impl Replica {
     }
 
     /// For `MAX_COMMIT_TIME`, yields after each `SLOW_COMMIT_TIME` in which an entry has stayed
-    /// uncommitted although this replica hears the leader. Its own disk alone cannot cause that.
+    /// uncommitted although the leader has a majority. This replica's disk alone cannot cause that.
     pub fn watch_slow_commits(&self) -> impl Stream<Item = ()> {
-        let check_count = MAX_COMMIT_TIME.as_secs() / SLOW_COMMIT_TIME.as_secs();
-        futures::stream::iter(0..check_count).filter_map(move |_| async move {
-            let metrics = self.raft.get()?.metrics();
+        let checks = futures::stream::repeat(()).take_until(sleep(MAX_COMMIT_TIME));
+        checks.filter_map(move |()| async move {
+            let metrics = self.raft.wait().await.metrics();
             let last_index = metrics.borrow_watched().last_log_index;
             sleep(SLOW_COMMIT_TIME).await;
             let committed_index = metrics.borrow_watched().cluster_committed.index();
-            (committed_index < last_index && !self.is_detached()).then_some(())
+            let is_delayed = committed_index < last_index && !self.is_detached();
+            (is_delayed && self.confirm_majority(SLOW_COMMIT_TIME).await).then_some(())
         })
     }
 

@@ -87,6 +87,14 @@ impl Replica {
         self.wait_until_applied(log_id).await.map_err(to_unavailable)
     }
 
+    /// Returns whether the leader hears from a majority within `limit`. That waits for no disk.
+    pub(super) async fn confirm_majority(&self, limit: Duration) -> bool {
+        let replica = self.clone();
+        let request =
+            async move { replica.repeat_until_executed(LeaderRequest::GetReadIndex, true).await };
+        timeout(limit, self.run_on_raft_runtime(request)).await.is_ok_and(|it| it.is_ok())
+    }
+
     /// Returns a snapshot of everything that was committed before the call. It holds the
     /// certificate authority's private key.
     pub async fn create_backup(&self) -> Result<Vec<u8>, Unavailable> {

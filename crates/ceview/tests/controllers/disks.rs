@@ -107,6 +107,25 @@ fn controllers_keep_their_nodes_although_every_disk_is_slow() {
 }
 
 #[test]
+fn a_controller_does_not_take_a_leader_without_a_majority_for_a_slow_one() {
+    let mut cluster = Cluster::start(3);
+    cluster.create(3, "join --non-voting");
+    cluster.spawn(3);
+    cluster.wait_until_healthy();
+    cluster.run("controller transfer-leader 1");
+    cluster.save_policy(&[3], 1);
+    let count_stalls = |it: &Cluster| it.read_log(3).matches("reports are not committing").count();
+    let previous_count = count_stalls(&cluster);
+    cluster.kill(&[1, 2]);
+    let killed_at = std::time::Instant::now();
+    wait_until("it sends its nodes away", || {
+        (count_stalls(&cluster) > previous_count).then_some(())
+    });
+    let elapsed = killed_at.elapsed();
+    assert!(elapsed.as_secs() < 8, "elapsed={elapsed:?}");
+}
+
+#[test]
 fn two_voters_with_slow_disks_elect_a_leader() {
     let mut cluster = start_with_slow_disk_library(2100);
     let first_term = cluster.wait_for_status(0, 1, |it| it.leader == Some(3)).term;
