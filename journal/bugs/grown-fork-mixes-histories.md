@@ -50,6 +50,11 @@ The first version left the real controller 2 without a leader, because the leade
 ID. A greeting with a contradicting stamp no longer changes an address. The cost: a forgotten controller that has joined an image keeps the
 controllers that it dials from serving clients without a stamp, until it is stopped.
 
+A model tester then had the fork remove its own controller 2. The original's took that for its own removal, exited, and wrote `forked`, so
+the fork answered again and the original had no majority. Its ID is now also looked up in the history. A controller that cannot rejoin
+marks `origin` instead of writing `forked`, also without a lost request, after which an isolated restart had served stale reads. The tests are
+`the_second_voter_keeps_its_state_although_a_fork_has_removed_its_id` and `the_image_of_a_removed_controller_does_not_resume_while_it_is_isolated`.
+
 **What remains.** The fork serves its own clients: the operator file that grew it, and those that it has answered. Its new members,
 which the original never dials, serve anyone who knows no later membership. Neither side can stop: each is a valid continuation of one
 disk, and if the image was taken between two processes, exchanging the words "original" and "fork" changes no state. Any rule that stops

@@ -77,12 +77,17 @@ impl ClusterState {
         MembershipStamp { mac: Some(self.authority.compute_mac(message.as_bytes())), ..stamp }
     }
 
+    /// Also finds the key of a removed controller, if the history reaches back to its join.
+    pub fn find_join_key(&self, id: ControllerId) -> Option<u64> {
+        let member = self.membership.get_node(&id);
+        member.map(|it| it.join_key).or_else(|| self.history.find_join_key(id.0))
+    }
+
     /// Returns whether this state has issued the ID of the newest member of `stamp` to another
     /// controller, so that one of the two is from a fork.
     pub fn contradicts_stamp(&self, stamp: &MembershipStamp) -> bool {
         let Some((id, join_key)) = stamp.newest_member else { return false };
-        let member = self.membership.get_node(&ControllerId(id));
-        let own_key = member.map(|it| it.join_key).or_else(|| self.history.find_join_key(id));
+        let own_key = self.find_join_key(ControllerId(id));
         stamp.cluster_id == Some(self.cluster_id) && own_key.is_some_and(|key| key != join_key)
     }
 }

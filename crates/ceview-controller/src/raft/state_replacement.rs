@@ -50,15 +50,16 @@ impl Replica {
         let own = discarded.read_cluster().clone();
         let PeerState { cluster: current, snapshot, has_own_requests } =
             self.fetch_current_state(missing, &discarded).await;
-        let [own_key, current_key] = [&own, &current]
-            .map(|cluster| cluster.membership.get_node(&self.id).map(|member| member.join_key));
+        let [own_key, current_key] = [&own, &current].map(|cluster| cluster.find_join_key(self.id));
         if own_key.zip(current_key).is_some_and(|(own, current)| own != current) {
             self.wait_for_other_history_to_stop().await;
             return Ok(());
         }
         let may_rejoin = self.check_rejoin(&current);
         let loss = (!has_own_requests).then(|| self.describe_loss(&may_rejoin));
-        if let Some(message) = &loss {
+        if may_rejoin.is_err() {
+            self.mark_directory_outdated().await;
+        } else if let Some(message) = &loss {
             // While this file exists, no start installs the replacement.
             let result = self.store_file(FORK_FILE_NAME, message.clone().into()).await;
             result.context(message.clone())?;
@@ -178,7 +179,7 @@ impl Replica {
     async fn mark_directory_outdated(&self) {
         let origin = OriginFile::new(&self.directory);
         if let Err(error) = self.machine.run_blocking(move |_| origin.mark_outdated()).await {
-            tracing::debug!(%error, "cannot replace the origin file; retrying");
+            tracing::debug!(%error, "cannot replace the origin file");
         }
     }
 

@@ -501,7 +501,9 @@ fn a_controller_that_joined_a_fork_does_not_take_the_id_of_an_original_one() {
 
 fn wait_for_id_conflict(cluster: &Cluster, machine: usize) {
     wait_until("the controller finds its ID in another history", || {
-        cluster.read_log(machine).contains("two controllers have joined with id=2").then_some(())
+        let log = cluster.read_log(machine);
+        assert!(!log.contains("was removed"), "it took another controller's removal for its own");
+        log.contains("two controllers have joined with id=2").then_some(())
     });
 }
 
@@ -669,11 +671,24 @@ fn a_request_without_a_majority_does_not_end_the_refusal_of_a_reached_fork() {
 
 #[test]
 fn a_grown_fork_gives_no_stale_read_once_an_original_of_two_voters_reaches_it() {
+    assert_second_voter_blocks_fork(false);
+}
+
+#[test]
+fn the_second_voter_keeps_its_state_although_a_fork_has_removed_its_id() {
+    assert_second_voter_blocks_fork(true);
+}
+
+fn assert_second_voter_blocks_fork(is_id_removed: bool) {
     let (mut cluster, old_config) = grow_cluster(1, 2);
     cluster.kill(&[0, 1]);
     let (directory, current) = (cluster.get_data_directory(0), cluster.get_path("current-0"));
     std::fs::rename(&directory, &current).unwrap();
     start_grown_fork(&mut cluster, &old_config);
+    if is_id_removed {
+        cluster.run("controller remove 2 --config fork.toml");
+        cluster.wait_for_exit(3);
+    }
     cluster.spawn(1);
     wait_for_id_conflict(&cluster, 1);
     // A controller remembers one greeting for 10 s.
@@ -681,7 +696,7 @@ fn a_grown_fork_gives_no_stale_read_once_an_original_of_two_voters_reaches_it() 
     while start.elapsed() < Duration::from_secs(12) {
         assert_no_stale_read(&cluster, &old_config);
     }
-    cluster.kill(&[0, 3, 4]);
+    cluster.kill(if is_id_removed { &[0, 4] } else { &[0, 3, 4] });
     std::fs::remove_dir_all(&directory).unwrap();
     std::fs::rename(current, directory).unwrap();
     cluster.spawn(0);
@@ -869,4 +884,23 @@ fn a_fork_that_has_exited_does_not_resume_while_it_is_isolated() {
     cluster.spawn(0);
     cluster.wait_for_status(0, 1, |status| status.awaited_controllers == [2, 3]);
     assert_no_stale_read(&cluster, &config);
+}
+
+#[test]
+fn the_image_of_a_removed_controller_does_not_resume_while_it_is_isolated() {
+    let mut cluster = Cluster::start(1);
+    cluster.create(1, "join");
+    let old_config = cluster.load_config();
+    cluster.kill(&[0]);
+    copy_directory(&cluster.get_data_directory(0), &cluster.get_path("old-0"));
+    (0..2).for_each(|machine| cluster.spawn(machine));
+    cluster.wait_until_healthy();
+    cluster.run("controller remove 1");
+    cluster.wait_for_exit(0);
+    cluster.save_policy(&[1], 1);
+    start_from_old_image(&mut cluster, 0);
+    assert_eq!(cluster.wait_for_exit(0), Some(1));
+    cluster.kill(&[1]);
+    cluster.spawn(0);
+    assert_no_stale_read(&cluster, &old_config);
 }
