@@ -85,6 +85,9 @@ endpoints keeps the time of the silence. First contact now takes under 2 s at a 
 **Cost.** Such a node sends the keepalives of one behind NAT: 60 bytes a second, or every 12.5 s if metered. So does a public node that starts
 while most controllers are down, until a query finds them again.
 
-**Still open.** First contact still takes up to 6 s if the filter begins after the node's queries, or if half the relays are at its site.
+**Regression,** found by rereading the change. A starting hub whose socket overflowed could lose the answers, and published its relay. A query that
+overlaps a backlog now shows nothing: `a_hub_whose_socket_overflows_at_its_start_publishes_no_relay`.
+
+**Still open.** First contact still takes up to 6 s if the filter begins after the node's queries, if its socket had a backlog during them, or if half the relays are at its site.
 Repeating the queries would cost every idle public node bytes, and still leave their interval. That was not tried.
 `a_node_is_reachable_in_time_after_its_udp_is_limited_to_one_relay` is expected to fail.

@@ -186,6 +186,23 @@ fn a_public_node_publishes_its_relay_only_while_most_relays_have_not_answered() 
     assert_eq!(network[GATEWAY].endpoints.relay, None);
 }
 
+#[test]
+fn a_hub_whose_socket_overflows_at_its_start_publishes_no_relay() {
+    let network = &mut create_network(false, |_| {});
+    network.is_blocked = |sent| RELAYS[1..].contains(&sent.source);
+    network.restart(SERVER);
+    network.connect_controller(SERVER, RELAY, &RELAYS, false);
+    for step in 0..200 {
+        network.run_for(millis(100));
+        let now = network.now;
+        match step {
+            ..40 => network[SERVER].data_plane.record_socket_backlog(now),
+            _ => network.is_blocked = |_| false,
+        }
+        assert_eq!(network[SERVER].endpoints.relay, None, "step={step}");
+    }
+}
+
 /// An open bug: `journal/bugs/site-without-udp.md`.
 #[test]
 #[should_panic(expected = "the first contact exceeds the limit")]

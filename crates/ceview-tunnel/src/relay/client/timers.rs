@@ -202,6 +202,10 @@ impl RelayClient {
             return;
         }
         let mut has_failed = |Link { selector, .. }: &Link| {
+            // An overloaded hub loses answers too, and would get each handshake from every relay.
+            if self.socket_backlog_at >= Some(selector.answered_at) {
+                return false;
+            }
             selector.route == Route::Tls
                 || (selector.get_first_round_end())
                     .is_some_and(|at| deadline.has_passed(at + HOME_FAILURE_DELAY + backlog_delay))
