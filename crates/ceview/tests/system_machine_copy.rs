@@ -70,7 +70,7 @@ fn removal_is_not_complete_while_the_original_of_a_copied_machine_carries_it() {
     let change = cluster.apply_policy("{}", "enforced");
     let generation = change["generation"].as_u64();
     wait_until(|| cluster.get_node("client"), |node| node["generation"].as_u64() >= generation);
-    let wait = ["change", "wait", &change["id"].to_string(), "--wait-timeout", "3s"];
+    let wait = ["change", "wait", &change["id"].to_string(), "--wait-timeout", "10s"];
     let output = cluster.run_command(&wait);
     assert_eq!(output.status.code(), Some(3), "the removal is complete: {output:?}");
 
