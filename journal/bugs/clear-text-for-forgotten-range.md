@@ -19,3 +19,8 @@ held the queue of rule changes, could not renew its lease, and was cut off by an
 **Tests.** `the_range_of_a_lost_renumber_is_kept_until_it_is_released`, `a_new_range_is_unstored_until_a_write_succeeds`,
 `an_unstored_range_holds_the_switch_until_it_is_stored_or_the_deadline`,
 `an_unknown_range_can_be_released_only_after_a_restore`.
+
+**Still open.** A model tester let the deadline pass with the disk still full, and rebooted the node without a controller. It sent the new range in clear text.
+No fix exists at the node: it has stored nothing since before the renumber, so it starts exactly like one that never heard of it, and cannot tell that range from
+any other network. Holding the renumber past the deadline does not help either, because peers switch by themselves: the tester saw the same leak while it was open.
+The expected failure is `a_new_range_survives_a_reboot_with_a_full_disk`.

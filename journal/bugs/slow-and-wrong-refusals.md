@@ -28,6 +28,7 @@ the session fails over would need no estimate, but takes over 1.5 s on a link th
 **Cost.** A heartbeat for each lookup of a retired address. A [later fix](first-dial-to-new-owner.md) limits all of this to
 retired ranges.
 
-**Open.** In an agent's first 8 s, a dial waits for the lease. The node cannot tell a lease that is a few milliseconds or one election away
-from an outage, so an immediate refusal would fail the applications that start with it. `starting_agent_without_a_lease_refuses_immediately`
-is expected to fail.
+**Open.** In an agent's first 8 s, a dial waits for the lease. No fix exists that keeps that dial working. Take two runs: in one the controller is paused
+for good, as in the test, and in the other for 2 s, as in an election. The agent sees the same in both for those 2 s. So a refusal in the first also refuses an allowed connection in the
+second, which 0.3.0 completed, and fails the applications that start with the agent. The late refusal has the right reason, and `status` gives it at once.
+`starting_agent_without_a_lease_refuses_immediately` is expected to fail.

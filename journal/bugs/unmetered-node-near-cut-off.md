@@ -40,5 +40,7 @@ required the cut-off after `step_timeout`, which is this bug. They now require i
 **Cost.** A flapping node delays each step of an overdue change by up to 5 s instead of 2 s.
 
 **Still open.** In the simulation, a `grace` of 0, 1 or 2 s cut a node off at 1 of 24 times of its route loss, and one of 2.9 s at none.
-Until the node arrives, the controllers cannot tell it from a failed one, so a fix would have to refuse or exceed the operator's `grace`.
+No fix exists. Take two runs: in one the node loses power, and in the other it loses the route to its controller. The controllers see the same in both until the
+node has noticed the silence, dialed and been admitted. R18 requires the first node to be cut off after `grace`, so a `grace` shorter than that move cuts off the second too.
+Earlier prompts only lower the threshold, since `grace` may be zero. A minimum would refuse or exceed the operator's setting. The node loses nothing but its connections, and resyncs.
 The expected failure is `a_node_with_a_grace_of_one_second_survives_a_route_loss`.

@@ -653,6 +653,18 @@ fn a_new_range_is_unstored_until_a_write_succeeds() {
     assert!(!harness.client.has_unstored_range());
 }
 
+/// A known issue: see `journal/bugs/clear-text-for-forgotten-range.md`.
+#[test]
+#[should_panic(expected = "the new range is not routed")]
+fn a_new_range_survives_a_reboot_with_a_full_disk() {
+    let (mut harness, ranges) =
+        (Harness::start(false), build_ranges(&["10.10.0.0/16", "100.64.0.0/10"]));
+    harness.receive(ControllerMessage::Ranges(ranges.clone()));
+    harness.fail_write();
+    harness.restart();
+    assert!(harness.client.get_ranges().contains(&ranges[1]), "the new range is not routed");
+}
+
 #[test]
 fn a_node_that_awaits_its_kernel_interface_acks_nothing() {
     let mut harness = Harness::start(false);
