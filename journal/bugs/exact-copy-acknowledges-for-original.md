@@ -24,5 +24,10 @@ other end is offline or suspected too. An agent of an earlier release names no l
 the machine has the same one.
 
 **Still open.** A copy of an agent of 0.3.0 sends the same `Hello` as the original does when it reconnects. Suspecting every
-reconnect would keep each removal between such nodes open for a lease. The expected failure is
+reconnect would keep each removal between such nodes open for a lease.
+
+An attempt used the first `Status` instead, since only a new process has no lease. The session withheld acknowledgements until then, and a process that did not forward
+left a suspected instance. That held the removal, but failed `changes_that_were_open_at_a_crash_complete_after_the_upgrade`: after two agents of 0.3.0 were killed and
+restarted, a removal between them stayed open for a day. It was undone. No rule can pass both tests, because such a copy sends exactly what a killed and restarted agent sends.
+The expected failure is
 `removal_waits_for_the_original_of_a_copy_without_a_lock`.

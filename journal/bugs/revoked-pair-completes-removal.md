@@ -32,3 +32,7 @@ complete a removal that its offline peer has not applied. A flag in `Hello` can 
 `two_peers_that_are_revoked_together_hold_no_change` on real processes.
 
 **Cost.** One commit for each revoked node that connects. An agent of 0.3.0 reads `cut_off` during it.
+
+**Still open.** A model tester restored a backup from between the revocations and the answers. A rejected agent does not dial again, so the pair holds the queue
+until both agents restart or one is confirmed down. `change show` names them. Prompting such nodes after a restore was not tried. The expected failure is
+`a_restore_keeps_the_stops_of_revoked_peers`.

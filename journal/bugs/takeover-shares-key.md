@@ -44,11 +44,19 @@ online peers followed whichever spoke last, until that rotation ended and an owe
 after a plain crash. It was undone.
 
 **Fix.** The node's own view names the oldest key that a peer may use, and the newest. The node also keeps each key that it generated between those,
-answers on it and falls back to it, so no format changes. The takeover ends the node's part in the rotation, which names it while a peer has the old key.
+answers on it and falls back to it, so no format changes. If it keeps the key from before the rotation, it rotates again once its peers have the new one.
 The original can take the node back with the switched key, and not with the one from before the rotation.
 
 **Tests.** `copy_that_takes_over_during_a_rotation_gets_its_own_key` failed without the fix, and
 `takeovers_during_a_rotation_get_fresh_keys_and_keep_those_of_offline_peers` without the fallback.
+
+A model tester broke the first version in three ways:
+
+| how it showed | fix | test |
+|---|---|---|
+| the takeover completed the rotation, so its deadline cut off nobody | the node is queued in that rotation again | `takeover_keeps_the_deadline_of_a_rotation` |
+| a restore erased the old key that an offline peer used, as in 0.3.0 after any resync | it stays unless the node's `Hello` lacks it | `restore_keeps_the_old_key_of_a_resynced_node_unless_the_node_has_erased_it` |
+| the copy of a cut-off node still shared the switched key | its readmission takes the offered key too | `copy_of_a_node_that_was_cut_off_during_a_rotation_gets_its_own_key` |
 
 **Still open.** A node listens on four keys at most. A further takeover during one peer's absence shares the fourth, and an automatic rotation follows.
 Each takeover can leave another offline peer with another key, which P4 protects, so no bounded number of keys suffices. Without a bound, a crash loop

@@ -93,7 +93,8 @@ impl AdmissionRequest {
         let build_replay = |from| mesh.common.generations.build_update(node_id, from);
         let awaits_snapshot = stored < node.snapshot_generation;
         let has_all_keys =
-            keys.iter_identity_keys(node_id).all(|key| self.proven_keys.contains(&key));
+            keys.iter_identity_keys(node_id).all(|key| self.proven_keys.contains(&key))
+                && !mesh.rotations.has_lost_old_key(node_id, &self.proven_keys);
         if node.is_active()
             && is_current
             && has_all_keys

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ceview_model::{Keys, NodeId, Operation};
+use ceview_model::{Capability, Keys, NodeId, Operation};
 use smol_str::SmolStr;
 
 use crate::generations::Draft;
@@ -142,7 +142,16 @@ impl Mesh {
         if is_active {
             self.rotations.discard_lost_keys(draft, node_id, held_keys, &self.common);
         } else {
-            match self.rotations.draft_readmission(draft, node_id, held_keys, offer, &self.common) {
+            let capabilities = self.common.members[node_id].release.capabilities;
+            let needs_own_key = is_takeover && capabilities.contains(Capability::OptionalKeys);
+            match self.rotations.draft_readmission(
+                draft,
+                node_id,
+                held_keys,
+                offer,
+                needs_own_key,
+                &self.common,
+            ) {
                 Readmission::Refused => return,
                 Readmission::Granted => {}
                 Readmission::RotationOwed => owed_rotations.push(node_id),
@@ -211,7 +220,7 @@ impl Mesh {
             self.changes.skip_to_epoch(epoch);
             self.skip_lost_addresses();
         }
-        self.rotations.start_recovery_epoch(generation);
+        self.rotations.start_recovery_epoch(generation, &self.common);
         self.released_ranges = Arc::default();
         self.deadlines.responsiveness = Default::default();
         self.deadlines.missing_keys = Default::default();

@@ -43,13 +43,20 @@ impl Rotations {
         record
     }
 
-    /// Gives fresh keys to the cut-off node `node_id`, if it missed a rotation.
+    /// Returns whether `node_id` has resynced, and `held_keys` lack the old key that its view keeps.
+    pub fn has_lost_old_key(&self, node_id: NodeId, held_keys: &[IdentityKey]) -> bool {
+        matches!(self.keys.get_phase(node_id), KeyPhase::Resynced { old_keys, .. } if !held_keys.contains(&old_keys.identity))
+    }
+
+    /// Gives fresh keys to the cut-off node `node_id`, if it missed a rotation. `needs_own_key` is set
+    /// for a takeover by an agent that can listen on more than two keys.
     pub fn draft_readmission(
         &mut self,
         draft: &mut Draft,
         node_id: NodeId,
         held_keys: &[IdentityKey],
         offer: Option<&(Generation, PublicKeys)>,
+        needs_own_key: bool,
         common: &Common,
     ) -> Readmission {
         let &NodeKeys { keys, phase: KeyPhase::Missed(missed), .. } = self.get_node_keys(node_id)
@@ -73,8 +80,14 @@ impl Rotations {
             None => [missed.old_keys, Some(keys)],
         };
         let is_retained = |keys: &PublicKeys| is_needed && held_keys.contains(&keys.identity);
-        // A node listens on two keys at most.
+        let mut displaced_key = None;
         let (old_keys, keys) = match used_keys.map(|keys| keys.filter(is_retained)) {
+            [Some(older), Some(newer)]
+                if needs_own_key && held_keys.len() <= super::takeover::MAX_LISTENING_KEY_COUNT =>
+            {
+                displaced_key = missed.new_keys.filter(|&it| it == newer && !missed.is_superseded);
+                (Some(older), offered)
+            }
             [Some(older), Some(newer)] => (Some(older), newer),
             [older, newer] => (older.or(newer), offered),
         };
@@ -84,6 +97,7 @@ impl Rotations {
             unaware_peers,
         });
         self.set_keys(node_id, NodeKeys { phase, ..NodeKeys::new(keys, common.now()) });
+        self.displaced_keys.extend(displaced_key.map(|keys| (node_id, vec![keys.identity])));
         self.draft_record_keys(draft, node_id, common);
         match missed.is_superseded && keys != offered {
             true => Readmission::RotationOwed,
@@ -117,9 +131,7 @@ impl Rotations {
         common: &Common,
     ) {
         let phase = self.keys.get_phase(node_id);
-        if let KeyPhase::Resynced { old_keys, .. } = phase
-            && !held_keys.contains(&old_keys.identity)
-        {
+        if self.has_lost_old_key(node_id, held_keys) {
             return self.set_phase(node_id, KeyPhase::Stable);
         }
         let (Some(rotation), Some(new_keys)) = (phase.get_rotation(), phase.get_new_keys()) else {
@@ -165,10 +177,11 @@ impl Rotations {
     }
 
     /// Asks again, as `request`, for the keys that no view names yet. A node erases those in a new
-    /// epoch (R21), so no earlier offer may count. Also drops the old keys of resynced nodes, which
-    /// the lost history may have retired.
-    pub fn start_recovery_epoch(&mut self, request: Generation) {
+    /// epoch (R21), so no earlier offer may count. Version 4 also dropped the old keys of resynced
+    /// nodes, which [`Self::discard_lost_keys`] does if the lost history has retired them.
+    pub fn start_recovery_epoch(&mut self, request: Generation, common: &Common) {
         iter_ids(&self.resynced.clone())
+            .filter(|_| common.version.precedes_version_5())
             .for_each(|node_id| self.set_phase(node_id, KeyPhase::Stable));
         for rotation in Vec::from_iter(self.iter_ids()) {
             let open = &self.open[&rotation];

@@ -15,7 +15,7 @@ use crate::node_map::iter_ids;
 /// A machine without hardware identifiers takes its node over after each crash.
 const MAX_DISPLACED_KEY_COUNT: usize = 16;
 /// Leaves room in a node's key ring, and in its `Hello`, for one more offer.
-const MAX_LISTENING_KEY_COUNT: usize = Hello::MAX_PROOF_COUNT;
+pub(super) const MAX_LISTENING_KEY_COUNT: usize = Hello::MAX_PROOF_COUNT;
 
 impl Rotations {
     /// Returns the node of a displaced instance with `held_keys`. That instance can take the node
@@ -63,6 +63,7 @@ impl Rotations {
             Some(_) => Vec::from_iter(phase.get_new_keys().map(|keys| keys.identity)),
             None => self.list_displaced_keys(node_id, held_keys),
         };
+        let keeps_old_key = older.or(newer) == Some(*keys);
         let phase = older.or(newer).map_or(KeyPhase::Stable, |old_keys| KeyPhase::Resynced {
             old_keys,
             generation: common.generations.get_next_generation(),
@@ -72,8 +73,11 @@ impl Rotations {
                 .collect(),
         });
         self.set_keys(node_id, NodeKeys { phase, ..NodeKeys::new(offered, common.now()) });
-        if let Some(id) = rotation {
-            self.get_rotation_mut(id).retired_count += 1;
+        match rotation.map(|id| self.get_rotation_mut(id)) {
+            // The rotation and its deadline go on waiting for the peers that use the old key.
+            Some(rotation) if keeps_old_key => _ = rotation.queued.insert(node_id.0),
+            Some(rotation) => rotation.retired_count += 1,
+            None => {}
         }
         if !displaced.is_empty() {
             self.displaced_keys.insert(node_id, displaced);

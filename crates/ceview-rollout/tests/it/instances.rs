@@ -755,6 +755,51 @@ fn original_can_take_back_a_node_that_was_taken_over_during_a_rotation() {
     assert!(matches!(admit(get_server_keys(0).identity), Admission::Reject(Rejection::UnknownKey)));
 }
 
+#[test]
+fn takeover_keeps_the_deadline_of_a_rotation() {
+    let mut fleet = build_site();
+    take_over_during_rotation(&mut fleet, 0);
+    fleet.load_snapshot("server");
+    let id = fleet.mesh.iter_changes().next_back().unwrap().id;
+    assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME));
+    fleet.submit(Action::SetDeadline { id, deadline: Duration::from_secs(1) });
+    assert!(is_complete_after(&mut fleet, id, 2 * SETTLE_TIME));
+    assert_eq!(fleet.get_node_state("scanner"), NodeState::CutOff(CutOffReason::Deadline(id)));
+}
+
+#[test]
+fn copy_of_a_node_that_was_cut_off_during_a_rotation_gets_its_own_key() {
+    let mut fleet = build_site();
+    fleet.take_offline("scanner");
+    let selection = NodeSelection::Node("server".into());
+    fleet.submit(Action::RotateKeys { selection, deadline: None });
+    fleet.enroll("scanner-2").unwrap();
+    fleet.request_peering("scanner-2", "server");
+    fleet.run_for(SETTLE_TIME);
+    fleet.take_offline("server");
+    let selection = NodeSelection::Node("scanner-2".into());
+    fleet.submit(Action::RotateKeys { selection, deadline: Some(Duration::from_secs(1)) });
+    fleet.run_for(2 * SETTLE_TIME);
+    let keys = Vec::from_iter(fleet.mesh.iter_identity_keys(fleet.get_id("server")));
+    let hello = Hello { release: Release::CURRENT, instance: InstanceId(2), ..Hello::default() };
+    let Admission::Resync {
+        mut resync,
+        message:
+            control::ControllerMessage::ResyncRequired { key_request, are_keys_optional: false, .. },
+        ..
+    } = AdmissionRequest::new(hello, keys[0]).admit(&fleet.mesh, REPLICA)
+    else {
+        panic!("the server has not missed the rotation");
+    };
+    let fresh_keys = get_server_keys(9);
+    resync.held_keys = [keys, vec![fresh_keys.identity]].concat();
+    resync.offer = Some((key_request.unwrap(), fresh_keys));
+    fleet.report("server", Report::Resync(resync));
+    fleet.load_snapshot("server");
+    let expected = Keys::Switched { old: get_server_keys(0).wireguard, new: fresh_keys.wireguard };
+    assert_eq!(fleet.get_view("server").local.keys, expected);
+}
+
 fn assert_takeover_replaces_key(intermediate_count: u8) {
     let mut fleet = build_site();
     let original_key = take_over_during_rotation(&mut fleet, intermediate_count);

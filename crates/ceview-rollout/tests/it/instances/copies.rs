@@ -323,3 +323,40 @@ fn copy_of_a_revoked_node_confirms_no_stop_for_the_original() {
         assert_eq!(fleet.get_state(id), expected);
     }
 }
+
+#[test]
+fn restore_keeps_the_old_key_of_a_resynced_node_unless_the_node_has_erased_it() {
+    let [original, copy] = [0, 1].map(get_server_keys);
+    for is_erased in [false, true] {
+        let mut fleet = build_site();
+        ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
+        connect_process(&mut fleet, (2, 2), original, copy).unwrap();
+        fleet.freeze("server");
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
+        let proof = IdentityProof { key: original.identity, signature: Vec::new() };
+        let hello =
+            Hello { proofs: Vec::from_iter((!is_erased).then_some(proof)), ..build_hello(2, 2) };
+        let mut request = AdmissionRequest::new(hello, copy.identity);
+        if let Admission::Resync { resync, .. } = request.admit(&fleet.mesh, REPLICA) {
+            fleet.report("server", request.handle_resync(resync, None));
+        }
+        finish_admission(&mut fleet, &request).unwrap();
+        assert_eq!(fleet.get_view("server").local.keys.contains(original.wireguard), !is_erased);
+    }
+}
+
+/// A known issue: see `journal/bugs/revoked-pair-completes-removal.md`.
+#[test]
+#[should_panic(expected = "two stopped peers hold the queue")]
+fn a_restore_keeps_the_stops_of_revoked_peers() {
+    let mut fleet = build_site();
+    let id = revoke_both_peers(&mut fleet);
+    let backup = fleet.mesh.clone();
+    for (name, instance) in [("scanner", 0), ("server", 1)] {
+        connect_revoked(&mut fleet, name, build_hello(instance, 0));
+    }
+    fleet.mesh = backup;
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    fleet.run_for(SETTLE_TIME);
+    assert_ne!(fleet.get_state(id), ChangeState::Queued, "two stopped peers hold the queue");
+}
