@@ -32,6 +32,9 @@ such reboot would make a whole site resync and change its keys after an outage.
 That was not tried. A copy that cannot write its disk cannot keep a new key at all. The expected failure is
 `copy_with_the_instance_id_of_the_original_gets_its_own_key`; `key rotate --node` separates the two machines.
 
+An agent of 0.3.0 cannot decline a request for keys, so asking it locked out a copy with an unwritable disk, as above. The expected failure is
+`copy_that_runs_the_previous_release_gets_its_own_key`.
+
 ## During a rotation
 
 **Symptom.** A model tester took a node over while its rotation waited for an offline peer. Both machines then had the switched key, and

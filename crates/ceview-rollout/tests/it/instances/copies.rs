@@ -289,7 +289,8 @@ fn two_revoked_peers_do_not_hold_the_queue() {
             // The first confirmation can be a lie, while the other end is isolated.
             fleet.run_for(SETTLE_TIME);
             assert_eq!(fleet.get_state(id), ChangeState::Queued);
-            connect_revoked(&mut fleet, name, build_hello(instance, 0));
+            let reason = connect_revoked(&mut fleet, name, build_hello(instance, 0));
+            assert_eq!(reason, Some(ResyncReason::Revoked));
         }
         assert!(is_complete_after(&mut fleet, id, SETTLE_TIME), "two revoked peers hold the queue");
         assert_eq!(fleet.mesh.iter_open_changes().count(), 0);
@@ -359,4 +360,17 @@ fn a_restore_keeps_the_stops_of_revoked_peers() {
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
     fleet.run_for(SETTLE_TIME);
     assert_ne!(fleet.get_state(id), ChangeState::Queued, "two stopped peers hold the queue");
+}
+
+/// A known issue: see `journal/bugs/takeover-shares-key.md`.
+#[test]
+#[should_panic(expected = "the copy is not asked for keys")]
+fn copy_that_runs_the_previous_release_gets_its_own_key() {
+    let mut fleet = build_site();
+    fleet.take_offline("server");
+    let hello = Hello { release: Release::default(), ..build_hello(2, 0) };
+    let request = AdmissionRequest::new(hello, get_server_keys(0).identity);
+    let Admission::Resync { message, .. } = request.admit(&fleet.mesh, REPLICA) else { panic!() };
+    let ControllerMessage::ResyncRequired { key_request, .. } = message else { panic!() };
+    assert!(key_request.is_some(), "the copy is not asked for keys");
 }
