@@ -20,14 +20,16 @@
 A restore still lost a use if the agent had restarted since, or if the source predated the switch or the peering.
 
 **Fix.** If a renumber was open at a restore, every member is listed as `unreported`, with the reason and the restore's time, until the
-retirement. Such an entry stands for a dial just before the restore, so `--max-ended` counts it for 24 h, like a new flow. After a
-restore by 0.3.0 the time is that of the upgrade.
+retirement. Such an entry stands for a dial just before the restore, so `--max-ended` counts it for 24 h, like a new flow.
+
+A model tester showed that this missed a source from before the renumber, which the operator then repeats. The replacement test had dropped that
+case. Any renumber now has those entries for 24 h after a restore, and the test has all three sources.
 
 **Rejected.** Keeping every use on the agent's disk. An agent of 0.3.0, a replaced machine and a lost peering would still read as unused.
 The two expected failures that asked the agent for that were replaced by the first test below, which checks the operator's answer.
 
 **Tests.** `a_restore_lists_every_node_as_unreported_and_fails_max_ended`, on real processes, and
-`a_restore_dates_the_lost_reports_of_only_the_renumber_that_was_open`.
+`a_restore_dates_the_lost_reports_of_an_open_and_a_repeated_renumber`.
 
 **Cost.** The list of such a renumber is never empty, also if the restore lost nothing.
 
@@ -40,6 +42,10 @@ restarted before it reached one, as a gateway that is offline does.
 The reports of a connection commit in order, so that needs no new message.
 
 **Test.** `a_use_of_an_old_address_is_repeated_until_a_later_lease_request_is_granted`.
+
+A model tester then lost the use of an offline client whose server was reverted or replaced meanwhile. The agent now keeps it until the retirement, and from state
+version 5 the controller records it for a reverted node, or for the successor of the same name, if the rules relate the two. The tests are
+`an_uncommitted_use_of_an_old_address_outlasts_its_peering` and `a_use_of_an_old_address_is_recorded_after_a_revert_or_a_replacement`.
 
 **Cost.** Up to two header writes for each such peer and renewal. A repeated use has the time of its repetition.
 

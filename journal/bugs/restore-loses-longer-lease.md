@@ -35,3 +35,14 @@ lease. They now require the hold at that time, and `complete` after the confirma
 
 **Cost.** Every restore needs `confirm-down nodes~lost`, and a confirmation of each dead node. Changes are `enforced` meanwhile, and stay open.
 A restore by 0.3.0 keeps the timeout, or the upgrade would hold the removals of every mesh that was ever restored.
+
+## Reports that still used the source's lease
+
+A model tester found these after that fix, which caused the first.
+
+| symptom | fix | test |
+|---|---|---|
+| `change show` gave an end time for the wait that has none | it says so. The API has a time in the year 9999, because 0.3.0 requires a number | `a_wait_for_a_node_that_has_not_resynced_has_no_end_time` |
+| An open removal listed no flow, and a rotation no old key, although both worked | an unconfirmed node counts as suspected, and as a peer that may accept any old key | `flows_and_old_keys_stay_listed_while_a_lease_of_the_lost_history_is_unknown` |
+
+Neither list can name a node that the source lacks, and the flows omit the peerings that it lacks.

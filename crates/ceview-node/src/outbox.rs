@@ -118,8 +118,8 @@ pub(crate) struct OldAddressReports {
     unsent: BTreeMap<NodeId, OldAddressUse>,
     /// The latest use of each old address that is not retired yet.
     latest: BTreeMap<NodeId, OldAddressUse>,
-    /// The peers whose latest use may be uncommitted, and whether it was sent before a lease request.
-    uncommitted: BTreeMap<NodeId, bool>,
+    /// The uses that may be uncommitted, each with whether it was sent before a lease request.
+    uncommitted: BTreeMap<NodeId, (OldAddressUse, bool)>,
 }
 
 /// The methods that return a `bool` say whether the header has to be rewritten.
@@ -128,12 +128,12 @@ impl OldAddressReports {
 
     pub fn restore(uncommitted_uses: Vec<OldAddressUse>) -> Self {
         let latest = BTreeMap::from_iter(uncommitted_uses.into_iter().map(|it| (it.peer, it)));
-        let uncommitted = latest.keys().map(|&peer| (peer, false)).collect();
+        let uncommitted = latest.values().map(|&it| (it.peer, (it, false))).collect();
         Self { unsent: latest.clone(), latest, uncommitted, ..Self::default() }
     }
 
     pub fn list_uncommitted_uses(&self) -> Vec<OldAddressUse> {
-        self.uncommitted.keys().map(|peer| self.latest[peer]).collect()
+        self.uncommitted.values().map(|&(old_use, _)| old_use).collect()
     }
 
     pub fn add_use(&mut self, old_use: OldAddressUse, now: Millis) -> bool {
@@ -146,7 +146,7 @@ impl OldAddressReports {
         }
         self.unsent.insert(old_use.peer, old_use);
         self.latest.insert(old_use.peer, old_use);
-        self.uncommitted.insert(old_use.peer, false).is_none()
+        self.uncommitted.insert(old_use.peer, (old_use, false)).is_none()
     }
 
     /// Forgets the uses of retired addresses, and repeats the others if a restore may have lost them.
@@ -158,7 +158,13 @@ impl OldAddressReports {
                 && !matches!(addresses(), Some(Addresses::Switched { .. }))
             {
                 self.latest.remove(&peer);
-                has_changed |= self.uncommitted.remove(&peer).is_some();
+            }
+            // A use outlasts a revert, a replacement and the peering.
+            if self.uncommitted.contains_key(&peer)
+                && matches!(addresses(), Some(Addresses::Single(_)))
+            {
+                self.uncommitted.remove(&peer);
+                has_changed = true;
             }
         }
         if change.has_new_epoch {
@@ -174,14 +180,14 @@ impl OldAddressReports {
     }
 
     pub fn handle_lease_request(&mut self) {
-        for (peer, precedes_request) in &mut self.uncommitted {
+        for (peer, (_, precedes_request)) in &mut self.uncommitted {
             *precedes_request = !self.unsent.contains_key(peer);
         }
     }
 
     /// The reports of a connection commit in order, so a grant confirms those before its request.
     pub fn handle_lease_grant(&mut self) -> bool {
-        self.uncommitted.extract_if(.., |_, precedes_request| *precedes_request).count() > 0
+        self.uncommitted.extract_if(.., |_, (_, precedes_request)| *precedes_request).count() > 0
     }
 
     /// Repeats the uses that the connection or its controller may have lost.

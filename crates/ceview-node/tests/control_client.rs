@@ -837,3 +837,16 @@ fn a_use_of_an_old_address_is_repeated_until_a_later_lease_request_is_granted() 
         assert!(!harness.take_messages().contains(&report));
     }
 }
+
+#[test]
+fn an_uncommitted_use_of_an_old_address_outlasts_its_peering() {
+    let mut harness = Harness::start(false);
+    load_switched_peer(&mut harness, 0);
+    harness.client.report_old_address_use(OLD_ADDRESS_USE, harness.clock.boot_ms);
+    harness.receive(build_snapshot(3, Keys::Single(FIRST_KEY)));
+    harness.persist();
+    harness.restart();
+    harness.reconnect();
+    let expected = NodeMessage::ReportOldAddressUses(vec![OLD_ADDRESS_USE]);
+    assert!(harness.take_messages().contains(&expected));
+}

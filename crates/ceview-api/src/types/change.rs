@@ -11,6 +11,10 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::NodeState;
 
+/// The `until_unix_ms` of a wait for a lease whose end a restore has made unknown: the end of the year
+/// 9999. Release 0.3.0 requires a number.
+pub const UNKNOWN_END_UNIX_MS: u64 = 253_402_300_799_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
@@ -174,7 +178,8 @@ pub struct Straggler {
     /// `ack`, `new_keys`, `confirmation` or `stored_range`.
     pub awaited: String,
     pub since_unix_ms: u64,
-    /// When the change stops waiting: at the node's cut-off or at the end of its lease.
+    /// When the change stops waiting: at the node's cut-off or at the end of its lease. It is in the
+    /// year 9999 if a restore has made that unknown.
     pub until_unix_ms: u64,
     /// Why the node cannot apply generations or reach peers, if it has said so.
     pub error: Option<String>,

@@ -2,7 +2,7 @@
 
 use ceview_api::{
     Change, ChangeDetail, Hold, HoldKind, LaggingNodes, NodeState, OldKey, OpenFlow, Step,
-    Straggler, Stragglers,
+    Straggler, Stragglers, UNKNOWN_END_UNIX_MS,
 };
 use ceview_model::{ChangeId, NodeId, Service};
 use ceview_rollout::{self as rollout, Mesh, PendingResponse, Progress, format_examples};
@@ -76,7 +76,9 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
             let message = format!("change {earlier} is still open");
             Hold {
                 change: Some(earlier.0),
-                until_unix_ms: describe_stragglers(mesh, earlier, &responses, 0).until_unix_ms,
+                until_unix_ms: describe_stragglers(mesh, earlier, &responses, 0)
+                    .until_unix_ms
+                    .filter(|&time| time != UNKNOWN_END_UNIX_MS),
                 ..build(
                     HoldKind::EarlierChange,
                     &message,
@@ -155,8 +157,15 @@ fn describe_stragglers(
 ) -> Stragglers {
     let mut stragglers =
         Stragglers { total_count: responses.len() as u64, ..Stragglers::default() };
-    let get_expiry =
-        |response: &PendingResponse| mesh.to_unix_ms(mesh.get_response_deadline(id, response));
+    let is_removal = mesh.get_change(id).is_ok_and(|change| {
+        matches!(change.kind, rollout::ChangeKind::Policy | rollout::ChangeKind::Revocation)
+    });
+    let get_expiry = |response: &PendingResponse| match is_removal
+        && mesh.has_unknown_lease(get_known_node(mesh, response.node_id))
+    {
+        true => UNKNOWN_END_UNIX_MS,
+        false => mesh.to_unix_ms(mesh.get_response_deadline(id, response)),
+    };
     for response in responses {
         let node = get_known_node(mesh, response.node_id);
         stragglers.live_count += u64::from(get_node_state(mesh, node) == NodeState::Live);
@@ -187,27 +196,23 @@ fn describe_stragglers(
     stragglers
 }
 
-/// Returns the name and the lease end of the instance of `node` that change `id` waits for.
-fn describe_instance(
-    mesh: &Mesh,
-    id: ChangeId,
-    node: &rollout::Node,
-) -> (String, rollout::ClusterTime) {
+/// Returns the name and the lease end, in Unix milliseconds, of the instance of `node` that change `id` waits for.
+fn describe_instance(mesh: &Mesh, id: ChangeId, node: &rollout::Node) -> (String, u64) {
     match mesh.find_earlier_instance_hold(id, node) {
-        Some(lease_end) => (node.get_earlier_instance_name(), lease_end),
-        None => (node.get_unique_name(), node.lease.expires_at),
+        Some(lease_end) => (node.get_earlier_instance_name(), mesh.to_unix_ms(lease_end)),
+        None if mesh.has_unknown_lease(node) => (node.get_unique_name(), UNKNOWN_END_UNIX_MS),
+        None => (node.get_unique_name(), mesh.to_unix_ms(node.lease.expires_at)),
     }
 }
 
 fn describe_flow(mesh: &Mesh, id: ChangeId, flow: &rollout::OpenFlow) -> OpenFlow {
     let [source, destination] = [flow.source, flow.destination]
         .map(|end| describe_instance(mesh, id, get_known_node(mesh, end)));
-    let (services, until) = match flow.is_from_revoked_node() {
+    let (services, until_unix_ms) = match flow.is_from_revoked_node() {
         true => (vec!["*".into()], destination.1),
         false => {
             (flow.services.iter().map(ToString::to_string).collect(), source.1.min(destination.1))
         }
     };
-    let until_unix_ms = mesh.to_unix_ms(until);
     OpenFlow { source: source.0, destination: destination.0, services, until_unix_ms }
 }

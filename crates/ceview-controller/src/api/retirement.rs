@@ -12,9 +12,6 @@ use super::extract::Path;
 use super::old_addresses::{describe_entry, iter_entries};
 use super::submission::{Proposal, Submission};
 
-/// A new flow to an old address counts as a use for this long.
-const RECENT_USE_PERIOD: Duration = Duration::from_secs(24 * 3600);
-
 /// Let a renumber with `staged` or `manual_retire` retire its old addresses
 #[utoipa::path(post, path = "/v1/changes/{id}/approve-retire", tag = "changes", params(("id" = u64, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
@@ -27,7 +24,9 @@ pub async fn approve_retire(
     let prepare = move |mesh: &Mesh| {
         let is_recent = |entry: &OldAddressEntry| {
             !entry.kind.is_historical()
-                || entry.reported_at.is_none_or(|time| mesh.now() < time + RECENT_USE_PERIOD)
+                || entry
+                    .reported_at
+                    .is_none_or(|time| mesh.now() < time + OldAddressEntry::RECENT_USE_PERIOD)
         };
         let entries = Vec::from_iter(iter_entries(mesh, id).filter(is_recent));
         let summary = summarize_entries(mesh, &entries);

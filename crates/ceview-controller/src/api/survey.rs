@@ -298,6 +298,10 @@ fn measure_gap(
     coverage: Duration,
     max_age: Duration,
 ) -> (Duration, Duration) {
+    // The node may have enrolled in the lost history, whose duration the cluster's clock lacks too.
+    if mesh.is_restored_within(max_age) {
+        return (max_age.saturating_sub(coverage), Duration::ZERO);
+    }
     let (start_ms, tolerance) = match mesh.find_enrollment_time(node) {
         _ if mesh.is_replacement(node) => (0, Duration::ZERO),
         Some(enrolled_at) => (enrolled_at.0, ENROLLMENT_TOLERANCE),

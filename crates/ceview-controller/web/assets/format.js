@@ -44,6 +44,7 @@ export function formatDuration(durationMs) {
 
 /** @param {number} unixMs */
 export function formatRelativeTime(unixMs) {
+  if (unixMs === MAX_UNIX_MS) return "at a resync or a confirmation";
   const offsetMs = unixMs - getUnixMs();
   if (Math.abs(offsetMs) < 2000) return "just now";
   return offsetMs < 0 ? `${formatDuration(-offsetMs)} ago` : `in ${formatDuration(offsetMs)}`;

@@ -147,6 +147,11 @@ impl Recovery {
         self.started_at
     }
 
+    /// Returns whether the restore was less than `duration` before `now`.
+    pub fn is_within(&self, duration: std::time::Duration, now: ClusterTime) -> bool {
+        self.started_at.is_some_and(|started_at| now < started_at + duration)
+    }
+
     pub fn unconfirmed(&self) -> &RoaringBitmap {
         &self.unconfirmed
     }

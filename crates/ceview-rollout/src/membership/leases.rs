@@ -116,6 +116,7 @@ impl Members {
         now: ClusterTime,
     ) -> bool {
         self.has_lagging_instance(node_id, generation, now)
+            || self.recovery.unconfirmed().contains(node_id.0) && self[node_id].acked < generation
             || self
                 .get(node_id)
                 .is_some_and(|node| node.instances.get_earlier_lease_end(generation, now).is_some())

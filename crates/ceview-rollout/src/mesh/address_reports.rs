@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
+use ceview_model::control::OldAddressUse;
 use ceview_model::{AddressReport, ChangeId, Listener, NodeId};
 
 use crate::address_reports::HeldAddress;
@@ -80,6 +81,24 @@ impl Mesh {
         let Some(renumber) = &mut self.renumber else { return };
         for (node_id, report) in self.address_reports.iter_kernel_nodes() {
             renumber.observe_report(node_id, Some(report), &self.common);
+        }
+    }
+
+    /// A late report can follow the replacement of the peer, or the end of the peering.
+    pub(super) fn record_old_address_use(&mut self, source: NodeId, mut old_use: OldAddressUse) {
+        let mut is_related = false;
+        if !self.common.version.precedes_version_5()
+            && let Some(peer) =
+                self.find_successor_by_name(old_use.peer).or(self.get_node(old_use.peer))
+        {
+            old_use.peer = peer.id();
+            let target = ceview_model::control::PeerTarget::Name(peer.name().clone());
+            is_related = self.resolve_peer_target(source, &target) == Ok(peer.id());
+        }
+        if let Some(renumber) = &mut self.renumber
+            && (is_related || self.common.peerings.are_peered(source, old_use.peer))
+        {
+            renumber.record_old_address_use(source, old_use, &self.common);
         }
     }
 

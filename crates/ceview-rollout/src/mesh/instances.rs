@@ -125,6 +125,16 @@ impl Mesh {
         recovery.is_finished() && recovery.get_removal_hold(self.now()).is_none()
     }
 
+    /// Returns whether a restore may have lost events of the last `duration`.
+    pub fn is_restored_within(&self, duration: std::time::Duration) -> bool {
+        self.common.members.recovery().is_within(duration, self.now())
+    }
+
+    /// Returns whether `node` is one of [`Self::iter_unconfirmed_nodes`].
+    pub fn has_unknown_lease(&self, node: &Node) -> bool {
+        self.common.members.recovery().unconfirmed().contains(node.id().0)
+    }
+
     /// Iterates over the nodes that have neither resynced nor been confirmed down since a restore.
     pub fn iter_unconfirmed_nodes(&self) -> impl Iterator<Item = &Node> {
         iter_ids(self.common.members.recovery().unconfirmed()).map(|id| &self.common.members[id])

@@ -124,9 +124,7 @@ impl Mesh {
                     }
                 }
                 Report::OldAddressUses(uses) => {
-                    if let Some(renumber) = &mut self.renumber {
-                        renumber.record_old_address_uses(node_id, uses, &self.common);
-                    }
+                    uses.iter().for_each(|&old_use| self.record_old_address_use(node_id, old_use))
                 }
                 Report::SetEndpoints(endpoints) => {
                     self.set_endpoints(node_id, endpoints, &mut peerings, observer)

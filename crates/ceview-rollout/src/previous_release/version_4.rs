@@ -35,11 +35,11 @@ impl Mesh {
             let offline_deadline = self.find_max_lease_duration(epoch);
             let settings = Settings { offline_deadline, ..Settings::clone(&self.common.settings) };
             self.common.members.suspect_lost_nodes(now - age, &settings);
+            self.common.members.record_recovery_start(now - age);
         }
         if self.head().epoch > 0 {
             // Its restore skipped no event numbers, so a reader can still be ahead of the log.
             self.events.skip_to_epoch(self.head().epoch);
-            self.common.members.record_recovery_start(now);
         }
         if let Some(renumber) = &mut self.renumber {
             renumber.upgrade_to_version_5(&self.common);

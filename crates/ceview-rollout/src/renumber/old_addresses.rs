@@ -1,6 +1,7 @@
 //! Tells the operator what still uses the old addresses, and which nodes have not said (R15).
 
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use ceview_model::control::OldAddressUse;
 use ceview_model::{AddressReport, Addresses, Capability, Listener, NodeId};
@@ -25,6 +26,11 @@ pub struct OldAddressEntry {
     /// The protocol and the server's port.
     pub service: Option<(u8, u16)>,
     pub reported_at: Option<ClusterTime>,
+}
+
+impl OldAddressEntry {
+    /// A new flow to an old address counts as a use for this long.
+    pub const RECENT_USE_PERIOD: Duration = Duration::from_hours(24);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,8 +121,11 @@ impl Renumber {
         let reason = self.find_unreported_reason(node, report, common);
         entries.extend(reason.map(|it| build_entry(OldAddressKind::Unreported(it), None)));
         // Any node may have peered and dialed in the lost history, and may not remember that.
+        // A renumber that starts later may repeat one of that history.
         let recovery = common.members.recovery();
-        if self.accept < recovery.first_generation() {
+        if self.accept < recovery.first_generation()
+            || recovery.is_within(OldAddressEntry::RECENT_USE_PERIOD, common.now())
+        {
             entries.push(OldAddressEntry {
                 reported_at: recovery.started_at(),
                 ..build_entry(OldAddressKind::Unreported(UnreportedReason::LostHistory), None)
@@ -195,17 +204,20 @@ impl Renumber {
         }
     }
 
-    pub fn record_old_address_uses(
+    pub fn record_old_address_use(
         &mut self,
         source: NodeId,
-        uses: &[OldAddressUse],
+        old_use: OldAddressUse,
         common: &Common,
     ) {
-        for &old_use in uses.iter().filter(|it| common.peerings.are_peered(source, it.peer)) {
-            let addresses = common.members[old_use.peer].record.addresses;
-            if matches!(addresses, Addresses::Switched { old, new } if old != new) {
-                self.old_address_uses.insert((source, old_use.peer), (old_use, common.now()));
-            }
+        let is_moving = match common.members[old_use.peer].record.addresses {
+            Addresses::Switched { old, new } => old != new,
+            // The report of a client that was offline can follow a revert.
+            Addresses::Accepting { old, new } => old != new && !common.version.precedes_version_5(),
+            Addresses::Single(_) | Addresses::Reverting { .. } => false,
+        };
+        if is_moving {
+            self.old_address_uses.insert((source, old_use.peer), (old_use, common.now()));
         }
     }
 }

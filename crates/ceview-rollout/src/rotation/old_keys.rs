@@ -91,10 +91,15 @@ fn find_unaware_peer(owner: NodeId, common: &Common) -> Option<NodeId> {
     let (members, dropped_in) = (&common.members, common.members[owner].key_dropped_in);
     let peerings = common.peerings.get(owner).iter();
     let mut peerings = peerings.filter(|(_, peering)| { peering.created } < dropped_in);
-    let (&peer, _) = peerings.find(|&(&peer, peering)| {
-        members.has_lagging_instance(peer, dropped_in, common.now())
+    // The lease and the peerings of a node that may run a lost history are unknown (R21).
+    let unconfirmed = members.recovery().unconfirmed();
+    let known = peerings.find(|&(&peer, peering)| {
+        (members.has_lagging_instance(peer, dropped_in, common.now())
+            || unconfirmed.contains(peer.0) && members[peer].acked < dropped_in)
             && (!peering.is_dropped
                 || common.peerings.may_use_dropped(peer, owner, members, common.now()))
-    })?;
-    Some(peer).filter(|_| !Gate::UnawarePeer.is_removed())
+    });
+    let unknown = iter_ids(unconfirmed).find(|&peer| peer != owner);
+    let unknown = unknown.filter(|_| dropped_in >= members.recovery().first_generation());
+    known.map(|(&peer, _)| peer).or(unknown).filter(|_| !Gate::UnawarePeer.is_removed())
 }

@@ -231,7 +231,7 @@ fn a_client_of_an_old_address_stays_listed_after_its_cut_off_and_its_replacement
 }
 
 #[test]
-fn a_restore_dates_the_lost_reports_of_only_the_renumber_that_was_open() {
+fn a_restore_dates_the_lost_reports_of_an_open_and_a_repeated_renumber() {
     let mut fleet = Fleet::new(&["server-1"]);
     let request = RenumberRequest { is_retire_manual: true, ..make_request("100.64.0.0/10", &[]) };
     let list_times = |fleet: &Fleet, id| {
@@ -240,6 +240,7 @@ fn a_restore_dates_the_lost_reports_of_only_the_renumber_that_was_open() {
     };
     let id = fleet.submit(Action::Renumber(request.clone()));
     fleet.run_for(SETTLE);
+    assert_eq!(list_times(&fleet, id), []);
     fleet.views.clear();
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
     let restored_at = fleet.mesh.now();
@@ -250,7 +251,7 @@ fn a_restore_dates_the_lost_reports_of_only_the_renumber_that_was_open() {
     fleet.submit(Action::Abort(id));
     fleet.run_for(2 * SETTLE);
     let id = fleet.submit(Action::Renumber(request));
-    assert_eq!(list_times(&fleet, id), []);
+    assert_eq!(list_times(&fleet, id), [Some(restored_at)]);
 }
 
 #[test]
@@ -276,5 +277,27 @@ fn an_unstored_range_holds_the_switch_until_it_is_stored_or_the_deadline() {
         fleet.run_for(Duration::from_secs(if is_stored { 5 } else { 35 }));
         assert_eq!(fleet.get_state(id), ChangeState::Complete);
         assert_eq!(fleet.get_node_state("server-1"), NodeState::Live);
+    }
+}
+
+#[test]
+fn a_use_of_an_old_address_is_recorded_after_a_revert_or_a_replacement() {
+    for is_replaced in [false, true] {
+        let mut fleet = Fleet::new_site();
+        let request = RenumberRequest { is_staged: true, ..make_request("100.64.0.0/10", &[]) };
+        let id = fleet.submit(Action::Renumber(request));
+        fleet.submit(Action::Advance { id, selection: NodeSelection::All });
+        fleet.run_for(SETTLE);
+        let old_use = OldAddressUse { peer: fleet.get_id("server-1"), protocol: 6, port: 443 };
+        if is_replaced {
+            let token = fleet.create_token(TokenScope::Replace { name: "server-1".into() });
+            fleet.enroll_with("server-1", token).unwrap();
+        } else {
+            fleet.submit(Action::Revert { id, selection: NodeSelection::Node("server-1".into()) });
+        }
+        fleet.report("scanner-1", Report::OldAddressUses(vec![old_use]));
+        let entries = fleet.mesh.iter_old_address_entries(id).unwrap().flat_map(|it| it.1);
+        let ends = entries.filter(|it| it.kind == OldAddressKind::NewFlow).map(|it| it.ends);
+        assert_eq!(Vec::from_iter(ends), [["scanner-1", "server-1"].map(|it| fleet.get_id(it))]);
     }
 }

@@ -2,7 +2,7 @@
 
 use ceview_api::{
     Change, ChangeDetail, ChangeState, HoldKind, LaggingNodes, NodeState, OldKey, OpenFlow, Step,
-    Straggler, Stragglers,
+    Straggler, Stragglers, UNKNOWN_END_UNIX_MS,
 };
 
 use super::format::{
@@ -179,6 +179,10 @@ fn render_hold(detail: &ChangeDetail) -> String {
     format!("Waits because {}{}\n", hold.message, until.unwrap_or_default())
 }
 
+fn format_wait_end(unix_ms: u64) -> String {
+    if unix_ms == UNKNOWN_END_UNIX_MS { "unknown".into() } else { format_relative(unix_ms) }
+}
+
 pub fn render_stragglers(heading: &str, stragglers: &Stragglers) -> String {
     let Some(until_unix_ms) = stragglers.until_unix_ms else { return String::new() };
     let mut tags: Vec<_> = stragglers.count_by_tag.iter().collect();
@@ -197,13 +201,16 @@ pub fn render_stragglers(heading: &str, stragglers: &Stragglers) -> String {
         let state =
             node.error.as_ref().map_or(node.state.to_string(), |error| format!("failing: {error}"));
         let (since, until) =
-            (format_relative(node.since_unix_ms), format_relative(node.until_unix_ms));
+            (format_relative(node.since_unix_ms), format_wait_end(node.until_unix_ms));
         [node.name.clone(), node.awaited.clone(), since, until, state]
     };
+    let end = match until_unix_ms {
+        UNKNOWN_END_UNIX_MS => "each has resynced or is confirmed down".into(),
+        _ => format!("{} at the latest", format_time(until_unix_ms)),
+    };
     format!(
-        "{heading} {}, until {} at the latest\n{}{}{by_tag}",
+        "{heading} {}, until {end}\n{}{}{by_tag}",
         count_stragglers(stragglers),
-        format_time(until_unix_ms),
         indent(&format_table(
             ["NODE", "AWAITED", "SINCE", "WAIT ENDS", "STATE"],
             stragglers.nodes.iter().map(to_row)
@@ -217,7 +224,7 @@ pub fn render_open_flows(heading: &str, flows: &[OpenFlow], total_count: u64) ->
         return String::new();
     }
     let to_row = |flow: &OpenFlow| {
-        let (services, until) = (format_list(&flow.services), format_relative(flow.until_unix_ms));
+        let (services, until) = (format_list(&flow.services), format_wait_end(flow.until_unix_ms));
         [flow.source.clone(), flow.destination.clone(), services, until]
     };
     let table =

@@ -248,16 +248,23 @@ fn two_restores_after_the_same_future_epoch_are_ordered() {
 #[test]
 fn a_restore_lists_every_node_as_unreported_and_fails_max_ended() {
     // The source of a staged renumber predates the switch.
-    for option in ["--manual-retire", "--staged"] {
+    for (option, has_renumber) in
+        [("--manual-retire", true), ("--staged", true), ("--manual-retire", false)]
+    {
         let mut cluster = Cluster::start(1);
         let agent = Agent::enroll(&cluster);
-        cluster.run(&format!("renumber 100.64.0.0/10 {option}"));
-        let id = &wait_for_json(&cluster, "change list --kind renumber", |_| true)[0]["id"];
-        cluster.run("controller backup backup");
+        let renumber = format!("renumber 100.64.0.0/10 {option}");
+        let mut commands = ["controller backup backup", &renumber];
+        commands.rotate_left(has_renumber.into());
+        commands.iter().for_each(|command| drop(cluster.run(command)));
         drop(agent);
         restore_backup(&mut cluster);
         let _agent = Agent::spawn(&cluster, "");
         wait_for_agent(&cluster);
+        if !has_renumber {
+            cluster.run(&renumber);
+        }
+        let id = &wait_for_json(&cluster, "change list --kind renumber", |_| true)[0]["id"];
         if option == "--staged" {
             cluster.run(&format!("change advance {id} --all"));
         }
@@ -284,4 +291,32 @@ fn a_retired_range_says_that_a_restore_may_have_lost_attempts() {
     restore_backup(&mut cluster);
     cluster.run("renumber 172.16.0.0/16 --wait complete");
     assert_eq!(cluster.run("range list").matches("a restore may have lost attempts").count(), 1);
+}
+
+#[test]
+fn a_wait_for_a_node_that_has_not_resynced_has_no_end_time() {
+    let mut cluster = Cluster::start(1);
+    drop(Agent::enroll(&cluster));
+    cluster.run("controller backup backup");
+    restore_backup(&mut cluster);
+    let text = cluster.run(&format!("change show {}", cluster.save_policy(&[0], 4321)));
+    assert!(text.contains("truck") && !text.contains("at the latest"), "{text}");
+}
+
+#[test]
+fn max_ended_trusts_no_record_that_starts_at_an_enrollment_after_a_restore() {
+    let mut cluster = Cluster::start(1);
+    let grants = r#"{"grants": [{"src": ["tag:gateway"], "dst": ["tag:gateway"], "ip": ["*"]}]}"#;
+    cluster.try_save_policy(&cluster.connect(&[0]), grants.into()).unwrap();
+    cluster.run("controller backup backup");
+    restore_backup(&mut cluster);
+    let token = cluster.run("token create --reusable --tag gateway");
+    let _agent = spawn_agent(&cluster, "fleet", &format!("--nodes 2 --token {token}"));
+    wait_for_json(&cluster, "node list --state live", |nodes| nodes[1].is_object());
+    std::fs::write(cluster.get_path("empty.hujson"), "{}").unwrap();
+    cluster.assert_fails(
+        "policy apply empty.hujson --force --max-ended 0",
+        1,
+        "neither end reported",
+    );
 }

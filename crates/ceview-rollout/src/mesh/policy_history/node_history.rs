@@ -14,16 +14,16 @@ impl Mesh {
         let by_origin =
             HashMap::from_iter(replacements.map(|it| (self.policies.get_origin(it.id()), it)));
         move |node_id| {
-            let node = self.get_node(node_id);
-            // The store knows only the first and the last node of a line of replacements.
-            let find_by_name = || {
-                let owner = self.find_node(node.filter(|it| !it.is_member())?.name()).ok()?;
-                (self.policies.get_origin(owner.id())..owner.id())
-                    .contains(&node_id)
-                    .then_some(owner)
-            };
-            by_origin.get(&node_id).copied().or_else(find_by_name).or(node)
+            let successor = by_origin.get(&node_id).copied();
+            successor.or_else(|| self.find_successor_by_name(node_id)).or(self.get_node(node_id))
         }
+    }
+
+    /// The store knows only the first and the last node of a line of replacements.
+    pub(crate) fn find_successor_by_name(&self, node_id: NodeId) -> Option<&Node> {
+        let node = self.get_node(node_id).filter(|it| !it.is_member())?;
+        let owner = self.find_node(node.name()).ok()?;
+        (self.policies.get_origin(owner.id())..owner.id()).contains(&node_id).then_some(owner)
     }
 
     pub fn is_replacement(&self, node: &Node) -> bool {

@@ -73,3 +73,21 @@ fn a_removed_node_that_may_hold_a_lost_lease_is_kept_until_it_is_confirmed_down(
     assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
     assert!(fleet.mesh.get_node(node_id).is_none());
 }
+
+#[test]
+fn flows_and_old_keys_stay_listed_while_a_lease_of_the_lost_history_is_unknown() {
+    let mut fleet = build_site();
+    let id = remove_after_restore(&mut fleet, REMOVALS[0]);
+    fleet.run_for(3 * LEASE);
+    assert_eq!(fleet.mesh.get_progress(id).open_flows.len(), 1);
+
+    let mut fleet = build_site();
+    restore(&mut fleet);
+    let selection = NodeSelection::Node("scanner".into());
+    let id = fleet.submit(Action::RotateKeys { selection, deadline: None });
+    outlast_leases(&mut fleet);
+    assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+    assert_eq!(fleet.mesh.get_progress(id).old_keys.len(), 1);
+    confirm_down(&mut fleet, "server");
+    assert_eq!(fleet.mesh.get_progress(id).old_keys.len(), 0);
+}
