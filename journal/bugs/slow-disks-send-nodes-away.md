@@ -22,7 +22,7 @@ Restarting the timeout at each commit of an earlier entry failed too: a batch wi
 
 1. For 10 s, the timeout restarts after each second in which an entry stays uncommitted although the leader confirms its majority. A minority
    gets no confirmation, and the cluster commits without a single slow one, so both still send their nodes away after 3.5 s.
-2. A follower whose kernel has acknowledged every byte gets 5 s more to answer, as a voter already did.
+2. A follower whose kernel has acknowledged every byte gets 5 s more to answer, as a voter already did, unless the cluster commits later entries without it.
 3. The limit for a hang grows by twice the recent writes' latency, to at most 10 s. Each write forgets a quarter of that latency.
 
 | 1,500 restarted nodes, syncs of 0.4 to 3.6 s | runs in which all became `live` | dials |
@@ -32,7 +32,7 @@ Restarting the timeout at each commit of an earlier entry failed too: a batch wi
 | fixes 1 and 2 | 1 of 3 | 3,000 to 30,000 |
 | **all three** | 6 of 6, after 16 to 48 s | 3,000 to 4,200 |
 
-**Cost.** If the disks of a majority hang, nodes stay connected for up to 13.5 s instead of 3.5 s. The leader redials a paused follower after 7 s
+**Cost.** If the disks of a majority hang, nodes stay connected for up to 13.5 s instead of 3.5 s. The leader redials a paused follower that it needs after 7 s
 instead of 2 s. A slow disk that then hangs keeps the leadership for up to 10 s instead of 5 s. Each second of a slow commit adds one request to the leader and its heartbeats.
 
 **Tests.** `controllers_keep_their_nodes_although_every_disk_is_slow`, on real processes, and `a_large_write_to_a_steadily_slow_disk_is_no_hang`.
@@ -41,3 +41,6 @@ instead of 2 s. A slow disk that then hangs keeps the leadership for up to 10 s 
 **Regression,** found by a model developer on real processes. The first version only required contact with the leader. A follower that was cut off together
 with it kept its nodes for 13.7 s instead of 3.8 s. `a_controller_does_not_take_a_leader_without_a_majority_for_a_slow_one` covers that.
 With that change, at a load average of 85, five of six fleets were `live` within 32 s. The sixth had reached 1,401 after 72 s, and was still growing.
+
+**Second regression,** found by a model tester. Every follower got the 5 s at first. One whose disk hangs receives only 32 requests on each stream, so it
+applied the log every 7 s instead of every 2 s, and sent its nodes away each time. `a_follower_whose_disk_hangs_keeps_applying_the_log` covers that.

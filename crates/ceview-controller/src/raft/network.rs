@@ -24,7 +24,7 @@ use super::peer_connections::{Connection, PeerConnections};
 use super::snapshot::SnapshotData;
 use super::state_machine::Snapshot;
 use super::transfer::{StallTimer, exchange_until_stalled};
-use super::types::{ControllerId, Member, TypeConfig, Vote, get_entry_bytes};
+use super::types::{ControllerId, LogId, Member, TypeConfig, Vote, get_entry_bytes};
 
 /// How long a follower may take to answer. openraft suggests the heartbeat interval, which a large
 /// entry or a slow disk exceeds on every attempt.
@@ -107,6 +107,7 @@ impl Client {
 /// Sends requests without waiting for earlier responses. A follower thus learns of a commit at
 /// once, even while it is still writing later entries.
 struct AppendPipeline<'a, S> {
+    connections: &'a PeerConnections,
     connection: AppendConnection,
     idle_connection: &'a mut Option<AppendConnection>,
     /// `None` once it has ended.
@@ -115,6 +116,8 @@ struct AppendPipeline<'a, S> {
     in_flight: VecDeque<usize>,
     /// Started when the oldest unanswered request became the oldest.
     timer: StallTimer,
+    /// The end of the leader's log at the first check of `timer`.
+    last_log_id: Option<LogId>,
 }
 
 impl<S: Stream<Item = AppendRequest> + Unpin> AppendPipeline<'_, S> {
@@ -134,7 +137,7 @@ impl<S: Stream<Item = AppendRequest> + Unpin> AppendPipeline<'_, S> {
                 event = self.connection.next_event() => match event? {
                     StreamEvent::Message(response) => {
                         self.in_flight.pop_front().context("unsolicited response")?;
-                        self.timer = StallTimer::start();
+                        (self.timer, self.last_log_id) = (StallTimer::start(), None);
                         return Ok(Some(response.into()));
                     }
                     StreamEvent::Flushed => {}
@@ -142,16 +145,25 @@ impl<S: Stream<Item = AppendRequest> + Unpin> AppendPipeline<'_, S> {
                 },
                 () = tokio::time::sleep_until(self.timer.next_check_at), if !self.in_flight.is_empty() => {
                     let limit = get_transfer_timeout(in_flight_bytes);
-                    self.timer.check_progress(&self.connection, limit, HANG_TIMEOUT)?
+                    let disk_time = if self.is_behind_majority() { Duration::ZERO } else { HANG_TIMEOUT };
+                    self.timer.check_progress(&self.connection, limit, disk_time)?
                 }
             }
         }
         Ok(None)
     }
 
+    /// Returns whether the cluster has committed a later entry without this follower. A new stream
+    /// then discards no answer that matters, and brings it the entries that it can apply meanwhile.
+    fn is_behind_majority(&mut self) -> bool {
+        let Some(reporter) = &self.connections.reporter else { return false };
+        self.last_log_id = self.last_log_id.or_else(|| reporter.log.get_last_log_id());
+        reporter.machine.read_cluster().last_applied > self.last_log_id
+    }
+
     fn queue_request(&mut self, request: &AppendRequest) {
         if self.in_flight.is_empty() {
-            self.timer = StallTimer::start();
+            (self.timer, self.last_log_id) = (StallTimer::start(), None);
         }
         self.in_flight.push_back(request.entries.iter().map(get_entry_bytes).sum());
         self.connection.queue(request);
@@ -206,11 +218,13 @@ impl RaftNetworkV2<TypeConfig> for Client {
                     .map_err(to_unreachable)?,
             };
             let pipeline = AppendPipeline {
+                connections: &self.connections,
                 connection,
                 idle_connection: &mut self.idle_connection,
                 requests: Some(requests),
                 in_flight: VecDeque::new(),
                 timer: StallTimer::start(),
+                last_log_id: None,
             };
             Ok(futures::stream::unfold(Some(pipeline), AppendPipeline::advance).boxed())
         }

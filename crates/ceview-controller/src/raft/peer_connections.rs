@@ -79,7 +79,7 @@ pub struct PeerConnections {
     configured_addresses: BTreeMap<ControllerId, String>,
     credentials: Arc<Credentials>,
     /// `None` during a migration.
-    reporter: Option<MembershipReporter>,
+    pub(super) reporter: Option<MembershipReporter>,
     peers: Mutex<BTreeMap<ControllerId, Peer>>,
     /// From each process's last greeting, also if that was refused for its history. The key is the
     /// `clock_id`, because both sides of a fork can have a controller with one ID.

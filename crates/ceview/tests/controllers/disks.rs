@@ -39,6 +39,17 @@ fn a_voter_whose_disk_hangs_is_reported_and_permits_no_removal_or_retirement() {
 }
 
 #[test]
+fn a_follower_whose_disk_hangs_keeps_applying_the_log() {
+    let cluster = Cluster::start(3);
+    cluster.run("controller transfer-leader 1");
+    cluster.save_policy(&[1], 1);
+    let count_stalls = || cluster.read_log(1).matches("reports are not committing").count();
+    let expected_count = count_stalls();
+    run_with_hung_disk(&cluster, 1, || std::thread::sleep(std::time::Duration::from_secs(12)));
+    assert_eq!(count_stalls(), expected_count);
+}
+
+#[test]
 fn a_stall_of_the_disks_that_has_ended_delays_no_election() {
     let mut cluster = Cluster::start(3);
     cluster.run("controller transfer-leader 3");
