@@ -41,6 +41,9 @@ pub(crate) struct AddressPool {
     /// The old addresses of the moves within a range whose plans are no longer retained.
     #[serde(with = "ceview_model::encoding::added")]
     retired_addresses: Arc<RoaringBitmap>,
+    /// For each retained plan that state version 5 retired, the ID of the first node after it.
+    #[serde(with = "ceview_model::encoding::added")]
+    next_node_ids: BTreeMap<ChangeId, NodeId>,
 }
 
 /// Disjoint networks in ascending order.
@@ -198,6 +201,17 @@ impl AddressPool {
         released.retain(|address| plan.new_range.contains(address));
         quarantine.extend(released.into_iter().map(|address| (address, now)));
         self.retired_plans.push_back((id, plan));
+    }
+
+    /// Records that the retired plan of change `id` moved no node from `next_node_id` on.
+    pub fn record_next_node_id(&mut self, id: ChangeId, next_node_id: NodeId) {
+        let oldest_id = self.retired_plans.front().map_or(id, |it| it.0);
+        self.next_node_ids.retain(|&id, _| id >= oldest_id);
+        self.next_node_ids.insert(id, next_node_id);
+    }
+
+    pub fn get_next_node_id(&self, id: ChangeId) -> Option<NodeId> {
+        self.next_node_ids.get(&id).copied()
     }
 
     /// Forgets the oldest plans that exceed the limits, up to the first that `is_needed` accepts.

@@ -1,6 +1,5 @@
 //! Conversions between the API's types and the state machine's that several routes share.
 
-use std::collections::HashMap;
 use std::net::Ipv4Addr;
 
 use ceview_api::{
@@ -98,16 +97,9 @@ pub fn describe_address_plan(
     id: ceview_model::ChangeId,
     plan: &AddressPlan,
 ) -> AddressMap {
-    let mut names = HashMap::new();
-    for node in mesh.iter_nodes() {
-        names.extend(node.record.addresses.iter().map(|address| (address, node.name())));
-    }
-    let later_plans = Vec::from_iter(mesh.iter_retired_plans_after(id));
-    let follow_moves = |address| {
-        later_plans.iter().fold(address, |address, plan| plan.get_new(address).unwrap_or(address))
-    };
+    let find_node = mesh.build_moved_node_lookup(id);
     let moves = plan.iter_moves().map(|(old, new)| AddressMove {
-        name: names.get(&follow_moves(new)).map(|name| name.to_string()),
+        name: find_node(new).map(|node| node.name().to_string()),
         old,
         new,
     });

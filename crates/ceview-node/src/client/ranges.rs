@@ -74,6 +74,9 @@ impl ControlClient {
         else {
             return false;
         };
-        !self.persistence.stored_ranges.iter().any(|range| range.contains(&new))
+        // A stored range that has the node's address can be only a part of the new one.
+        let ranges = self.ranges.iter().copied().filter(|range| range.contains(&new));
+        let stored = &self.persistence.stored_ranges;
+        ranges.chain([new.into()]).any(|range| !stored.iter().any(|it| it.contains(&range)))
     }
 }

@@ -17,11 +17,20 @@ pub(crate) struct AddressAllocator {
     excluded: NetworkSet,
     /// The quarantined addresses, oldest last. `None` while the range may have an unused one.
     reusable: Option<Vec<Ipv4Addr>>,
+    /// Takes over once this one has no address left.
+    fallback: Option<Box<Self>>,
 }
 
 impl AddressAllocator {
     pub fn new(excluded: NetworkSet) -> Self {
-        Self { excluded, reusable: None }
+        Self { excluded, reusable: None, fallback: None }
+    }
+
+    /// Like [`Self::new`], but returns an address in `avoided` only if there is no other.
+    pub fn with_avoided(excluded: &[Ipv4Net], avoided: &[Ipv4Net]) -> Self {
+        let fallback =
+            (!avoided.is_empty()).then(|| Self::new(excluded.iter().copied().collect()).into());
+        Self { fallback, ..Self::new(excluded.iter().chain(avoided).copied().collect()) }
     }
 
     pub fn is_excluded(&self, address: Ipv4Addr) -> bool {
@@ -36,7 +45,11 @@ impl AddressAllocator {
     ) -> Result<Ipv4Addr, Refusal> {
         let unused =
             self.reusable.is_none().then(|| self.iter_unused(pool, range).next()).flatten();
-        let address = unused.or_else(|| self.find_reusable(pool, range)).ok_or_else(|| {
+        let address = unused.or_else(|| self.find_reusable(pool, range));
+        if let (None, Some(fallback)) = (address, &mut self.fallback) {
+            return fallback.find_free(pool, range);
+        }
+        let address = address.ok_or_else(|| {
             Refusal::conflict(format!("range {range} has no free address that no rule names"))
                 .with_help("reserve an address with `ceview inventory import`, remove nodes, or move to a larger range with `ceview renumber`")
         })?;

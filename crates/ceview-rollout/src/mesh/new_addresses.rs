@@ -31,12 +31,27 @@ impl Mesh {
         excluded.extend(controllers.iter().copied().map(Ipv4Net::from));
         let renumber = self.renumber.as_ref().filter(|_| !self.common.version.precedes_version_5());
         let counterparts = excluded.iter().filter_map(|&it| renumber?.plan().find_old_network(it));
-        let old = AddressAllocator::new(counterparts.chain(excluded.iter().copied()).collect());
-        Allocators {
-            target: AddressAllocator::new(excluded.into_iter().collect()),
-            old,
-            controllers,
-        }
+        let old_excluded = Vec::from_iter(counterparts.chain(excluded.iter().copied()));
+        let local = self.list_local_networks();
+        let [target, old] =
+            [excluded, old_excluded].map(|it| AddressAllocator::with_avoided(&it, &local));
+        Allocators { target, old, controllers }
+    }
+
+    /// Lists the parts of the mesh's ranges that a `--tun` node routes to its own link (R27). They are
+    /// only avoided, because one node could report the whole range. Earlier state versions ignore them.
+    fn list_local_networks(&self) -> Vec<Ipv4Net> {
+        use DependencyKind::{Endpoint, Gateway, Subnet};
+        let reports = self.address_reports.iter_kernel_nodes();
+        let reports = reports.take_while(|_| !self.common.version.precedes_version_5());
+        let dependencies =
+            reports.flat_map(|(_, it)| &it.interface).flat_map(|it| &it.dependencies);
+        let ranges = [self.get_range(), self.renumber.as_ref().map(|it| it.plan().old_range)];
+        let is_part = |network: &Ipv4Net| {
+            ranges.iter().flatten().any(|range| range != network && range.contains(network))
+        };
+        let local = dependencies.filter(|it| matches!(it.kind, Endpoint | Gateway | Subnet));
+        local.map(|it| it.network).filter(is_part).collect()
     }
 
     /// Lists the addresses that `--tun` nodes route to a controller: the literal ones, and those that

@@ -1,6 +1,6 @@
 //! Starts and aborts a renumber, and publishes its steps.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
 use ceview_model::control::ClusterInfo;
@@ -13,8 +13,8 @@ use crate::policy_store::PolicyStore;
 use crate::renumber::Renumber;
 use crate::rule_change::draft_readdressed_rules;
 use crate::{
-    AddressPlan, ChangeKind, Hold, Mesh, NodeSelection, Observer, PolicyTranslation, PolicyVersion,
-    Refusal, RenumberRequest, Request,
+    AddressPlan, ChangeKind, Hold, Mesh, Node, NodeSelection, Observer, PolicyTranslation,
+    PolicyVersion, Refusal, RenumberRequest, Request,
 };
 
 impl Mesh {
@@ -35,7 +35,7 @@ impl Mesh {
                 &plan,
                 &self.addresses,
                 &self.cluster,
-                &self.policies.current().rules,
+                &self.policies.iter_saved_rules().cloned().collect(),
                 &self.common,
             )?;
         }
@@ -74,9 +74,26 @@ impl Mesh {
         open.chain(retired).find(|&(plan_id, _)| plan_id == id).map(|(_, plan)| plan)
     }
 
-    /// Iterates over the plans of the finished renumbers after `id`, oldest first.
-    pub fn iter_retired_plans_after(&self, id: ChangeId) -> impl Iterator<Item = &AddressPlan> {
-        self.addresses.iter_retired_plans().filter(move |it| it.0 > id).map(|(_, plan)| plan)
+    /// Returns a function that finds the node which renumber `id` gave an address, unless it was removed.
+    pub fn build_moved_node_lookup<'a>(
+        &'a self,
+        id: ChangeId,
+    ) -> impl Fn(Ipv4Addr) -> Option<&'a Node> {
+        let open = self.renumber.iter().filter_map(|it| Some((it.id(), it.get_unretired_plan()?)));
+        let later = self.addresses.iter_retired_plans().chain(open).filter(|it| it.0 > id);
+        // An aborted renumber has only its way back, which ends at the addresses that the nodes had.
+        let is_forward = |id| self.get_change(id).is_ok_and(|change| !change.is_aborting);
+        let later = Vec::from_iter(later.map(|(id, plan)| (plan, is_forward(id))));
+        let next_node_id = self.addresses.get_next_node_id(id);
+        move |address| {
+            let address = later.iter().try_fold(address, |address, &(plan, is_forward)| {
+                let has_new_owner = is_forward && plan.get_old(address).is_some();
+                plan.get_new(address).or((!has_new_owner).then_some(address))
+            })?;
+            let owner = self.addresses.get_owner(address)?;
+            let is_later = next_node_id.is_some_and(|it| self.policies.get_origin(owner) >= it);
+            self.get_node(owner).filter(|_| !is_later)
+        }
     }
 
     pub(super) fn start_renumber(
@@ -284,6 +301,9 @@ impl Mesh {
         if has_retired {
             self.retire_old_range(observer);
             self.trim_retired_plans();
+            if !self.common.version.precedes_version_5() {
+                self.addresses.record_next_node_id(id, self.common.members.get_next_id());
+            }
         }
         if is_enforced {
             self.mark_enforced(id);

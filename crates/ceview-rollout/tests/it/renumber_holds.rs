@@ -270,6 +270,62 @@ fn a_collision_with_a_related_node_is_refused_without_a_peering() {
     }
 }
 
+fn report_subnets(fleet: &mut Fleet, networks: &[&str]) {
+    let to_dependency =
+        |text: &&str| Dependency { kind: DependencyKind::Subnet, network: text.parse().unwrap() };
+    report_interface(fleet, &[], &Vec::from_iter(networks.iter().map(to_dependency)));
+}
+
+#[test]
+fn a_new_node_gets_an_address_in_a_local_subnet_only_if_there_is_no_other() {
+    for (networks, expected) in [
+        (&["10.10.0.4/30"][..], [10, 10, 0, 8]),
+        (&["10.10.0.0/16"], [10, 10, 0, 4]),
+        (&["10.10.0.0/17", "10.10.128.0/17"], [10, 10, 0, 4]),
+    ] {
+        let mut fleet = Fleet::new(&NAMES);
+        report_subnets(&mut fleet, networks);
+        fleet.enroll("scanner-3").unwrap();
+        assert_eq!(fleet.get_record("scanner-3").addresses.active().octets(), expected);
+    }
+}
+
+/// `scanner-1` would move into a subnet of `server-1`, and no rule relates the two.
+fn build_unrelated_collision() -> Fleet {
+    let mut fleet = Fleet::new(&NAMES);
+    fleet.apply_grants(&[("scanner-1", "scanner-2", "*")]);
+    fleet.request_peering("scanner-1", "scanner-2");
+    fleet.edit_settings(|settings| settings.prepeer_small_group_size = 0);
+    report_subnets(&mut fleet, &["100.64.0.2/31"]);
+    fleet
+}
+
+#[test]
+fn a_collision_under_a_queued_rule_is_refused() {
+    let mut fleet = build_unrelated_collision();
+    NAMES[1..].iter().for_each(|name| fleet.take_offline(name));
+    fleet.apply_grants(&[]);
+    let request = make_request("100.64.0.0/10", &[]);
+    assert!(fleet.mesh.plan_renumber(&request).is_ok());
+    let id = fleet.apply_grants(&[("server-1", "scanner-1", "*")]);
+    assert_eq!(fleet.get_state(id), ChangeState::Queued);
+    assert!(fleet.mesh.plan_renumber(&request).is_err());
+}
+
+/// A known issue: only a renumber is compared with the networks of `--tun` nodes.
+#[test]
+#[should_panic(expected = "server-1 routes a related node to its subnet")]
+fn a_later_rule_relates_no_node_in_a_local_subnet() {
+    let mut fleet = build_unrelated_collision();
+    start_renumber(&mut fleet, false);
+    fleet.run_for(SETTLE);
+    let request = fleet.make_policy_request(&[("server-1", "scanner-1", "*")]);
+    let is_refused = fleet.operate(Action::ApplyPolicy(request)).is_err();
+    fleet.run_for(SETTLE);
+    let are_peered = fleet.mesh.are_peered(fleet.get_id("server-1"), fleet.get_id("scanner-1"));
+    assert!(is_refused || are_peered, "server-1 routes a related node to its subnet");
+}
+
 #[test]
 fn a_retired_address_changes_its_owner_only_when_no_interface_can_hold_it() {
     let mut fleet = Fleet::new_site();

@@ -262,6 +262,20 @@ fn an_address_map_keeps_its_names_after_later_moves() {
 }
 
 #[test]
+fn an_address_map_gives_no_other_node_the_row_of_a_removed_one() {
+    for line in ["inventory import later.csv", "renumber --node scanner=10.20.1.5 --wait complete"]
+    {
+        let cluster = Cluster::start_with_inventory();
+        cluster.succeed("renumber 10.20.0.0/16 --wait complete");
+        cluster.succeed("node remove server");
+        let expected = cluster.succeed("change address-map 1");
+        cluster.write_file("later.csv", "name,address,tags\nlater,10.20.1.5,\n");
+        cluster.succeed(line);
+        assert_eq!(cluster.succeed("change address-map 1"), expected, "line={line}");
+    }
+}
+
+#[test]
 fn an_export_in_a_staged_renumber_has_the_addresses_that_the_policy_matches() {
     let cluster = Cluster::start_with_nodes();
     cluster.succeed("renumber 10.20.0.0/16 --staged");
