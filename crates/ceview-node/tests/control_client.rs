@@ -666,6 +666,18 @@ fn a_new_range_survives_a_reboot_with_a_full_disk() {
 }
 
 #[test]
+fn a_new_range_is_unstored_although_a_part_of_it_is_stored() {
+    let (old, new) = ([10, 10, 0, 1].into(), [100, 64, 0, 1].into());
+    let mut harness = Harness::start(false);
+    harness.receive(ControllerMessage::Ranges(build_ranges(&["10.10.0.0/16", "100.64.0.0/24"])));
+    harness.persist();
+    harness.receive(ControllerMessage::Ranges(build_ranges(&["10.10.0.0/16", "100.64.0.0/10"])));
+    harness.send_generation(&[Operation::SetAddresses(LOCAL, Addresses::Accepting { old, new })]);
+    harness.fail_write();
+    assert!(harness.client.has_unstored_range());
+}
+
+#[test]
 fn a_node_that_awaits_its_kernel_interface_acks_nothing() {
     let mut harness = Harness::start(false);
     harness.client.set_awaits_interface(true);
