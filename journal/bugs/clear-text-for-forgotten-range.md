@@ -14,6 +14,9 @@ Each session appended the ranges again. A mistyped part of a retired range was "
 Another broke the second version, which withheld the acknowledgement until the accept step ended or a snapshot arrived. Acknowledgements are cumulative, so that node
 held the queue of rule changes, could not renew its lease, and was cut off by another node's rotation. The report replaced that wait.
 
+A third showed that a stored part of the new range hid the rest, if it had the node's own address. The whole range is now compared:
+`a_new_range_is_unstored_although_a_part_of_it_is_stored`.
+
 **Cost.** A `--tun` node with a full disk holds a renumber until the deadline. Each `--tun` node sends one more report in a renumber. There is one new message, two state fields and one header field.
 
 **Tests.** `the_range_of_a_lost_renumber_is_kept_until_it_is_released`, `a_new_range_is_unstored_until_a_write_succeeds`,
