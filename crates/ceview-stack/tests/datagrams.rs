@@ -139,3 +139,35 @@ fn port_exhaustion_is_a_quota_error() {
     let kind = stack.bind_udp(0).err().map(|error| error.kind());
     assert_eq!((sockets.len(), kind), (32_768, Some(ErrorKind::QuotaExceeded)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn connected_socket_resolves_its_peer_whenever_it_opens_a_flow() {
+    let network = Network::start(Conditions::default(), 0);
+    let (client, server) =
+        (network.client.bind_udp(0).unwrap(), network.server.bind_udp(53).unwrap());
+    let (sender, receiver) = tokio::sync::watch::channel(SERVER);
+    let connect =
+        client.connect_with_resolver(move || Box::pin(std::future::ready(Ok(*receiver.borrow()))));
+    connect.await.unwrap();
+    let get_remote = |index| SocketAddrV4::new(Ipv4Addr::new(100, 64, 0, index), 53);
+    let move_and_send = async |index, idle_seconds| {
+        sender.send_replace(get_remote(index));
+        tokio::time::sleep(Duration::from_secs(idle_seconds)).await;
+        client.send(b"").await.unwrap();
+        server.recv_from().await.unwrap().destination.octets()[3]
+    };
+    assert_eq!(move_and_send(1, 0).await, 1);
+    assert_eq!(move_and_send(2, 100).await, 1);
+    assert_eq!(move_and_send(3, 100).await, 1);
+    assert_eq!(move_and_send(4, 180).await, 4);
+
+    let source = SocketAddrV4::new(CLIENT_ADDRESS, client.local_port());
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    server.open_flow(*get_remote(4).ip(), source).send(b"").await.unwrap();
+    assert_eq!(move_and_send(5, 100).await, 4);
+
+    let flow = ceview_stack::Flow { protocol: 17, source, destination: get_remote(4) };
+    let error = ceview_stack::SocketError::new(ErrorKind::AddrNotAvailable, "address retired");
+    network.link.lock().drivers[0].handle_refusal(flow, error, true);
+    assert_eq!(move_and_send(6, 0).await, 6);
+}

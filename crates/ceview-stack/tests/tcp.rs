@@ -361,6 +361,44 @@ async fn wait_for_acknowledgement_includes_the_fin() {
     assert_eq!(server.read(&mut [0]).await.unwrap(), 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn unacknowledged_fin_after_the_peers_fin_is_an_error() {
+    for expected in [None, Some(ErrorKind::ConnectionReset), Some(ErrorKind::TimedOut)] {
+        let network = start_network();
+        let (mut client, mut server) = network.connect().await;
+        server.shutdown().await.unwrap();
+        server.wait_until_acknowledged().await.unwrap();
+        if let Some(kind) = expected {
+            network.link.lock().is_blocked = [false, true];
+            server.abort();
+            sleep(Duration::from_secs(1)).await;
+            network.link.lock().is_blocked = [false, kind == ErrorKind::TimedOut];
+        }
+        client.shutdown().await.unwrap();
+        let result = client.wait_until_acknowledged().await;
+        assert_eq!(result.err().map(|error| error.kind()), expected);
+        let error = timeout(Duration::from_secs(1), client.wait_for_error()).await;
+        assert_eq!(error.ok().map(|error| error.kind()), expected);
+        assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tasks_that_wait_for_acknowledgement_block_neither_a_writer_nor_each_other() {
+    let network = start_network();
+    let (client, mut server) = network.connect().await;
+    let (client, mut tasks) = (std::sync::Arc::new(client), tokio::task::JoinSet::new());
+    let writer = client.clone();
+    tasks.spawn(async move { (&*writer).write_all(&vec![0; 4 << 20]).await });
+    for waiter in [client.clone(), client] {
+        sleep(Duration::from_secs(5)).await;
+        tasks.spawn(async move { waiter.wait_until_acknowledged().await });
+    }
+    tasks.spawn(async move { server.read_exact(&mut vec![0; 4 << 20]).await.map(drop) });
+    let results = timeout(Duration::from_secs(60), tasks.join_all()).await.expect("a task hangs");
+    results.into_iter().for_each(Result::unwrap);
+}
+
 /// A stopping agent keeps running until its resets have left.
 #[tokio::test(start_paused = true)]
 async fn stack_opens_no_connection_after_it_has_reset_all() {

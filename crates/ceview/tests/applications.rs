@@ -364,16 +364,18 @@ fn agent_keeps_its_socket_until_a_half_closed_reader_has_the_stream() {
     server.write_all(&response).unwrap();
     server.shutdown(Shutdown::Write).unwrap();
     let ends = [mesh.socks, client.local_addr().unwrap()].map(|it| format!(":{:04X}", it.port()));
-    let find_last_ack_inode = || {
+    let find_closing_inode = || {
         std::fs::read_to_string("/proc/net/tcp").unwrap().lines().find_map(|line| {
             let fields = Vec::from_iter(line.split_whitespace());
-            (fields[1].ends_with(&ends[0]) && fields[2].ends_with(&ends[1]) && fields[3] == "09")
+            // CLOSE-WAIT or LAST-ACK.
+            let is_closing = ["08", "09"].contains(&fields[3]);
+            (fields[1].ends_with(&ends[0]) && fields[2].ends_with(&ends[1]) && is_closing)
                 .then(|| fields[9].to_owned())
         })
     };
-    wait_until(find_last_ack_inode, Option::is_some);
+    wait_until(find_closing_inode, Option::is_some);
     std::thread::sleep(Duration::from_secs(1));
-    assert_ne!(wait_until(find_last_ack_inode, Option::is_some).unwrap(), "0", "an orphan");
+    assert_ne!(wait_until(find_closing_inode, Option::is_some).unwrap(), "0", "an orphan");
     let mut received = Vec::new();
     client.read_to_end(&mut received).unwrap();
     assert!(received == response);
@@ -447,13 +449,14 @@ fn response_arrives_before_the_reset_that_follows_it() {
 /// Exceeds the time for which a reset waits behind an incomplete stream.
 const READER_PAUSE: Duration = Duration::from_secs(7);
 
-/// Waits until the agent at the other end of `reader` has passed on the end of the stream.
-fn wait_for_agent_shutdown(reader: &TcpStream) {
-    let ports = [reader.peer_addr(), reader.local_addr()].map(|it| it.unwrap().port());
-    let fin_wait = format!(":{:04X} 0100007F:{:04X} 0", ports[0], ports[1]);
-    let has_closed =
-        |table: String| ["4", "5"].iter().any(|it| table.contains(&(fin_wait.clone() + it)));
-    wait_until(|| has_closed(std::fs::read_to_string("/proc/net/tcp").unwrap()), |&it| it);
+/// Waits until the agent at the other end of `reader` has passed `length` bytes to the kernel.
+fn wait_for_queued_stream(reader: &TcpStream, length: usize) {
+    let agent_ends = [reader.peer_addr(), reader.local_addr()].map(Result::unwrap);
+    let get_queued_length =
+        || reader.peek(&mut vec![0; length]).unwrap() + get_send_queue_length(agent_ends) as usize;
+    wait_until(get_queued_length, |&queued_length| queued_length >= length);
+    // No kernel socket shows when the FIN arrives.
+    std::thread::sleep(Duration::from_secs(2));
 }
 
 /// Sends a stream that exceeds the receive buffer of `reader`, and fits into its agent's buffers.
@@ -461,7 +464,7 @@ fn send_complete_stream(mut sender: &TcpStream, reader: &TcpStream) -> Vec<u8> {
     let bytes = generate_bytes(600_000);
     sender.write_all(&bytes).unwrap();
     sender.shutdown(Shutdown::Write).unwrap();
-    wait_for_agent_shutdown(reader);
+    wait_for_queued_stream(reader, bytes.len());
     bytes
 }
 
@@ -612,6 +615,23 @@ fn complete_stream_in_the_kernel_survives_the_stop_of_its_readers_agent() {
     send_signal(mesh.server.get_pid(), Signal::TERM);
     mesh.server.wait_for_exit();
     assert_complete_stream(&server, &upload);
+}
+
+/// A connection on which both ends have sent a FIN can no longer be reset.
+#[test]
+fn reader_whose_whole_upload_was_discarded_gets_the_stream_and_then_a_reset() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (mut client, server) = mesh.connect_to_service();
+    let response = send_complete_stream(&server, &client);
+    send_signal(mesh.server.get_pid(), Signal::TERM);
+    mesh.server.wait_for_exit();
+    client.set_write_timeout(Some(IO_TIMEOUT)).unwrap();
+    client.write_all(&vec![0; 20 << 20]).unwrap();
+    client.shutdown(Shutdown::Write).unwrap();
+    wait_until_acknowledged(&client);
+    let mut received = Vec::new();
+    let error = client.read_to_end(&mut received).unwrap_err();
+    assert_eq!((error.kind(), received.len()), (ErrorKind::ConnectionReset, response.len()));
 }
 
 #[test]

@@ -79,11 +79,24 @@ impl Sockets {
         self.stack().bind_udp(port)
     }
 
-    /// Returns a UDP socket on a free port that is connected to `port` of `host`.
+    /// Returns a UDP socket on a free port that is connected to `port` of `host`. Its `send`
+    /// resolves a name again once the flow has ended, and returns the refusal if there is one.
     pub async fn connect_udp(&self, host: &str, port: u16) -> io::Result<UdpSocket> {
-        let address = self.resolve(host).await?;
         let socket = self.bind_udp(0)?;
-        socket.connect(SocketAddrV4::new(address, port))?;
+        let is_address = host.parse::<Ipv4Addr>().is_ok();
+        let (sockets, host) = (self.clone(), host.to_owned());
+        let resolve = move || {
+            let (sockets, host) = (sockets.clone(), host.clone());
+            async move {
+                let address = sockets.resolve(&host).await?;
+                sockets.update_address();
+                io::Result::Ok(SocketAddrV4::new(address, port))
+            }
+        };
+        match is_address {
+            true => socket.connect(resolve().await?)?,
+            false => socket.connect_with_resolver(move || Box::pin(resolve())).await?,
+        }
         Ok(socket)
     }
 

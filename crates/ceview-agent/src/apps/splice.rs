@@ -135,11 +135,13 @@ async fn drain_stream(
     }
 }
 
-/// Unblocks an application that writes before it reads. Returns after `MAX_DISCARDED_LENGTH` bytes.
+/// Unblocks an application that writes before it reads. Returns after `MAX_DISCARDED_LENGTH` bytes,
+/// or at the end of a discarded stream if a later reset could not be reported.
 async fn discard_input(endpoint: &impl Endpoint) {
     let mut discarded_length = 0;
     while discarded_length < MAX_DISCARDED_LENGTH {
         match endpoint.read_chunk().await.map_or(0, |chunk| chunk.len()) {
+            0 if discarded_length > 0 && !endpoint.withhold_fin() => return,
             0 => std::future::pending().await,
             length => discarded_length += length,
         }

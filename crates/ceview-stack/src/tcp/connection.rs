@@ -13,7 +13,7 @@ use super::adapter::SocketAdapter;
 use super::engine::Engine;
 use super::segment::Tuple;
 use crate::SocketError;
-use crate::ip::{Outbox, wake_task};
+use crate::ip::{Outbox, register_waker, wake_task};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(120);
@@ -46,6 +46,8 @@ pub(super) struct Connection {
     is_established: bool,
     error: Option<SocketError>,
     error_waker: Option<Waker>,
+    /// smoltcp has one waker for sending, which the writer needs.
+    acknowledgement_wakers: Vec<Waker>,
     /// The peer's whole stream has arrived, and stays readable after an error.
     pub has_received_fin: bool,
     abort_at: Option<Instant>,
@@ -77,6 +79,7 @@ impl Connection {
             is_established: false,
             error: None,
             error_waker: None,
+            acknowledgement_wakers: Vec::new(),
             has_received_fin: false,
             abort_at: None,
             has_used_buffers: false,
@@ -120,7 +123,14 @@ impl Connection {
         if self.adapter.handle_segment(packet, segment, outbox, now) {
             (self.received_at, self.keepalive_at) = (now, now + KEEPALIVE_INTERVAL);
         }
-        self.handle_transition(previous_state, segment.control == TcpControl::Rst);
+        let is_reset = segment.control == TcpControl::Rst;
+        // Any other segment ends LAST-ACK only by acknowledging the FIN.
+        if is_reset || previous_state != State::LastAck {
+            self.handle_transition(previous_state, is_reset);
+        }
+        if self.is_acknowledged() {
+            self.acknowledgement_wakers.drain(..).for_each(Waker::wake);
+        }
     }
 
     /// Appends packets to `output`. Returns `false` if it stopped because of `max_count`.
@@ -188,7 +198,7 @@ impl Connection {
             self.is_established = true;
             self.adapter.get_socket_mut().set_timeout(None);
         }
-        let was_open = !matches!(previous_state, State::Closed | State::TimeWait | State::LastAck);
+        let was_open = !matches!(previous_state, State::Closed | State::TimeWait);
         // A reset returns a passive open to LISTEN.
         if was_open && (state == State::Closed || is_reset && state == State::Listen) {
             let remote = self.tuple.remote;
@@ -232,6 +242,7 @@ impl Connection {
     fn set_error(&mut self, error: SocketError) {
         self.error = Some(error);
         wake_task(&mut self.error_waker);
+        self.acknowledgement_wakers.drain(..).for_each(Waker::wake);
     }
 
     pub fn poll_error(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
@@ -254,18 +265,21 @@ impl Connection {
 
     pub fn poll_acknowledged(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.check_error()?;
-        let has_finished = self.is_finished();
-        let has_unacknowledged_fin = self.adapter.is_close_pending()
-            || matches!(self.get_state(), State::FinWait1 | State::Closing | State::LastAck);
-        let socket = self.adapter.get_socket_mut();
-        match socket.send_queue() {
-            0 if !has_unacknowledged_fin => Poll::Ready(Ok(())),
-            _ if has_finished => Poll::Ready(Err(ErrorKind::BrokenPipe.into())),
-            _ => {
-                socket.register_send_waker(context.waker());
-                Poll::Pending
-            }
+        if self.is_acknowledged() {
+            return Poll::Ready(Ok(()));
         }
+        if self.get_state() == State::Closed {
+            return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
+        }
+        register_waker(&mut self.acknowledgement_wakers, context.waker());
+        Poll::Pending
+    }
+
+    /// Returns whether neither data nor a FIN waits for an acknowledgement.
+    fn is_acknowledged(&self) -> bool {
+        self.adapter.get_socket().send_queue() == 0
+            && !self.adapter.is_close_pending()
+            && !matches!(self.get_state(), State::FinWait1 | State::Closing | State::LastAck)
     }
 
     pub fn poll_read(

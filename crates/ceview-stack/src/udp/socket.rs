@@ -3,15 +3,22 @@
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use parking_lot::Mutex;
 use smoltcp::wire::{IpProtocol, UDP_HEADER_LEN, UdpPacket};
 use tokio::task::coop;
+use tokio::time::Instant;
 
 use super::table::{Binding, Datagram, UdpTable};
 use crate::Stack;
 use crate::ip::{Header, IDLE_QUEUE_CAPACITY, MAX_PAYLOAD_LENGTH, PACKET_OVERHEAD};
 use crate::stack::State;
+
+type Resolution = Pin<Box<dyn Future<Output = io::Result<SocketAddrV4>> + Send>>;
+type Resolver = Arc<dyn Fn() -> Resolution + Send + Sync>;
 
 impl Stack {
     /// Binds a UDP socket to `port` on every address of the node. Port 0 selects a free one.
@@ -21,7 +28,7 @@ impl Stack {
         let UdpTable { bindings, ports } = &mut state.udp;
         let port = ports.select_port(port, |port| bindings.contains_key(&port))?;
         bindings.insert(port, Binding::default());
-        Ok(UdpSocket { stack: self.clone(), port })
+        Ok(UdpSocket { stack: self.clone(), port, resolver: Mutex::default() })
     }
 }
 
@@ -29,6 +36,7 @@ impl Stack {
 pub struct UdpSocket {
     pub(super) stack: Stack,
     port: u16,
+    resolver: Mutex<Option<Resolver>>,
 }
 
 impl UdpSocket {
@@ -42,6 +50,22 @@ impl UdpSocket {
     /// Receives only from `remote`, and keeps the current local address through a renumber. A
     /// connected socket reports each refusal of its flow once, as an error from a receive call.
     pub fn connect(&self, remote: SocketAddrV4) -> io::Result<()> {
+        *self.resolver.lock() = None;
+        self.set_connection(remote)
+    }
+
+    /// Connects to the result of `resolve`. [`send`](Self::send) does so again whenever it opens a
+    /// flow: at first, after a refusal and after 2 min of silence. Only an open flow keeps its peer.
+    pub async fn connect_with_resolver(
+        &self,
+        resolve: impl Fn() -> Resolution + Send + Sync + 'static,
+    ) -> io::Result<()> {
+        self.set_connection(resolve().await?)?;
+        *self.resolver.lock() = Some(Arc::new(resolve));
+        Ok(())
+    }
+
+    fn set_connection(&self, remote: SocketAddrV4) -> io::Result<()> {
         let mut state = self.stack.lock();
         let local_address = state.get_address()?;
         state.udp.get_binding(self.port).connection = Some((local_address, remote));
@@ -78,8 +102,14 @@ impl UdpSocket {
         .await
     }
 
-    /// Sends to the address that was passed to [`connect`](Self::connect).
+    /// Sends to the remote end of a connected socket.
     pub async fn send(&self, payload: &[u8]) -> io::Result<()> {
+        let is_flow_open = self.stack.lock().udp.get_binding(self.port).renew_flow();
+        let resolver = if is_flow_open { None } else { self.resolver.lock().clone() };
+        if let Some(resolve) = resolver {
+            self.set_connection(resolve().await?)?;
+            self.stack.lock().udp.get_binding(self.port).used_at = Some(Instant::now());
+        }
         let connection = self.stack.lock().udp.get_binding(self.port).connection;
         self.send_to(payload, connection.ok_or(ErrorKind::NotConnected)?.1).await
     }

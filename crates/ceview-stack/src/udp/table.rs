@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::task::Waker;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use smoltcp::wire::{Ipv4Packet, UdpPacket};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::ip::{Outbox, PACKET_OVERHEAD, wake_task};
 use crate::ports::PortAllocator;
@@ -14,6 +16,8 @@ use crate::{Flow, SocketError, icmp};
 
 /// A socket drops datagrams while this many bytes wait to be read.
 const MAX_RECEIVED_BYTE_COUNT: usize = 4 << 20;
+/// The link keeps the peer of an idle flow for longer than this.
+const FLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Datagram {
@@ -27,6 +31,8 @@ pub struct Datagram {
 pub(super) struct Binding {
     /// The local address and the remote end of a connected socket.
     pub connection: Option<(Ipv4Addr, SocketAddrV4)>,
+    /// When the flow of `connection` last carried a datagram. `None` before it opens, or if refused.
+    pub used_at: Option<Instant>,
     pub datagrams: VecDeque<Datagram>,
     pub byte_count: usize,
     pub error: Option<SocketError>,
@@ -55,6 +61,7 @@ impl UdpTable {
         let Some(binding) = binding.filter(|binding| binding.accepts_source(source)) else {
             return outbox.push_packet(icmp::build_port_unreachable(packet));
         };
+        binding.renew_flow();
         if binding.byte_count < MAX_RECEIVED_BYTE_COUNT {
             binding.byte_count += datagram.payload().len() + PACKET_OVERHEAD;
             binding.datagrams.push_back(Datagram {
@@ -79,9 +86,12 @@ impl UdpTable {
 
     /// Ends the [`UdpFlow`](super::UdpFlow) that the link has refused for good.
     pub fn end_flow(&mut self, flow: Flow, error: &SocketError) {
-        if let Some(binding) = self.bindings.get_mut(&flow.source.port())
-            && let Some(sender) = binding.flows.remove(&(*flow.source.ip(), flow.destination))
-        {
+        let Some(binding) = self.bindings.get_mut(&flow.source.port()) else { return };
+        let key = (*flow.source.ip(), flow.destination);
+        if binding.connection == Some(key) {
+            binding.used_at = None;
+        }
+        if let Some(sender) = binding.flows.remove(&key) {
             sender.send_replace(Some(error.clone()));
         }
     }
@@ -96,6 +106,13 @@ impl UdpTable {
 }
 
 impl Binding {
+    /// Restarts the idle timeout of the connected flow. Returns `false` if that flow is not open.
+    pub fn renew_flow(&mut self) -> bool {
+        let is_open = self.used_at.is_some_and(|used_at| used_at.elapsed() < FLOW_IDLE_TIMEOUT);
+        self.used_at = is_open.then(Instant::now);
+        is_open
+    }
+
     fn accepts_source(&self, source: SocketAddrV4) -> bool {
         self.connection.is_none_or(|(_, remote)| remote == source)
     }

@@ -223,6 +223,7 @@ impl DataPlane {
         }
         let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(shared));
         if state.tunnel.is_refused(context) {
+            state.filter.postpone_expiry(now, packet);
             return Err(Failure::Refused(RefusalReason::LocalCutOff));
         }
         let filter_context = FilterContext {

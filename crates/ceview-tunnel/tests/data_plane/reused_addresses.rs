@@ -158,6 +158,24 @@ fn flow_that_sends_while_its_node_has_no_lease_keeps_its_peer() {
 }
 
 #[test]
+fn flow_that_sends_after_a_cut_off_notice_keeps_its_peer() {
+    let mut network = create_star();
+    let client = (get_old_address(0), 22);
+    assert_eq!(list_receivers(&mut network, 0, client, get_reused_socket()), [1]);
+    // A notice counts only from a later generation.
+    network.apply(1, Vec::new());
+    network.apply(1, vec![Operation::SetCutOff(NodeId(0), true)]);
+    for _ in 0..10 {
+        assert!(list_receivers(&mut network, 0, client, get_reused_socket()).is_empty());
+        network.run_for(seconds(60));
+    }
+    assert_eq!(network[0].take_refusals().last(), Some(&RefusalReason::LocalCutOff));
+    network.apply(1, vec![Operation::SetCutOff(NodeId(0), false)]);
+    reassign_address(&mut network);
+    assert_eq!(list_receivers(&mut network, 0, client, get_reused_socket()), [1]);
+}
+
+#[test]
 fn two_suspended_owners_of_an_address_each_keep_their_flows() {
     let mut network = create_star();
     let clients = [22, 23].map(|port| (get_old_address(0), port));

@@ -29,6 +29,10 @@ pub(super) trait Endpoint: Sync {
 
     fn shut_down(&self) -> impl Future<Output = io::Result<()>> + Send;
 
+    /// Makes `shut_down` fail, because no reset is reported once both ends have sent a FIN. Returns
+    /// `false` if the FIN may already be queued.
+    fn withhold_fin(&self) -> bool;
+
     /// Waits until a reset would discard neither data nor a FIN. It need not end on a failure.
     fn wait_until_delivered(&self) -> impl Future<Output = ()> + Send;
 
@@ -57,6 +61,10 @@ impl Endpoint for ceview_stack::TcpStream {
         (&mut self).shutdown().await
     }
 
+    fn withhold_fin(&self) -> bool {
+        false
+    }
+
     async fn wait_until_delivered(&self) {
         let _ = self.wait_until_acknowledged().await;
     }
@@ -77,13 +85,19 @@ pub(super) struct LocalStream {
     /// reset that follows a FIN it reports `BrokenPipe`, unless both ends have sent one.
     reported_error: SetOnce<ErrorKind>,
     has_sent_fin: AtomicBool,
+    is_fin_withheld: AtomicBool,
 }
 
 impl LocalStream {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         reset_on_close(&stream);
         SockRef::from(&stream).set_out_of_band_inline(true)?;
-        Ok(Self { stream, reported_error: SetOnce::new(), has_sent_fin: AtomicBool::new(false) })
+        Ok(Self {
+            stream,
+            reported_error: SetOnce::new(),
+            has_sent_fin: AtomicBool::new(false),
+            is_fin_withheld: AtomicBool::new(false),
+        })
     }
 
     pub fn close(self) -> io::Result<()> {
@@ -105,6 +119,23 @@ impl LocalStream {
         // SAFETY: the descriptor is open, and this request writes one `c_int`.
         let status = unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ, &raw mut byte_count) };
         status == 0 && byte_count > 0
+    }
+
+    /// Waits until the kernel has sent every written byte, or the connection has failed.
+    async fn wait_until_sent(&self) -> io::Result<()> {
+        SockRef::from(&self.stream).set_tcp_notsent_lowat(1)?;
+        // A poll that finds the socket unwritable also requests the kernel's next notification.
+        let check_writable = || {
+            let fd = self.stream.as_raw_fd();
+            let mut request = libc::pollfd { fd, events: libc::POLLOUT, revents: 0 };
+            // SAFETY: the descriptor is open, and `request` is one valid entry.
+            match unsafe { libc::poll(&raw mut request, 1, 0) } {
+                0 => Err(ErrorKind::WouldBlock.into()),
+                1.. => Ok(()),
+                _ => Err(io::Error::last_os_error()),
+            }
+        };
+        self.stream.async_io(Interest::WRITABLE, check_writable).await
     }
 
     /// Waits for an error that no call has reported.
@@ -151,16 +182,28 @@ impl Endpoint for LocalStream {
         Ok(())
     }
 
-    /// Fails only for a connection that has failed, and leaves its error pending.
+    /// Fails only if the FIN is withheld or the connection has failed, whose error stays pending.
     async fn shut_down(&self) -> io::Result<()> {
         let socket = SockRef::from(&self.stream);
         // The kernel has the whole stream, and then delivers it even if this process ends.
         if self.has_unacknowledged_data() {
             let _ = socket.set_linger(None);
+            // A FIN in the kernel's queue could no longer be withheld.
+            let _ = self.wait_until_sent().await;
+        }
+        if self.is_fin_withheld.load(Ordering::Relaxed) {
+            reset_on_close(&self.stream);
+            return Err(ErrorKind::ConnectionAborted.into());
         }
         socket.shutdown(std::net::Shutdown::Write)?;
         self.has_sent_fin.store(true, Ordering::Relaxed);
         Ok(())
+    }
+
+    fn withhold_fin(&self) -> bool {
+        reset_on_close(&self.stream);
+        self.is_fin_withheld.store(true, Ordering::Relaxed);
+        !self.has_sent_fin.load(Ordering::Relaxed)
     }
 
     async fn wait_until_delivered(&self) {

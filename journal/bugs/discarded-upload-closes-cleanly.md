@@ -1,0 +1,18 @@
+# A connector discarded an upload and then closed cleanly
+
+**Found by** a model tester, as a regression of [the fix for complete streams](complete-stream-discarded.md).
+
+**Symptom.** A mesh connection failed while a complete response waited for its reader. That client wrote 30 MB, shut down, and read
+the response to a plain end. No call failed, and the server got nothing.
+
+**Cause.** The reset came after the response's FIN. Once both ends have sent a FIN, a kernel neither sends nor reports a reset.
+
+**Fix.** The agent gives the kernel a FIN only when the data before it has been sent. If a discarded stream ends before that, the agent
+withholds the FIN, so the reader gets every byte and then a reset. If the FIN is already queued, or the reader is across the mesh, the
+reset comes at once. Resetting at once in every case would have lost the complete response.
+
+**Test.** `reader_whose_whole_upload_was_discarded_gets_the_stream_and_then_a_reset`. The helper `send_complete_stream` waited for
+FIN-WAIT in the agent's socket. It now waits until the kernel holds every byte.
+
+**Cost.** A stream that is still in its sender's agent is lost, with a reset, if the sender has failed and the reader writes and shuts down
+before it reads. As with plain TCP, a reader whose FIN crosses the agent's sees no reset.
