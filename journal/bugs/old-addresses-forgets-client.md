@@ -44,7 +44,7 @@ The reports of a connection commit in order, so that needs no new message.
 **Test.** `a_use_of_an_old_address_is_repeated_until_a_later_lease_request_is_granted`.
 
 A model tester then lost the use of an offline client whose server was reverted or replaced meanwhile. The agent now keeps it until the retirement, and from state
-version 5 the controller records it for a reverted node, or for the successor of the same name, if the rules relate the two. The tests are
+version 5 the controller records it for a reverted node, or for its successor, if the rules relate the two. The tests are
 `an_uncommitted_use_of_an_old_address_outlasts_its_peering` and `a_use_of_an_old_address_is_recorded_after_a_revert_or_a_replacement`.
 
 **Cost.** Up to two header writes for each such peer and renewal. A repeated use has the time of its repetition.

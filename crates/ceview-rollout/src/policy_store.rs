@@ -158,6 +158,11 @@ impl PolicyStore {
         self.origins.get(&node_id).copied().unwrap_or(node_id)
     }
 
+    /// Returns the last node of the line of replacements that starts with `origin`.
+    pub fn find_replacement(&self, origin: NodeId) -> Option<NodeId> {
+        self.origins.iter().filter(|it| *it.1 == origin).map(|(&node_id, _)| node_id).max()
+    }
+
     /// Returns the edit that makes `policy` the newest saved one.
     pub fn compute_edit(&self, policy: &CompiledPolicy) -> PolicyEdit {
         PolicyEdit {

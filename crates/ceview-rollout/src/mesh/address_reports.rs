@@ -88,8 +88,10 @@ impl Mesh {
     pub(super) fn record_old_address_use(&mut self, source: NodeId, mut old_use: OldAddressUse) {
         let mut is_related = false;
         if !self.common.version.precedes_version_5()
-            && let Some(peer) =
-                self.find_successor_by_name(old_use.peer).or(self.get_node(old_use.peer))
+            && let Some(peer) = self.find_successor_by_name(old_use.peer).or_else(|| {
+                let member = self.get_node(old_use.peer).filter(|node| node.is_member());
+                member.or_else(|| self.get_node(self.policies.find_replacement(old_use.peer)?))
+            })
         {
             old_use.peer = peer.id();
             let target = ceview_model::control::PeerTarget::Name(peer.name().clone());

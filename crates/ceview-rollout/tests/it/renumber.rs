@@ -282,7 +282,7 @@ fn an_unstored_range_holds_the_switch_until_it_is_stored_or_the_deadline() {
 
 #[test]
 fn a_use_of_an_old_address_is_recorded_after_a_revert_or_a_replacement() {
-    for is_replaced in [false, true] {
+    for (is_replaced, name) in [(false, "server-1"), (true, "server-1"), (true, "depot")] {
         let mut fleet = Fleet::new_site();
         let request = RenumberRequest { is_staged: true, ..make_request("100.64.0.0/10", &[]) };
         let id = fleet.submit(Action::Renumber(request));
@@ -295,9 +295,12 @@ fn a_use_of_an_old_address_is_recorded_after_a_revert_or_a_replacement() {
         } else {
             fleet.submit(Action::Revert { id, selection: NodeSelection::Node("server-1".into()) });
         }
+        if name != "server-1" {
+            fleet.submit(Action::RenameNode { name: "server-1".into(), new_name: name.into() });
+        }
         fleet.report("scanner-1", Report::OldAddressUses(vec![old_use]));
         let entries = fleet.mesh.iter_old_address_entries(id).unwrap().flat_map(|it| it.1);
         let ends = entries.filter(|it| it.kind == OldAddressKind::NewFlow).map(|it| it.ends);
-        assert_eq!(Vec::from_iter(ends), [["scanner-1", "server-1"].map(|it| fleet.get_id(it))]);
+        assert_eq!(Vec::from_iter(ends), [["scanner-1", name].map(|it| fleet.get_id(it))]);
     }
 }
