@@ -38,7 +38,9 @@ impl Mesh {
                     if has_moved => {}
                 // Both sessions end: `replica` may only have lagged, and otherwise the node has to
                 // repeat what the late `Identify` and `Lock` have overwritten.
-                &Report::OnlineSince(time) if has_moved && time < node.admitted_at => {
+                &Report::OnlineSince(time)
+                    if node.replica != Some(replica) && time < node.admitted_at =>
+                {
                     observer.notify(node_id, Notice::Readmit)
                 }
                 Report::Online | Report::OnlineSince(_) => {
@@ -74,6 +76,10 @@ impl Mesh {
                         observer.notify(node_id, Notice::ResolverIsNode(address));
                     }
                 }
+                // That session has ended, so the node could neither use this lease nor release it.
+                Report::RequestLease { .. }
+                    if node.replica != Some(replica)
+                        && !self.common.version.precedes_version_5() => {}
                 Report::RequestLease { request_id } => {
                     if !self.common.version.precedes_version_5() {
                         self.common.members.forget_released_lease(node_id);

@@ -397,6 +397,33 @@ fn late_reports_of_a_paused_replica_do_not_take_a_node_that_has_moved_offline() 
 }
 
 #[test]
+fn a_late_lease_request_does_not_undo_a_clean_shutdown() {
+    for is_stopped_first in [false, true] {
+        let mut fleet = Fleet::new_site();
+        let node_id = fleet.get_id("scanner-1");
+        let build_batch = |replica, reports: [Report; 2]| Command::Reports {
+            replica,
+            sequence: 0,
+            reports: reports.map(|it| (node_id, it)).into(),
+        };
+        let request = Report::RequestLease { request_id: 1 };
+        let late_batch =
+            build_batch(ReplicaId(2), [Report::OnlineSince(fleet.mesh.now()), request.clone()]);
+        fleet.run_for(Duration::from_secs(3));
+        fleet.apply(build_batch(REPLICA, [Report::OnlineSince(fleet.mesh.now()), request]));
+        let epoch = fleet.mesh.get_node(node_id).unwrap().lease.epoch;
+        let mut batches =
+            [late_batch, build_batch(REPLICA, [Report::ReleaseLease { epoch }, Report::Offline])];
+        batches.rotate_left(is_stopped_first.into());
+        for batch in batches {
+            fleet.apply(batch);
+        }
+        let lease = &fleet.mesh.get_node(node_id).unwrap().lease;
+        assert!(lease.is_released, "is_stopped_first={is_stopped_first}");
+    }
+}
+
+#[test]
 fn a_node_from_a_lost_history_gets_the_controllers_although_its_version_is_higher() {
     let mut fleet = Fleet::new_site();
     let head = Some(fleet.mesh.head());
