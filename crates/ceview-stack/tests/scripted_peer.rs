@@ -25,6 +25,7 @@ const SECOND: Duration = Duration::from_secs(1);
 type Segment = TcpPacket<Vec<u8>>;
 
 struct Peer {
+    stack: Stack,
     driver: Driver,
     seq_number: TcpSeqNumber,
     ack_number: TcpSeqNumber,
@@ -34,7 +35,8 @@ impl Peer {
     async fn connect() -> (Self, TcpStream) {
         let (stack, driver) = Stack::new(MTU);
         let listener = stack.listen(PORT).unwrap();
-        let mut peer = Self { driver, seq_number: TcpSeqNumber(100), ack_number: TcpSeqNumber(0) };
+        let mut peer =
+            Self { stack, driver, seq_number: TcpSeqNumber(100), ack_number: TcpSeqNumber(0) };
         peer.send_syn(peer.seq_number);
         peer.seq_number += 1;
         peer.ack_number = peer.receive_segments(STEP).await[0].seq_number() + 1;
@@ -147,6 +149,44 @@ async fn idle_connection_fails_only_when_its_keepalives_go_unanswered() {
     assert_eq!(keepalive_count, 10);
     assert!(peer.receive_segments(600 * SECOND).await.last().unwrap().rst());
     assert_eq!(stream.read_u8().await.unwrap_err().kind(), ErrorKind::TimedOut);
+}
+
+/// The link passes 10 segments in each second, and drops the others.
+#[tokio::test(start_paused = true)]
+async fn idle_connections_with_aligned_timers_survive_a_short_queue() {
+    let (mut peer, _stream) = Peer::connect().await;
+    let (listener, mut streams) = (peer.stack.listen(PORT).unwrap(), Vec::new());
+    for src_port in 1000..1200 {
+        let ack = TcpRepr { src_port, ..peer.build_segment() };
+        let (control, seq_number) = (TcpControl::Syn, ack.seq_number - 1);
+        peer.send_segment(TcpRepr { control, seq_number, ack_number: None, ..ack });
+    }
+    for second in 0..700 {
+        let (duration, max_count) = if second == 0 { (STEP, 200) } else { (SECOND, 10) };
+        let segments = peer.receive_segments(duration).await;
+        assert!(!segments.iter().any(Segment::rst), "second={second}");
+        for segment in segments.iter().take(max_count) {
+            let (src_port, ack_number) = (segment.dst_port(), Some(segment.seq_number() + 1));
+            peer.send_segment(TcpRepr { src_port, ack_number, ..peer.build_segment() });
+            if segment.syn() {
+                streams.push(listener.accept().await.unwrap());
+            }
+        }
+    }
+    assert_eq!(streams.len(), 200);
+}
+
+/// An open bug: `journal/bugs/stop-loses-resets.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a lost reset is not repeated")]
+async fn a_stopping_stack_repeats_its_reset() {
+    let (mut peer, _stream) = Peer::connect().await;
+    let (stack, mut packets) = (peer.stack.clone(), Vec::new());
+    let transmit = poll_fn(|context| peer.driver.poll_transmit(context, &mut packets, 64));
+    tokio::join!(stack.reset_connections(), transmit);
+    assert_eq!(packets.len(), 1);
+    let segments = peer.receive_segments(SECOND).await;
+    assert!(segments.iter().any(Segment::rst), "a lost reset is not repeated");
 }
 
 #[tokio::test(start_paused = true)]

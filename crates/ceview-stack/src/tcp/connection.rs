@@ -1,5 +1,6 @@
 //! The life cycle of one TCP connection.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -17,6 +18,9 @@ use crate::ip::{Outbox, register_waker, wake_task};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(120);
+/// An unanswered keepalive is repeated after a pseudorandom delay in this range, so that those that
+/// overflowed a queue together do not leave together again.
+const KEEPALIVE_RETRY_RANGE_MS: (u64, u64) = (10_000, 50_000);
 /// The connection fails after this long without a segment from the peer.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Limits how long a dropped stream waits for the peer's FIN.
@@ -166,7 +170,10 @@ impl Connection {
             return;
         }
         if now < self.received_at + SILENCE_TIMEOUT {
-            self.keepalive_at = now + KEEPALIVE_INTERVAL;
+            let hash = BuildHasherDefault::<DefaultHasher>::new()
+                .hash_one((self.tuple, now - self.received_at));
+            let (min_ms, max_ms) = KEEPALIVE_RETRY_RANGE_MS;
+            self.keepalive_at = now + Duration::from_millis(min_ms + hash % (max_ms - min_ms));
             output.extend(self.adapter.build_keepalive());
         } else {
             self.adapter.get_socket_mut().abort();

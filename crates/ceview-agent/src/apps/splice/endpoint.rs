@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::ready;
 use std::time::Duration;
 
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::SetOnce;
@@ -16,6 +16,11 @@ use tokio::sync::SetOnce;
 use super::reset_on_close;
 
 const CHUNK_SIZE: usize = 64 << 10;
+/// The local end can be on another machine. Like a mesh connection, it fails after 10 min of silence.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(120))
+    .with_interval(Duration::from_secs(30))
+    .with_retries(16);
 /// The interval between two checks of a kernel's send queue doubles within this range.
 const DELIVERY_POLL_INTERVAL_RANGE: (Duration, Duration) =
     (Duration::from_millis(1), Duration::from_millis(200));
@@ -92,6 +97,7 @@ impl LocalStream {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         reset_on_close(&stream);
         SockRef::from(&stream).set_out_of_band_inline(true)?;
+        SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
         Ok(Self {
             stream,
             reported_error: SetOnce::new(),
@@ -224,5 +230,22 @@ impl Endpoint for LocalStream {
 
     fn can_be_complete(&self) -> bool {
         self.reported_error.get().is_none_or(|&kind| kind == ErrorKind::BrokenPipe)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn kernel_fails_a_connection_to_a_silent_local_host_after_ten_minutes() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let local = LocalStream::new(stream).unwrap();
+        let socket = SockRef::from(&local.stream);
+        assert!(socket.keepalive().unwrap());
+        let probing =
+            socket.tcp_keepalive_interval().unwrap() * socket.tcp_keepalive_retries().unwrap();
+        assert_eq!(socket.tcp_keepalive_time().unwrap() + probing, Duration::from_secs(600));
     }
 }
