@@ -56,18 +56,22 @@ mesh whose machines list the new address of a DNS node ahead of time. And a node
 tried it. It did so even if a controller had called it a node, or another resolver worked. And every exemption covered all ports, although only
 DNS needs it. Now:
 
-- A resolver that a controller has called a node is not tried, and no other is while the controllers' names resolve.
-- The firewall lets only ports 53 and 853 out to an exempt resolver that is unidentified, or that has a node's address. The latter gets
+- No resolver is tried while the controllers' names resolve.
+- The firewall lets only ports 53 and 853 out to a silent resolver that is tried, or not yet identified. Otherwise, one with a node's address gets
   nothing unless it answers probes. Dropping, unlike tunneling, requests no peering, so an outage does not lose a real resolver sooner than before.
 - A new address or gateway of the machine causes a probe at once.
 - A controller also identifies a resolver when a node reports it. One that answered was otherwise unidentified until the next connection.
 
-The tests are `silent_resolver_stays_inside_the_tunnel_while_named_controllers_are_unreachable`, `unidentified_resolver_gets_only_dns_and_only_if_lookups_fail`,
-`exempt_resolver_that_is_a_node_gets_only_dns_and_only_if_it_answers`, `queries_for_a_node_stop_when_the_machine_leaves_the_network_of_the_real_resolver`,
-`node_is_told_when_it_reports_a_resolver_that_is_a_node` and, on real processes, `a_real_resolver_with_the_address_of_a_node_gets_only_dns`.
+The tests are `unidentified_resolver_gets_only_dns_and_only_if_lookups_fail`, `exempt_resolver_that_is_a_node_gets_packets_only_if_it_answers`,
+`queries_for_a_node_stop_when_the_machine_leaves_the_network_of_the_real_resolver`, `node_is_told_when_it_reports_a_resolver_that_is_a_node`
+and, on real processes, `a_silent_resolver_gets_only_dns_until_a_controller_identifies_it`.
 
-It costs availability. A real resolver with a node's address loses its other services. If it also ignores probes, and every controller gets another
-IP address, the agent needs a restart.
+Two more parts, in commit 955910c, were undone after a model tester had broken them:
+
+| attempt | what it broke |
+|---|---|
+| never try a resolver that a controller has called a node | behind a DNS redirect, the agent never found a controller whose address had changed (`node_whose_lookups_fail_tries_a_resolver_with_the_address_of_a_node`) |
+| only DNS for a resolver that answers and has a node's address | a renumber gave an unrelated node that address, which ended the machine's connections to the real server. `a_real_resolver_with_the_address_of_a_node_gets_only_dns` is now expected to fail. A restriction for related nodes only was not tried |
 
 ## What no agent can tell
 
@@ -75,7 +79,7 @@ In each row, two machines have the same disk and receive the same packets, so an
 
 | expected failure | the other machine | what closing the leak does to it |
 |---|---|---|
-| `unidentified_resolver_gets_no_query`: no name resolves, and no controller has answered this run | its real resolver needs TLS | it never finds a controller. A stored verdict does the same: it says that a node has the address, not that no resolver has |
+| `silent_resolver_stays_inside_the_tunnel_while_named_controllers_are_unreachable` | its real resolver needs TLS | it never finds a controller. A controller's verdict does not help: it says that a node has the address, not that no resolver has |
 | `resolver_that_enrolled_while_the_agent_was_down_gets_no_clear_text` | its resolver is still the real one | it has no DNS whenever its agent is down, since only rules that were installed beforehand act then |
 | `resolver_returns_to_the_tunnel_when_the_real_one_is_gone`: the resolver goes, and the uplink stays | its resolver is still there | any query may be the first after the loss, so it could send none. More probes only shorten the minute |
 

@@ -19,3 +19,6 @@ brought the bug back on a host in 10.0.0.0/8, as another model tester showed.
 **Cost.** That scan lists all of the machine's connections between two packets, every 10 s and before an address is deleted.
 With 80,000 sockets, on a busy machine, it delayed an echo by 235 to 345 ms in one run, against at most 10 ms outside a renumber.
 A connected UDP socket holds its address until it is closed. An unconnected one, or one in a container, is not seen.
+
+A model tester then found that a socket from the uplink's address to a LAN host with the node's old address held that address, so the machine
+went on answering for that host. Such a socket no longer counts (`socket_from_the_uplink_to_a_lan_host_holds_no_address`).

@@ -20,3 +20,7 @@ enrollments visits every `--tun` node's report once more.
 one, a new node can get it. `an_automatic_address_skips_an_unannounced_controller` is expected to fail. Committing the
 leader's lookups to the log was not tried. Nothing refuses a controller that takes a node's address by a restore, its configuration or
 DNS. The node's `--tun` peers then report that they are failing.
+
+Another model tester showed that `init` and `join` accept peer addresses in the range, with which `--tun` agents partition the controllers too.
+`a_controller_does_not_join_with_a_peer_address_in_the_range` is expected to fail. A refusal was not built: it would keep an existing cluster on one such
+subnet, which works, from replacing a controller.

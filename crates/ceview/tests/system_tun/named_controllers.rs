@@ -113,3 +113,18 @@ fn an_automatic_address_skips_an_unannounced_controller() {
     let node = cluster.get_node("dock").to_string();
     assert!(!node.contains("\"10.10.0.1\""), "dock has the controller's address");
 }
+
+/// A known issue: `--tun` agents on the controllers' machines would route that address into the tunnel.
+#[test]
+#[ignore = "needs root"]
+#[should_panic(expected = "error=created controller 2")]
+fn a_controller_does_not_join_with_a_peer_address_in_the_range() {
+    let (cluster, _controller) = start_controller(CONTROLLER_IP, "--peer-address=127.0.0.1:7101");
+    let data_option = format!("--data-dir={}", cluster.get_path("two").display());
+    let options = ["--non-voting", "--host=127.0.0.2", "--peer-address=10.10.2.2:7101"];
+    assert_refused(
+        &cluster,
+        &[["controller", "join", &data_option], options].concat(),
+        "10.10.2.2",
+    );
+}

@@ -62,7 +62,13 @@ impl LocalFlows {
             let is_accepted = listeners.contains(&Listener { protocol, port: local.port() });
             let is_local =
                 installed.addresses.contains(remote.ip()) || !installed.is_routed(*remote.ip());
-            is_local.then(|| FlowSummary {
+            // A socket on the uplink's address has connected to the LAN host that has `address`.
+            let is_on_link = dependencies.iter().any(|Dependency { kind, network }| {
+                *kind == DependencyKind::Subnet
+                    && network.contains(local.ip())
+                    && network.contains(&address)
+            }) && !installed.addresses.contains(local.ip());
+            (is_local && !is_on_link).then(|| FlowSummary {
                 is_inbound: false,
                 peer: node.id,
                 protocol,
@@ -83,18 +89,22 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn socket_holds_no_address_of_the_underlay() {
-        let old = Ipv4Addr::new(127, 0, 0, 77);
-        let socket = std::net::UdpSocket::bind((old, 0)).unwrap();
-        socket.connect((old, 514)).unwrap();
-        let node = NodeRecord {
+    fn build_node() -> NodeRecord {
+        NodeRecord {
             id: NodeId(0),
             identity: Identity { name: "node".into(), tags: Vec::new(), user: None }.into(),
             addresses: Addresses::Single([10, 10, 0, 1].into()),
             keys: Keys::Single(WireguardKey([0; 32])),
             is_cut_off: false,
-        };
+        }
+    }
+
+    #[test]
+    fn socket_holds_no_address_of_the_underlay() {
+        let old = Ipv4Addr::new(127, 0, 0, 77);
+        let socket = std::net::UdpSocket::bind((old, 0)).unwrap();
+        socket.connect((old, 514)).unwrap();
+        let node = build_node();
         let installed = Configuration { addresses: [old].into(), ..Configuration::default() };
         for (kind, is_held) in [
             (DependencyKind::Route, true),
@@ -107,5 +117,18 @@ mod tests {
             local.update_flows(&node, &installed, &BTreeSet::new(), &[dependency].into()).unwrap();
             assert_eq!(!local.flows.is_empty(), is_held, "kind={kind}");
         }
+    }
+
+    #[test]
+    fn socket_from_the_uplink_to_a_lan_host_holds_no_address() {
+        let old = Ipv4Addr::new(127, 0, 78, 1);
+        let socket = std::net::UdpSocket::bind("127.0.78.50:0").unwrap();
+        socket.connect((old, 514)).unwrap();
+        let installed = Configuration { addresses: [old].into(), ..Configuration::default() };
+        let subnet =
+            Dependency { kind: DependencyKind::Subnet, network: "127.0.78.0/24".parse().unwrap() };
+        let mut local = LocalFlows::default();
+        local.update_flows(&build_node(), &installed, &BTreeSet::new(), &[subnet].into()).unwrap();
+        assert_eq!(local.flows, BTreeSet::new());
     }
 }
