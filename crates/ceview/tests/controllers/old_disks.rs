@@ -819,6 +819,7 @@ fn does_reached_fork_exit(cluster: &mut Cluster) -> bool {
     if is_forked {
         assert_eq!(cluster.wait_for_exit(0), Some(1));
     }
+    assert!(directory.join("discarded.backup").exists());
     is_forked
 }
 
