@@ -1,7 +1,7 @@
 //! Chooses or validates the addresses of a new node, which has two during a renumber.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use ceview_model::{Addresses, DependencyKind};
 use ipnet::Ipv4Net;
@@ -66,7 +66,10 @@ impl Mesh {
             reports.flat_map(|(_, it)| &it.interface).flat_map(|it| &it.dependencies);
         let resolved = dependencies.filter(|it| it.kind == DependencyKind::Controller);
         let mut addresses = BTreeSet::from_iter(literal.map(|it| *it.ip()));
-        addresses.extend(resolved.map(|it| it.network.addr()));
+        // An offline node's report can be outdated, so reports count only where they are needed.
+        if self.cluster.controllers.iter().any(|it| it.parse::<SocketAddr>().is_err()) {
+            addresses.extend(resolved.map(|it| it.network.addr()));
+        }
         addresses
     }
 

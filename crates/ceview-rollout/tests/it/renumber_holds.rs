@@ -462,7 +462,10 @@ fn new_node_gets_no_address_of_a_controller() {
         let dependency =
             Dependency { kind: DependencyKind::Controller, network: controller.into() };
         match is_named {
-            true => report_interface(&mut fleet, &[], &[dependency]),
+            true => {
+                set_controller(&mut fleet, "one.example.com");
+                report_interface(&mut fleet, &[], &[dependency])
+            }
             false => set_controller(&mut fleet, "10.10.0.4"),
         }
         if is_imported {
@@ -475,6 +478,15 @@ fn new_node_gets_no_address_of_a_controller() {
         let refusal = fleet.operate(Action::ImportInventory(rows)).unwrap_err();
         assert!(refusal.message.contains("belongs to a controller"), "{refusal:?}");
     }
+}
+
+#[test]
+fn outdated_report_holds_no_address_of_a_removed_controller() {
+    let (mut fleet, removed) = (Fleet::new_site(), Ipv4Addr::new(10, 10, 0, 4));
+    let dependency = Dependency { kind: DependencyKind::Controller, network: removed.into() };
+    report_interface(&mut fleet, &[], &[dependency]);
+    set_controller(&mut fleet, "192.0.2.1");
+    reserve_address(&mut fleet, "dns-1", Some(removed));
 }
 
 #[test]
