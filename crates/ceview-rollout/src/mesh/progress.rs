@@ -97,6 +97,9 @@ impl Mesh {
         if counts_leases && node.replica.is_none() {
             return self.common.members.get_lease_end(node);
         }
+        if response.kind == ResponseKind::StoredRange {
+            return change.deadline;
+        }
         let cut_off_at = self.get_cut_off_time(id, response);
         cut_off_at.map_or(node.cut_off_at, |at| at.min(node.cut_off_at))
     }

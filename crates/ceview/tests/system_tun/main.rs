@@ -15,6 +15,7 @@ mod outages;
 mod retired_ranges;
 #[path = "../support/mod.rs"]
 mod support;
+mod switch_holds;
 #[path = "../tun_support/mod.rs"]
 mod tun_support;
 

@@ -1,0 +1,63 @@
+//! A kernel interface reports what holds its switch before its node acknowledges (R25, R27).
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+
+use crate::support::{send_signal, wait_until};
+use crate::tun_support::{Host, Testbed};
+
+/// Exceeds `step_timeout`, within which a node that nothing holds is switched.
+const SWITCH_TIMEOUT: Duration = Duration::from_secs(3);
+
+fn set_disk_full(host: &Host, is_full: bool) {
+    let limit = Rlimit { current: is_full.then_some(0), maximum: None };
+    prlimit(Pid::from_raw(host.agent.get_pid() as i32), Resource::Fsize, limit).unwrap();
+}
+
+#[track_caller]
+fn assert_not_switched(host: &Host) {
+    std::thread::sleep(SWITCH_TIMEOUT);
+    assert_eq!(host.get_address().octets()[0], 10, "the node was switched");
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn a_full_disk_holds_only_the_switch_until_an_abort_or_a_write() {
+    let mut testbed = Testbed::start();
+    let server = testbed.add_host("server", "node");
+    set_disk_full(&server, true);
+    for expected_state in ["aborted", "complete"] {
+        let id = testbed.run_json("renumber 100.64.0.0/10 --wait running")["id"].take();
+        let get_change = || testbed.run_json(&format!("change show {id}"));
+        assert_not_switched(&server);
+        wait_until(get_change, |change| change.to_string().contains("stored_range"));
+        if expected_state == "aborted" {
+            // A resync needs an acknowledgement too, and does not end the hold.
+            send_signal(server.agent.get_pid(), Signal::STOP);
+            testbed.cluster.run_ok(&["node", "confirm-down", "server"]);
+            send_signal(server.agent.get_pid(), Signal::CONT);
+            wait_until(|| testbed.cluster.get_node("server"), |node| node["state"] == "live");
+            assert_not_switched(&server);
+            testbed.run_json(&format!("change abort {id}"));
+        } else {
+            set_disk_full(&server, false);
+        }
+        wait_until(get_change, |change| change["state"] == expected_state);
+    }
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn a_listener_that_was_bound_while_the_agent_was_down_holds_the_switch() {
+    let mut testbed = Testbed::start();
+    let mut server = testbed.add_host("server", "node");
+    let address = server.get_address();
+    server.agent.kill();
+    let _listener = server.namespace.run(|| TcpListener::bind((address, 5432))).unwrap();
+    testbed.run_json("renumber 100.64.0.0/10 --wait running");
+    server.namespace.run(|| server.agent.restart());
+    server.agent.wait_until_forwarding();
+    assert_not_switched(&server);
+}
