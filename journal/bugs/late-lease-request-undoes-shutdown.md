@@ -3,7 +3,7 @@
 **Found by** a model tester, on real processes. Release 0.3.0 has it too.
 
 **Symptom.** An agent started while its controller was cut off for 3 s, and got its lease from another. After its SIGTERM the lease remained, or
-came back, so a peer's revocation waited 24 h to be `complete`.
+came back, so a peer's revocation waited 24 h to be `complete`. A node that had become unreachable instead read `live` for 1 to 2 s.
 
 **Cause.** The first controller committed the node's request after the partition. That granted a lease with a new epoch, which no session delivered,
 and a release counts only for the newest epoch. If the node had already stopped, the late `OnlineSince` also connected it again.

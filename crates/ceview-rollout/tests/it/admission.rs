@@ -420,6 +420,7 @@ fn a_late_lease_request_does_not_undo_a_clean_shutdown() {
         }
         let lease = &fleet.mesh.get_node(node_id).unwrap().lease;
         assert!(lease.is_released, "is_stopped_first={is_stopped_first}");
+        assert_eq!(fleet.get_node_state("scanner-1"), NodeState::Offline);
     }
 }
 
