@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::net::SocketAddrV4;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use ceview_proto::CertificateAuthority;
 use ceview_rollout::{
-    Action, Command, Entry, Mesh, Reply, Request, Stamp, Token, TokenHash, TokenScope,
+    Action, Command, Entry, Mesh, Refusal, Reply, Request, Stamp, Token, TokenHash, TokenScope,
 };
 use ipnet::Ipv4Net;
 use openraft::impls::leader_id_adv::LeaderId;
@@ -93,6 +94,13 @@ impl NewCluster {
         range: Ipv4Net,
         authority_lifetime: Duration,
     ) -> Result<Self> {
+        let addresses = config.get_addresses();
+        let [peer, node] = [addresses.peer_address, addresses.node_address]
+            .map(|it| Vec::from_iter(it.parse::<SocketAddrV4>()));
+        // A host name for nodes may resolve to the peer address.
+        if !node.is_empty() {
+            check_peer_outside_ranges(&peer, &node, &[range])?;
+        }
         let authority = CertificateAuthority::generate(SystemTime::now(), authority_lifetime)?;
         let new_cluster = Self::new(config, ControllerId(1), authority, Mesh::default())?;
         new_cluster.apply(Action::SetCluster(describe_cluster(&new_cluster.cluster)))?;
@@ -193,6 +201,25 @@ impl NewCluster {
             _ => Ok(()),
         }
     }
+}
+
+/// Refuses a controller with a `peer` address in `ranges`. `--tun` agents exempt only its `node` addresses (R27).
+pub(crate) fn check_peer_outside_ranges(
+    peer: &[SocketAddrV4],
+    node: &[SocketAddrV4],
+    ranges: &[Ipv4Net],
+) -> Result<(), Refusal> {
+    for address in peer.iter().filter(|peer| node.iter().all(|it| it.ip() != peer.ip())) {
+        if let Some(range) = ranges.iter().find(|range| range.contains(address.ip())) {
+            let message = format!(
+                "machines with --tun would have no route to the peer address {address} in {range}"
+            );
+            return Err(
+                Refusal::conflict(message).with_help("use an address outside the mesh's ranges")
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Creates `data_directory` if needed. Fails if it holds a file of a controller.

@@ -11,6 +11,8 @@ use futures::future::join_all;
 use tokio::net::lookup_host;
 
 use super::context::Api;
+use crate::provision::check_peer_outside_ranges;
+use crate::raft::ControllerId;
 
 /// Allows for one silent nameserver, for which the resolver waits 5 s.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
@@ -88,6 +90,33 @@ impl ControllerAddresses {
     }
 }
 
+/// Refuses a new controller whose peer address `--tun` agents would route into the tunnel. A cluster
+/// that keeps such a member besides `replaced` works with it, as on one subnet, and may add more.
+pub async fn check_new_peer_address(
+    api: &Api,
+    request: &JoinRequest,
+    replaced: Option<ControllerId>,
+) -> Result<(), Refusal> {
+    let ranges = api.read_state().list_ranges();
+    let check_member = async |member: ceview_api::controllers::ControllerAddresses| {
+        let (node, peer) = tokio::join!(
+            resolve_endpoint(member.node_address),
+            resolve_endpoint(member.peer_address)
+        );
+        check_peer_outside_ranges(&peer, &node, &ranges)
+    };
+    let Err(refusal) = check_member(request.addresses.clone()).await else { return Ok(()) };
+    let mut members = api.replica.list_member_addresses();
+    members.retain(|&id, _| Some(id) != replaced);
+    let results = join_all(members.into_values().map(check_member)).await;
+    if results.iter().any(Result::is_err) { Ok(()) } else { Err(refusal) }
+}
+
+async fn resolve_endpoint(endpoint: String) -> Vec<SocketAddrV4> {
+    let addresses = ControllerAddresses::resolve_names(&[endpoint]).await;
+    [addresses.literal, addresses.resolved].concat()
+}
+
 /// The controllers' addresses by whether `--tun` agents route them outside the tunnel.
 pub struct ClusterAddresses {
     /// Those on which the controllers serve nodes.
@@ -99,7 +128,7 @@ pub struct ClusterAddresses {
 impl ClusterAddresses {
     pub async fn resolve_members(api: &Api) -> Self {
         let (mut exempt, mut others) = (api.read_state().cluster().controllers.clone(), Vec::new());
-        for member in api.replica.list_member_addresses() {
+        for member in api.replica.list_member_addresses().into_values() {
             exempt.push(member.node_address);
             others.extend([member.peer_address, member.api_address]);
         }

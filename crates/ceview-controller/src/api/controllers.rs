@@ -13,7 +13,7 @@ use utoipa_axum::routes;
 use super::auth::Caller;
 use super::bodies::RequestBody;
 use super::context::{Api, JsonResult, Routes};
-use super::controller_addresses::ControllerAddresses;
+use super::controller_addresses::{ControllerAddresses, check_new_peer_address};
 use super::error::ApiError;
 use super::extract::{Path, Query};
 use super::scan_permits::ScanKind;
@@ -125,9 +125,13 @@ async fn add_controller(admin: AdminRequest) -> JsonResult<JoinResponse> {
     validate_addresses(&request.addresses).map_err(|error| ApiError::invalid(error.to_string()))?;
     let role = if request.is_voting { "voting" } else { "non-voting" };
     let description = format!("add a {role} controller at {}", request.addresses.peer_address);
-    let addresses = ControllerAddresses::resolve_join(Some(&request)).await;
+    let (addresses, peer_check) = tokio::join!(
+        ControllerAddresses::resolve_join(Some(&request)),
+        check_new_peer_address(&admin.api, &request, None)
+    );
     let operation = async {
         addresses.check_unassigned(&admin.api.read_state())?;
+        peer_check?;
         admin.api.replica.add_controller(request).await
     };
     let id = admin.run_audited(&description, operation).await?;
@@ -144,9 +148,15 @@ async fn remove_controller(Path(id): Path<u64>, admin: AdminRequest) -> JsonResu
     };
     let replica = &admin.api.replica;
     let replacement = request.as_ref().and_then(|it| it.replacement.as_ref());
-    let addresses = ControllerAddresses::resolve_join(replacement).await;
+    let peer_check = async {
+        let Some(request) = replacement else { return Ok(()) };
+        check_new_peer_address(&admin.api, request, Some(ControllerId(id))).await
+    };
+    let (addresses, peer_check) =
+        tokio::join!(ControllerAddresses::resolve_join(replacement), peer_check);
     let operation = async {
         addresses.check_unassigned(&admin.api.read_state())?;
+        peer_check?;
         // Release 0.3.0 sends `null`, also as the first half of `join --replace`.
         if request.is_none() {
             replica.check_mesh_version(None)?;

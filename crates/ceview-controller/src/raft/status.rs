@@ -72,8 +72,10 @@ impl Replica {
         self.log.describe_disk_problem().or_else(|| self.machine.get_disk_error())
     }
 
-    pub fn list_member_addresses(&self) -> Vec<ceview_api::controllers::ControllerAddresses> {
-        self.get_membership().nodes().map(|(_, member)| member.addresses.clone()).collect()
+    pub fn list_member_addresses(
+        &self,
+    ) -> BTreeMap<ControllerId, ceview_api::controllers::ControllerAddresses> {
+        self.get_membership().nodes().map(|(&id, member)| (id, member.addresses.clone())).collect()
     }
 
     /// Describes every controller. Works without a majority.

@@ -28,7 +28,7 @@ impl Mesh {
     }
 
     /// Returns the ranges that a kernel interface routes: those in use, and the retired ones.
-    pub(super) fn list_ranges(&self) -> Arc<[Ipv4Net]> {
+    pub fn list_ranges(&self) -> Arc<[Ipv4Net]> {
         let mut ranges = self.list_active_ranges();
         for retired in self.get_retired_ranges() {
             if !ranges.contains(&retired.range) {

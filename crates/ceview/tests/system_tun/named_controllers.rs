@@ -114,10 +114,9 @@ fn an_automatic_address_skips_an_unannounced_controller() {
     assert!(!node.contains("\"10.10.0.1\""), "dock has the controller's address");
 }
 
-/// A known issue: `--tun` agents on the controllers' machines would route that address into the tunnel.
+/// `--tun` agents on the controllers' machines would route that address into the tunnel.
 #[test]
 #[ignore = "needs root"]
-#[should_panic(expected = "error=created controller 2")]
 fn a_controller_does_not_join_with_a_peer_address_in_the_range() {
     let (cluster, _controller) = start_controller(CONTROLLER_IP, "--peer-address=127.0.0.1:7101");
     let data_option = format!("--data-dir={}", cluster.get_path("two").display());
