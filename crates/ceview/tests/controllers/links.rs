@@ -121,6 +121,8 @@ fn the_status_has_the_leader_although_the_first_controller_reaches_none() {
         cluster.run(&format!("controller remove {id}"));
     }
     cluster.kill(&[1, 2]);
+    // The last removal can have removed the leader.
+    cluster.wait_until_healthy();
     cluster.spawn(0);
     let get_leader = |client: ceview_api::Client| {
         cluster.runtime.block_on(client.get_cluster_status()).unwrap().leader
