@@ -14,8 +14,11 @@
 
 **Second fix.** Another model tester got the same result from an enrollment after the renumber, and from a rule that was queued at its check. The
 check now includes the queued rules. An automatic address avoids the subnets, gateways and endpoints of `--tun` nodes, unless no other is
-free: excluding them would let one node's report stop every enrollment. The tests are `a_collision_under_a_queued_rule_is_refused` and
+unused: excluding them would let one node's report stop every enrollment. The tests are `a_collision_under_a_queued_rule_is_refused` and
 `a_new_node_gets_an_address_in_a_local_subnet_only_if_there_is_no_other`.
 
-**Open.** A later rule, a retag or an explicitly imported address can still relate such a pair. `a_later_rule_relates_no_node_in_a_local_subnet`
+The first version preferred a quarantined address, and a model tester got a removed node's at once:
+`an_unused_address_in_a_local_subnet_precedes_a_quarantined_one`.
+
+**Open.** A later rule, a retag, a range that is otherwise used up, or an explicitly imported address can still relate such a pair. `a_later_rule_relates_no_node_in_a_local_subnet`
 is expected to fail. The controllers could peer each such pair ahead of use. That has not been tried, for lack of time.

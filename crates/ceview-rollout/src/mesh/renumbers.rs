@@ -81,14 +81,17 @@ impl Mesh {
     ) -> impl Fn(Ipv4Addr) -> Option<&'a Node> {
         let open = self.renumber.iter().filter_map(|it| Some((it.id(), it.get_unretired_plan()?)));
         let later = self.addresses.iter_retired_plans().chain(open).filter(|it| it.0 > id);
-        // An aborted renumber has only its way back, which ends at the addresses that the nodes had.
-        let is_forward = |id| self.get_change(id).is_ok_and(|change| !change.is_aborting);
-        let later = Vec::from_iter(later.map(|(id, plan)| (plan, is_forward(id))));
+        let is_aborted = |id| self.get_change(id).ok().map(|change| change.is_aborting);
+        let later = Vec::from_iter(later.map(|(id, plan)| (plan, is_aborted(id))));
         let next_node_id = self.addresses.get_next_node_id(id);
         move |address| {
-            let address = later.iter().try_fold(address, |address, &(plan, is_forward)| {
-                let has_new_owner = is_forward && plan.get_old(address).is_some();
-                plan.get_new(address).or((!has_new_owner).then_some(address))
+            let address = later.iter().try_fold(address, |address, &(plan, is_aborted)| {
+                match is_aborted {
+                    // Its plan is the way back, from addresses that had no owner before.
+                    Some(true) => plan.get_new(address).is_none().then_some(address),
+                    Some(false) if plan.get_old(address).is_some() => None,
+                    _ => Some(plan.get_new(address).unwrap_or(address)),
+                }
             })?;
             let owner = self.addresses.get_owner(address)?;
             let is_later = next_node_id.is_some_and(|it| self.policies.get_origin(owner) >= it);

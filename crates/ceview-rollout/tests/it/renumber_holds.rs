@@ -290,6 +290,33 @@ fn a_new_node_gets_an_address_in_a_local_subnet_only_if_there_is_no_other() {
     }
 }
 
+#[test]
+fn an_unused_address_in_a_local_subnet_precedes_a_quarantined_one() {
+    let mut fleet = Fleet::with_range("10.10.0.0/29", &NAMES);
+    report_subnets(&mut fleet, &["10.10.0.4/30"]);
+    fleet.submit(Action::Remove("scanner-2".into()));
+    fleet.run_for(SETTLE);
+    fleet.enroll("scanner-3").unwrap();
+    assert_eq!(fleet.get_record("scanner-3").addresses.active().octets(), [10, 10, 0, 4]);
+}
+
+#[test]
+fn an_aborted_move_does_not_inherit_the_row_of_a_removed_node() {
+    let mut fleet = Fleet::new(&NAMES);
+    let first_id = start_renumber(&mut fleet, false);
+    fleet.run_for(SETTLE);
+    fleet.submit(Action::Remove("server-1".into()));
+    let request = make_request("100.64.0.0/10", &[("scanner-1", "100.64.0.1")]);
+    let id = fleet.submit(Action::Renumber(request));
+    fleet.submit(Action::Abort(id));
+    for duration in [Duration::ZERO, SETTLE] {
+        fleet.run_for(duration);
+        let find_node = fleet.mesh.build_moved_node_lookup(first_id);
+        assert!(find_node(NEW).is_none(), "duration={duration:?}");
+        assert_eq!(find_node([100, 64, 0, 2].into()).unwrap().name(), "scanner-1");
+    }
+}
+
 /// `scanner-1` would move into a subnet of `server-1`, and no rule relates the two.
 fn build_unrelated_collision() -> Fleet {
     let mut fleet = Fleet::new(&NAMES);
