@@ -22,8 +22,8 @@ leader's lookups to the log was not tried. Nothing refuses a controller that tak
 DNS. The node's `--tun` peers then report that they are failing.
 
 Another model tester showed that `init` and `join` accept peer addresses in the range, with which `--tun` agents partition the controllers too.
-Both now refuse one: `a_controller_does_not_join_with_a_peer_address_in_the_range` and `init_refuses_a_separate_peer_address_in_the_range`. `init` compares
-only literal addresses. A cluster that already has such a member may add more, or one that works on a shared subnet could not replace a controller.
+Both now refuse one: `a_controller_does_not_join_with_a_peer_address_in_the_range` and `init_refuses_a_separate_peer_address_in_the_range`. `init` first compared
+only IPv4 literals, and a model tester passed it with a host name. A cluster that already has such a member may add more, or one that works on a shared subnet could not replace a controller.
 
 That tester also found that an offline node's report kept an import from using a removed controller's address. Reports now count only while a
 controller has a host name (`outdated_report_holds_no_address_of_a_removed_controller`). With one, the refusal lasts until that node reports again.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4, ToSocketAddrs};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -95,10 +95,10 @@ impl NewCluster {
         authority_lifetime: Duration,
     ) -> Result<Self> {
         let addresses = config.get_addresses();
-        let [peer, node] = [addresses.peer_address, addresses.node_address]
-            .map(|it| Vec::from_iter(it.parse::<SocketAddrV4>()));
-        // A host name for nodes may resolve to the peer address.
-        if !node.is_empty() {
+        if get_host(&addresses.peer_address) != get_host(&addresses.node_address) {
+            let [peer, node] = [addresses.peer_address, addresses.node_address].map(|it| {
+                Vec::from_iter(it.to_socket_addrs().into_iter().flatten().filter_map(to_ipv4))
+            });
             check_peer_outside_ranges(&peer, &node, &[range])?;
         }
         let authority = CertificateAuthority::generate(SystemTime::now(), authority_lifetime)?;
@@ -220,6 +220,17 @@ pub(crate) fn check_peer_outside_ranges(
         }
     }
     Ok(())
+}
+
+pub(crate) fn get_host(endpoint: &str) -> &str {
+    endpoint.rsplit_once(':').map_or(endpoint, |(host, _)| host)
+}
+
+pub(crate) fn to_ipv4(address: SocketAddr) -> Option<SocketAddrV4> {
+    match address {
+        SocketAddr::V4(address) => Some(address),
+        SocketAddr::V6(_) => None,
+    }
 }
 
 /// Creates `data_directory` if needed. Fails if it holds a file of a controller.

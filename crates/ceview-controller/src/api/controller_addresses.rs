@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tokio::net::lookup_host;
 
 use super::context::Api;
-use crate::provision::check_peer_outside_ranges;
+use crate::provision::{check_peer_outside_ranges, get_host, to_ipv4};
 use crate::raft::ControllerId;
 
 /// Allows for one silent nameserver, for which the resolver waits 5 s.
@@ -162,16 +162,5 @@ impl ClusterAddresses {
         }
         mesh.check_controller_addresses(request, &[exempt, others].concat())?;
         Ok([&self.exempt.warnings[..], &self.unannounced.warnings].concat())
-    }
-}
-
-fn get_host(endpoint: &str) -> &str {
-    endpoint.rsplit_once(':').map_or(endpoint, |(host, _)| host)
-}
-
-fn to_ipv4(address: SocketAddr) -> Option<SocketAddrV4> {
-    match address {
-        SocketAddr::V4(address) => Some(address),
-        SocketAddr::V6(_) => None,
     }
 }

@@ -160,6 +160,12 @@ fn init_refuses_a_separate_peer_address_in_the_range() {
     let cluster = Cluster::new();
     let line =
         cluster.format_creation(0, "init --range 10.10.0.0/16 --peer-address 10.10.1.2:7101");
-    cluster.assert_fails(&line, 1, "no route to the peer address 10.10.1.2:7101");
+    for option in ["", "--node-address localhost:7100", "--node-address [::1]:7100"] {
+        cluster.assert_fails(
+            &format!("{line} {option}"),
+            1,
+            "no route to the peer address 10.10.1.2:7101",
+        );
+    }
     cluster.run(&format!("{line} --node-address 10.10.1.2:7100"));
 }
