@@ -27,6 +27,3 @@ A third showed that a stored part of the new range hid the rest, if it had the n
 No fix exists at the node: it has stored nothing since before the renumber, so it starts exactly like one that never heard of it, and cannot tell that range from
 any other network. Holding the renumber past the deadline does not help either, because peers switch by themselves: the tester saw the same leak while it was open.
 The expected failure is `a_new_range_survives_a_reboot_with_a_full_disk`.
-
-**Open.** The hold does not stop the clear text after a reboot without a controller. The machine then has the disk and the inputs of one whose
-mesh has no such range, and which must reach those addresses. `an_unstored_range_survives_a_reboot` is expected to fail.

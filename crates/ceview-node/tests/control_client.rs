@@ -677,18 +677,6 @@ fn a_new_range_is_unstored_although_a_part_of_it_is_stored() {
     assert!(harness.client.has_unstored_range());
 }
 
-/// A known issue: the disk equals that of a node which has never heard of the range.
-#[test]
-#[should_panic(expected = "the new range is not routed")]
-fn an_unstored_range_survives_a_reboot() {
-    let (mut harness, ranges) =
-        (Harness::start(false), build_ranges(&["10.10.0.0/16", "100.64.0.0/10"]));
-    harness.receive(ControllerMessage::Ranges(ranges.clone()));
-    harness.fail_write();
-    harness.restart();
-    assert!(harness.client.get_ranges().contains(&ranges[1]), "the new range is not routed");
-}
-
 #[test]
 fn a_node_that_awaits_its_kernel_interface_acks_nothing() {
     let mut harness = Harness::start(false);
