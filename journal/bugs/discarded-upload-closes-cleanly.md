@@ -16,3 +16,18 @@ FIN-WAIT in the agent's socket. It now waits until the kernel holds every byte.
 
 **Cost.** A stream that is still in its sender's agent is lost, with a reset, if the sender has failed and the reader writes and shuts down
 before it reads. As with plain TCP, a reader whose FIN crosses the agent's sees no reset.
+
+## The upload preceded the failure
+
+**Found by** a model tester, after the first fix.
+
+**Symptom.** A client wrote 50 KB while its server was unreachable. The connection then failed, and the client still read a plain end.
+
+**Cause.** Only the bytes that the agent read after the failure counted as discarded.
+
+**Fix.** So do those that the mesh peer has not acknowledged, and a chunk that the copy could not write.
+
+**Test.** `reader_whose_upload_was_unacknowledged_at_the_failure_gets_the_stream_and_then_a_reset`.
+
+**Cost.** The reader also gets that reset if only the acknowledgement was lost. As with plain TCP, a plain end does not show that the
+other application has read what its node acknowledged.

@@ -635,6 +635,35 @@ fn reader_whose_whole_upload_was_discarded_gets_the_stream_and_then_a_reset() {
 }
 
 #[test]
+fn reader_whose_upload_was_unacknowledged_at_the_failure_gets_the_stream_and_then_a_reset() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let [early, late, silent] = [(); 3].map(|()| {
+        let (client, server) = mesh.connect_to_service();
+        let response = send_complete_stream(&server, &client);
+        (client, server, response)
+    });
+    send_signal(mesh.server.get_pid(), Signal::KILL);
+    mesh.server.wait_for_exit();
+    for mut client in [&early.0, &late.0] {
+        client.write_all(&generate_bytes(50_000)).unwrap();
+    }
+    for client in [&early.0, &silent.0] {
+        client.shutdown(Shutdown::Write).unwrap();
+    }
+    mesh.cluster.apply_policy(&build_policy(&["tcp:7"]), "enforced");
+    // The filter ends an idle connection after a delay.
+    std::thread::sleep(Duration::from_secs(2));
+    late.0.shutdown(Shutdown::Write).unwrap();
+    wait_until_acknowledged(&late.0);
+    for (mut client, _server, response) in [early, late] {
+        let mut received = Vec::new();
+        let error = client.read_to_end(&mut received).unwrap_err();
+        assert_eq!((error.kind(), received.len()), (ErrorKind::ConnectionReset, response.len()));
+    }
+    assert_complete_stream(&silent.0, &silent.2);
+}
+
+#[test]
 fn writer_that_never_reads_a_complete_stream_is_reset() {
     let mesh = Mesh::start(&["tcp:80"]);
     let (client, mut server) = mesh.connect_to_service();

@@ -4,6 +4,7 @@ mod endpoint;
 
 use std::io::{self, ErrorKind};
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{Either, maybe_done};
@@ -77,8 +78,10 @@ pub(super) fn reset_on_close(stream: &impl std::os::fd::AsFd) {
 
 /// Returns the first failure of either connection, once the other may be reset.
 async fn copy_streams(local: &LocalStream, mesh: &ceview_stack::TcpStream) -> io::Result<()> {
-    let mut outbound = pin!(maybe_done(copy_stream(local, mesh)));
-    let mut inbound = pin!(maybe_done(copy_stream(mesh, local)));
+    let has_outbound_chunk = AtomicBool::new(false);
+    let set_has_chunk = |has_chunk| has_outbound_chunk.store(has_chunk, Ordering::Relaxed);
+    let mut outbound = pin!(maybe_done(copy_stream(local, mesh, set_has_chunk)));
+    let mut inbound = pin!(maybe_done(copy_stream(mesh, local, |_| {})));
     let wait_for_both_ends = async {
         tokio::join!(outbound.as_mut(), inbound.as_mut());
         let results = [outbound.as_mut().output_mut(), inbound.as_mut().output_mut()];
@@ -92,29 +95,43 @@ async fn copy_streams(local: &LocalStream, mesh: &ceview_stack::TcpStream) -> io
         error = local.wait_for_failure() => Either::Right(error),
     };
     match &failure {
-        Either::Left(error) => drain_stream(mesh, error, inbound, local).await,
-        Either::Right(error) => drain_stream(local, error, outbound, mesh).await,
+        Either::Left(error) => {
+            let has_lost_input =
+                mesh.has_unacknowledged_data() || has_outbound_chunk.load(Ordering::Relaxed);
+            drain_stream(mesh, error, inbound, local, has_lost_input).await;
+        }
+        // This node has acknowledged that input, as the kernel of a TCP peer does before a read.
+        Either::Right(error) => drain_stream(local, error, outbound, mesh, false).await,
     }
     Err(failure.into_inner())
 }
 
-async fn copy_stream(source: &impl Endpoint, sink: &impl Endpoint) -> io::Result<()> {
+/// Tells `set_has_chunk` whether a chunk has been read and not yet written.
+async fn copy_stream(
+    source: &impl Endpoint,
+    sink: &impl Endpoint,
+    set_has_chunk: impl Fn(bool),
+) -> io::Result<()> {
     loop {
         let chunk = source.read_chunk().await?;
         if chunk.is_empty() {
             return sink.shut_down().await;
         }
+        set_has_chunk(true);
         sink.write_chunk(&chunk).await?;
+        set_has_chunk(false);
     }
 }
 
 /// Lets `copy` deliver to `sink` what `source` had received before it failed with `error`. The sender
 /// of a complete stream takes it for delivered, so that stream waits for its reader without a timeout.
+/// `has_lost_input` is whether the failure has discarded data from `sink`.
 async fn drain_stream(
     source: &impl Endpoint,
     error: &io::Error,
     copy: impl Future<Output = ()>,
     sink: &impl Endpoint,
+    has_lost_input: bool,
 ) {
     let deliver_stream = async {
         copy.await;
@@ -122,7 +139,7 @@ async fn drain_stream(
     };
     let wait_for_limit = async {
         if source.can_be_complete() {
-            discard_input(sink).await;
+            discard_input(sink, has_lost_input).await;
         } else if !is_refusal(error) {
             tokio::time::sleep(DRAIN_TIMEOUT).await;
         }
@@ -137,11 +154,11 @@ async fn drain_stream(
 
 /// Unblocks an application that writes before it reads. Returns after `MAX_DISCARDED_LENGTH` bytes,
 /// or at the end of a discarded stream if a later reset could not be reported.
-async fn discard_input(endpoint: &impl Endpoint) {
+async fn discard_input(endpoint: &impl Endpoint, has_lost_input: bool) {
     let mut discarded_length = 0;
     while discarded_length < MAX_DISCARDED_LENGTH {
         match endpoint.read_chunk().await.map_or(0, |chunk| chunk.len()) {
-            0 if discarded_length > 0 && !endpoint.withhold_fin() => return,
+            0 if (has_lost_input || discarded_length > 0) && !endpoint.withhold_fin() => return,
             0 => std::future::pending().await,
             length => discarded_length += length,
         }

@@ -282,9 +282,13 @@ impl Connection {
         Poll::Pending
     }
 
+    pub fn has_unacknowledged_data(&self) -> bool {
+        self.adapter.get_socket().send_queue() > 0
+    }
+
     /// Returns whether neither data nor a FIN waits for an acknowledgement.
     fn is_acknowledged(&self) -> bool {
-        self.adapter.get_socket().send_queue() == 0
+        !self.has_unacknowledged_data()
             && !self.adapter.is_close_pending()
             && !matches!(self.get_state(), State::FinWait1 | State::Closing | State::LastAck)
     }

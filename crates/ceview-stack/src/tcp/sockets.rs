@@ -142,6 +142,11 @@ impl TcpStream {
         self.stack.lock().tcp.get_connection(self.id).has_received_fin
     }
 
+    /// Returns whether a written byte is unacknowledged. The result stays the same after an error.
+    pub fn has_unacknowledged_data(&self) -> bool {
+        self.stack.lock().tcp.get_connection(self.id).has_unacknowledged_data()
+    }
+
     /// Discards unsent data and resets the connection.
     pub fn abort(&self) {
         let error = SocketError::new(ErrorKind::ConnectionAborted, "the connection was aborted");
