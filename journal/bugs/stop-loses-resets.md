@@ -1,11 +1,16 @@
-# A clean stop loses some of its resets
+# A userspace agent that stopped did not reset an idle connection
 
-**Found by** a model tester. Release 0.3.0 has it too. **Open.** No fix was tried, for lack of time.
+**Found by** a model. It repeated on a connection whose tunnel's session had expired before the next keepalive.
 
-**Symptom.** A userspace agent with 300 idle connections stopped, on a link of 2 Mbit/s. About 107 of its `--tun` clients were reset. Without
-UDP, 832 of 1,000 were. A client that only reads stays connected.
+**Symptom.** After SIGTERM, a `--tun` peer's connection stayed established.
 
-**Cause.** The resets leave once, in one burst, and nothing acknowledges them. Pacing or repeating them would fit only about 2,000 into the
-stop's 1 s on that link. A complete fix would have the peers probe their connections after the restart, which would also cover a crash.
+**Cause.** The reset waited for a handshake, and the shutdown discarded that queue.
 
-**Test.** `a_stopping_stack_repeats_its_reset` is expected to fail.
+**Fix.** The agent waits for the queue, within the 1 s that it already allowed for resets.
+
+**Test.** `a_userspace_agent_that_stops_resets_a_connection_whose_tunnel_has_no_session`.
+
+**Cost.** A stop takes 1 s longer while packets wait for an unreachable peer. A reset that the network loses is not repeated.
+
+**A regression,** found by a model tester: during that second the agent still accepted connections, and never reset them. The stack
+now refuses every connection after it has reset the open ones. `stack_opens_no_connection_after_it_has_reset_all` failed without that.

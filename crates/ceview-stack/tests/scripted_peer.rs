@@ -176,7 +176,7 @@ async fn idle_connections_with_aligned_timers_survive_a_short_queue() {
     assert_eq!(streams.len(), 200);
 }
 
-/// An open bug: `journal/bugs/stop-loses-resets.md`.
+/// An open bug: `journal/bugs/stop-sends-resets-once.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a lost reset is not repeated")]
 async fn a_stopping_stack_repeats_its_reset() {
