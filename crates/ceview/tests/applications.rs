@@ -363,6 +363,7 @@ fn agent_keeps_its_socket_until_a_half_closed_reader_has_the_stream() {
     let response = generate_bytes(500_000);
     server.write_all(&response).unwrap();
     server.shutdown(Shutdown::Write).unwrap();
+    wait_for_queued_stream(&client, response.len());
     let ends = [mesh.socks, client.local_addr().unwrap()].map(|it| format!(":{:04X}", it.port()));
     let find_closing_inode = || {
         std::fs::read_to_string("/proc/net/tcp").unwrap().lines().find_map(|line| {
