@@ -17,6 +17,10 @@ FIN-WAIT in the agent's socket. It now waits until the kernel holds every byte.
 **Cost.** A stream that is still in its sender's agent is lost, with a reset, if the sender has failed and the reader writes and shuts down
 before it reads. As with plain TCP, a reader whose FIN crosses the agent's sees no reset.
 
+**Still open.** `complete_stream_in_its_failed_senders_agent_survives_a_reader_that_writes_and_shuts_down` shows that loss, and is
+expected to fail. The agent can withhold a FIN only on a kernel connection. Doing so on a mesh connection has not been tried, and would
+not suffice: the reader's agent would take the stream for incomplete, and reset its reader after 5 s.
+
 ## The upload preceded the failure
 
 **Found by** a model tester, after the first fix.

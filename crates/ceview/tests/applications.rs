@@ -470,7 +470,16 @@ fn send_complete_stream(mut sender: &TcpStream, reader: &TcpStream) -> Vec<u8> {
 }
 
 /// Like [`send_complete_stream`], but the end of the stream stays in the agent's userspace stack.
-fn send_stream_beyond_kernel_buffers(mut sender: &TcpStream, reader: &TcpStream) -> Vec<u8> {
+fn send_stream_beyond_kernel_buffers(sender: &TcpStream, reader: &TcpStream) -> Vec<u8> {
+    let bytes = fill_kernel_buffers(sender, reader);
+    sender.shutdown(Shutdown::Write).unwrap();
+    // No kernel socket shows when the FIN arrives.
+    std::thread::sleep(Duration::from_secs(2));
+    bytes
+}
+
+/// Writes to `sender` until the kernel takes no more from the agent of `reader`. Returns the bytes.
+fn fill_kernel_buffers(mut sender: &TcpStream, reader: &TcpStream) -> Vec<u8> {
     let agent_ends = [reader.peer_addr(), reader.local_addr()].map(Result::unwrap);
     let (mut bytes, mut queued_length) = (Vec::new(), None);
     let mut extend_stream = || {
@@ -491,9 +500,6 @@ fn send_stream_beyond_kernel_buffers(mut sender: &TcpStream, reader: &TcpStream)
             break;
         }
     }
-    sender.shutdown(Shutdown::Write).unwrap();
-    // No kernel socket shows when the FIN arrives.
-    std::thread::sleep(Duration::from_secs(2));
     bytes
 }
 
@@ -591,6 +597,45 @@ fn complete_stream_in_its_senders_agent_survives_a_reset_by_the_sender() {
     std::thread::sleep(READER_PAUSE);
     send_signal(mesh.server.get_pid(), Signal::CONT);
     uploads.iter().for_each(|(server, upload)| assert_complete_stream(server, upload));
+}
+
+/// Aborts `sender` after a complete stream whose end stays in its agent. Returns the stream.
+fn abort_after_stream_beyond_readers_buffers(mut sender: TcpStream, reader: &TcpStream) -> Vec<u8> {
+    const STACK_BUFFER_CAPACITY: usize = 1 << 20;
+    let chunks = [fill_kernel_buffers(&sender, reader), generate_bytes(STACK_BUFFER_CAPACITY)];
+    sender.write_all(&chunks[1]).unwrap();
+    sender.shutdown(Shutdown::Write).unwrap();
+    wait_until_acknowledged(&sender);
+    abort_stream(sender);
+    // No kernel socket shows when the agent sees the reset.
+    std::thread::sleep(Duration::from_secs(2));
+    chunks.concat()
+}
+
+#[test]
+fn complete_stream_in_its_failed_senders_agent_survives_a_reader_that_writes() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let (client, mut server) = mesh.connect_to_service();
+    let upload = abort_after_stream_beyond_readers_buffers(client, &server);
+    server.write_all(b"hello").unwrap();
+    std::thread::sleep(READER_PAUSE);
+    assert_complete_stream(&server, &upload);
+}
+
+#[test]
+#[should_panic(expected = "the reset truncated a complete stream")]
+fn complete_stream_in_its_failed_senders_agent_survives_a_reader_that_writes_and_shuts_down() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let (client, mut server) = mesh.connect_to_service();
+    let upload = abort_after_stream_beyond_readers_buffers(client, &server);
+    server.write_all(b"hello").unwrap();
+    server.shutdown(Shutdown::Write).unwrap();
+    std::thread::sleep(READER_PAUSE);
+    let mut received = Vec::new();
+    // The reset reports that the server's own bytes were discarded.
+    assert_eq!(server.read_to_end(&mut received).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    assert!(upload.starts_with(&received));
+    assert_eq!(received.len(), upload.len(), "the reset truncated a complete stream");
 }
 
 #[test]
