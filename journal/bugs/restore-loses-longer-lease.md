@@ -44,5 +44,6 @@ A model tester found these after that fix, which caused the first.
 |---|---|---|
 | `change show` gave an end time for the wait that has none | it says so. The API has a time in the year 9999, because 0.3.0 requires a number | `a_wait_for_a_node_that_has_not_resynced_has_no_end_time` |
 | An open removal listed no flow, and a rotation no old key, although both worked | an unconfirmed node counts as suspected, and as a peer that may accept any old key | `flows_and_old_keys_stay_listed_while_a_lease_of_the_lost_history_is_unknown` |
+| A rotation listed no old key that a node from after the backup accepted | `nodes~lost` is listed as its peer until it is confirmed down | `an_old_key_stays_listed_until_the_lost_nodes_are_confirmed_down` |
 
-Neither list can name a node that the source lacks, and the flows omit the peerings that it lacks.
+The flows omit the nodes and peerings that the source lacks. The change's hold stands for those.

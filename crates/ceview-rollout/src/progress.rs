@@ -104,6 +104,8 @@ impl OpenFlow {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OldKey {
     pub owner: NodeId,
-    /// A peer that may still accept the key, or `None` if the controllers do.
+    /// A peer that may still accept the key, or `None` if the controllers or a lost node may.
     pub peer: Option<NodeId>,
+    /// Only a node that a restore lost may accept the key.
+    pub has_lost_peer: bool,
 }

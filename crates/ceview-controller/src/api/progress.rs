@@ -25,8 +25,13 @@ pub fn describe_progress(
     let cut_off_nodes = || mesh.get_change(id).into_iter().flat_map(|it| &it.cut_off_nodes);
     let get_name = |node_id| get_known_node(mesh, node_id).get_unique_name();
     let old_keys = progress.old_keys.iter().take(limit);
-    let old_keys =
-        old_keys.map(|it| OldKey { node: get_name(it.owner), peer: it.peer.map(get_name) });
+    let old_keys = old_keys.map(|it| OldKey {
+        node: get_name(it.owner),
+        peer: it
+            .peer
+            .map(get_name)
+            .or_else(|| it.has_lost_peer.then(|| rollout::Node::LOST_NODES_NAME.into())),
+    });
     ChangeDetail {
         change,
         steps: steps.collect(),

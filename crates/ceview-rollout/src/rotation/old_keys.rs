@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{KeyPhase, Rotations};
 use crate::common::Common;
 use crate::node_map::iter_ids;
-use crate::{Gate, OldKey};
+use crate::{Gate, Hold, OldKey};
 
 /// Bounds the time of one sweep (R23).
 const SWEPT_NODE_COUNT: u32 = 8192;
@@ -56,11 +56,14 @@ impl Rotations {
         let find_old_key = |owner: NodeId| {
             common.members.get(owner).filter(|node| node.is_member())?;
             let is_missed = matches!(self.keys.get_phase(owner), KeyPhase::Missed(_));
-            let peer = match is_missed || unfinished.contains(owner.0) {
-                true => None,
-                false => Some(find_unaware_peer(owner, common)?),
-            };
-            Some(OldKey { owner, peer })
+            if is_missed || unfinished.contains(owner.0) {
+                return Some(OldKey { owner, peer: None, has_lost_peer: false });
+            }
+            let (peer, recovery) = (find_unaware_peer(owner, common), common.members.recovery());
+            let has_lost_peer = peer.is_none()
+                && common.members[owner].key_dropped_in >= recovery.first_generation()
+                && matches!(recovery.get_removal_hold(common.now()), Some(Hold::LostNodes { .. }));
+            (peer.is_some() || has_lost_peer).then_some(OldKey { owner, peer, has_lost_peer })
         };
         iter_ids(owners).filter_map(find_old_key).collect()
     }

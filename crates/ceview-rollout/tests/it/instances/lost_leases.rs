@@ -91,3 +91,17 @@ fn flows_and_old_keys_stay_listed_while_a_lease_of_the_lost_history_is_unknown()
     confirm_down(&mut fleet, "server");
     assert_eq!(fleet.mesh.get_progress(id).old_keys.len(), 0);
 }
+
+#[test]
+fn an_old_key_stays_listed_until_the_lost_nodes_are_confirmed_down() {
+    let mut fleet = build_site();
+    ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    ["scanner", "server"].iter().for_each(|name| fleet.load_snapshot(name));
+    let selection = NodeSelection::Node("scanner".into());
+    let id = fleet.submit(Action::RotateKeys { selection, deadline: None });
+    assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+    assert_eq!(fleet.mesh.get_progress(id).old_keys.len(), 1);
+    confirm_down(&mut fleet, "nodes~lost");
+    assert_eq!(fleet.mesh.get_progress(id).old_keys.len(), 0);
+}
