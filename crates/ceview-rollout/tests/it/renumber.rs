@@ -250,8 +250,17 @@ fn a_restore_dates_the_lost_reports_of_an_open_and_a_repeated_renumber() {
 
     fleet.submit(Action::Abort(id));
     fleet.run_for(2 * SETTLE);
-    let id = fleet.submit(Action::Renumber(request));
+    let id = fleet.submit(Action::Renumber(request.clone()));
     assert_eq!(list_times(&fleet, id), [Some(restored_at)]);
+
+    fleet.submit(Action::Abort(id));
+    fleet.run_for(2 * SETTLE);
+    while fleet.mesh.now() < restored_at + Duration::from_hours(24) {
+        fleet.now_ms += 1000;
+        fleet.apply(Command::Tick);
+    }
+    let id = fleet.submit(Action::Renumber(request));
+    assert_eq!(list_times(&fleet, id), []);
 }
 
 #[test]
