@@ -47,17 +47,18 @@ online peers followed whichever spoke last, until that rotation ended and an owe
 after a plain crash. It was undone.
 
 **Fix.** The node's own view names the oldest key that a peer may use, and the newest. The node also keeps each key that it generated between those,
-answers on it and falls back to it, so no format changes. If it keeps the key from before the rotation, it rotates again once its peers have the new one.
+answers on it and falls back to it, so no format changes. If it keeps the key from before the rotation, the rotation waits until its peers have the new one.
 The original can take the node back with the switched key, and not with the one from before the rotation.
 
 **Tests.** `copy_that_takes_over_during_a_rotation_gets_its_own_key` failed without the fix, and
 `takeovers_during_a_rotation_get_fresh_keys_and_keep_those_of_offline_peers` without the fallback.
 
-A model tester broke the first version in three ways:
+A model tester broke the first two versions in four ways:
 
 | how it showed | fix | test |
 |---|---|---|
 | the takeover completed the rotation, so its deadline cut off nobody | the node is queued in that rotation again | `takeover_keeps_the_deadline_of_a_rotation` |
+| that second round locked the original out, and an abort skipped the node | it only waits there, and gets no further keys | that test, and `original_can_take_back_a_node_that_was_taken_over_during_a_rotation` |
 | a restore erased the old key that an offline peer used, as in 0.3.0 after any resync | it stays unless the node's `Hello` lacks it | `restore_keeps_the_old_key_of_a_resynced_node_unless_the_node_has_erased_it` |
 | the copy of a cut-off node still shared the switched key | its readmission takes the offered key too | `copy_of_a_node_that_was_cut_off_during_a_rotation_gets_its_own_key` |
 

@@ -51,6 +51,9 @@ pub(crate) struct Rotation {
     /// satisfy this one too.
     #[serde(with = "ceview_model::encoding::added")]
     covered: RoaringBitmap,
+    /// Those of `queued` that have their new keys from a takeover, and only wait to drop the old one.
+    #[serde(with = "ceview_model::encoding::added")]
+    taken_over: RoaringBitmap,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -183,6 +186,7 @@ impl Rotations {
             queued: RoaringBitmap::new(),
             is_owed: false,
             covered: RoaringBitmap::new(),
+            taken_over: RoaringBitmap::new(),
         };
         self.open.insert(id, rotation);
         for &node_id in &node_ids {
@@ -219,11 +223,13 @@ impl Rotations {
                 .with_help(format!("`ceview change show {id}` says what it waits for")));
         }
         let skipped: Vec<_> = iter_ids(&self.open[&id].generating).collect();
-        if std::mem::take(&mut self.get_rotation_mut(id).queued).is_empty() && skipped.is_empty() {
+        let Rotation { queued, taken_over, .. } = self.get_rotation_mut(id);
+        if queued.is_subset(taken_over) && skipped.is_empty() {
             let message = format!("every node of change {id} already has its new keys");
             return Err(Refusal::conflict(message)
                 .with_help(format!("`ceview change show {id}` says what it waits for")));
         }
+        *queued &= &*taken_over;
         skipped.iter().for_each(|&node_id| self.set_phase(node_id, KeyPhase::Stable));
         let mut draft = Draft::default();
         draft.send_shared(skipped, Operation::SetKeyRequest(None));

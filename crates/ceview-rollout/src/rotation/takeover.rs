@@ -75,7 +75,10 @@ impl Rotations {
         self.set_keys(node_id, NodeKeys { phase, ..NodeKeys::new(offered, common.now()) });
         match rotation.map(|id| self.get_rotation_mut(id)) {
             // The rotation and its deadline go on waiting for the peers that use the old key.
-            Some(rotation) if keeps_old_key => _ = rotation.queued.insert(node_id.0),
+            Some(rotation) if keeps_old_key => {
+                rotation.queued.insert(node_id.0);
+                rotation.taken_over.insert(node_id.0);
+            }
             Some(rotation) => rotation.retired_count += 1,
             None => {}
         }

@@ -39,6 +39,11 @@ impl Rotations {
             .range(..id)
             .flat_map(|(_, earlier)| earlier.iter_sets())
             .for_each(|set| ready -= set);
+        let rotation = self.get_rotation_mut(id);
+        let finished = &ready & &rotation.taken_over;
+        rotation.retired_count += finished.len();
+        rotation.queued -= &finished;
+        ready -= finished;
         if ready.is_empty() {
             return None;
         }

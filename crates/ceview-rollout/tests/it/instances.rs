@@ -750,6 +750,10 @@ fn original_can_take_back_a_node_that_was_taken_over_during_a_rotation() {
     let mut fleet = build_site();
     // The keys that `Fleet` offers have equal bytes.
     let switched_key = IdentityKey(take_over_during_rotation(&mut fleet, 0).0);
+    let id = fleet.mesh.iter_changes().next_back().unwrap().id;
+    fleet.load_snapshot("server");
+    fleet.bring_online("scanner");
+    assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
     let admit = |key| AdmissionRequest::new(Hello::default(), key).admit(&fleet.mesh, REPLICA);
     assert!(matches!(admit(switched_key), Admission::Resync { .. }));
     assert!(matches!(admit(get_server_keys(0).identity), Admission::Reject(Rejection::UnknownKey)));
@@ -762,6 +766,7 @@ fn takeover_keeps_the_deadline_of_a_rotation() {
     fleet.load_snapshot("server");
     let id = fleet.mesh.iter_changes().next_back().unwrap().id;
     assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME));
+    assert!(fleet.operate(Action::Abort(id)).is_err(), "the server already has its new keys");
     fleet.submit(Action::SetDeadline { id, deadline: Duration::from_secs(1) });
     assert!(is_complete_after(&mut fleet, id, 2 * SETTLE_TIME));
     assert_eq!(fleet.get_node_state("scanner"), NodeState::CutOff(CutOffReason::Deadline(id)));
