@@ -248,4 +248,32 @@ mod tests {
             socket.tcp_keepalive_interval().unwrap() * socket.tcp_keepalive_retries().unwrap();
         assert_eq!(socket.tcp_keepalive_time().unwrap() + probing, Duration::from_secs(600));
     }
+
+    /// The kernel reports the same error for a reset in FIN-WAIT-1 and in CLOSING.
+    #[tokio::test]
+    async fn stream_with_an_unacknowledged_fin_ends_cleanly_only_if_a_fin_preceded_the_reset() {
+        for (is_complete, expected_end) in [(true, Ok(0)), (false, Err(ErrorKind::ConnectionReset))]
+        {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (local, mut peer) =
+                (LocalStream::new(stream).unwrap(), listener.accept().unwrap().0);
+            // Unread data keeps the FIN unacknowledged, like packet loss. `shut_down` would wait.
+            let socket = SockRef::from(&local.stream);
+            while socket.send(&vec![0; CHUNK_SIZE]).is_ok() {}
+            socket.shutdown(std::net::Shutdown::Write).unwrap();
+            local.has_sent_fin.store(true, Ordering::Relaxed);
+
+            io::Write::write_all(&mut peer, b"upload").unwrap();
+            if is_complete {
+                peer.shutdown(std::net::Shutdown::Write).unwrap();
+            }
+            reset_on_close(&peer);
+            drop(peer);
+            assert_eq!(local.wait_for_failure().await.kind(), ErrorKind::ConnectionReset);
+            assert_eq!(local.read_chunk().await.unwrap(), b"upload");
+            let end = local.read_chunk().await;
+            assert_eq!(end.map(|chunk| chunk.len()).map_err(|error| error.kind()), expected_end);
+        }
+    }
 }
