@@ -709,6 +709,34 @@ fn reader_whose_upload_was_unacknowledged_at_the_failure_gets_the_stream_and_the
     assert_complete_stream(&silent.0, &silent.2);
 }
 
+/// Known issue: the client's agent withholds its FIN only for an upload that was not acknowledged.
+#[test]
+#[should_panic(expected = "the client got a clean close after a lost upload")]
+fn upload_in_the_servers_agent_is_not_lost_with_a_clean_close() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (mut client, mut server) = mesh.connect_to_service();
+    send_complete_stream(&server, &client);
+    let upload = generate_bytes(600_000);
+    client.write_all(&upload).unwrap();
+    wait_for_queued_stream(&server, upload.len());
+    send_signal(mesh.server.get_pid(), Signal::TERM);
+    mesh.server.wait_for_exit();
+    // No kernel socket shows when the reset reaches the client's agent.
+    std::thread::sleep(Duration::from_secs(2));
+    let result = client.shutdown(Shutdown::Write).and_then(|()| {
+        wait_until_acknowledged(&client);
+        client.read_to_end(&mut Vec::new())
+    });
+    let mut received = Vec::new();
+    let server_result = server.read_to_end(&mut received);
+    assert!(
+        received == upload || result.is_err() || client.take_error().unwrap().is_some(),
+        "the client got a clean close after a lost upload: received {} of {} bytes: {server_result:?}",
+        received.len(),
+        upload.len()
+    );
+}
+
 #[test]
 fn writer_that_never_reads_a_complete_stream_is_reset() {
     let mesh = Mesh::start(&["tcp:80"]);
