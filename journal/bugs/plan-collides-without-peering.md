@@ -14,11 +14,12 @@
 
 **Second fix.** Another model tester got the same result from an enrollment after the renumber, and from a rule that was queued at its check. The
 check now includes the queued rules. An automatic address avoids the subnets, gateways and endpoints of `--tun` nodes, unless no other is
-unused: excluding them would let one node's report stop every enrollment. The tests are `a_collision_under_a_queued_rule_is_refused` and
+free: excluding them would let one node's report stop every enrollment. The tests are `a_collision_under_a_queued_rule_is_refused` and
 `a_new_node_gets_an_address_in_a_local_subnet_only_if_there_is_no_other`.
 
-The first version preferred a quarantined address, and a model tester got a removed node's at once:
-`an_unused_address_in_a_local_subnet_precedes_a_quarantined_one`.
+**Failed attempt.** That prefers a quarantined address, and a model tester got a removed node's at once. With the opposite order, the next
+tester got a `--tun` node's gateway address, and clear text to the router. That is worse, so it was undone, and
+`an_unused_address_in_a_local_subnet_precedes_a_quarantined_one` is expected to fail. Avoiding only the subnets of related nodes is untried.
 
 **Open.** A later rule, a retag, a range that is otherwise used up, or an explicitly imported address can still relate such a pair. `a_later_rule_relates_no_node_in_a_local_subnet`
 is expected to fail. The controllers could peer each such pair ahead of use. That has not been tried, for lack of time.

@@ -17,7 +17,7 @@ pub(crate) struct AddressAllocator {
     excluded: NetworkSet,
     /// The quarantined addresses, oldest last. `None` while the range may have an unused one.
     reusable: Option<Vec<Ipv4Addr>>,
-    /// Takes over once this one has no unused address left.
+    /// Takes over once this one has no address left.
     fallback: Option<Box<Self>>,
 }
 
@@ -26,7 +26,7 @@ impl AddressAllocator {
         Self { excluded, reusable: None, fallback: None }
     }
 
-    /// Like [`Self::new`], but returns an address in `avoided` only if no other is unused.
+    /// Like [`Self::new`], but returns an address in `avoided` only if there is no other.
     pub fn with_avoided(excluded: &[Ipv4Net], avoided: &[Ipv4Net]) -> Self {
         let fallback =
             (!avoided.is_empty()).then(|| Self::new(excluded.iter().copied().collect()).into());
@@ -45,11 +45,11 @@ impl AddressAllocator {
     ) -> Result<Ipv4Addr, Refusal> {
         let unused =
             self.reusable.is_none().then(|| self.iter_unused(pool, range).next()).flatten();
-        if let (None, Some(fallback)) = (unused, &mut self.fallback) {
-            self.reusable = Some(Vec::new());
+        let address = unused.or_else(|| self.find_reusable(pool, range));
+        if let (None, Some(fallback)) = (address, &mut self.fallback) {
             return fallback.find_free(pool, range);
         }
-        let address = unused.or_else(|| self.find_reusable(pool, range)).ok_or_else(|| {
+        let address = address.ok_or_else(|| {
             Refusal::conflict(format!("range {range} has no free address that no rule names"))
                 .with_help("reserve an address with `ceview inventory import`, remove nodes, or move to a larger range with `ceview renumber`")
         })?;
