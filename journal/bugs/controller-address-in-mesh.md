@@ -27,3 +27,7 @@ only IPv4 literals, and a model tester passed it with a host name. A cluster tha
 
 That tester also found that an offline node's report kept an import from using a removed controller's address. Reports now count only while a
 controller has a host name (`outdated_report_holds_no_address_of_a_removed_controller`). With one, the refusal lasts until that node reports again.
+
+**Also open,** from a model tester, with no attempt yet. `restore` has no such check (`a_restore_refuses_a_peer_address_in_the_range`). It needs the
+exception of `join`, or a cluster that works on a shared subnet could not be restored. And `init` takes its own lookup for that of the nodes, so it
+refuses a name that Debian maps to 127.0.1.1 (`init_accepts_a_host_name_that_resolves_to_loopback_locally`). Accepting it would admit the partition again.

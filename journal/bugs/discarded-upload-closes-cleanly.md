@@ -33,5 +33,8 @@ not suffice: the reader's agent would take the stream for incomplete, and reset 
 
 **Test.** `reader_whose_upload_was_unacknowledged_at_the_failure_gets_the_stream_and_then_a_reset`.
 
-**Cost.** The reader also gets that reset if only the acknowledgement was lost. As with plain TCP, a plain end does not show that the
-other application has read what its node acknowledged.
+**Cost.** The reader also gets that reset if only the acknowledgement was lost.
+
+**Open.** A model tester restarted the server's agent while it held an acknowledged upload that the server had not read. The client read a plain end.
+The guess that plain TCP does the same was wrong: a kernel resets that client, and so does release 0.3.0. No fix has been tried.
+`upload_in_the_servers_agent_is_not_lost_with_a_clean_close` is expected to fail.

@@ -44,6 +44,9 @@ cut off, although it had no fault but the lack of CPU time. Its peers then retir
   for `complete` by at most 2.3 s. It was waiting for a node when every controller was killed. The bound of 12 s from their restart likely
   leaves no room for an election, the 10 s after which that node is offline, and the 2 s in which others still arrive.
 
+**Late gateways with 10,000 nodes** had [a cause in the lab](partitioned-nodes-hold-handshake-slots.md). With its fix, `rotations-with-outages` passes
+at that size.
+
 **Wrong guesses.** `nice` seemed to give a run priority, but the kernel groups processes by session first. An idle share of 10-40% seemed to rule out a shortage of CPU time. That figure covers the whole machine, and was 27%
 while the run's own cores were saturated.
 

@@ -269,20 +269,55 @@ mod tests {
     use super::*;
     use crate::config::Listener;
 
+    fn build_config(node_address: Option<&str>, peer_address: Option<&str>) -> ControllerConfig {
+        let [node, peer, api] =
+            [(1, node_address), (2, peer_address), (3, None)].map(|(port, address)| Listener {
+                listen: ([127, 0, 0, 1], port).into(),
+                address: address.map(Into::into),
+            });
+        ControllerConfig::new(node, peer, api).unwrap()
+    }
+
+    fn initialize_cluster(config: ControllerConfig) -> Result<NewCluster> {
+        NewCluster::initialize(
+            config,
+            "10.10.0.0/16".parse().unwrap(),
+            CertificateAuthority::DEFAULT_LIFETIME,
+        )
+    }
+
+    fn create_backup() -> Vec<u8> {
+        let source = initialize_cluster(build_config(None, None)).unwrap();
+        encode_snapshot(&source.cluster, &source.state.read())
+    }
+
+    /// An open bug: `journal/bugs/controller-address-in-mesh.md`.
+    #[test]
+    #[should_panic(expected = "the peer address is accepted")]
+    fn a_restore_refuses_a_peer_address_in_the_range() {
+        let (config, saved) = (
+            build_config(None, Some("10.10.1.2:7101")),
+            SavedState::decode(&create_backup()).unwrap(),
+        );
+        assert!(
+            NewCluster::restore(config, saved, "ada", None).is_err(),
+            "the peer address is accepted"
+        );
+    }
+
+    /// A known issue. `localhost` stands for a name that only its own machine resolves to loopback.
+    #[test]
+    #[should_panic(expected = "no route to the peer address")]
+    fn init_accepts_a_host_name_that_resolves_to_loopback_locally() {
+        initialize_cluster(build_config(Some("localhost:7100"), Some("10.10.1.2:7101"))).unwrap();
+    }
+
     #[test]
     fn a_restore_skips_the_events_of_a_replaced_future_epoch() {
-        let build_config = || {
-            let [node, peer, api] = [1, 2, 3]
-                .map(|port| Listener { listen: ([127, 0, 0, 1], port).into(), address: None });
-            ControllerConfig::new(node, peer, api).unwrap()
-        };
-        let (range, lifetime) =
-            ("10.10.0.0/16".parse().unwrap(), CertificateAuthority::DEFAULT_LIFETIME);
-        let source = NewCluster::initialize(build_config(), range, lifetime).unwrap();
-        let backup = encode_snapshot(&source.cluster, &source.state.read());
+        let backup = create_backup();
         let restore_after = |epoch| {
             let saved = SavedState::decode(&backup).unwrap();
-            NewCluster::restore(build_config(), saved, "ada", Some(epoch)).unwrap()
+            NewCluster::restore(build_config(None, None), saved, "ada", Some(epoch)).unwrap()
         };
         let first = restore_after(to_unix_ms(SystemTime::now()) / 1000 + 86_400);
         for _ in 0..11_000 {
