@@ -33,6 +33,18 @@ complete a removal that its offline peer has not applied. A flag in `Hello` can 
 
 **Cost.** One commit for each revoked node that connects. An agent of 0.3.0 reads `cut_off` during it.
 
-**Still open.** A model tester restored a backup from between the revocations and the answers. A rejected agent does not dial again, so the pair holds the queue
-until both agents restart or one is confirmed down. `change show` names them. Prompting such nodes after a restore was not tried. The expected failure is
-`a_restore_keeps_the_stops_of_revoked_peers`.
+## A restore lost the answers
+
+**Found by** a model tester, who restored a backup from between the revocations and the answers. The pair held the queue again.
+
+**Cause.** A rejected agent dials again only at a prompt from a later epoch, and only members were prompted.
+
+**Fix.** A restored cluster also prompts each revoked or removed node whose answer it lacks.
+
+**Test.** `revoked_peers_confirm_their_stops_again_after_a_restore`, on real processes, which failed without the fix.
+
+**Cost.** Such a node dials once for each round of prompts that reaches it.
+
+**Still open.** A revoked agent has left the relays, so no prompt passes its NAT, and one of 0.3.0 does not dial again. The restored state cannot tell such a
+pair from an isolated one that still forwards. It holds the queue until both agents restart or one is confirmed down, and `change show` names them. The
+expected failure is `a_restore_keeps_the_stops_of_revoked_peers`.

@@ -14,3 +14,16 @@ and ended with that session.
 
 **Cost.** If that admission takes over 0.8 s and two round trips, the node pays for one more TLS handshake. That happens once for each stalled proxy,
 and a `Welcome` cancels the dial.
+
+## The proxy closed the session first
+
+**Found by** seed 12032103.
+
+**Cause.** The fix applied only while the proxy's connection was still open. A proxy that withheld the update, closed the session and delayed the next
+handshake held the node just as long.
+
+**Fix.** It applies to any direct connection that follows a proxied one, unless a direct dial has failed in between. The exception keeps the long timeout
+for a fleet that returns after an outage of the controllers. Remembering the prompt would not do, because a node whose session was closed can be offline,
+and then gets none.
+
+**Test.** `a_route_loss_just_after_a_closing_proxy_delays_a_rule_change_for_less_than_five_seconds`, which failed without the fix.

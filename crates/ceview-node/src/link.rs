@@ -91,6 +91,8 @@ pub(crate) struct ControlLink {
     proxy_deadline: Option<Instant>,
     /// The last connection went through a proxy, and no dial has followed it.
     has_left_proxy: bool,
+    /// The last connection went through a proxy, and no direct dial has failed since.
+    follows_proxy: bool,
     /// Set while flows are suspended: when the node leaves a proxy. It dials none meanwhile, unless
     /// a direct dial fails.
     suspension_deadline: Option<Instant>,
@@ -122,6 +124,7 @@ impl ControlLink {
             move_target: None,
             proxy_deadline: None,
             has_left_proxy: false,
+            follows_proxy: false,
             suspension_deadline: None,
             handshake_timeout: MIN_HANDSHAKE_TIMEOUT,
             stalled_at: None,
@@ -163,9 +166,12 @@ impl ControlLink {
 
     pub fn poll_timeout(&self, client: &ControlClient) -> Option<Instant> {
         let liveness = self.open.as_ref().map(|open| &open.liveness);
+        let is_moving_to_proxy =
+            matches!(self.dial, Some(Dial { proxy: Some(_), is_move: true, .. }));
         let times = [
             self.get_dial_time(client).filter(|_| client.get_tls_keys().is_some()),
             self.dial.as_ref().and_then(|dial| dial.deadline),
+            self.get_failover_time().filter(|_| is_moving_to_proxy),
             liveness.and_then(Liveness::get_heartbeat_time),
             liveness.map(Liveness::get_expiry),
         ];
@@ -210,8 +216,8 @@ impl ControlLink {
             let deadline =
                 dial.deadline.or(previous.and_then(|it| it.liveness.get_failover_time()));
             liveness.set_proxy_deadline(deadline.unwrap_or(now + PROXY_TIMEOUT));
-        } else if !dial.is_move && previous.is_some_and(|it| it.proxy.is_some()) {
-            // The prompts for a late acknowledgement have gone to the stalled proxy's session (R30).
+        } else if !dial.is_move && self.follows_proxy {
+            // The proxy may have held the node until after the prompts for a late acknowledgement (R30).
             liveness.record_prompt(PromptCause::Lateness, now);
         }
         let address = dial.targets.swap_remove(info.target_index).address;
@@ -251,7 +257,7 @@ impl ControlLink {
         }
         let address = &dial.targets[target_index].address;
         self.controllers.record_failure(address);
-        self.suspension_deadline = None;
+        (self.suspension_deadline, self.follows_proxy) = (None, false);
         if !(dial.is_move && self.open.is_some()) {
             // The delay counts from the start of the attempt, so none follows a timeout.
             self.record_failure(
@@ -408,7 +414,7 @@ impl ControlLink {
             });
         }
         self.controllers.prefer_controller(sender);
-        // Only members are prompted, so a restore has undone the revocation of a node that has stopped.
+        // A restore has lost the revocation of a node that has stopped, or the confirmation of that stop.
         let is_restored = prompt.time.0 > client.view().map_or(0, |view| view.head.epoch);
         self.dials_at = self.dials_at.map(|time| time.min(now)).or(is_restored.then_some(now));
     }
@@ -525,7 +531,7 @@ impl ControlLink {
     fn take_connection(&mut self, now: Instant) -> Option<OpenConnection> {
         let is_stalled = self.is_stalled(now);
         let open = self.open.take()?;
-        self.has_stalled = is_stalled;
+        (self.has_stalled, self.follows_proxy) = (is_stalled, open.proxy.is_some());
         if open.is_stable(now) {
             self.backoff.reset_delay();
             self.controllers.clear_failures();

@@ -163,7 +163,8 @@ impl Prompter {
             };
             let is_shared = cause != Some(PromptCause::Recovery);
             let skips_proxied = is_shared && index < FIRST_PROXIED_ROUND_INDEX;
-            let nodes = (mesh.iter_nodes().filter(|node| node.replica == target))
+            let nodes = (mesh.iter_nodes().chain(mesh.iter_removed_nodes()))
+                .filter(|node| node.replica == target)
                 .filter(|node| !skips_proxied || node.path.proxy_id.is_none())
                 .filter(|node| !is_shared || self.is_sender(node, index));
             prompts.extend(self.build_prompts(mesh, cause.unwrap_or(PromptCause::Recovery), nodes));
@@ -276,7 +277,9 @@ impl Prompter {
     ) -> Vec<AddressedPrompt> {
         let Some(sender_index) = find_index(mesh, self.replica) else { return Vec::new() };
         let prompt = Prompt { time: (mesh.head().epoch, mesh.now().0), sender_index, cause };
-        (nodes.filter(|node| node.is_member()))
+        // A revoked node no longer dials, and a restore may have lost the confirmation of its stop.
+        let is_restored = mesh.head().epoch > 0;
+        (nodes.filter(|it| it.is_member() || is_restored && mesh.awaits_stop_confirmation(it)))
             .filter_map(|node| {
                 Some(AddressedPrompt {
                     node_id: node.id(),

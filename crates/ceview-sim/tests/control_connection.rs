@@ -605,8 +605,19 @@ fn a_node_moves_to_no_proxy_while_its_acknowledgement_waits_for_the_disk() -> Re
 
 #[test]
 fn a_route_loss_just_after_a_slow_proxy_delays_a_rule_change_for_less_than_five_seconds() {
-    for phase in 0..8 {
+    block_route_after_proxy(hold_messages(HeldMessages::Updates));
+}
+
+#[test]
+fn a_route_loss_just_after_a_closing_proxy_delays_a_rule_change_for_less_than_five_seconds() {
+    for closes_after_ms in [900, 2300, 3200].map(Some) {
         let fault = hold_messages(HeldMessages::Updates);
+        block_route_after_proxy(ProxyFault { closes_after_ms, handshake_delay_ms: 2400, ..fault });
+    }
+}
+
+fn block_route_after_proxy(fault: ProxyFault) {
+    for phase in 0..8 {
         let mut simulation = start_hostile_proxies(Settings::default(), fault).unwrap();
         simulation.run_for(phase * SECOND / 4).unwrap();
         let change = RuleChange::from_grants([Grant::allow_all(1)]);
@@ -618,4 +629,26 @@ fn a_route_loss_just_after_a_slow_proxy_delays_a_rule_change_for_less_than_five_
         simulation.machines[1].replica_blocked_until_ms[index] = u64::MAX;
         simulation.run_for(5 * SECOND).unwrap();
     }
+}
+
+#[test]
+fn a_move_to_a_stalled_proxy_does_not_delay_the_failover_after_a_route_loss() -> Result<()> {
+    // The seeds vary the times of the move and of the heartbeats.
+    for seed in 0..32 {
+        let mut simulation = Simulation::new(seed, 2, &Settings::default())?;
+        simulation.converge(MINUTE)?;
+        simulation.run_for(10 * SECOND)?;
+        let fault = ProxyFault { until_ms: u64::MAX, is_stalled: true, ..ProxyFault::default() };
+        simulation.set_proxy_fault(1, fault);
+        let dial_count = simulation.machines[0].dial_count;
+        let settings = Settings { proxy_tags: ["tag:t1".into()].into(), ..Settings::default() };
+        simulation.operate(Operation::Other(Action::SetSettings(settings)), None)?;
+        simulation.run_until(MINUTE, |it| it.machines[0].dial_count > dial_count)?;
+        // That dial times out after 4.5 s, and the node avoids the proxy for 10 s more.
+        simulation.run_for(27 * SECOND / 2)?;
+        let index = simulation.machines[0].get_replica_index().unwrap();
+        simulation.machines[0].replica_blocked_until_ms[index] = u64::MAX;
+        enforce_rule_change(&mut simulation, 5 * SECOND).with_context(|| format!("seed={seed}"))?;
+    }
+    Ok(())
 }

@@ -95,8 +95,13 @@ impl AdmissionRequest {
         let has_all_keys =
             keys.iter_identity_keys(node_id).all(|key| self.proven_keys.contains(&key))
                 && !mesh.rotations.has_lost_old_key(node_id, &self.proven_keys);
+        // The node keeps its lease from the lost history, so the state has to name its instance
+        // before the snapshot. Otherwise two copies could both take a lease into this epoch (R28).
+        let has_unrecorded_lease =
+            self.hello.head.is_some() && head.is_none() && node.instances.current() != instance;
         if node.is_active()
             && is_current
+            && !has_unrecorded_lease
             && has_all_keys
             && let replay = replay_from.and_then(build_replay)
             && (replay.is_some() || awaits_snapshot)
@@ -162,9 +167,7 @@ impl AdmissionRequest {
     fn admit_revoked(&self, mesh: &Mesh, node: &Node) -> Admission {
         let Hello { instance, lock_id, .. } = self.hello;
         let is_capable = self.hello.release.capabilities.contains(Capability::StopConfirmations);
-        if mesh.common.version.precedes_version_5()
-            || !mesh.common.members.may_hold_lease(node, mesh.now())
-            || node.instances.has_stopped()
+        if !mesh.awaits_stop_confirmation(node)
             || !node.instances.accepts(instance)
             // An earlier release answers before it has erased a stored lease.
             || !is_capable && node.instances.may_start_offline(mesh.now())

@@ -95,6 +95,18 @@ impl Mesh {
         members.iter_removed().find(is_named).or(awaited).map(Node::id)
     }
 
+    pub fn iter_removed_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.common.members.iter_removed()
+    }
+
+    /// Returns whether `node` is revoked, may hold a lease, and has not confirmed its stop (R8).
+    pub fn awaits_stop_confirmation(&self, node: &Node) -> bool {
+        !node.is_member()
+            && !self.common.version.precedes_version_5()
+            && self.common.members.may_hold_lease(node, self.now())
+            && !node.instances.has_stopped()
+    }
+
     pub(super) fn advance_revocations(&mut self) {
         self.revocations.forget_stopped_peers(&self.common);
         for id in self.revocations.iter_ids().collect::<Vec<_>>() {

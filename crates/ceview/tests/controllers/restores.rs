@@ -2,6 +2,7 @@
 
 use std::process::{Command, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::administration::{Agent, wait_for_agent};
@@ -113,6 +114,45 @@ fn a_node_that_the_lost_history_revoked_returns_without_a_restart() {
         it["stop_reason"].is_null() && !it["relay"].is_null()
     });
     wait_for_agent(&cluster);
+}
+
+#[test]
+fn revoked_peers_confirm_their_stops_again_after_a_restore() {
+    let mut cluster = Cluster::start(1);
+    let allow_all = r#"{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["*"]}]}"#;
+    std::fs::write(cluster.get_path("all.hujson"), allow_all).unwrap();
+    std::fs::write(cluster.get_path("empty.hujson"), "{}").unwrap();
+    let option = format!("--token {}", cluster.run("token create --reusable --tag gateway"));
+    let names = ["scanner", "server"];
+    let agents = names.map(|name| spawn_agent(&cluster, name, &option));
+    wait_for_json(&cluster, "node list --state live", |nodes| nodes[1].is_object());
+    cluster.run("policy apply all.hujson --force --wait complete");
+    wait_until("the nodes peer", || {
+        let output = cluster.build_command("ping --data-dir scanner --count 1 server").output();
+        output.unwrap().status.success().then_some(())
+    });
+    for name in names {
+        wait_for_json(&cluster, &format!("node show {name}"), |node| {
+            node["endpoints"][0].is_string() && node["peer_count"] == 1
+        });
+    }
+    let signal_agents =
+        |signal| agents.iter().for_each(|it| kill_process(Pid::from_child(&it.0), signal).unwrap());
+    signal_agents(Signal::STOP);
+    cluster.run("node revoke scanner server --wait saved");
+    cluster.run("controller backup backup");
+    signal_agents(Signal::CONT);
+    cluster.run("policy apply empty.hujson --force --wait complete --wait-timeout 60s");
+    // Both agents have received the rejection, after which they do not dial.
+    for name in names {
+        wait_for_json(&cluster, &format!("status --data-dir {name}"), |status| {
+            status["error"].to_string().contains("revoked")
+        });
+    }
+    restore_backup(&mut cluster);
+    for file in ["empty.hujson", "all.hujson"] {
+        cluster.run(&format!("policy apply {file} --force --wait enforced --wait-timeout 30s"));
+    }
 }
 
 /// A known issue: a revoked agent does not dial, and prompts go to the endpoints in the backup.

@@ -346,6 +346,27 @@ fn restore_keeps_the_old_key_of_a_resynced_node_unless_the_node_has_erased_it() 
     }
 }
 
+#[test]
+fn an_unknown_instance_with_a_lost_history_is_committed_before_its_snapshot() {
+    let mut fleet = build_site();
+    let head = Some(fleet.get_view("scanner").head);
+    ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    let key = fleet.mesh.iter_identity_keys(fleet.get_id("scanner")).next().unwrap();
+    let mut requests =
+        [1, 2].map(|it| AdmissionRequest::new(Hello { head, ..build_hello(it, it) }, key));
+    let reports = requests.each_mut().map(|request| match request.admit(&fleet.mesh, REPLICA) {
+        Admission::Resync { resync, .. } => request.handle_resync(resync, None),
+        _ => panic!("an instance that the state lacks keeps its lease in the new epoch"),
+    });
+    reports.into_iter().for_each(|report| fleet.report("scanner", report));
+    let [first, second] = requests.map(|request| request.admit(&fleet.mesh, REPLICA));
+    assert!(matches!(first, Admission::Accept(..)), "{first:?}");
+    let Admission::Resync { message, .. } = second else { panic!("{second:?}") };
+    let ControllerMessage::ResyncRequired { reason, .. } = message else { panic!() };
+    assert_eq!(reason, ResyncReason::NewInstance);
+}
+
 /// A known issue: see `journal/bugs/revoked-pair-completes-removal.md`.
 #[test]
 #[should_panic(expected = "two stopped peers hold the queue")]
