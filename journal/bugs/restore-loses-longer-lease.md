@@ -34,7 +34,7 @@ source's age bound them, but a raise from one day to seven would then take six d
 lease. They now require the hold at that time, and `complete` after the confirmation.
 
 **Cost.** Every restore needs `confirm-down nodes~lost`, and a confirmation of each dead node. Changes are `enforced` meanwhile, and stay open.
-A restore by 0.3.0 keeps the timeout, or the upgrade would hold the removals of every mesh that was ever restored.
+The upgrade [does the same for a restore by 0.3.0](upgrade-keeps-restore-timeout.md).
 
 ## Reports that still used the source's lease
 

@@ -9,12 +9,12 @@
 | An abort widened a rule for a /24 to the /16 | 0.3.0 had rewritten it to the whole new range, which version 5 refuses | the abort of such a renumber refuses to rewrite the whole range to a larger one | also refused if the rule did name the whole range: edit the policy first |
 | Addresses were retired before a `drain` that 0.3.0 had raised | the upgrade kept the drain's end | the upgrade restarts the drain | up to one `drain` |
 
-**Tests.** `upgrade_suspects_the_lost_nodes_of_a_restore_until_their_leases_have_ended`,
+**Tests.** `upgrade_suspects_the_lost_nodes_of_a_restore_until_they_are_confirmed_down`,
 `upgrade_suspects_the_stored_lease_of_a_node_that_was_confirmed_down`,
 `an_abort_widens_no_rule_that_may_have_named_a_subnet_before_the_upgrade` and `a_drain_follows_a_setting_from_before_the_upgrade`.
 
-**Limits and rejected ideas.** The age of the restore comes from two wall clocks, because version 4 has no other record. Ignoring it
-would hold the removals of every mesh that was ever restored. A listener hold that 0.3.0 has dropped, and an address that it gave to
+**Limits and rejected ideas.** The age of the restore comes from two wall clocks, because version 4 has no other record. A
+[later fix](upgrade-keeps-restore-timeout.md) ignores it, and holds the removals of every mesh that was ever restored. A listener hold that 0.3.0 has dropped, and an address that it gave to
 a node that enrolled during a renumber, leave nothing to repair from. The changelog says to finish renumbers first.
 
 ## Four more bugs by the same method

@@ -34,3 +34,5 @@ which was in `offline_start_tags` within twice the longest lease.
 A model tester found that the upgrade skipped removed nodes, which the fix above includes, and knew only the last restore. It now
 suspects the lost nodes of every restore in the audit log. The tests are `upgrade_suspects_the_stored_lease_of_a_removed_node` and
 `upgrade_suspects_the_lost_nodes_of_an_earlier_restore`.
+
+A [later fix](upgrade-keeps-restore-timeout.md) replaced the timeout for lost nodes by the operator's confirmation.

@@ -28,16 +28,11 @@ impl Mesh {
         for node_id in self.list_offline_start_nodes() {
             self.common.members.suspect_unrecorded_stored_lease(node_id, now);
         }
-        // Version 4 suspected no node after a restore, whose time only the epoch records.
-        for epoch in self.list_epochs() {
-            let age =
-                Duration::from_secs((self.common.clock.unix_ms() / 1000).saturating_sub(epoch));
-            let offline_deadline = self.find_max_lease_duration(epoch);
-            let settings = Settings { offline_deadline, ..Settings::clone(&self.common.settings) };
-            self.common.members.suspect_lost_nodes(now - age, &settings);
-            self.common.members.record_recovery_start(now - age);
-        }
         if self.head().epoch > 0 {
+            // Version 4 suspected no node after a restore, whose time only the epoch records.
+            let age = (self.common.clock.unix_ms() / 1000).saturating_sub(self.head().epoch);
+            self.common.members.record_recovery_start(now - Duration::from_secs(age));
+            self.common.members.suspect_unrecorded_lost_settings();
             // Its restore skipped no event numbers, so a reader can still be ahead of the log.
             self.events.skip_to_epoch(self.head().epoch);
         }
@@ -58,14 +53,6 @@ impl Mesh {
             observer.notify(node_id, Notice::StateUpgraded);
         }
         true
-    }
-
-    /// Lists the epoch of each restore in the audit log, and the current one.
-    fn list_epochs(&self) -> BTreeSet<u64> {
-        let epochs = self.iter_audit().filter_map(|event| {
-            event.message.strip_prefix("start recovery epoch ")?.split(' ').next()?.parse().ok()
-        });
-        epochs.chain([self.head().epoch]).filter(|&epoch| epoch > 0).collect()
     }
 
     /// Lists the nodes that may have stored a lease which is still valid: those that have or had a

@@ -123,6 +123,13 @@ fn confirm_down_after_hold(fleet: &mut Fleet, expected_hold: Hold, names: &[&str
     names.iter().for_each(|name| confirm_down(fleet, name));
 }
 
+/// Asserts that change `id` stays open for a further lease, and until `nodes~lost` is confirmed down.
+fn assert_only_lost_nodes_hold(fleet: &mut Fleet, id: ChangeId) {
+    fleet.run_for(LEASE);
+    confirm_down_after_hold(fleet, Hold::LostNodes { lease_end: None }, &["nodes~lost"]);
+    assert!(is_complete_after(fleet, id, SETTLE_TIME));
+}
+
 #[test]
 fn second_connected_instance_is_refused_with_one_event() {
     let mut fleet = build_site();
@@ -438,8 +445,8 @@ fn upgrade_suspects_the_stored_lease_of_a_node_that_was_confirmed_down() {
 }
 
 #[test]
-fn upgrade_suspects_the_lost_nodes_of_a_restore_until_their_leases_have_ended() {
-    for (age, expected) in [(LEASE / 3, false), (2 * LEASE, true)] {
+fn upgrade_suspects_the_lost_nodes_of_a_restore_until_they_are_confirmed_down() {
+    for age in [LEASE / 3, 2 * LEASE] {
         let mut fleet = build_site();
         fleet.run_for(SETTLE_TIME);
         fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
@@ -449,8 +456,8 @@ fn upgrade_suspects_the_lost_nodes_of_a_restore_until_their_leases_have_ended() 
         fleet.run_for(age);
         fleet.operate(Action::UpgradeToVersion5).unwrap();
         let id = fleet.apply_grants(&KEEP_HTTPS);
-        assert_eq!(is_complete_after(&mut fleet, id, SETTLE_TIME), expected, "age={age:?}");
-        assert!(is_complete_after(&mut fleet, id, LEASE * 3 / 4));
+        assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME), "age={age:?}");
+        assert_only_lost_nodes_hold(&mut fleet, id);
     }
 }
 
@@ -607,7 +614,7 @@ fn upgrade_suspects_lost_nodes_for_the_lease_that_was_in_force_at_the_restore() 
         fleet.operate(Action::UpgradeToVersion5).unwrap();
         let id = fleet.apply_grants(&KEEP_HTTPS);
         assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME), "is_set_by_tag={is_set_by_tag}");
-        assert!(is_complete_after(&mut fleet, id, LEASE));
+        assert_only_lost_nodes_hold(&mut fleet, id);
     }
 }
 
@@ -680,7 +687,7 @@ fn upgrade_suspects_the_lost_nodes_of_an_earlier_restore() {
     fleet.operate(Action::UpgradeToVersion5).unwrap();
     let id = fleet.apply_grants(&KEEP_HTTPS);
     assert!(!is_complete_after(&mut fleet, id, LEASE));
-    assert!(is_complete_after(&mut fleet, id, LEASE));
+    assert_only_lost_nodes_hold(&mut fleet, id);
 }
 
 /// Resyncs a copy of the server while its rotation waits for the offline scanner. Returns the key
