@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use ceview_api::controllers::ControllerAddresses;
 use ceview_proto::CertificateAuthority;
 use ceview_rollout::{
     Action, Command, Entry, Mesh, Refusal, Reply, Request, Stamp, Token, TokenHash, TokenScope,
@@ -94,13 +95,7 @@ impl NewCluster {
         range: Ipv4Net,
         authority_lifetime: Duration,
     ) -> Result<Self> {
-        let addresses = config.get_addresses();
-        if get_host(&addresses.peer_address) != get_host(&addresses.node_address) {
-            let [peer, node] = [addresses.peer_address, addresses.node_address].map(|it| {
-                Vec::from_iter(it.to_socket_addrs().into_iter().flatten().filter_map(to_ipv4))
-            });
-            check_peer_outside_ranges(&peer, &node, &[range])?;
-        }
+        resolve_and_check_peer(&config.get_addresses(), &[range])?;
         let authority = CertificateAuthority::generate(SystemTime::now(), authority_lifetime)?;
         let new_cluster = Self::new(config, ControllerId(1), authority, Mesh::default())?;
         new_cluster.apply(Action::SetCluster(describe_cluster(&new_cluster.cluster)))?;
@@ -116,6 +111,14 @@ impl NewCluster {
         actor: &str,
         replaced_epoch: Option<u64>,
     ) -> Result<Self> {
+        // A cluster that had such a member works with it, as on one subnet.
+        let ranges = saved.mesh.list_ranges();
+        if let Err(refusal) = resolve_and_check_peer(&config.get_addresses(), &ranges)
+            && (saved.cluster.membership.nodes())
+                .all(|(_, member)| resolve_and_check_peer(&member.addresses, &ranges).is_ok())
+        {
+            return Err(refusal.into());
+        }
         let ((term, index), generation) = (saved.get_log_position(), saved.mesh.head().generation);
         let message =
             format!("restore generation {generation} from log term {term}, index {index}");
@@ -201,6 +204,31 @@ impl NewCluster {
             _ => Ok(()),
         }
     }
+}
+
+/// [`check_peer_outside_ranges`] with this machine's lookups, which block.
+fn resolve_and_check_peer(
+    addresses: &ControllerAddresses,
+    ranges: &[Ipv4Net],
+) -> Result<(), Refusal> {
+    let ControllerAddresses { peer_address, node_address, .. } = addresses;
+    let node_host = get_host(node_address);
+    if get_host(peer_address) == node_host {
+        return Ok(());
+    }
+    let [peer, node] = [peer_address, node_address]
+        .map(|it| Vec::from_iter(it.to_socket_addrs().into_iter().flatten().filter_map(to_ipv4)));
+    check_peer_outside_ranges(&peer, &node, ranges).map_err(|refusal| {
+        if node_address.parse::<SocketAddr>().is_ok() {
+            return refusal;
+        }
+        let resolved = Vec::from_iter(node.iter().map(SocketAddrV4::ip));
+        Refusal::conflict(format!(
+            "{}, because {node_host} resolves to {resolved:?} here; if it resolves to the peer \
+             address on other machines, use that name in --peer-address too",
+            refusal.message
+        ))
+    })
 }
 
 /// Refuses a controller with a `peer` address in `ranges`. `--tun` agents exempt only its `node` addresses (R27).
@@ -291,9 +319,25 @@ mod tests {
         encode_snapshot(&source.cluster, &source.state.read())
     }
 
-    /// An open bug: `journal/bugs/controller-address-in-mesh.md`.
     #[test]
-    #[should_panic(expected = "the peer address is accepted")]
+    fn a_restore_accepts_a_peer_address_in_the_range_if_its_source_has_one() {
+        let config = || build_config(None, Some("10.10.1.2:7101"));
+        let SavedState { cluster, mesh } = SavedState::decode(&create_backup()).unwrap();
+        let source = NewCluster::new(config(), ControllerId(1), cluster.authority, mesh.clone());
+        let saved = SavedState { cluster: source.unwrap().cluster, mesh };
+        NewCluster::restore(config(), saved, "ada", None).unwrap();
+    }
+
+    #[test]
+    fn init_names_the_lookup_behind_its_refusal_and_accepts_the_name_for_both_addresses() {
+        let initialize =
+            |peer| initialize_cluster(build_config(Some("localhost:7100"), Some(peer)));
+        let error = initialize("10.10.1.2:7101").err().unwrap().to_string();
+        assert!(error.contains("localhost resolves to [127.0.0.1"), "error={error}");
+        initialize("localhost:7101").unwrap();
+    }
+
+    #[test]
     fn a_restore_refuses_a_peer_address_in_the_range() {
         let (config, saved) = (
             build_config(None, Some("10.10.1.2:7101")),

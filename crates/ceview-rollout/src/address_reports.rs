@@ -3,9 +3,12 @@
 mod collisions;
 mod held_addresses;
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use ceview_model::{AddressReport, Generation, InterfaceReport, Listener, NodeId};
+use ceview_model::{
+    AddressReport, Dependency, DependencyKind, Generation, InterfaceReport, Listener, NodeId,
+};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +59,21 @@ impl AddressReports {
     pub fn remove(&mut self, node_id: NodeId) {
         self.reports.remove(&node_id);
         self.unconfirmed.remove(node_id.0);
+    }
+
+    /// Removes the controller with `address` from the dependencies of every report.
+    pub fn remove_controller(&mut self, address: Ipv4Addr) {
+        let removed = Dependency { kind: DependencyKind::Controller, network: address.into() };
+        for (&node_id, (report, time)) in &self.reports.clone() {
+            if report.interface.iter().any(|it| it.dependencies.contains(&removed)) {
+                let mut report = AddressReport::clone(report);
+                report
+                    .interface
+                    .iter_mut()
+                    .for_each(|it| it.dependencies.retain(|&it| it != removed));
+                self.reports.insert(node_id, (report.into(), *time));
+            }
+        }
     }
 
     pub fn record_connection(&mut self, node_id: NodeId) {

@@ -298,6 +298,8 @@ pub enum Action {
     UpgradeToVersion5,
     /// `ConfirmDown` for each name, or for none if one is refused.
     ConfirmAllDown(Vec<SmolStr>),
+    /// Replaces the leader's lookups of the controllers' hosts. It writes no audit entry.
+    SetControllerHosts(crate::HostAddresses),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

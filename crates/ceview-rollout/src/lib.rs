@@ -47,7 +47,7 @@ pub use gates::Gate;
 pub use invariant::InvariantError;
 pub use membership::{CutOffReason, Lease, Node, NodeState};
 pub use mesh::{
-    Admission, AdmissionRequest, DecodeError, FormatVersion, Mesh, PolicySnapshot,
+    Admission, AdmissionRequest, DecodeError, FormatVersion, HostAddresses, Mesh, PolicySnapshot,
     validate_tag_count,
 };
 pub use observer::{Notice, Observer};

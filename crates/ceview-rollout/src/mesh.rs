@@ -8,6 +8,7 @@ mod address_reports;
 mod admission;
 mod changes;
 mod cleanup;
+mod controller_hosts;
 mod cut_off;
 mod deadlines;
 mod enrollment;
@@ -29,6 +30,7 @@ mod revocations;
 mod rotations;
 mod rule_changes;
 mod sessions;
+mod subnet_peerings;
 mod sweep;
 mod tokens;
 mod version_2;
@@ -41,6 +43,8 @@ use ceview_model::{Head, NodeId, NodeView};
 use serde::{Deserialize, Serialize};
 
 pub use self::admission::{Admission, AdmissionRequest};
+use self::controller_hosts::ControllerHosts;
+pub use self::controller_hosts::HostAddresses;
 pub use self::enrollment::validate_tag_count;
 pub use self::format::{DecodeError, FormatVersion};
 pub use self::policy_history::PolicySnapshot;
@@ -96,6 +100,11 @@ pub struct Mesh {
     /// The ranges that the operator has released although the restored state lacks them.
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) released_ranges: Arc<[ipnet::Ipv4Net]>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) controller_hosts: ControllerHosts,
+    /// The current entry has changed an input of `add_subnet_peerings`. False between entries.
+    #[serde(skip)]
+    pub(crate) is_subnet_check_due: bool,
 }
 
 impl Mesh {
@@ -130,6 +139,7 @@ impl Mesh {
         self.advance_renumber(observer);
         self.advance_rotations(observer);
         self.advance_revocations();
+        self.add_subnet_peerings(observer);
         reply
     }
 

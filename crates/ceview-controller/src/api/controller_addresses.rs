@@ -15,7 +15,7 @@ use crate::provision::{check_peer_outside_ranges, get_host, to_ipv4};
 use crate::raft::ControllerId;
 
 /// Allows for one silent nameserver, for which the resolver waits 5 s.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
+pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
 
 #[derive(Default)]
 pub struct ControllerAddresses {
@@ -112,7 +112,7 @@ pub async fn check_new_peer_address(
     if results.iter().any(Result::is_err) { Ok(()) } else { Err(refusal) }
 }
 
-async fn resolve_endpoint(endpoint: String) -> Vec<SocketAddrV4> {
+pub async fn resolve_endpoint(endpoint: String) -> Vec<SocketAddrV4> {
     let addresses = ControllerAddresses::resolve_names(&[endpoint]).await;
     [addresses.literal, addresses.resolved].concat()
 }

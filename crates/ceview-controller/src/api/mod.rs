@@ -9,6 +9,7 @@ mod changes;
 mod connections;
 mod context;
 mod controller_addresses;
+mod controller_hosts;
 mod controllers;
 mod convert;
 mod error;
@@ -50,6 +51,7 @@ use axum::http::{Method, Uri};
 use axum::{Router, middleware};
 use ceview_api::ProblemCode;
 use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::context::{Api, Routes};
 use self::error::ApiError;
@@ -64,7 +66,10 @@ pub async fn serve(
     state: Arc<SharedState>,
     replica: Replica,
 ) {
-    listener::accept_connections(listener, tls, build_router(Api::new(state, replica))).await
+    let api = Api::new(state, replica);
+    let _hosts_task =
+        AbortOnDropHandle::new(tokio::spawn(controller_hosts::track_hosts(api.clone())));
+    listener::accept_connections(listener, tls, build_router(api)).await
 }
 
 fn build_router(api: Api) -> Router {

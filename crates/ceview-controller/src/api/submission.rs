@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::auth::Caller;
 use super::bodies::RequestBody;
 use super::context::{Api, JsonResult};
+use super::controller_hosts::wait_for_hosts;
 use super::convert::to_change;
 use super::error::ApiError;
 use super::extract::Query;
@@ -379,6 +380,10 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
     ) -> Result<Result<Option<ChangeId>, Refusal>, ApiError> {
         if !self.api.state.get_format_version().precedes_version_5() {
             request.token_hash = Some(self.caller.token_hash);
+        }
+        // One of these precedes the first address that a new cluster assigns.
+        if matches!(request.action, Action::ImportInventory(_) | Action::CreateToken { .. }) {
+            wait_for_hosts(&self.api).await;
         }
         match self.api.replica.propose(Command::Operate(Box::new(request))).await? {
             Reply::Operated(outcome) => {

@@ -270,7 +270,10 @@ fn is_client_request(command: &Command) -> bool {
         // `actor` does not identify an internal request, because an operator can have any name.
         Command::Operate(request) => !matches!(
             request.action,
-            Action::SetCluster(_) | Action::UpgradeToVersion4 | Action::UpgradeToVersion5
+            Action::SetCluster(_)
+                | Action::SetControllerHosts(_)
+                | Action::UpgradeToVersion4
+                | Action::UpgradeToVersion5
         ),
         Command::Enroll(_) => true,
         Command::Tick | Command::Reports { .. } => false,

@@ -92,6 +92,10 @@ impl Mesh {
                 }
                 (None, message)
             }
+            Action::SetControllerHosts(addresses) => {
+                self.set_controller_hosts(addresses);
+                return Ok(None);
+            }
             Action::StartRecoveryEpoch => {
                 self.start_recovery_epoch(observer);
                 self.mark_former_peerings_incomplete();
@@ -116,6 +120,7 @@ impl Mesh {
                     return Ok(None);
                 }
                 self.mark_former_peerings_incomplete();
+                self.controller_hosts.is_pending = true;
                 (None, "upgrade the mesh state to version 5".into())
             }
             Action::Refuse(refusal) => return Err(refusal.clone()),

@@ -54,8 +54,8 @@ impl Mesh {
         local.map(|it| it.network).filter(is_part).collect()
     }
 
-    /// Lists the addresses that `--tun` nodes route to a controller: the literal ones, and those that
-    /// they have resolved (R27). Earlier state versions ignore them.
+    /// Lists the controllers' addresses: the literal ones, and those that the leader or a `--tun` node
+    /// has resolved (R27). Earlier state versions ignore them.
     fn list_controller_addresses(&self) -> BTreeSet<Ipv4Addr> {
         if self.common.version.precedes_version_5() {
             return BTreeSet::new();
@@ -66,6 +66,7 @@ impl Mesh {
             reports.flat_map(|(_, it)| &it.interface).flat_map(|it| &it.dependencies);
         let resolved = dependencies.filter(|it| it.kind == DependencyKind::Controller);
         let mut addresses = BTreeSet::from_iter(literal.map(|it| *it.ip()));
+        addresses.extend(self.controller_hosts.iter_addresses());
         // An offline node's report can be outdated, so reports count only where they are needed.
         if self.cluster.controllers.iter().any(|it| it.parse::<SocketAddr>().is_err()) {
             addresses.extend(resolved.map(|it| it.network.addr()));

@@ -224,6 +224,7 @@ impl Mesh {
         self.mark_started(queued.id, generation);
         if affects_peerings {
             self.prepeering.invalidate(self.now());
+            self.is_subnet_check_due = true;
         }
     }
 }

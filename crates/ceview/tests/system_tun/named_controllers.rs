@@ -103,13 +103,23 @@ fn a_controller_does_not_join_with_the_address_of_a_node() {
     cluster.run_ok(&["controller", "join", &data_option, "--host=10.10.0.1", "--non-voting"]);
 }
 
-/// A known issue: the state machine knows neither peer addresses nor unreported host names.
+#[test]
+#[ignore = "needs root"]
+fn an_automatic_address_skips_an_unannounced_controller() {
+    for option in ["--node-address=one.example.com:7100", "--peer-address=one.example.com:7101"] {
+        let (cluster, _controller) = start_controller("10.10.0.1", option);
+        let node = cluster.get_node("dock").to_string();
+        assert!(!node.contains("\"10.10.0.1\""), "dock has the controller's address");
+    }
+}
+
+/// A known issue: the leader's lookup gives loopback, and that of other machines would give 10.10.0.1.
 #[test]
 #[ignore = "needs root"]
 #[should_panic(expected = "dock has the controller's address")]
-fn an_automatic_address_skips_an_unannounced_controller() {
+fn an_automatic_address_skips_a_controller_that_only_nodes_resolve() {
     let (cluster, _controller) =
-        start_controller("10.10.0.1", "--node-address=one.example.com:7100");
+        start_controller("127.0.1.1", "--node-address=one.example.com:7100");
     let node = cluster.get_node("dock").to_string();
     assert!(!node.contains("\"10.10.0.1\""), "dock has the controller's address");
 }

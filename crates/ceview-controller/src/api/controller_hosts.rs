@@ -1,0 +1,78 @@
+//! Commits the leader's lookups of the controllers' hosts, whose addresses no new node gets (R27).
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ceview_rollout::{Action, Command, HostAddresses, Request};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::context::Api;
+use super::controller_addresses::{LOOKUP_TIMEOUT, resolve_endpoint};
+use crate::provision::get_host;
+use crate::raft::ControllerId;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Maps each host to one node or peer address that has it. Omits the literals that no node can get.
+fn list_endpoints(api: &Api) -> BTreeMap<String, String> {
+    let members = api.replica.list_member_addresses().into_values();
+    let endpoints = members.flat_map(|it| [it.node_address, it.peer_address]);
+    let is_unassignable = |it: SocketAddr| it.is_ipv6() || it.ip().is_loopback();
+    let endpoints = endpoints.filter(|it| !it.parse().is_ok_and(is_unassignable));
+    endpoints.map(|it| (get_host(&it).into(), it)).collect()
+}
+
+/// Returns whether the mesh state lists other hosts than the membership, and can be updated.
+fn are_hosts_outdated(api: &Api) -> bool {
+    let (endpoints, mesh) = (list_endpoints(api), api.read_state());
+    !mesh.format_version().precedes_version_5()
+        && mesh.get_controller_hosts().is_none_or(|hosts| hosts.keys().ne(endpoints.keys()))
+}
+
+/// Waits for the leader's lookups, if they are in progress, as in a cluster that has just started.
+pub async fn wait_for_hosts(api: &Api) {
+    let deadline = Instant::now() + LOOKUP_TIMEOUT;
+    while are_hosts_outdated(api) && Instant::now() < deadline {
+        sleep(POLL_INTERVAL / 10).await;
+    }
+}
+
+/// Never returns. A proposal that fails is repeated, and the leader corrects an outdated one.
+pub async fn track_hosts(api: Api) {
+    let (id, mut next_lookup_at) = (ControllerId(api.replica.get_status().id), Instant::now());
+    loop {
+        sleep(POLL_INTERVAL).await;
+        if *api.replica.watch_leader().borrow() != Some(id)
+            || api.state.get_format_version().precedes_version_5()
+            || Instant::now() < next_lookup_at && !are_hosts_outdated(&api)
+        {
+            continue;
+        }
+        next_lookup_at = Instant::now() + LOOKUP_INTERVAL;
+        let mut hosts = resolve_hosts(list_endpoints(&api)).await;
+        let previous = api.read_state().get_controller_hosts().cloned();
+        // A failed lookup, or one that gives loopback on this machine, frees no address.
+        for (host, addresses) in hosts.iter_mut().filter(|(_, it)| it.is_empty()) {
+            addresses.extend(previous.iter().filter_map(|it| it.get(host)).flatten());
+        }
+        if previous.as_ref() != Some(&hosts) {
+            let action = Action::SetControllerHosts(hosts);
+            let request = Request::new(rand::random(), "controller", action);
+            if let Err(error) = api.replica.propose(Command::Operate(request.into())).await {
+                tracing::info!(%error, "cannot commit the controllers' addresses; retrying");
+                next_lookup_at = Instant::now();
+            }
+        }
+    }
+}
+
+async fn resolve_hosts(endpoints: BTreeMap<String, String>) -> HostAddresses {
+    let lookups = endpoints.into_iter().map(async |(host, endpoint)| {
+        let addresses = resolve_endpoint(endpoint).await.into_iter().map(|it| *it.ip());
+        (host, addresses.filter(|it| !it.is_loopback()).collect())
+    });
+    join_all(lookups).await.into_iter().collect()
+}
