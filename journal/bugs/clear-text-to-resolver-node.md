@@ -81,6 +81,7 @@ In each row, two machines have the same disk and receive the same packets, so an
 |---|---|---|
 | `silent_resolver_stays_inside_the_tunnel_while_named_controllers_are_unreachable` | its real resolver needs TLS | it never finds a controller. A controller's verdict does not help: it says that a node has the address, not that no resolver has |
 | `resolver_that_enrolled_while_the_agent_was_down_gets_no_clear_text` | its resolver is still the real one | it has no DNS whenever its agent is down, since only rules that were installed beforehand act then |
+| `a_real_resolver_with_the_address_of_a_node_gets_only_dns` | its program sends the same packet, and means the real server | it loses that server's other services, as the undone attempt showed. Restricting only related nodes does the same under an allow-all rule |
 | `resolver_returns_to_the_tunnel_when_the_real_one_is_gone`: the resolver goes, and the uplink stays | its resolver is still there | any query may be the first after the loss, so it could send none. More probes only shorten the minute |
 
 `real_resolver_survives_its_outage` is the mirror image of the last row: during the outage, the inputs are those of a resolver that has gone for good.

@@ -16,18 +16,30 @@ controller's exemption to its port for nodes would do the same.
 **Cost.** Such a range or join is refused even in a mesh without `--tun`. A join waits up to 6 s for its lookups. Each entry with
 enrollments visits every `--tun` node's report once more.
 
-**Still open.** The state machine knows no peer or API address, and no resolved name before a `--tun` node reports it. If the range contains
-one, a new node can get it. `an_automatic_address_skips_an_unannounced_controller` is expected to fail. Committing the
-leader's lookups to the log was not tried. Nothing refuses a controller that takes a node's address by a restore, its configuration or
-DNS. The node's `--tun` peers then report that they are failing.
+**Second fix.** The state machine knew no peer address, and no resolved name before a `--tun` node reported it, so a new node could get one. The
+leader now resolves the hosts of all node and peer addresses after each change of them and once a minute, and commits a changed result. An import or
+a new token waits up to 6 s for that. `an_automatic_address_skips_an_unannounced_controller` failed before. API addresses are omitted,
+because operators may reach the API through the mesh.
 
 Another model tester showed that `init` and `join` accept peer addresses in the range, with which `--tun` agents partition the controllers too.
 Both now refuse one: `a_controller_does_not_join_with_a_peer_address_in_the_range` and `init_refuses_a_separate_peer_address_in_the_range`. `init` first compared
 only IPv4 literals, and a model tester passed it with a host name. A cluster that already has such a member may add more, or one that works on a shared subnet could not replace a controller.
 
 That tester also found that an offline node's report kept an import from using a removed controller's address. Reports now count only while a
-controller has a host name (`outdated_report_holds_no_address_of_a_removed_controller`). With one, the refusal lasts until that node reports again.
+controller has a host name (`outdated_report_holds_no_address_of_a_removed_controller`). With one, the entry that drops a host also removes
+its addresses from the stored reports (`outdated_report_holds_no_address_of_a_removed_named_controller`).
 
-**Also open,** from a model tester, with no attempt yet. `restore` has no such check (`a_restore_refuses_a_peer_address_in_the_range`). It needs the
-exception of `join`, or a cluster that works on a shared subnet could not be restored. And `init` takes its own lookup for that of the nodes, so it
-refuses a name that Debian maps to 127.0.1.1 (`init_accepts_a_host_name_that_resolves_to_loopback_locally`). Accepting it would admit the partition again.
+A model tester found that `restore` had no check of its peer address. It now has that of `init`, unless a member of the source has such an
+address: a cluster that works on a shared subnet must remain restorable. `a_restore_refuses_a_peer_address_in_the_range` failed before.
+
+## What remains
+
+A controller sees only its own lookups. Take two clusters whose only controller maps its name to 127.0.1.1, as Debian does, and whose other
+machines resolve that name to different addresses. The controller has the same input in both, so each decision is wrong for one:
+
+- A new node can get that address until a `--tun` node reports it (`an_automatic_address_skips_a_controller_that_only_nodes_resolve`).
+  After that controller's removal, an offline node's report keeps it from an import.
+- `init` and `restore` refuse a peer address in the range although the name may stand for it (`init_accepts_a_host_name_that_resolves_to_loopback_locally`).
+  Accepting it would admit the partition again. The refusal changes nothing, and names the lookup and the way forward: that name in `--peer-address`.
+
+Nothing refuses a controller that takes a node's address by a restore, its configuration or DNS. The node's `--tun` peers then report that they are failing.

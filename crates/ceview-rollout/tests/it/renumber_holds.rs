@@ -623,3 +623,22 @@ fn node_that_enrolls_in_a_renumber_gets_no_old_address_of_a_controller() {
     fleet.enroll("dns-1").unwrap();
     assert_eq!(fleet.get_record("dns-1").addresses.original(), Ipv4Addr::new(10, 10, 0, 5));
 }
+
+/// A known issue: the peerings for subnets are bounded.
+#[test]
+#[should_panic(expected = "scanner-0 routes related nodes to its subnet")]
+fn related_nodes_in_a_subnet_with_over_1024_nodes_are_peered() {
+    let count_peers = |node_count| {
+        let mut fleet = Fleet::with_unconnected_nodes(node_count);
+        fleet.apply_grants(&[("*", "*", "*")]);
+        let (kind, network) = (DependencyKind::Subnet, "10.10.0.0/20".parse().unwrap());
+        let dependencies = vec![Dependency { kind, network }];
+        let interface = Some(InterfaceReport { dependencies, ..Default::default() });
+        let report =
+            AddressReport { epoch: fleet.mesh.head().epoch, interface, ..Default::default() };
+        fleet.report("scanner-0", Report::Addresses(report.into()));
+        fleet.mesh.iter_peers(fleet.get_id("scanner-0")).count()
+    };
+    assert_eq!(count_peers(1024), 1023);
+    assert_eq!(count_peers(1025), 1024, "scanner-0 routes related nodes to its subnet");
+}
