@@ -103,11 +103,11 @@ impl Enforcements {
     ) -> bool {
         let change = changes.get(id);
         let generation = change.generation.expect("the change has started");
-        // Applying the same policy again affects no node, and must not pass for its enforcement.
+        // A policy has the rules of earlier changes too, which a node outside its audience can lack.
         let mut earlier = self.by_change.range(..id).map(|(&id, _)| changes.get(id));
-        let has_own_effect = change.audience_count > 0;
+        let ignores_earlier = change.audience_count > 0 && common.version.precedes_version_5();
         self.have_awaited_nodes_acked(id, generation, common)
-            && (has_own_effect
+            && (ignores_earlier
                 || is_previous_enforced && earlier.all(|it| it.kind != ChangeKind::Policy))
     }
 

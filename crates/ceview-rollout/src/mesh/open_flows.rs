@@ -25,14 +25,15 @@ impl Mesh {
     }
 
     /// Lists the nodes that the rule change or revocation `id` affects, and that have not
-    /// acknowledged it. A rule change that affects no node stands for the earlier ones.
+    /// acknowledged it. A rule change also stands for the earlier ones.
     pub fn list_lagging_nodes(&self, id: ChangeId) -> Vec<&Node> {
         let Ok(change) = self.changes.find(id) else { return Vec::new() };
         let get_pending = |it: &Change| Some(self.common.generations.get_pending(it.generation?));
         let nodes = match change.kind {
-            ChangeKind::Policy if change.generation.is_some() && change.audience_count == 0 => {
-                let earlier = self.iter_changes().filter(|it| it.kind == change.kind && it.id < id);
-                earlier.filter_map(get_pending).union()
+            ChangeKind::Policy if change.generation.is_some() => {
+                let changes =
+                    self.iter_changes().filter(|it| it.kind == change.kind && it.id <= id);
+                changes.filter_map(get_pending).union()
             }
             ChangeKind::Policy | ChangeKind::Revocation => get_pending(change).union(),
             ChangeKind::Renumber | ChangeKind::KeyRotation => return Vec::new(),

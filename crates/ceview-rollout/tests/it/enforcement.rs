@@ -104,6 +104,22 @@ fn a_repeated_policy_is_not_enforced_before_a_first_that_has_completed() {
 }
 
 #[test]
+fn a_policy_is_not_enforced_while_a_live_node_lacks_a_rule_from_an_earlier_change() {
+    let mut fleet = Fleet::new(&["server-1", "scanner-1", "camera-1", "recorder-1"]);
+    fleet.freeze("server-1");
+    fleet.apply_grants(ONLY_HTTPS);
+    let id = fleet.apply_grants(&[ONLY_HTTPS[0], ("tag:camera", "tag:recorder", "tcp:554")]);
+    assert_eq!(fleet.mesh.get_change(id).unwrap().audience_count, 2);
+    fleet.run_for(5 * SECOND);
+    assert!(!is_enforced(&fleet, id));
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+    fleet.take_offline("server-1");
+    fleet.run_for(SECOND);
+    assert!(is_enforced(&fleet, id));
+    assert!(fleet.mesh.list_lagging_nodes(id).iter().map(|it| it.name()).eq(["server-1"]));
+}
+
+#[test]
 fn a_revocation_is_not_enforced_before_a_live_peer_has_acked_an_earlier_drop() {
     let mut fleet = Fleet::new_site();
     fleet.freeze("scanner-1");
