@@ -1,5 +1,7 @@
 //! The requests that only the leader executes: proposals, read indexes and membership changes.
 
+mod clock;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
@@ -14,6 +16,7 @@ use openraft::raft::ClientWriteResponse;
 use openraft::{ChangeMembers, Instant as _, Precondition, ReadPolicy};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::clock::ProposalClock;
 use super::disk_health::HANG_TIMEOUT;
 use super::messages::{AdminError, LeaderRequest, LeaderResponse};
 use super::planning::{
@@ -126,9 +129,11 @@ impl Replica {
         {
             let mut last_proposal = self.leader.last_proposal.lock().await;
             *last_proposal = Instant::now();
+            let applied_index = self.machine.read_cluster().last_applied.map(|it| it.index);
+            let elapsed = self.leader.clock.lock().advance_to(*last_proposal, applied_index);
             let stamp = Stamp {
                 clock_id: self.leader.clock_id,
-                monotonic_ms: (*last_proposal - self.leader.clock_start).as_millis() as u64,
+                monotonic_ms: elapsed.as_millis() as u64,
                 unix_ms: to_unix_ms(SystemTime::now()),
             };
             let queued =

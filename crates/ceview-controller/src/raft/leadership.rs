@@ -1,9 +1,11 @@
-//! Keeps the leadership away from a controller that cannot write, or whose applied state lags (R5).
+//! Keeps the leadership away from a controller that cannot write, whose applied state lags (R5), or
+//! that the others cannot dial.
 //!
 //! The leader answers a proposal once it has applied it, so its lag stalls every replica.
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -27,6 +29,30 @@ const HANDOVER_DELAY: Duration = Duration::from_millis(500);
 /// After this many election timeouts without a leader a lagging controller campaigns too, because
 /// it can be the only one with the newest log.
 const LAGGING_TIMEOUT_COUNT: u32 = 3;
+/// Each follower forwards four batches a second, and redials a failed connection within 2 s.
+const FORWARDING_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Shows whether other controllers reach the leader. Their answers to its appends do not, because
+/// those use the connections that the leader has opened.
+#[derive(Default)]
+pub struct ForwardedRequests {
+    has_started: AtomicBool,
+    /// Has a clone for each request in progress.
+    guard: Arc<()>,
+}
+
+impl ForwardedRequests {
+    /// The request lasts until the result is dropped.
+    pub fn start_request(&self) -> Arc<()> {
+        self.has_started.store(true, Ordering::Relaxed);
+        self.guard.clone()
+    }
+
+    /// Returns whether a request is in progress, or has started since the last call.
+    fn take_activity(&self) -> bool {
+        self.has_started.swap(false, Ordering::Relaxed) || Arc::strong_count(&self.guard) > 1
+    }
+}
 
 /// Finds the last index that has been committed for [`MAX_APPLY_DELAY`].
 #[derive(Default)]
@@ -48,7 +74,12 @@ impl CommitTimes {
 impl Replica {
     /// Returns only on a fatal error.
     pub(super) async fn maintain_leadership(&self, raft: &Raft) -> Result<()> {
-        tokio::try_join!(self.track_lag(raft), self.hand_over_while_unfit(raft)).map(drop)
+        tokio::try_join!(
+            self.track_lag(raft),
+            self.hand_over_while_unfit(raft),
+            self.hand_over_while_unreachable(raft)
+        )
+        .map(drop)
     }
 
     async fn track_lag(&self, raft: &Raft) -> Result<()> {
@@ -125,6 +156,29 @@ impl Replica {
                 fit_at = Instant::now();
             }
         }
+    }
+
+    async fn hand_over_while_unreachable(&self, raft: &Raft) -> Result<()> {
+        let mut reached_at = Instant::now();
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if self.leader.forwarded_requests.take_activity() || !self.has_follower_majority(raft) {
+                reached_at = Instant::now();
+            } else if reached_at.elapsed() >= FORWARDING_TIMEOUT {
+                if self.hand_over_leadership(raft, false).await {
+                    let peer_address = &self.options.addresses.peer_address;
+                    tracing::warn!(peer_address, "no follower's requests reach this controller");
+                }
+                reached_at = Instant::now();
+            }
+        }
+    }
+
+    /// Returns whether this controller leads, and its current followers are a majority without it.
+    fn has_follower_majority(&self, raft: &Raft) -> bool {
+        let current = find_current_controllers(raft);
+        let followers = raft.voter_ids().filter(|id| *id != self.id && current.contains_key(id));
+        2 * followers.count() > raft.voter_ids().count()
     }
 
     fn is_lagging(&self) -> bool {

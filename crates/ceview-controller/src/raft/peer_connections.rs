@@ -270,6 +270,8 @@ impl PeerConnections {
 
     async fn connect_socket(&self, address: SocketAddr) -> std::io::Result<TcpStream> {
         let socket = ceview_proto::create_tcp_socket(address)?;
+        // A path that drops larger segments passes heartbeats, so nobody would replace the leader.
+        ceview_proto::set_segment_size(&socket, ceview_proto::SegmentSize::Full)?;
         let is_routable = self.source_ip.is_ipv4() == address.is_ipv4()
             && self.source_ip.is_loopback() == address.ip().is_loopback();
         if is_routable && !self.source_ip.is_unspecified() {

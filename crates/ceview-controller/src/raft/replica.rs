@@ -21,6 +21,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::disk_health::HANG_TIMEOUT;
+use super::leader::ProposalClock;
+use super::leadership::ForwardedRequests;
 use super::log_store::LogStore;
 use super::messages::AdminError;
 use super::origin_file::OriginFile;
@@ -55,10 +57,11 @@ pub enum RecoveryPhase {
 
 pub struct LeaderState {
     pub clock_id: u64,
-    pub clock_start: Instant,
+    pub clock: Mutex<ProposalClock>,
     /// Locked while an entry is stamped and queued, so that stamps increase along the log.
     pub last_proposal: tokio::sync::Mutex<Instant>,
     pub pending_proposals: Semaphore,
+    pub forwarded_requests: ForwardedRequests,
     /// Locked while the membership or the authority is read and changed.
     pub administration: tokio::sync::Mutex<()>,
 }
@@ -67,9 +70,10 @@ impl LeaderState {
     fn new() -> Self {
         Self {
             clock_id: rand::random(),
-            clock_start: Instant::now(),
+            clock: ProposalClock::new(Instant::now()).into(),
             last_proposal: Instant::now().into(),
             pending_proposals: Semaphore::new(MAX_PENDING_PROPOSALS),
+            forwarded_requests: ForwardedRequests::default(),
             administration: tokio::sync::Mutex::new(()),
         }
     }

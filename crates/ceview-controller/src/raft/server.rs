@@ -192,7 +192,10 @@ async fn handle_request(
             Response::SnapshotChunk(rest[..rest.len().min(SNAPSHOT_CHUNK_BYTES)].to_vec().into())
         }
         Request::ReadHistory => Response::History(replica.machine.read_cluster().history.clone()),
-        Request::Leader(request) => Response::Leader(replica.execute_as_leader(request).await),
+        Request::Leader(request) => {
+            let _guard = replica.leader.forwarded_requests.start_request();
+            Response::Leader(replica.execute_as_leader(request).await)
+        }
     })
 }
 

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use crate::cluster::{Cluster, NODE_PORT, PEER_PORT, build_policy, wait_until};
@@ -128,4 +129,46 @@ fn the_status_has_the_leader_although_the_first_controller_reaches_none() {
         cluster.runtime.block_on(client.get_cluster_status()).unwrap().leader
     };
     assert_eq!(clients.map(get_leader), [None, Some(4)]);
+}
+
+#[test]
+fn a_leader_that_no_follower_can_dial_hands_over() {
+    static IS_BLOCKED: AtomicBool = AtomicBool::new(false);
+    let mut cluster = Cluster::start(2);
+    let address = start_slow_link((cluster.get_ip(2), PEER_PORT).into(), |_| {
+        Duration::from_secs(if IS_BLOCKED.load(Ordering::Relaxed) { 600 } else { 0 })
+    });
+    cluster.create(2, &format!("join --peer-address {address}"));
+    cluster.spawn(2);
+    cluster.wait_until_healthy();
+    cluster.run("controller transfer-leader 3");
+    IS_BLOCKED.store(true, Ordering::Relaxed);
+    let client = cluster.connect(&[0, 1]).with_timeout(Duration::from_secs(30));
+    cluster.try_save_policy(&client, build_policy(1)).unwrap();
+}
+
+/// Returns the segment sizes of the connections that a controller opens to a peer that never answers.
+fn list_peer_segment_sizes() -> Vec<u32> {
+    let mut cluster = Cluster::start(2);
+    cluster.kill(&[1]);
+    let listener = TcpListener::bind((cluster.get_ip(1), PEER_PORT)).unwrap();
+    let mut streams = vec![listener.accept().unwrap().0];
+    // This exceeds the timeouts of two handshakes.
+    let deadline = Instant::now() + Duration::from_secs(5);
+    streams.extend(listener.incoming().flatten().take_while(|_| Instant::now() < deadline));
+    streams.iter().map(|it| socket2::SockRef::from(it).tcp_mss().unwrap()).collect()
+}
+
+#[test]
+fn segments_between_controllers_fit_an_mtu_of_1280() {
+    let sizes = list_peer_segment_sizes();
+    assert!(sizes.iter().all(|&size| size <= 1220), "sizes={sizes:?}");
+}
+
+/// A known issue: see `journal/bugs/small-mtu-between-controllers.md`.
+#[test]
+#[should_panic(expected = "no connection fits an MTU of 576")]
+fn stalled_controllers_fall_back_to_minimal_segments() {
+    let sizes = list_peer_segment_sizes();
+    assert!(sizes.iter().any(|&size| size <= 536), "no connection fits an MTU of 576");
 }
