@@ -36,7 +36,7 @@ impl Rotations {
         offered: PublicKeys,
         common: &Common,
     ) -> bool {
-        let NodeKeys { keys, phase, .. } = self.get_node_keys(node_id);
+        let NodeKeys { keys, phase, created_at } = self.get_node_keys(node_id);
         let peers = || common.peerings.get(node_id).keys().copied();
         let used_keys = match phase {
             KeyPhase::Switched { new_keys, switch, .. } => {
@@ -63,6 +63,8 @@ impl Rotations {
             Some(_) => Vec::from_iter(phase.get_new_keys().map(|keys| keys.identity)),
             None => self.list_displaced_keys(node_id, held_keys),
         };
+        // Displaced keys still give access, so `key_lifetime` keeps counting from the oldest.
+        let created_at = if rotation.is_some() { common.now() } else { *created_at };
         let keeps_old_key = older.or(newer) == Some(*keys);
         let phase = older.or(newer).map_or(KeyPhase::Stable, |old_keys| KeyPhase::Resynced {
             old_keys,
@@ -72,7 +74,7 @@ impl Rotations {
                 .filter(|&it| common.members.active().contains(it))
                 .collect(),
         });
-        self.set_keys(node_id, NodeKeys { phase, ..NodeKeys::new(offered, common.now()) });
+        self.set_keys(node_id, NodeKeys { phase, ..NodeKeys::new(offered, created_at) });
         match rotation.map(|id| self.get_rotation_mut(id)) {
             // The rotation and its deadline go on waiting for the peers that use the old key.
             Some(rotation) if keeps_old_key => {

@@ -395,3 +395,68 @@ fn copy_that_runs_the_previous_release_gets_its_own_key() {
     let ControllerMessage::ResyncRequired { key_request, .. } = message else { panic!() };
     assert!(key_request.is_some(), "the copy is not asked for keys");
 }
+
+#[test]
+fn an_old_disk_keeps_its_node_after_many_power_losses() {
+    let mut fleet = build_site();
+    let mut keys = get_server_keys(0);
+    for index in 1..20 {
+        fleet.take_offline("server");
+        let fresh_keys = get_server_keys(index);
+        connect_process(&mut fleet, (1, index.into()), keys, fresh_keys).unwrap();
+        fleet.run_for(Duration::from_secs(1));
+        if fleet.get_record("server").keys.active() == fresh_keys.wireguard {
+            keys = fresh_keys;
+        }
+    }
+    fleet.take_offline("server");
+    connect_process(&mut fleet, (1, 20), get_server_keys(0), get_server_keys(20)).unwrap();
+}
+
+#[test]
+fn a_backup_from_before_a_power_loss_has_the_key_of_the_node() {
+    let [keys, fresh_keys] = [0, 1].map(get_server_keys);
+    let mut fleet = build_site();
+    connect_process(&mut fleet, (1, 1), keys, fresh_keys).unwrap();
+    let stored_key = fleet.get_record("server").keys.active();
+    fleet.take_offline("server");
+    connect_process(&mut fleet, (1, 2), keys, fresh_keys).unwrap();
+    fleet.run_for(SETTLE_TIME);
+    assert!(fleet.get_view("server").local.keys.contains(stored_key));
+}
+
+#[test]
+fn key_lifetime_ends_the_access_of_a_displaced_key() {
+    let mut fleet = build_site();
+    fleet.edit_settings(|it| (it.offline_deadline, it.key_lifetime) = (9 * LEASE, Some(LEASE)));
+    ["scanner", "server"].iter().for_each(|name| fleet.bring_online(name));
+    let [original, copy, third] = [0, 1, 2].map(get_server_keys);
+    fleet.run_for(LEASE - 2 * SETTLE_TIME);
+    fleet.take_offline("server");
+    connect_process(&mut fleet, (2, 2), original, copy).unwrap();
+    fleet.run_for(4 * SETTLE_TIME);
+    fleet.take_offline("server");
+    assert_eq!(connect_process(&mut fleet, (1, 1), original, third), Err(Rejection::UnknownKey));
+}
+
+/// A known issue: see `journal/bugs/moved-directory-is-refused.md`.
+#[test]
+#[should_panic(expected = "the deadline has cut off a node that was dialing")]
+fn a_directory_that_is_moved_after_a_crash_is_not_cut_off() {
+    let mut fleet = build_site();
+    fleet.freeze("scanner");
+    fleet.freeze("server");
+    let (request, deadline) =
+        (fleet.make_policy_request(&KEEP_HTTPS), Some(Duration::from_secs(1)));
+    fleet.submit(Action::ApplyPolicy(PolicyRequest { deadline, ..request }));
+    let is_admitted = connect_server(&mut fleet, 2, 0).is_ok();
+    fleet.run_for(SETTLE_TIME);
+    let state = fleet.get_node_state("server");
+    if !is_admitted {
+        fleet.take_offline("server");
+        connect_server(&mut fleet, 2, 0).unwrap();
+    }
+    assert_eq!(fleet.get_node_state("server"), NodeState::Live);
+    let is_cut_off = matches!(state, NodeState::CutOff(_));
+    assert!(!is_cut_off, "the deadline has cut off a node that was dialing");
+}
