@@ -29,7 +29,7 @@ shares the key.
 
 **Still open.** A copy with the instance ID of the original cannot be told from a reboot after a power loss. Fresh keys for each
 such reboot would make a whole site resync and change its keys after an outage.
-That was not tried. A copy that cannot write its disk cannot keep a new key at all. The expected failure is
+[Two attempts](#fresh-keys-for-another-lock) failed. A copy that cannot write its disk cannot keep a new key at all. The expected failure is
 `copy_with_the_instance_id_of_the_original_gets_its_own_key`; `key rotate --node` separates the two machines.
 
 An agent of 0.3.0 cannot decline a request for keys, so asking it locked out a copy with an unwritable disk, as above. The expected failure is
@@ -65,3 +65,16 @@ A model tester broke the first two versions in four ways:
 **Still open.** A node listens on four keys at most. A further takeover during one peer's absence shares the fourth, and an automatic rotation follows.
 Each takeover can leave another offline peer with another key, which P4 protects, so no bounded number of keys suffices. Without a bound, a crash loop
 would grow each `Hello` and each round of handshakes. The expected failure is `copy_that_listens_on_four_keys_gets_its_own_key`.
+
+## Fresh keys for another lock
+
+Both attempts treated a process with another lock as a takeover if its predecessor had not released its lease. Both gave the exact copy its own key, and
+were undone. They ran only in the tests of `ceview-rollout`.
+
+| attempt | what an ordinary power loss then did | test that failed |
+|---|---|---|
+| fresh keys each time | each displaced a key, of which 16 are kept, so an older disk of the same machine was locked out without any rotation | `an_old_disk_keeps_its_node_after_many_power_losses` |
+| fresh keys once between rotations | the node erased the key in the latest backup, so after a restore its peers would lose it until it had resynced. A copy made after one power loss would share the key again | `a_backup_from_before_a_power_loss_has_the_key_of_the_node` |
+
+No rule passes both that test and the expected failure, because the two send the same messages. An automatic rotation in place of the takeover would lock out
+every older disk at the first power loss.
