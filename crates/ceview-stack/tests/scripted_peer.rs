@@ -190,6 +190,28 @@ async fn a_stopping_stack_repeats_its_reset() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn withheld_fin_is_replaced_by_a_reset_after_the_data() {
+    let (mut peer, mut stream) = Peer::connect().await;
+    stream.write_all(b"response").await.unwrap();
+    stream.shutdown().await.unwrap();
+    assert!(stream.withhold_fin());
+    stream.shutdown().await.unwrap();
+    let segments = peer.receive_segments(STEP).await;
+    assert_eq!(Vec::from_iter(segments.iter().map(Segment::segment_len)), [8]);
+    peer.ack_number += 8;
+    peer.send_ack(OPEN_WINDOW);
+    stream.wait_until_acknowledged().await.unwrap();
+    drop(stream);
+    assert_eq!(Vec::from_iter(peer.receive_segments(STEP).await.iter().map(Segment::rst)), [true]);
+
+    let (mut peer, mut stream) = Peer::connect().await;
+    stream.write_all(b"response").await.unwrap();
+    stream.shutdown().await.unwrap();
+    assert!(peer.receive_segments(STEP).await.iter().any(Segment::fin));
+    assert!(!stream.withhold_fin());
+}
+
+#[tokio::test(start_paused = true)]
 async fn closed_response_to_a_half_closed_peer_waits_for_its_window() {
     let (mut peer, mut stream) = Peer::connect().await;
     peer.send_segment(TcpRepr { control: TcpControl::Fin, window_len: 0, ..peer.build_segment() });

@@ -449,6 +449,7 @@ fn response_arrives_before_the_reset_that_follows_it() {
 
 /// Exceeds the time for which a reset waits behind an incomplete stream.
 const READER_PAUSE: Duration = Duration::from_secs(7);
+const STACK_BUFFER_CAPACITY: usize = 1 << 20;
 
 /// Waits until the agent at the other end of `reader` has passed `length` bytes to the kernel.
 fn wait_for_queued_stream(reader: &TcpStream, length: usize) {
@@ -601,7 +602,6 @@ fn complete_stream_in_its_senders_agent_survives_a_reset_by_the_sender() {
 
 /// Aborts `sender` after a complete stream whose end stays in its agent. Returns the stream.
 fn abort_after_stream_beyond_readers_buffers(mut sender: TcpStream, reader: &TcpStream) -> Vec<u8> {
-    const STACK_BUFFER_CAPACITY: usize = 1 << 20;
     let chunks = [fill_kernel_buffers(&sender, reader), generate_bytes(STACK_BUFFER_CAPACITY)];
     sender.write_all(&chunks[1]).unwrap();
     sender.shutdown(Shutdown::Write).unwrap();
@@ -623,7 +623,6 @@ fn complete_stream_in_its_failed_senders_agent_survives_a_reader_that_writes() {
 }
 
 #[test]
-#[should_panic(expected = "the reset truncated a complete stream")]
 fn complete_stream_in_its_failed_senders_agent_survives_a_reader_that_writes_and_shuts_down() {
     let mesh = Mesh::start(&["tcp:80"]);
     let (client, mut server) = mesh.connect_to_service();
@@ -709,9 +708,7 @@ fn reader_whose_upload_was_unacknowledged_at_the_failure_gets_the_stream_and_the
     assert_complete_stream(&silent.0, &silent.2);
 }
 
-/// Known issue: the client's agent withholds its FIN only for an upload that was not acknowledged.
 #[test]
-#[should_panic(expected = "the client got a clean close after a lost upload")]
 fn upload_in_the_servers_agent_is_not_lost_with_a_clean_close() {
     let mut mesh = Mesh::start(&["tcp:80"]);
     let (mut client, mut server) = mesh.connect_to_service();
@@ -735,6 +732,84 @@ fn upload_in_the_servers_agent_is_not_lost_with_a_clean_close() {
         received.len(),
         upload.len()
     );
+}
+
+/// Shuts down `reader`, which must then get `expected` and a reset instead of a FIN.
+#[track_caller]
+fn assert_reset_replaces_fin(mut reader: &TcpStream, expected: &[u8]) {
+    reader.shutdown(Shutdown::Write).unwrap();
+    std::thread::sleep(READER_PAUSE);
+    let mut received = Vec::new();
+    let result = reader.read_to_end(&mut received).map_err(|error| error.kind());
+    assert_eq!((result, received.len()), (Err(ErrorKind::ConnectionReset), expected.len()));
+    assert!(received == expected);
+}
+
+#[test]
+fn reader_that_wrote_before_its_sender_aborted_gets_the_stream_and_then_a_reset() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    for is_in_senders_agent in [false, true] {
+        let (mut client, server) = mesh.connect_to_service();
+        client.write_all(b"unread").unwrap();
+        server.peek(&mut [0]).unwrap();
+        let response = if is_in_senders_agent {
+            abort_after_stream_beyond_readers_buffers(server, &client)
+        } else {
+            let response = send_complete_stream(&server, &client);
+            abort_stream(server);
+            // No kernel socket shows when the reset reaches the client's agent.
+            std::thread::sleep(Duration::from_secs(2));
+            response
+        };
+        assert_reset_replaces_fin(&client, &response);
+    }
+}
+
+/// Stops an agent while neither application has read. The client shuts down after the stop of its
+/// own agent, or before that of the server's.
+fn check_upload_loss_is_reported(stops_client_agent: bool) {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (mut client, mut server) = mesh.connect_to_service();
+    send_complete_stream(&server, &client);
+    // The end of the upload stays in the agent that stops.
+    let extra_length = if stops_client_agent { STACK_BUFFER_CAPACITY } else { 0 };
+    let chunks = [fill_kernel_buffers(&client, &server), generate_bytes(extra_length)];
+    client.write_all(&chunks[1]).unwrap();
+    let upload = chunks.concat();
+    let agent = if stops_client_agent {
+        &mut mesh.client
+    } else {
+        client.shutdown(Shutdown::Write).unwrap();
+        &mut mesh.server
+    };
+    // No kernel socket shows when the upload reaches the server's agent.
+    std::thread::sleep(Duration::from_secs(2));
+    send_signal(agent.get_pid(), Signal::TERM);
+    agent.wait_for_exit();
+    std::thread::sleep(READER_PAUSE);
+    let _ = client.shutdown(Shutdown::Write);
+    let result = client.read_to_end(&mut Vec::new());
+    let mut received = Vec::new();
+    let server_result = server.read_to_end(&mut received);
+    assert!(received == upload || server_result.is_err(), "a truncated upload ended with a FIN");
+    assert!(
+        received == upload || result.is_err() || client.take_error().unwrap().is_some(),
+        "the client got a clean close after a lost upload"
+    );
+}
+
+/// Known issue: the mesh connection has closed, so it carries no reset.
+#[test]
+#[should_panic(expected = "the client got a clean close after a lost upload")]
+fn upload_loss_is_reported_after_both_ends_have_shut_down() {
+    check_upload_loss_is_reported(false);
+}
+
+/// Known issue: the kernel ends the complete response of a stopped agent with a FIN.
+#[test]
+#[should_panic(expected = "the client got a clean close after a lost upload")]
+fn upload_loss_is_reported_after_the_stop_of_the_clients_agent() {
+    check_upload_loss_is_reported(true);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::Sockets;
 use super::target::HostPort;
 use crate::log_limit::log_limited;
 
-/// Limits how long a reset waits for a reader to take the incomplete stream before it.
+/// Limits how long a reset waits behind an incomplete stream, whose reader may be blocked in a write.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Limits what a reader can write to a failed connection while its reset waits for it to read.
 const MAX_DISCARDED_LENGTH: usize = 64 << 20;
@@ -76,12 +76,18 @@ pub(super) fn reset_on_close(stream: &impl std::os::fd::AsFd) {
     let _ = socket2::SockRef::from(stream).set_linger(Some(Duration::ZERO));
 }
 
+/// What a copy has read from its source.
+#[derive(Default)]
+struct CopyProgress {
+    has_read_data: AtomicBool,
+    has_read_fin: AtomicBool,
+}
+
 /// Returns the first failure of either connection, once the other may be reset.
 async fn copy_streams(local: &LocalStream, mesh: &ceview_stack::TcpStream) -> io::Result<()> {
-    let has_outbound_chunk = AtomicBool::new(false);
-    let set_has_chunk = |has_chunk| has_outbound_chunk.store(has_chunk, Ordering::Relaxed);
-    let mut outbound = pin!(maybe_done(copy_stream(local, mesh, set_has_chunk)));
-    let mut inbound = pin!(maybe_done(copy_stream(mesh, local, |_| {})));
+    let (local_progress, mesh_progress) = (CopyProgress::default(), CopyProgress::default());
+    let mut outbound = pin!(maybe_done(copy_stream(local, mesh, &local_progress)));
+    let mut inbound = pin!(maybe_done(copy_stream(mesh, local, &mesh_progress)));
     let wait_for_both_ends = async {
         tokio::join!(outbound.as_mut(), inbound.as_mut());
         let results = [outbound.as_mut().output_mut(), inbound.as_mut().output_mut()];
@@ -96,42 +102,49 @@ async fn copy_streams(local: &LocalStream, mesh: &ceview_stack::TcpStream) -> io
     };
     match &failure {
         Either::Left(error) => {
-            let has_lost_input =
-                mesh.has_unacknowledged_data() || has_outbound_chunk.load(Ordering::Relaxed);
-            drain_stream(mesh, error, inbound, local, has_lost_input).await;
+            // The peer acknowledges data before its application has read it.
+            let has_lost_input = local_progress.has_read_data.load(Ordering::Relaxed);
+            let has_shut_down = local_progress.has_read_fin.load(Ordering::Relaxed);
+            drain_stream(mesh, error, inbound, local, has_lost_input, has_shut_down).await;
         }
-        // This node has acknowledged that input, as the kernel of a TCP peer does before a read.
-        Either::Right(error) => drain_stream(local, error, outbound, mesh, false).await,
+        Either::Right(error) => {
+            let has_shut_down = mesh.has_received_fin();
+            // As in TCP, an abort after both FINs does not report the input that it left unread.
+            let has_lost_input = mesh_progress.has_read_data.load(Ordering::Relaxed)
+                && !mesh_progress.has_read_fin.load(Ordering::Relaxed);
+            drain_stream(local, error, outbound, mesh, has_lost_input, has_shut_down).await;
+        }
     }
     Err(failure.into_inner())
 }
 
-/// Tells `set_has_chunk` whether a chunk has been read and not yet written.
 async fn copy_stream(
     source: &impl Endpoint,
     sink: &impl Endpoint,
-    set_has_chunk: impl Fn(bool),
+    progress: &CopyProgress,
 ) -> io::Result<()> {
     loop {
         let chunk = source.read_chunk().await?;
         if chunk.is_empty() {
+            progress.has_read_fin.store(true, Ordering::Relaxed);
             return sink.shut_down().await;
         }
-        set_has_chunk(true);
+        progress.has_read_data.store(true, Ordering::Relaxed);
         sink.write_chunk(&chunk).await?;
-        set_has_chunk(false);
     }
 }
 
 /// Lets `copy` deliver to `sink` what `source` had received before it failed with `error`. The sender
 /// of a complete stream takes it for delivered, so that stream waits for its reader without a timeout.
-/// `has_lost_input` is whether the failure has discarded data from `sink`.
+/// So does any stream if `sink` `has_shut_down`, because the sender's agent may have withheld its FIN.
+/// `has_lost_input` is whether the failure may have discarded data from `sink`.
 async fn drain_stream(
     source: &impl Endpoint,
     error: &io::Error,
     copy: impl Future<Output = ()>,
     sink: &impl Endpoint,
     has_lost_input: bool,
+    has_shut_down: bool,
 ) {
     let deliver_stream = async {
         copy.await;
@@ -141,7 +154,10 @@ async fn drain_stream(
         if source.can_be_complete() {
             discard_input(sink, has_lost_input).await;
         } else if !is_refusal(error) {
-            tokio::time::sleep(DRAIN_TIMEOUT).await;
+            match has_shut_down {
+                true => std::future::pending().await,
+                false => tokio::time::sleep(DRAIN_TIMEOUT).await,
+            }
         }
     };
     tokio::select! {

@@ -47,6 +47,7 @@ pub(super) struct SocketAdapter {
     next_challenge_at: Instant,
     /// The application has closed its direction, and smoltcp does not know yet.
     is_close_pending: bool,
+    is_fin_withheld: bool,
 }
 
 impl SocketAdapter {
@@ -62,6 +63,7 @@ impl SocketAdapter {
             fast_recovery_ack: None,
             next_challenge_at: now,
             is_close_pending: false,
+            is_fin_withheld: false,
         }
     }
 
@@ -85,14 +87,16 @@ impl SocketAdapter {
         Ok(length)
     }
 
-    /// Sends a FIN after the buffered data. smoltcp ignores window updates in LAST-ACK, so it stays
-    /// in CLOSE-WAIT until it has sent that data.
+    /// Sends a FIN after the buffered data. smoltcp cannot withdraw a FIN, and ignores window updates
+    /// in LAST-ACK, so it gets the FIN only once it has sent that data.
     pub fn close(&mut self) {
+        if self.is_fin_withheld {
+            return;
+        }
         let sent_length =
             self.recovery.get_unacknowledged_range().map_or(0, |it| it.end - it.start);
         let socket = self.engine.get_socket_mut();
-        self.is_close_pending =
-            socket.state() == State::CloseWait && socket.send_queue() > sent_length;
+        self.is_close_pending = socket.may_send() && socket.send_queue() > sent_length;
         if !self.is_close_pending {
             socket.close();
         }
@@ -100,6 +104,17 @@ impl SocketAdapter {
 
     pub fn is_close_pending(&self) -> bool {
         self.is_close_pending
+    }
+
+    /// Cancels a pending close and disables later ones. Returns `false` if smoltcp has the FIN.
+    pub fn withhold_fin(&mut self) -> bool {
+        self.is_close_pending = false;
+        self.is_fin_withheld |= self.get_socket().may_send();
+        self.is_fin_withheld
+    }
+
+    pub fn is_fin_withheld(&self) -> bool {
+        self.is_fin_withheld
     }
 
     /// Returns an empty segment from before the peer's window, which the peer must acknowledge.

@@ -240,10 +240,14 @@ impl Connection {
 
     /// Sends a FIN after the buffered data.
     pub fn close(&mut self) {
-        match self.is_deferred {
+        match self.is_deferred || (self.owner == Owner::None && self.adapter.is_fin_withheld()) {
             true => self.adapter.get_socket_mut().abort(),
             false => self.adapter.close(),
         }
+    }
+
+    pub fn withhold_fin(&mut self) -> bool {
+        self.adapter.withhold_fin()
     }
 
     fn set_error(&mut self, error: SocketError) {
@@ -282,13 +286,9 @@ impl Connection {
         Poll::Pending
     }
 
-    pub fn has_unacknowledged_data(&self) -> bool {
-        self.adapter.get_socket().send_queue() > 0
-    }
-
     /// Returns whether neither data nor a FIN waits for an acknowledgement.
     fn is_acknowledged(&self) -> bool {
-        !self.has_unacknowledged_data()
+        self.adapter.get_socket().send_queue() == 0
             && !self.adapter.is_close_pending()
             && !matches!(self.get_state(), State::FinWait1 | State::Closing | State::LastAck)
     }

@@ -142,9 +142,10 @@ impl TcpStream {
         self.stack.lock().tcp.get_connection(self.id).has_received_fin
     }
 
-    /// Returns whether a written byte is unacknowledged. The result stays the same after an error.
-    pub fn has_unacknowledged_data(&self) -> bool {
-        self.stack.lock().tcp.get_connection(self.id).has_unacknowledged_data()
+    /// Sends the buffered data without a FIN, also after a shutdown, and makes a drop reset the
+    /// connection. Returns `false`, and changes nothing, if the FIN may already have been sent.
+    pub fn withhold_fin(&self) -> bool {
+        self.update_connection(Connection::withhold_fin)
     }
 
     /// Discards unsent data and resets the connection.

@@ -34,8 +34,8 @@ pub(super) trait Endpoint: Sync {
 
     fn shut_down(&self) -> impl Future<Output = io::Result<()>> + Send;
 
-    /// Makes `shut_down` fail, because no reset is reported once both ends have sent a FIN. Returns
-    /// `false` if the FIN may already be queued.
+    /// Suppresses the FIN of `shut_down`, because no reset is reported once both ends have sent one.
+    /// Returns `false` if the FIN may already have been sent.
     fn withhold_fin(&self) -> bool;
 
     /// Waits until a reset would discard neither data nor a FIN. It need not end on a failure.
@@ -67,7 +67,7 @@ impl Endpoint for ceview_stack::TcpStream {
     }
 
     fn withhold_fin(&self) -> bool {
-        false
+        ceview_stack::TcpStream::withhold_fin(self)
     }
 
     async fn wait_until_delivered(&self) {
