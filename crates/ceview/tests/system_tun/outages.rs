@@ -229,6 +229,24 @@ fn an_untracked_connection_fails_behind_a_firewall_that_drops_new_ones() {
     check_removal_of_an_untracked_connection("drop");
 }
 
+/// The firewall resets the connection at any segment from the server, until the client has sent one.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_connection_from_after_the_start_gets_no_probe() {
+    let (_testbed, client, _server) = start_pair();
+    client.run_script(
+        "nft 'add table ip host; add chain ip host input { type filter hook input priority 0; }
+              add rule ip host input ct state established,related accept
+              add rule ip host input iifname ceview0 meta l4proto tcp reject with tcp reset'
+         echo 1 > /proc/sys/net/netfilter/nf_conntrack_tcp_timeout_established",
+    );
+    // Outlasts the first round of probes, which lists the connections from before the start.
+    std::thread::sleep(Duration::from_secs(4));
+    let stream = wait_for_echo(&client.namespace, "10.10.0.2:7");
+    std::thread::sleep(PROBE_DURATION);
+    crate::exchange_echo(&stream).unwrap();
+}
+
 fn check_removal_of_an_untracked_connection(new_connection_verdict: &str) {
     let (testbed, mut client, _server, subscriptions) = start_subscriptions();
     client.run_script(&format!(

@@ -5,7 +5,7 @@
 //! both cases. So the agent gives the kernel a SYN-ACK for each connection, which it answers with an
 //! ACK and otherwise ignores (RFC 5961). That ACK opens the flow, or the filter or the peer resets it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -51,13 +51,16 @@ pub async fn probe_after_outages(
     let mut state = node.watch_state();
     while state.wait_for(|state| state.forwarding.is_ok()).await.is_ok() {
         let run_rounds = async {
+            let mut initial_connections = None;
             for interval in ROUND_INTERVALS {
-                if let Err(error) = probe_connections(device, routing).await {
+                let result = probe_connections(device, routing, &mut initial_connections).await;
+                if let Err(error) = result {
                     tracing::warn!(%error, "cannot probe the open TCP connections");
                 }
                 sleep(interval).await;
                 is_probed.cancel();
             }
+            drop(initial_connections);
             std::future::pending().await
         };
         tokio::select! {
@@ -67,9 +70,25 @@ pub async fn probe_after_outages(
     }
 }
 
-async fn probe_connections(device: &AsyncDevice, routing: Routing) -> io::Result<()> {
-    let connections = tokio::task::spawn_blocking(move || list_connections(routing)).await??;
-    for batch in connections.chunks(PROBES_PER_BATCH) {
+/// Probes only the `initial_connections`, which the first successful call sets. Later ones did not see
+/// the outage, and a probe would end one that a rejecting firewall has forgotten.
+async fn probe_connections(
+    device: &AsyncDevice,
+    routing: Routing,
+    initial_connections: &mut Option<BTreeSet<Connection>>,
+) -> io::Result<()> {
+    let read_kernel =
+        move || io::Result::Ok((routing.read_state()?.installed, list_connections()?));
+    let (installed, mut connections) = tokio::task::spawn_blocking(read_kernel).await??;
+    let initial_connections =
+        initial_connections.get_or_insert_with(|| connections.keys().copied().collect());
+    connections.retain(|connection @ Connection { local, remote }, _| {
+        initial_connections.contains(connection)
+            && installed.addresses.contains(local.ip())
+            && !installed.addresses.contains(remote.ip())
+            && installed.is_routed(*remote.ip())
+    });
+    for batch in Vec::from_iter(connections).chunks(PROBES_PER_BATCH) {
         for &(connection, probe) in batch {
             // The ACK can be inside the window by chance, and then gets no answer.
             if matches!(probe, Probe::Ack) {
@@ -82,8 +101,7 @@ async fn probe_connections(device: &AsyncDevice, routing: Routing) -> io::Result
     Ok(())
 }
 
-fn list_connections(routing: Routing) -> io::Result<Vec<(Connection, Probe)>> {
-    let installed = routing.read_state()?.installed;
+fn list_connections() -> io::Result<BTreeMap<Connection, Probe>> {
     let sockets = list_open_connections()?.into_iter();
     let mut connections = BTreeMap::from_iter(sockets.map(|it| (it, Probe::Ack)));
     connections.extend(list_masqueraded_connections().map(|it| (it, Probe::SynAck)));
@@ -93,12 +111,7 @@ fn list_connections(routing: Routing) -> io::Result<Vec<(Connection, Probe)>> {
         connections.entry(reversed).and_modify(|probe| *probe = Probe::SynAck);
     }
     connections.extend(list_published_connections().map(|it| (it, Probe::Syn)));
-    connections.retain(|Connection { local, remote }, _| {
-        installed.addresses.contains(local.ip())
-            && !installed.addresses.contains(remote.ip())
-            && installed.is_routed(*remote.ip())
-    });
-    Ok(Vec::from_iter(connections))
+    Ok(connections)
 }
 
 fn build_probe(Connection { local, remote }: Connection, probe: Probe) -> Vec<u8> {
