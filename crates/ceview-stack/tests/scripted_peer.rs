@@ -176,9 +176,7 @@ async fn idle_connections_with_aligned_timers_survive_a_short_queue() {
     assert_eq!(streams.len(), 200);
 }
 
-/// An open bug: `journal/bugs/stop-sends-resets-once.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a lost reset is not repeated")]
 async fn a_stopping_stack_repeats_its_reset() {
     let (mut peer, _stream) = Peer::connect().await;
     let (stack, mut packets) = (peer.stack.clone(), Vec::new());
@@ -187,6 +185,33 @@ async fn a_stopping_stack_repeats_its_reset() {
     assert_eq!(packets.len(), 1);
     let segments = peer.receive_segments(SECOND).await;
     assert!(segments.iter().any(Segment::rst), "a lost reset is not repeated");
+}
+
+#[tokio::test(start_paused = true)]
+async fn resets_of_a_stopping_stack_pass_a_link_that_truncates_bursts() {
+    const MAX_BURST_LENGTH: usize = 10;
+    let (mut peer, stream) = Peer::connect().await;
+    let (listener, mut streams) = (peer.stack.listen(PORT).unwrap(), vec![stream]);
+    let mut expected = vec![(PORT, peer.ack_number)];
+    for src_port in 1000..1300 {
+        let segment = TcpRepr { src_port, ack_number: None, ..peer.build_segment() };
+        let seq_number = segment.seq_number - 1;
+        peer.send_segment(TcpRepr { control: TcpControl::Syn, seq_number, ..segment });
+        let ack_number = peer.receive_segments(STEP).await[0].seq_number() + 1;
+        peer.send_segment(TcpRepr { ack_number: Some(ack_number), ..segment });
+        streams.push(listener.accept().await.unwrap());
+        expected.push((src_port, ack_number));
+    }
+    let (stack, started_at) = (peer.stack.clone(), Instant::now());
+    let stop = tokio::spawn(async move { stack.reset_connections().await });
+    while !stop.is_finished() {
+        for reset in peer.receive_segments(STEP).await.iter().take(MAX_BURST_LENGTH) {
+            assert!(reset.rst());
+            expected.retain(|&it| it != (reset.dst_port(), reset.seq_number()));
+        }
+    }
+    assert_eq!(expected.len(), 0);
+    assert!(started_at.elapsed() < SECOND);
 }
 
 #[tokio::test(start_paused = true)]

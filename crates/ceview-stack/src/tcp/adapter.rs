@@ -122,6 +122,11 @@ impl SocketAdapter {
         self.build_acknowledgement(self.recovery.get_unacknowledged_range()?.start - 1)
     }
 
+    pub fn build_reset(&self) -> Option<Vec<u8>> {
+        let segment = self.last_sent_ack?.to_segment(self.recovery.get_unacknowledged_range()?.end);
+        Some(self.tuple.build_packet(&TcpRepr { control: TcpControl::Rst, ..segment }))
+    }
+
     fn build_acknowledgement(&self, seq_number: TcpSeqNumber) -> Option<Vec<u8>> {
         Some(self.tuple.build_packet(&self.last_sent_ack?.to_segment(seq_number)))
     }

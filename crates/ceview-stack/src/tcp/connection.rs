@@ -238,6 +238,11 @@ impl Connection {
         }
     }
 
+    /// Returns a reset that repeats that of a subsequent [`Self::abort`], if that would send one.
+    pub fn build_reset(&self) -> Option<Vec<u8>> {
+        self.adapter.build_reset().filter(|_| self.adapter.get_socket().is_active())
+    }
+
     /// Sends a FIN after the buffered data.
     pub fn close(&mut self) {
         match self.is_deferred || (self.owner == Owner::None && self.adapter.is_fin_withheld()) {

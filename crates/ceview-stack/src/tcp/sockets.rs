@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddrV4;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop;
@@ -14,6 +15,10 @@ use super::segment::Tuple;
 use super::table::ConnectionId;
 use crate::driver::is_unicast;
 use crate::{SocketError, Stack};
+
+/// A stopping stack repeats its resets in batches at this interval, which takes at most 0.8 s.
+const RESET_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_RESET_BATCH_COUNT: usize = 80;
 
 impl Stack {
     /// Opens a connection to `remote` from the address in use.
@@ -35,18 +40,27 @@ impl Stack {
 
     /// Resets every connection, refuses new ones, and returns once the driver has taken the resets. Peers
     /// of a node that stops without this notice only when their next segment or keepalive goes unanswered.
+    /// Each reset is sent twice: in one burst, and then paced, because the burst can overflow a queue.
     pub async fn reset_connections(&self) {
-        {
+        let resets = {
             let mut state = self.lock();
+            let resets = state.tcp.build_resets();
             state.tcp.fail_all(&SocketError::new_stopped());
             state.outbox.wake_driver();
-        }
+            resets
+        };
         let is_pending = || {
             let state = self.lock();
             !state.is_stopped && state.tcp.has_scheduled_connections()
         };
         while is_pending() {
             tokio::task::yield_now().await;
+        }
+        let mut interval = tokio::time::interval(RESET_BATCH_INTERVAL);
+        interval.tick().await;
+        for batch in resets.chunks(resets.len().div_ceil(MAX_RESET_BATCH_COUNT).max(1)) {
+            batch.iter().for_each(|reset| self.lock().outbox.push_packet(reset.clone()));
+            interval.tick().await;
         }
     }
 

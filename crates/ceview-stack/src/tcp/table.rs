@@ -115,6 +115,10 @@ impl TcpTable {
         }
     }
 
+    pub(super) fn build_resets(&self) -> Vec<Vec<u8>> {
+        self.entries.iter().filter_map(|(_, entry)| entry.connection.build_reset()).collect()
+    }
+
     /// Resets every connection, and refuses new ones.
     pub fn fail_all(&mut self, error: &SocketError) {
         self.is_closed = true;

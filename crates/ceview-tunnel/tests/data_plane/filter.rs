@@ -707,6 +707,18 @@ fn a_server_probes_a_client_that_has_forgotten_the_reset() {
     assert!(has_packet, "no keepalive reaches the client's kernel");
 }
 
+/// An open bug: `journal/bugs/stop-sends-resets-once.md`.
+#[test]
+#[should_panic(expected = "no segment makes the restarted node reset the connection")]
+fn an_idle_connection_is_probed_after_its_peers_restart() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    network.restart(1);
+    network.run_for(seconds(600));
+    let has_packet = BOTH.iter().any(|&index| !network[index].inbox.is_empty());
+    assert!(has_packet, "no segment makes the restarted node reset the connection");
+}
+
 #[test]
 fn denied_packet_is_answered_at_once() {
     let mut network = create_network(&[]);
