@@ -15,3 +15,6 @@ Renewing the entry on a timer was not built. It would miss a socket that has not
 **Test.** `connected_socket_resolves_its_peer_whenever_it_opens_a_flow`.
 
 **Cost.** Such a `send` can wait for a peering, and can return a refusal.
+
+**A socket that was connected to an address** opens a new flow after 3 min of silence, and so reaches that address's current owner. That is what
+its caller named, and what a kernel socket does with `--tun`. Only an open flow is promised its peer.
