@@ -73,6 +73,10 @@ Two more parts, in commit 955910c, were undone after a model tester had broken t
 | never try a resolver that a controller has called a node | behind a DNS redirect, the agent never found a controller whose address had changed (`node_whose_lookups_fail_tries_a_resolver_with_the_address_of_a_node`) |
 | only DNS for a resolver that answers and has a node's address | a renumber gave an unrelated node that address, which ended the machine's connections to the real server. `a_real_resolver_with_the_address_of_a_node_gets_only_dns` is now expected to fail. A restriction for related nodes only was not tried |
 
+After the first undo, a model tester found that a subnet which contains the whole range lifted the limit to DNS, although it is not outside the
+tunnel. It no longer does: `only_a_subnet_inside_the_range_lifts_the_restriction_of_a_resolver` failed before. Only nftables enforces that limit, so
+after a flush a resolver that is tried gets all ports until the agent repairs its table. Routing rules for each port were not tried.
+
 ## What no agent can tell
 
 In each row, two machines have the same disk and receive the same packets, so any decision is wrong for one of them.

@@ -22,3 +22,7 @@ A connected UDP socket holds its address until it is closed. An unconnected one,
 
 A model tester then found that a socket from the uplink's address to a LAN host with the node's old address held that address, so the machine
 went on answering for that host. Such a socket no longer counts (`socket_from_the_uplink_to_a_lan_host_holds_no_address`).
+The next tester showed the same for a host behind the gateway (`socket_from_the_uplink_to_a_routed_host_holds_no_address`, which failed before).
+
+**Open.** A socket that is connected during the collision has the node's address at both ends, and reaches the machine itself. It equals one that means
+the node, which P3 protects, so it holds the address until it is closed. `socket_opened_during_a_collision_holds_no_address` is expected to fail.

@@ -86,8 +86,9 @@ endpoints keeps the time of the silence. First contact now takes under 2 s at a 
 while most controllers are down, until a query finds them again.
 
 **Regression,** found by rereading the change. A starting hub whose socket overflowed could lose the answers, and published its relay. A query that
-overlaps a backlog now shows nothing: `a_hub_whose_socket_overflows_at_its_start_publishes_no_relay`.
+overlaps a backlog now shows nothing: `a_hub_whose_socket_overflows_at_its_start_publishes_no_relay`. A model tester found that one backlog
+then hid a filter for good. A round that is sent after the last backlog now counts (`a_filter_of_udp_is_detected_once_the_socket_backlog_has_ended`, which failed before).
 
-**Still open.** First contact still takes up to 6 s if the filter begins after the node's queries, if its socket had a backlog during them, or if half the relays are at its site.
+**Still open.** First contact still takes up to 6 s if the filter begins after the node's queries, if its socket has a backlog during each round, or if half the relays are at its site.
 Repeating the queries would cost every idle public node bytes, and still leave their interval. That was not tried.
 `a_node_is_reachable_in_time_after_its_udp_is_limited_to_one_relay` is expected to fail.

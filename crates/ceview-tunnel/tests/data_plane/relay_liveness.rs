@@ -187,6 +187,21 @@ fn a_public_node_publishes_its_relay_only_while_most_relays_have_not_answered() 
 }
 
 #[test]
+fn a_filter_of_udp_is_detected_once_the_socket_backlog_has_ended() {
+    let network = &mut create_network(false, |_| {});
+    network.is_blocked = |sent| RELAYS[1..].contains(&sent.source);
+    network.restart(SERVER);
+    network.connect_controller(SERVER, RELAY, &RELAYS, false);
+    for _ in 0..40 {
+        network.run_for(millis(100));
+        let now = network.now;
+        network[SERVER].data_plane.record_socket_backlog(now);
+    }
+    network.run_for(seconds(10));
+    assert_eq!(network[SERVER].endpoints.relay, Some(RELAY));
+}
+
+#[test]
 fn a_hub_whose_socket_overflows_at_its_start_publishes_no_relay() {
     let network = &mut create_network(false, |_| {});
     network.is_blocked = |sent| RELAYS[1..].contains(&sent.source);

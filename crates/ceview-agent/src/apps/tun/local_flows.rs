@@ -62,11 +62,11 @@ impl LocalFlows {
             let is_accepted = listeners.contains(&Listener { protocol, port: local.port() });
             let is_local =
                 installed.addresses.contains(remote.ip()) || !installed.is_routed(*remote.ip());
-            // A socket on the uplink's address has connected to the LAN host that has `address`.
+            // A socket on the uplink's address has connected to the underlay host that has `address`.
             let is_on_link = dependencies.iter().any(|Dependency { kind, network }| {
-                *kind == DependencyKind::Subnet
-                    && network.contains(local.ip())
-                    && network.contains(&address)
+                network.contains(local.ip())
+                    && (*kind == DependencyKind::Endpoint
+                        || *kind == DependencyKind::Subnet && network.contains(&address))
             }) && !installed.addresses.contains(local.ip());
             (is_local && !is_on_link).then(|| FlowSummary {
                 is_inbound: false,
@@ -117,6 +117,35 @@ mod tests {
             local.update_flows(&node, &installed, &BTreeSet::new(), &[dependency].into()).unwrap();
             assert_eq!(!local.flows.is_empty(), is_held, "kind={kind}");
         }
+    }
+
+    /// Returns whether a socket from `source` to `old` holds `old` on a machine with `dependency`.
+    fn is_address_held(source: Ipv4Addr, old: Ipv4Addr, dependency: Dependency) -> bool {
+        let socket = std::net::UdpSocket::bind((source, 0)).unwrap();
+        socket.connect((old, 514)).unwrap();
+        let installed = Configuration { addresses: [old].into(), ..Configuration::default() };
+        let mut local = LocalFlows::default();
+        local
+            .update_flows(&build_node(), &installed, &BTreeSet::new(), &[dependency].into())
+            .unwrap();
+        !local.flows.is_empty()
+    }
+
+    #[test]
+    fn socket_from_the_uplink_to_a_routed_host_holds_no_address() {
+        let source = Ipv4Addr::new(127, 0, 79, 50);
+        let uplink = Dependency { kind: DependencyKind::Endpoint, network: source.into() };
+        assert!(!is_address_held(source, [127, 0, 80, 1].into(), uplink));
+    }
+
+    /// A known issue: the socket equals one that means the node itself.
+    #[test]
+    #[should_panic(expected = "the machine keeps a LAN host's address")]
+    fn socket_opened_during_a_collision_holds_no_address() {
+        let old = Ipv4Addr::new(127, 0, 81, 1);
+        let subnet =
+            Dependency { kind: DependencyKind::Subnet, network: "127.0.81.0/24".parse().unwrap() };
+        assert!(!is_address_held(old, old, subnet), "the machine keeps a LAN host's address");
     }
 
     #[test]

@@ -244,10 +244,11 @@ impl MeshResolvers {
                 || candidate.is_refused && !candidate.is_node
                 || candidate.was_exempt && is_undecided;
             candidate.is_exempt = is_shared || is_real || may_be_real && !was_peer;
-            // A gateway, a controller or a host on a local subnet is outside the tunnel anyway.
+            // A gateway, a controller or a host on a smaller subnet is outside the tunnel anyway.
             let has_other_role = dependencies.iter().any(|Dependency { kind, network }| {
                 !matches!(kind, DependencyKind::Resolver | DependencyKind::Route)
                     && network.contains(&address)
+                    && !network.contains(range)
             });
             let is_answering =
                 is_real && candidate.unanswered_since.is_none_or(|time| now < time + PROBE_TIMEOUT);
@@ -362,6 +363,7 @@ mod tests {
         outage: Duration,
         /// A request makes the resolver a peer.
         is_related_node: bool,
+        subnet: Option<Ipv4Net>,
     }
 
     /// Returns whether `RESOLVER` is exempt at first, after the answers, and after all timeouts.
@@ -393,11 +395,13 @@ mod tests {
             (MeshResolvers::new(), Instant::now(), scenario.is_peer);
         resolvers.node_addresses.extend(scenario.was_peer.then_some(RESOLVER));
         let dependency = Dependency { kind: DependencyKind::Resolver, network: RESOLVER.into() };
+        let subnet =
+            scenario.subnet.map(|network| Dependency { kind: DependencyKind::Subnet, network });
         [Duration::ZERO, PROBE_INTERVAL, QUERY_INTERVAL].map(|elapsed| {
             let context = ResolverContext {
                 own: Addresses::Single([10, 10, 0, 1].into()),
                 ranges: &["10.10.0.0/16".parse().unwrap()],
-                dependencies: &[dependency].into(),
+                dependencies: &subnet.into_iter().chain([dependency]).collect(),
                 installed: &installed,
                 needs_dns,
                 can_resolve: scenario.can_resolve,
@@ -627,6 +631,23 @@ mod tests {
             let [.., actual] =
                 list_clear_text(Scenario { events: &[IS_NODE, REFUSAL], ..scenario });
             assert_eq!(actual, ClearText::DnsOnly, "has_redirect={has_redirect}");
+        }
+    }
+
+    #[test]
+    fn only_a_subnet_inside_the_range_lifts_the_restriction_of_a_resolver() {
+        use ClearText::*;
+        for (subnet, expected) in
+            [("10.0.0.0/8", DnsOnly), ("10.10.0.0/16", DnsOnly), ("10.10.0.0/24", Unrestricted)]
+        {
+            let (subnet, events) = (subnet.parse().ok(), &[IS_NODE, REFUSAL]);
+            let [.., actual] = list_clear_text(Scenario {
+                needs_dns: true,
+                subnet,
+                events,
+                ..Scenario::default()
+            });
+            assert_eq!(actual, expected, "subnet={subnet:?}");
         }
     }
 

@@ -115,6 +115,11 @@ impl RouteSelector {
         Some(self.get_query_time()? + self.first_interval)
     }
 
+    /// Returns when the latest round of the open query counts as unanswered, if it was sent after `time`.
+    pub fn get_round_end_after(&self, time: Instant) -> Option<Instant> {
+        Some(self.query.as_ref()?.last_sent_at.filter(|&at| at > time)? + self.first_interval)
+    }
+
     pub fn start_query(&mut self) {
         self.query.get_or_insert_default().retries = Backoff::default();
     }

@@ -203,12 +203,12 @@ impl RelayClient {
         }
         let mut has_failed = |Link { selector, .. }: &Link| {
             // An overloaded hub loses answers too, and would get each handshake from every relay.
-            if self.socket_backlog_at >= Some(selector.answered_at) {
-                return false;
-            }
-            selector.route == Route::Tls
-                || (selector.get_first_round_end())
-                    .is_some_and(|at| deadline.has_passed(at + HOME_FAILURE_DELAY + backlog_delay))
+            let round_end = match self.socket_backlog_at.filter(|&at| at >= selector.answered_at) {
+                Some(backlog_at) => selector.get_round_end_after(backlog_at),
+                None if selector.route == Route::Tls => return true,
+                None => selector.get_first_round_end(),
+            };
+            round_end.is_some_and(|at| deadline.has_passed(at + HOME_FAILURE_DELAY + backlog_delay))
         };
         let failed_relays = self.table.iter().filter(|&relay| {
             let mut links = self.links.iter().filter(|link| link.get_relay() == relay);
