@@ -70,7 +70,7 @@ pub async fn track_hosts(api: Api) {
 }
 
 async fn resolve_hosts(endpoints: BTreeMap<String, String>) -> HostAddresses {
-    let lookups = endpoints.into_iter().map(async |(host, endpoint)| {
+    let lookups = endpoints.into_iter().map(|(host, endpoint)| async move {
         let addresses = resolve_endpoint(endpoint).await.into_iter().map(|it| *it.ip());
         (host, addresses.filter(|it| !it.is_loopback()).collect())
     });
