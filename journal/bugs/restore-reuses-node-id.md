@@ -32,3 +32,15 @@ so each restore skips fewer: `a_second_restore_does_not_return_to_the_skipped_ad
 A model tester showed that this skipped almost nothing near the end of the range: 10 lost names of 139 unused addresses collided. A restore
 now skips at least a quarter of the unused addresses, and wraps around for that:
 `a_restore_skips_a_quarter_of_the_unused_addresses_from_any_cursor`. The third restore in a row can thus reach what the first had skipped.
+
+## After a repeated renumber
+
+A model tester repeated a lost renumber, as the runbook says, and the next node got a lost node's address and its rule. Only the range at the restore was skipped.
+
+**Fix.** A restore also skips in the old range of an open renumber, and a mesh that was ever restored skips in each range that it moves to.
+`a_restored_cluster_skips_the_lost_addresses_of_a_repeated_renumber_or_abort` failed without it.
+
+**Cost.** In such a mesh, automatic addresses start up to 65,536 addresses into every new range.
+
+**Still open.** Two restores of one backup skip to the same address. The second cannot know of the first, so an offset from the clock would only make a collision less
+likely, and was not built. The expected failure is `two_restores_of_one_backup_allocate_different_addresses`.

@@ -119,6 +119,10 @@ impl AddressPool {
         self.range = Some(range);
     }
 
+    pub fn has_cursor(&self, range: Ipv4Net) -> bool {
+        self.cursors.contains_key(&range)
+    }
+
     pub fn iter_retired_plans(&self) -> impl DoubleEndedIterator<Item = (ChangeId, &AddressPlan)> {
         self.retired_plans.iter().map(|(id, plan)| (*id, &**plan))
     }

@@ -80,6 +80,19 @@ impl Mesh {
         if let Some(range) = self.get_range() {
             let allocators = self.create_allocators(self.list_named_nodes().networks);
             allocators.target.skip_unused(&mut self.addresses, range);
+            if let Some(renumber) = self.renumber.as_ref().filter(|it| it.is_moving_all()) {
+                allocators.old.skip_unused(&mut self.addresses, renumber.plan().old_range);
+            }
+        }
+    }
+
+    /// Makes `range` that of new nodes. A lost history may have moved to it too, and allocated there.
+    pub(super) fn set_target_range(&mut self, range: Ipv4Net) {
+        let is_new = self.get_range() != Some(range) && !self.addresses.has_cursor(range);
+        self.addresses.set_range(range);
+        if is_new && self.head().epoch > 0 && !self.common.version.precedes_version_5() {
+            let allocators = self.create_allocators(self.list_named_nodes().networks);
+            allocators.target.skip_unused(&mut self.addresses, range);
         }
     }
 

@@ -356,7 +356,7 @@ impl Mesh {
         self.rule_changes.search_open_flows(&self.common, &previous_rules);
         self.policies = policies;
         self.is_subnet_check_due = true;
-        self.addresses.set_range(self.get_open_renumber().plan().new_range);
+        self.set_target_range(self.get_open_renumber().plan().new_range);
         let rules = &self.policies.current().rules;
         if previous_rules != *rules {
             draft_readdressed_rules(&mut draft, [&previous_rules, rules], &self.common.members);

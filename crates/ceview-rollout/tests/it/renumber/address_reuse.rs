@@ -344,6 +344,43 @@ fn a_restored_cluster_skips_the_addresses_that_the_lost_history_allocated() {
 }
 
 #[test]
+fn a_restored_cluster_skips_the_lost_addresses_of_a_repeated_renumber_or_abort() {
+    for is_abort in [false, true] {
+        let mut fleet = Fleet::with_range(OLD_RANGE, &[]);
+        fleet.enroll("first").unwrap();
+        let open_id = is_abort.then(|| start_staged(&mut fleet, NEW_RANGE, &[]));
+        let allocate_address = |fleet: &mut Fleet| {
+            match open_id {
+                Some(id) => fleet.submit(Action::Abort(id)),
+                None => start_staged(fleet, NEW_RANGE, &[]),
+            };
+            fleet.operate(Action::ImportInventory(vec![build_reservation("next", None)])).unwrap();
+            fleet.get_record("next").addresses.target()
+        };
+        fleet.freeze("first");
+        let backup = fleet.mesh.clone();
+        let lost_address = allocate_address(&mut fleet);
+        fleet.mesh = backup;
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
+        assert_ne!(allocate_address(&mut fleet), lost_address, "is_abort={is_abort}");
+    }
+}
+
+/// A known issue: see `journal/bugs/restore-reuses-node-id.md`.
+#[test]
+#[should_panic(expected = "the node has the address of a lost node")]
+fn two_restores_of_one_backup_allocate_different_addresses() {
+    let [first, second] = [1, 60].map(|delay_s| {
+        let mut fleet = Fleet::with_range(OLD_RANGE, &[]);
+        fleet.run_for(Duration::from_secs(delay_s));
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
+        fleet.enroll("next").unwrap();
+        fleet.get_record("next").addresses
+    });
+    assert_ne!(first, second, "the node has the address of a lost node");
+}
+
+#[test]
 fn a_second_restore_does_not_return_to_the_skipped_addresses() {
     let mut fleet = Fleet::with_range("10.10.0.0/24", &[]);
     for _ in 0..2 {
