@@ -27,3 +27,13 @@ A third showed that a stored part of the new range hid the rest, if it had the n
 No fix exists at the node: it has stored nothing since before the renumber, so it starts exactly like one that never heard of it, and cannot tell that range from
 any other network. Holding the renumber past the deadline does not help either, because peers switch by themselves: the tester saw the same leak while it was open.
 The expected failure is `a_new_range_survives_a_reboot_with_a_full_disk`.
+
+## After a lost enrollment
+
+A model tester enrolled a node again that a restore had lost. Its empty directory lacked the lost range, so the agent deleted that route and sent the range in clear text.
+
+**Fix.** An agent that enrolls in a restored cluster takes the networks that the kernel still routes for lost ranges. The test is
+`a_node_that_enrolls_again_after_a_restore_keeps_its_routed_ranges`.
+
+**Cost.** A machine that comes from another mesh, or missed a release, keeps that range closed until `range release`. After a reboot or `remove-tun`, an empty
+directory is a new machine, which never knew the range.

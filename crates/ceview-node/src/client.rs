@@ -95,6 +95,8 @@ pub struct ControlClient {
     has_unconfirmed_anchors: bool,
     ranges: Arc<[Ipv4Net]>,
     lost_ranges: BTreeSet<Ipv4Net>,
+    /// The released ranges, from an enrollment in a restored cluster until [`Self::inherit_ranges`].
+    released_at_enrollment: Option<Arc<[Ipv4Net]>>,
     node_resolvers: BTreeSet<Ipv4Addr>,
     awaits_interface: bool,
     min_epoch: u64,
@@ -148,6 +150,7 @@ impl ControlClient {
             min_epoch: stored.header.min_epoch,
             lock_id: LockId::default(),
             lost_ranges: stored.header.lost_ranges,
+            released_at_enrollment: None,
             node_resolvers: stored.header.node_resolvers,
             awaits_interface: false,
             key_ring: KeyRing::restore(stored.header.keys, epoch),

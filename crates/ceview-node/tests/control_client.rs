@@ -728,6 +728,37 @@ fn the_range_of_a_lost_renumber_is_kept_until_it_is_released() {
 }
 
 #[test]
+fn a_node_that_enrolls_again_after_a_restore_keeps_its_routed_ranges() {
+    let [restored, lost] = ["10.10.0.0/16", "100.64.0.0/10"].map(|it| build_ranges(&[it]));
+    for (epoch, is_released, expected) in [(1, false, true), (1, true, false), (0, false, false)] {
+        let mut harness = Harness::start(false);
+        (harness.disk, harness.generated_key_count) = Default::default();
+        harness.restart();
+        harness.persist();
+        let ControllerMessage::Snapshot(mut view) = build_snapshot(1, Keys::Single(FIRST_KEY))
+        else {
+            panic!()
+        };
+        view.head.epoch = epoch;
+        harness.connect();
+        harness.send_welcome();
+        harness.receive(ControllerMessage::Ranges(restored.clone()));
+        harness.receive(ControllerMessage::Snapshot(view));
+        if is_released {
+            harness.receive(ControllerMessage::ReleasedRanges(lost.clone()));
+        }
+        harness
+            .client
+            .inherit_ranges([restored[0], lost[0], "10.9.0.1/32".parse().unwrap()].into());
+        harness.receive(ControllerMessage::Ranges(restored.clone()));
+        assert_eq!(harness.client.get_ranges().contains(&lost[0]), expected);
+        harness.receive(ControllerMessage::ReleasedRanges(lost.clone()));
+        harness.receive(ControllerMessage::Ranges(restored.clone()));
+        assert_eq!(harness.client.get_ranges(), &*restored);
+    }
+}
+
+#[test]
 fn node_that_has_reached_a_restored_cluster_refuses_the_earlier_epoch_after_a_restart() {
     let resync = ControllerMessage::ResyncRequired {
         reason: ResyncReason::CutOff,

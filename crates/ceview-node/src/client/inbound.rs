@@ -200,6 +200,7 @@ impl ControlClient {
             }
             (_, Message::ReleasedRanges(ranges)) => {
                 self.forget_lost_ranges(&ranges);
+                self.released_at_enrollment.iter_mut().for_each(|it| *it = ranges.clone());
                 return Ok(None);
             }
             (_, Message::Cluster(cluster)) => {
@@ -283,6 +284,7 @@ impl ControlClient {
             state.endpoints_version = 0;
             state.view.apply_snapshot(snapshot)
         } else {
+            self.released_at_enrollment = (snapshot.head.epoch > 0).then(Arc::default);
             let node_ids = snapshot.peers.keys().chain([&snapshot.local.id]);
             let previous_records = node_ids.map(|&node_id| (node_id, None)).collect();
             self.state =

@@ -39,6 +39,19 @@ impl ControlClient {
         self.persistence.mark_header_dirty();
     }
 
+    /// Takes the `networks` that an earlier run routed for lost ranges, if this run has enrolled in a
+    /// restored cluster. The directory that knew them was emptied for that enrollment.
+    pub fn inherit_ranges(&mut self, networks: BTreeSet<Ipv4Net>) {
+        let Some(released) = self.released_at_enrollment.take() else { return };
+        for network in networks.into_iter().filter(|it| it.prefix_len() < it.max_prefix_len()) {
+            if !self.ranges.contains(&network) && !released.contains(&network) {
+                self.lost_ranges.insert(network);
+                self.ranges = self.ranges.iter().copied().chain([network]).collect();
+                self.persistence.mark_header_dirty();
+            }
+        }
+    }
+
     /// Keeps the lost ranges, and that of an address which only the backlog will retire. Keeps all
     /// until the controller's epoch is known. Returns whether the stored ranges changed.
     pub(super) fn apply_ranges(&mut self, ranges: &[Ipv4Net]) -> bool {

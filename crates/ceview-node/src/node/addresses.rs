@@ -37,6 +37,11 @@ impl Node {
         self.client.set_node_resolvers(addresses);
     }
 
+    /// See [`crate::ControlClient::inherit_ranges`].
+    pub fn inherit_ranges(&mut self, networks: BTreeSet<ipnet::Ipv4Net>) {
+        self.client.inherit_ranges(networks);
+    }
+
     /// Makes the node report that it is failing, until `error` is `None` (R27).
     pub fn set_address_collision(&mut self, error: Option<SmolStr>) {
         self.client.address_collision = error;

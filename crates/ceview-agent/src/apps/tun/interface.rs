@@ -163,14 +163,14 @@ impl Interface {
             let pairs = BTreeSet::from_iter(ambiguous_flows.iter().map(|it| (it.local, it.remote)));
             abort_or_warn(|local, remote| pairs.contains(&(local, remote)));
         }
+        if node.client().is_established() {
+            node.inherit_ranges(std::mem::take(&mut self.inherited_ranges));
+        }
         let Some(view) = node.client().view() else { return Ok(()) };
         let installed = match self.installed.take() {
             Some(installed) => installed,
             None => self.read_kernel_state()?,
         };
-        if node.client().is_established() {
-            self.inherited_ranges.clear();
-        }
         let ranges = node.client().get_ranges().iter().chain(&self.inherited_ranges);
         let (own, ranges) = (view.local.addresses, &Vec::from_iter(ranges.copied()));
         let find_peer = |address| view.get_record(node.data_plane()?.find_peer(address)?);
