@@ -143,18 +143,15 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
             None => {}
         }
     }
-    for result in [
-        mesh.check_rewritten_literals(&policy),
-        mesh.check_assumed_addresses(
-            &policy,
-            inventory.iter().filter_map(|row| Some((row.name.as_str(), row.address?))),
-        ),
-        check_export_digests(mesh, inventory, &request.retags),
+    let addresses = inventory.iter().filter_map(|row| Some((row.name.as_str(), row.address?)));
+    for (result, is_forced) in [
+        (mesh.check_rewritten_literals(&policy), writer.query.force),
+        // This checks exports from a lost history, whose digests need `force`.
+        (mesh.check_assumed_addresses(&policy, addresses), false),
+        (check_export_digests(mesh, inventory, &request.retags), writer.query.force),
     ] {
         match result {
-            Err(refusal) if writer.query.force || writer.query.dry_run => {
-                warnings.push(refusal.message)
-            }
+            Err(refusal) if is_forced || writer.query.dry_run => warnings.push(refusal.message),
             result => result?,
         }
     }
@@ -212,7 +209,9 @@ fn list_retags(mesh: &Mesh, inventory: &[InventoryRow]) -> Result<Vec<Identity>,
     let mut retags = Vec::new();
     for row in inventory {
         let node = mesh.find_node(&row.name).map_err(|refusal| {
-            refusal.with_help("reserve new nodes first with `ceview inventory import`")
+            refusal.with_help(
+                "delete its row, or first give only the new rows to `ceview inventory import`",
+            )
         })?;
         let current = queued.get(&node.id()).unwrap_or(&node.record.identity);
         let identity = merge_identity(row, current);

@@ -401,6 +401,7 @@ fn a_policy_is_refused_if_it_selects_by_addresses_that_only_its_inventory_has() 
     {
         write_files(source, address);
         cluster.refuse(APPLY_EXPORT, 1, "scanner has the address 10.10.2.7");
+        cluster.refuse(&format!("{APPLY_EXPORT} --force"), 1, "scanner has the address 10.10.2.7");
     }
     write_files("10.10.2.0/24", "10.10.2.8");
     cluster.succeed(APPLY_EXPORT);

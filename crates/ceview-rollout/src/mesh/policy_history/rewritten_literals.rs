@@ -59,7 +59,7 @@ impl Mesh {
                 return Err(Refusal::conflict(format!(
                     "{name} has the address {actual}, not {assumed} as in the inventory, and the policy's {literal} selects only one of them"
                 ))
-                .with_help("if a restore lost a renumber, repeat it first; otherwise take the addresses from `ceview inventory export`, or give --force"));
+                .with_help("if a restore lost a renumber, repeat it first; otherwise take the addresses from `ceview inventory export`, or omit them"));
             }
         }
         Ok(())
