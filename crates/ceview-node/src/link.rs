@@ -41,6 +41,9 @@ const PROXY_MOVE_JITTER: Duration = Duration::from_secs(2);
 /// A node that has left a proxy moves to none for this long. It exceeds the default `grace`, so that
 /// the delays of several proxies do not add up to a cut-off (R18).
 const PROXY_RETURN_DELAY: Duration = Duration::from_secs(11);
+/// This many late answers in a row from a proxy each cancel a failover. On a link that is always
+/// late, no dial would ever finish otherwise.
+const MAX_LATE_ANSWER_COUNT: u32 = 2;
 const MAX_PROXIED_BACKOFF: Duration = Duration::from_millis(50);
 /// How long suspended flows wait for an answer through a proxy. The rest of the 2 s that P3 allows
 /// is for a direct dial, the request and a tunnel's handshake.
@@ -53,6 +56,8 @@ struct OpenConnection {
     info: ConnectionInfo,
     liveness: Liveness,
     opened_at: Instant,
+    /// The consecutive answers through `proxy` that came after the failover time.
+    late_answer_count: u32,
 }
 
 impl OpenConnection {
@@ -227,6 +232,7 @@ impl ControlLink {
             info,
             liveness,
             opened_at: now,
+            late_answer_count: 0,
         });
         self.postpone_proxy_move(now);
     }
@@ -311,7 +317,11 @@ impl ControlLink {
 
     /// Records a message that `client` has accepted.
     pub fn record_received(&mut self, client: &ControlClient, kind: MessageKind, now: Instant) {
+        let is_late = self.is_stalled(now);
         let Some(open) = &mut self.open else { return };
+        if matches!(kind, MessageKind::Current { .. }) && open.proxy.is_some() {
+            open.late_answer_count = if is_late { open.late_answer_count + 1 } else { 0 };
+        }
         open.liveness.record_received(kind, now);
         if client.is_established() {
             self.error = None;
@@ -518,6 +528,9 @@ impl ControlLink {
 
     /// Cancels a failover from a controller that was only slow.
     fn cancel_needless_dial(&mut self, now: Instant) {
+        if self.open.as_ref().is_some_and(|open| open.late_answer_count > MAX_LATE_ANSWER_COUNT) {
+            return;
+        }
         let failover_time = self.get_failover_time();
         self.cancel_dial(|dial| !dial.is_move && failover_time.is_none_or(|time| time > now));
     }

@@ -652,3 +652,18 @@ fn a_move_to_a_stalled_proxy_does_not_delay_the_failover_after_a_route_loss() ->
     }
     Ok(())
 }
+
+#[test]
+fn a_node_whose_round_trip_exceeds_the_timeout_of_a_proxy_leaves_it() -> Result<()> {
+    let mut simulation = start_mesh(2, |machine| machine.is_metered = true)?;
+    enable_proxies(&mut simulation)?;
+    let fault = ProxyFault { until_ms: u64::MAX, delay_ms: 1100, ..ProxyFault::default() };
+    simulation.set_proxy_fault(0, fault);
+    simulation.machines[1].attachment.round_trips_ms = [2200; 3];
+    simulation.run_for(30 * MINUTE)?;
+    let dial_count = simulation.machines[1].dial_count;
+    simulation.run_for(10 * MINUTE)?;
+    let dial_count = simulation.machines[1].dial_count - dial_count;
+    assert!(dial_count <= 10, "dial_count={dial_count}");
+    Ok(())
+}
