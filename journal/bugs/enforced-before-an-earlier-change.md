@@ -13,3 +13,7 @@ after 14 ms and named no node, while the server was `live` and refused the first
 
 **Cost.** A live node that does not acknowledge one rule change delays `enforced` for all later ones, until it does or is offline. It delays their
 `complete` by `step_timeout`.
+
+**Still open.** A second model tester let the server miss the first change while offline, which was then `enforced`. While it loads its backlog, it is
+`live`, and a change that does not affect it names it but does not wait. Waiting would make every returning node delay every rule change, and was not
+tried. The expected failure is `a_policy_waits_for_a_returned_node_outside_its_audience`.

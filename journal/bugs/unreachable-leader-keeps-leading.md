@@ -7,9 +7,13 @@ although the other two controllers were healthy. The clock kept running, so a de
 
 **Cause.** Appends use connections that the leader opens, and forwarded requests use those that followers open. Raft sees only the first kind.
 
-**Fix.** A leader hands over once no forwarded request has been in progress for 4 s. Its current followers must have been a majority without it
-throughout, because a successor could not dial it for its vote.
+**Fix.** A leader notices when a majority of the voters answers its appends, and has forwarded no request for 4 s. It asks each of them which
+controllers it can dial, and hands over to one that reaches a majority but not the leader.
 
-**Test.** `a_leader_that_no_follower_can_dial_hands_over`, which failed without the fix.
+**Failed attempt.** The first version did not ask, and had one timer for all senders. A second model tester showed that followers which could not dial
+each other either then had no leader for 23 s of every 27 s, and that one controller behind the same firewall prevented the handover.
 
-**Cost.** The leadership also moves if a saturated link delays every follower's requests for 4 s.
+**Tests.** `a_leader_that_no_follower_can_dial_hands_over` and `a_leader_stays_if_its_followers_cannot_dial_each_other_either`. Both failed with the
+first version.
+
+**Cost.** One new request between controllers. Release 0.3.0 cannot answer it, and so is never the successor.

@@ -3,9 +3,9 @@
 //!
 //! The leader answers a proposal once it has applied it, so its lag stalls every replica.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,10 +13,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::disk_health::HANG_TIMEOUT;
 use super::leader::find_current_controllers;
+use super::messages::{Request, Response};
 use super::replica::{Raft, Replica, get_leader_silence};
 use super::types::ControllerId;
 
@@ -32,26 +34,28 @@ const LAGGING_TIMEOUT_COUNT: u32 = 3;
 /// Each follower forwards four batches a second, and redials a failed connection within 2 s.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// Shows whether other controllers reach the leader. Their answers to its appends do not, because
-/// those use the connections that the leader has opened.
+/// Shows which controllers reach the leader. Their answers to its appends do not, because those use
+/// the connections that the leader has opened. Each request in progress holds a clone of its `Arc`.
 #[derive(Default)]
-pub struct ForwardedRequests {
-    has_started: AtomicBool,
-    /// Has a clone for each request in progress.
-    guard: Arc<()>,
-}
+pub struct ForwardedRequests(Mutex<BTreeMap<ControllerId, Arc<()>>>);
 
 impl ForwardedRequests {
     /// The request lasts until the result is dropped.
-    pub fn start_request(&self) -> Arc<()> {
-        self.has_started.store(true, Ordering::Relaxed);
-        self.guard.clone()
+    pub fn start_request(&self, sender: ControllerId) -> Arc<()> {
+        self.0.lock().entry(sender).or_default().clone()
     }
 
-    /// Returns whether a request is in progress, or has started since the last call.
-    fn take_activity(&self) -> bool {
-        self.has_started.swap(false, Ordering::Relaxed) || Arc::strong_count(&self.guard) > 1
+    /// Returns the controllers that have had a request in progress since the last call.
+    fn take_senders(&self) -> Vec<ControllerId> {
+        let mut requests = self.0.lock();
+        let senders = requests.keys().copied().collect();
+        requests.retain(|_, guard| Arc::strong_count(guard) > 1);
+        senders
     }
+}
+
+fn is_majority(raft: &Raft, ids: &[ControllerId]) -> bool {
+    2 * raft.voter_ids().filter(|id| ids.contains(id)).count() > raft.voter_ids().count()
 }
 
 /// Finds the last index that has been committed for [`MAX_APPLY_DELAY`].
@@ -159,26 +163,43 @@ impl Replica {
     }
 
     async fn hand_over_while_unreachable(&self, raft: &Raft) -> Result<()> {
-        let mut reached_at = Instant::now();
+        let mut silent_since = BTreeMap::new();
         loop {
             sleep(POLL_INTERVAL).await;
-            if self.leader.forwarded_requests.take_activity() || !self.has_follower_majority(raft) {
-                reached_at = Instant::now();
-            } else if reached_at.elapsed() >= FORWARDING_TIMEOUT {
-                if self.hand_over_leadership(raft, false).await {
-                    let peer_address = &self.options.addresses.peer_address;
-                    tracing::warn!(peer_address, "no follower's requests reach this controller");
+            let (current, now) = (find_current_controllers(raft), Instant::now());
+            let senders = self.leader.forwarded_requests.take_senders();
+            silent_since =
+                (current.into_keys().filter(|id| *id != self.id && !senders.contains(id)))
+                    .map(|id| (id, silent_since.get(&id).copied().unwrap_or(now)))
+                    .collect();
+            let overdue = silent_since.iter().filter(|it| now >= *it.1 + FORWARDING_TIMEOUT);
+            let overdue = Vec::from_iter(overdue.map(|(&id, _)| id));
+            if !is_majority(raft, &overdue) {
+                continue;
+            }
+            silent_since.clear();
+            for successor in Vec::from_iter(raft.voter_ids().filter(|id| overdue.contains(id))) {
+                if self.can_replace_unreachable_leader(raft, successor).await && raft.is_leader() {
+                    tracing::warn!(%successor, "a majority cannot dial this controller; handing over");
+                    self.defer_to_successor(successor);
+                    raft.trigger().transfer_leader(successor).await.ok();
+                    break;
                 }
-                reached_at = Instant::now();
             }
         }
     }
 
-    /// Returns whether this controller leads, and its current followers are a majority without it.
-    fn has_follower_majority(&self, raft: &Raft) -> bool {
-        let current = find_current_controllers(raft);
-        let followers = raft.voter_ids().filter(|id| *id != self.id && current.contains_key(id));
-        2 * followers.count() > raft.voter_ids().count()
+    /// Returns whether `id` is fit to lead, and can dial a majority but not this controller. A
+    /// successor that cannot win would leave the cluster without a leader.
+    async fn can_replace_unreachable_leader(&self, raft: &Raft, id: ControllerId) -> bool {
+        let call =
+            self.connections.call(id, &Request::ListReachableControllers, FORWARDING_TIMEOUT);
+        let Ok(Response::ReachableControllers(reachable)) = call.await else { return false };
+        is_majority(raft, &reachable)
+            && !reachable.contains(&self.id)
+            && self.fetch_status(id).await.is_some_and(|(_, status)| {
+                status.blocked_reason.is_none() && !self.is_lagging_at(status.applied_index)
+            })
     }
 
     fn is_lagging(&self) -> bool {

@@ -108,6 +108,8 @@ pub enum Request {
         offset: u64,
     },
     ReadHistory,
+    /// Asks which controllers the receiver can dial and finds able to vote, itself included.
+    ListReachableControllers,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,6 +132,7 @@ pub enum Response {
     },
     /// The history of the applied entries.
     History(LogHistory),
+    ReachableControllers(Vec<ControllerId>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -192,8 +192,13 @@ async fn handle_request(
             Response::SnapshotChunk(rest[..rest.len().min(SNAPSHOT_CHUNK_BYTES)].to_vec().into())
         }
         Request::ReadHistory => Response::History(replica.machine.read_cluster().history.clone()),
+        Request::ListReachableControllers => {
+            let mut statuses = replica.collect_statuses().await;
+            statuses.retain(|_, status| status.blocked_reason.is_none());
+            Response::ReachableControllers(statuses.into_keys().collect())
+        }
         Request::Leader(request) => {
-            let _guard = replica.leader.forwarded_requests.start_request();
+            let _guard = replica.leader.forwarded_requests.start_request(sender);
             Response::Leader(replica.execute_as_leader(request).await)
         }
     })

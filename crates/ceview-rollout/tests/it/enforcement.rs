@@ -119,6 +119,21 @@ fn a_policy_is_not_enforced_while_a_live_node_lacks_a_rule_from_an_earlier_chang
     assert!(fleet.mesh.list_lagging_nodes(id).iter().map(|it| it.name()).eq(["server-1"]));
 }
 
+/// A known issue: see `journal/bugs/enforced-before-an-earlier-change.md`.
+#[test]
+#[should_panic(expected = "a live node lacks a rule of an enforced policy")]
+fn a_policy_waits_for_a_returned_node_outside_its_audience() {
+    let mut fleet = Fleet::new(&["server-1", "scanner-1", "camera-1", "recorder-1"]);
+    fleet.take_offline("server-1");
+    fleet.apply_grants(ONLY_HTTPS);
+    fleet.run_for(5 * SECOND);
+    fleet.report("server-1", Report::Online);
+    assert_eq!(fleet.get_node_state("server-1"), NodeState::Live);
+    let id = fleet.apply_grants(&[ONLY_HTTPS[0], ("tag:camera", "tag:recorder", "tcp:554")]);
+    fleet.run_for(SECOND);
+    assert!(!is_enforced(&fleet, id), "a live node lacks a rule of an enforced policy");
+}
+
 #[test]
 fn a_revocation_is_not_enforced_before_a_live_peer_has_acked_an_earlier_drop() {
     let mut fleet = Fleet::new_site();

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use crate::cluster::{Cluster, NODE_PORT, PEER_PORT, build_policy, wait_until};
@@ -131,19 +131,61 @@ fn the_status_has_the_leader_although_the_first_controller_reaches_none() {
     assert_eq!(clients.map(get_leader), [None, Some(4)]);
 }
 
+/// The machines whose connections to one peer port are dropped.
+type BlockedSources = Arc<Mutex<Vec<usize>>>;
+
+/// Joins `machine` behind a firewall for its peer port.
+fn join_behind_firewall(cluster: &mut Cluster, machine: usize, options: &str) -> BlockedSources {
+    let listener = TcpListener::bind((cluster.get_ip(machine), 0)).unwrap();
+    let (address, sources) = (listener.local_addr().unwrap(), BlockedSources::default());
+    let (ips, blocked) = (Vec::from_iter((0..4).map(|it| cluster.get_ip(it))), sources.clone());
+    std::thread::spawn(move || {
+        while let Ok((client, remote)) = listener.accept() {
+            let Ok(server) = TcpStream::connect((address.ip(), PEER_PORT)) else { continue };
+            let source = ips.iter().position(|&ip| ip == remote.ip());
+            let reverse = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            for (reader, writer) in [(client, server), reverse] {
+                let blocked = blocked.clone();
+                let get_delay = move |_: &[u8]| {
+                    let is_blocked = source.is_some_and(|it| blocked.lock().unwrap().contains(&it));
+                    Duration::from_secs(if is_blocked { 600 } else { 0 })
+                };
+                std::thread::spawn(move || copy_slowly(&reader, &writer, get_delay));
+            }
+        }
+    });
+    cluster.create(machine, format!("join --peer-address {address} {options}").trim_end());
+    cluster.spawn(machine);
+    cluster.wait_until_healthy();
+    sources
+}
+
 #[test]
 fn a_leader_that_no_follower_can_dial_hands_over() {
-    static IS_BLOCKED: AtomicBool = AtomicBool::new(false);
-    let mut cluster = Cluster::start(2);
-    let address = start_slow_link((cluster.get_ip(2), PEER_PORT).into(), |_| {
-        Duration::from_secs(if IS_BLOCKED.load(Ordering::Relaxed) { 600 } else { 0 })
-    });
-    cluster.create(2, &format!("join --peer-address {address}"));
-    cluster.spawn(2);
+    for has_non_voter in [false, true] {
+        let mut cluster = Cluster::start(2);
+        let blocked_sources = join_behind_firewall(&mut cluster, 2, "");
+        if has_non_voter {
+            join_behind_firewall(&mut cluster, 3, "--non-voting");
+        }
+        cluster.run("controller transfer-leader 3");
+        *blocked_sources.lock().unwrap() = vec![0, 1];
+        let client = cluster.connect(&[0, 1]).with_timeout(Duration::from_secs(30));
+        cluster.try_save_policy(&client, build_policy(1)).unwrap();
+    }
+}
+
+#[test]
+fn a_leader_stays_if_its_followers_cannot_dial_each_other_either() {
+    let mut cluster = Cluster::start(1);
+    let firewalls = [1, 2, 3].map(|machine| join_behind_firewall(&mut cluster, machine, ""));
+    cluster.run("controller transfer-leader 2");
+    cluster.run("controller remove 1");
     cluster.wait_until_healthy();
-    cluster.run("controller transfer-leader 3");
-    IS_BLOCKED.store(true, Ordering::Relaxed);
-    let client = cluster.connect(&[0, 1]).with_timeout(Duration::from_secs(30));
+    cluster.run("controller transfer-leader 2");
+    firewalls.iter().for_each(|sources| *sources.lock().unwrap() = vec![2, 3]);
+    std::thread::sleep(Duration::from_secs(8));
+    let client = cluster.connect(&[1]).with_timeout(Duration::from_secs(10));
     cluster.try_save_policy(&client, build_policy(1)).unwrap();
 }
 
