@@ -44,3 +44,9 @@ A model tester repeated a lost renumber, as the runbook says, and the next node 
 
 **Still open.** Two restores of one backup skip to the same address. The second cannot know of the first, so an offset from the clock would only make a collision less
 likely, and was not built. The expected failure is `two_restores_of_one_backup_allocate_different_addresses`.
+
+## A lost rename and rotation
+
+A model tester showed the first fix's cost on real processes: the connections of such a node are reset, and 0.3.0 keeps them. It is still open.
+A peer sees the same two records as when another node has got the ID and the address, so comparing addresses too would trade the reset for a delivery to the wrong node.
+Telling them apart needs node IDs that no restore reuses, which was not built. The expected failure is `flow_survives_a_lost_rename_and_rotation`.

@@ -222,3 +222,31 @@ fn flow_reaches_no_node_that_gets_the_id_of_its_peer_after_a_restore() {
         );
     }
 }
+
+/// A known issue: see `journal/bugs/restore-reuses-node-id.md`.
+#[test]
+#[should_panic(expected = "the flow has ended with is_renamed=true")]
+fn flow_survives_a_lost_rename_and_rotation() {
+    for is_renamed in [false, true] {
+        let mut network = create_star();
+        let mut rule = build_rule(0, 1, UDP, None);
+        rule.destination = ceview_model::Selector::Any;
+        network.set_rules(&[0, 1], &[rule]);
+        let [client, server] = [(get_old_address(0), 40_000), (get_old_address(1), 5000)];
+        assert_eq!(list_receivers(&mut network, 0, client, server), [1]);
+        let [.., keys] = network.generate_key(1);
+        let mut identity = network[1].view.local.identity.clone();
+        if is_renamed {
+            std::sync::Arc::make_mut(&mut identity).name = "other".into();
+        }
+        network.apply(1, vec![keys, Operation::SetIdentity(NodeId(1), identity)]);
+        let mut snapshot = network[0].view.clone();
+        snapshot.head.epoch += 1;
+        snapshot.peers.get_mut(&NodeId(1)).unwrap().record = network[1].view.local.clone();
+        let change = network[0].view.apply_snapshot(snapshot);
+        network.call(0, |data_plane, context| data_plane.handle_view_change(context, &change));
+        assert_eq!(list_receivers(&mut network, 0, (client.0, 40_001), server), [1]);
+        let receivers = list_receivers(&mut network, 1, server, client);
+        assert_eq!(receivers, [0], "the flow has ended with is_renamed={is_renamed}");
+    }
+}
