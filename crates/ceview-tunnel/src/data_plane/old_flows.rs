@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::time::Instant;
 
-use ceview_model::{FlowSummary, NodeId, NodeView};
+use ceview_model::{FlowSummary, NodeId, NodeView, TCP, UDP};
 
 use super::usage::MAX_ENTRIES_PER_CALL;
 use super::{Context, DataPlane, PeerState};
@@ -21,13 +21,15 @@ impl DataPlane {
     /// segment. Call it once, when a restarted node starts to forward.
     pub fn inherit_connections(&mut self, context: &mut Context<'_>) {
         let (view, now) = (context.view, context.now);
-        for (local, remote) in Vec::from_iter(self.origins.inherited.keys().copied()) {
+        let udp = std::mem::take(&mut self.origins.inherited_udp_sockets).into_iter();
+        let tcp = self.origins.inherited.keys().map(|&ends| (TCP, ends));
+        for (protocol, (local, remote)) in Vec::from_iter(tcp.chain(udp.map(|ends| (UDP, ends)))) {
             let owner = self.directory.find_by_address(*remote.ip());
             let Some(peer) = owner.and_then(|peer_id| view.get_record(peer_id)) else { continue };
             let state = self.peers.entry(peer.id).or_insert_with(|| PeerState::new(&self.shared));
             let (rule_version, origins) = (&self.rule_version, &self.origins);
             let filter_context = FilterContext { view, peer, rule_version, origins, now };
-            state.filter.inherit_connection(&filter_context, local, remote);
+            state.filter.inherit_connection(&filter_context, protocol, local, remote);
             state.filter.update_origin_log(&mut self.origins.log, peer.id, now);
             self.poll_peer(context, peer.id);
         }

@@ -119,6 +119,14 @@ impl FilterContext<'_> {
         origins.iter().copied().find(|&origin| self.allows(origin, ports)).unwrap_or(origins[0])
     }
 
+    /// Returns the origin of the last run's datagram flow on `ports`, unless the stop has exceeded its timeout.
+    fn find_resumable_origin(&self, ports: FlowPorts) -> Option<Direction> {
+        let (log, peer_id) = (&self.origins.log, self.peer.id);
+        let is_open =
+            log.is_inherited(peer_id, ports) && log.is_pause_short(peer_id, ports, self.now);
+        log.find_origin(peer_id, ports).filter(|_| is_open)
+    }
+
     fn get_flow_limit(&self) -> usize {
         let (min_limit, max_limit) = FLOW_LIMIT_RANGE;
         (NODE_FLOW_BUDGET / self.view.peers.len().max(1)).clamp(min_limit, max_limit)
@@ -553,7 +561,8 @@ impl Filter {
                 context.find_origin(ports, addresses.application)
             }
             _ if is_reply
-                && context.allows(direction, ports)
+                && (context.allows(direction, ports)
+                    || context.find_resumable_origin(ports) == Some(direction.reverse()))
                 && context.allows(direction.reverse(), ports) =>
             {
                 direction.reverse()
@@ -592,22 +601,28 @@ impl Filter {
         Ok(addresses)
     }
 
-    /// Adds an entry for the machine's TCP connection between `local` and `remote`, which is older
-    /// than the data plane, if its first segment would get one.
+    /// Adds an entry for the machine's TCP or UDP socket between `local` and `remote`, which is older
+    /// than the data plane, if its first packet would get one.
     pub fn inherit_connection(
         &mut self,
         context: &FilterContext<'_>,
+        protocol: u8,
         local: SocketAddrV4,
         remote: SocketAddrV4,
     ) {
-        let ports = Direction::Outbound.build_ports(TCP, local.port().into(), remote.port().into());
+        let ports =
+            Direction::Outbound.build_ports(protocol, local.port().into(), remote.port().into());
         let input = AddressPair { local: *local.ip(), remote: *remote.ip() };
-        let origin = context.find_origin(ports, input);
-        if let Ok(addresses) = self.select_addresses(context, Direction::Outbound, ports, input)
+        let (origin, timeout) = match protocol {
+            TCP => (Some(context.find_origin(ports, input)), INHERITED_TIMEOUT),
+            _ => (context.find_resumable_origin(ports), DATAGRAM_TIMEOUT),
+        };
+        if let Some(origin) = origin
+            && let Ok(addresses) = self.select_addresses(context, Direction::Outbound, ports, input)
             && context.allows(origin, ports)
         {
             let mut flow = Flow::new(context, origin, addresses.with_origin(origin));
-            flow.expires_at = context.now + INHERITED_TIMEOUT;
+            flow.expires_at = context.now + timeout;
             self.flows.insert(ports, flow, |_| false, context.get_flow_limit(), context.now);
             self.new_origin = Some((ports, origin));
         }

@@ -20,6 +20,8 @@ pub struct ConnectionOrigins {
     /// The connections that are older than the data plane, by local and remote end. The value says
     /// whether the remote end opened one, if that was recorded.
     pub inherited: BTreeMap<(SocketAddrV4, SocketAddrV4), Option<bool>>,
+    /// The ends of the connected UDP sockets that are older than the data plane, until it forwards.
+    pub inherited_udp_sockets: Vec<(SocketAddrV4, SocketAddrV4)>,
     /// `None` without a kernel interface.
     pub listening_ports: Option<BTreeSet<u16>>,
     pub log: OriginLog,
@@ -32,7 +34,12 @@ pub(super) fn is_server_port(port: u16, other_port: u16) -> bool {
 
 impl ConnectionOrigins {
     pub(crate) fn new(hasher: FixedState) -> Self {
-        Self { inherited: BTreeMap::new(), listening_ports: None, log: OriginLog::new(hasher) }
+        Self {
+            inherited: BTreeMap::new(),
+            inherited_udp_sockets: Vec::new(),
+            listening_ports: None,
+            log: OriginLog::new(hasher),
+        }
     }
 
     /// Takes the result of the last run's [`OriginLog::take_write`] calls.

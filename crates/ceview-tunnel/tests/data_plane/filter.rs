@@ -207,6 +207,47 @@ fn datagram_flow_keeps_its_direction_when_its_server_sends_first_after_its_entry
     }
 }
 
+#[test]
+fn replies_under_a_one_way_rule_continue_after_a_short_restart() {
+    let request = build_udp(get_client(), get_server(), b"subscribe");
+    let reply = build_udp(get_server(), get_client(), b"stream");
+    for restarted in [&[0][..], &[1], BOTH] {
+        // The seconds before and during the stop, and whether the rule stays.
+        for (case, expected) in [
+            ((0, 5, true), true),
+            ((0, 5, false), false),
+            ((250, 5, true), false),
+            ((0, 250, true), false),
+        ] {
+            let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+            assert_passes(&mut network, 0, &request);
+            network.run_for(seconds(case.0));
+            for &index in restarted {
+                network.restart_after_stop(index, seconds(case.1));
+                network.call(index, |data_plane, context| data_plane.reconnect_peers(context.view));
+            }
+            if !case.2 {
+                network.set_rules(BOTH, &[]);
+            }
+            network.run_for(seconds(5));
+            let has_reply = network.transfer(1, 0, &reply).contains(&reply);
+            assert_eq!(has_reply, expected, "restarted={restarted:?} case={case:?}");
+        }
+    }
+}
+
+/// A known issue: without a record, the reply equals a datagram that no rule allows.
+#[test]
+#[should_panic(expected = "the stream has ended")]
+fn unrecorded_subscription_continues_after_a_restart() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    assert_passes(&mut network, 0, &build_udp(get_client(), get_server(), b"subscribe"));
+    network.restart_without_origins(0);
+    network.run_for(seconds(5));
+    let reply = build_udp(get_server(), get_client(), b"stream");
+    assert!(network.transfer(1, 0, &reply).contains(&reply), "the stream has ended");
+}
+
 /// Opens enough short UDP flows from node 1 to fill both generations of each origin log.
 fn evict_origin_records(network: &mut Network) {
     for round in 0..8 {

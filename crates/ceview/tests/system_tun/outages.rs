@@ -136,6 +136,44 @@ fn an_idle_accepted_connection_survives_a_restart_and_a_renumber() {
     assert_eq!(results, [Ok(*b"1"); 2], "the first is half-closed, and the second has a firewall");
 }
 
+/// Returns whether a UDP flow goes on after a restart of its client's agent and then a renumber.
+fn does_udp_flow_survive(is_connected: bool) -> bool {
+    let (testbed, mut client, server) = crate::start_pair();
+    crate::wait_for_echo(&client.namespace, "10.10.0.2:7");
+    let [sender, receiver] = [(&client, 0), (&server, 7000)]
+        .map(|(host, port)| host.namespace.run(|| UdpSocket::bind(("0.0.0.0", port))).unwrap());
+    receiver.set_read_timeout(Some(crate::app_support::IO_TIMEOUT)).unwrap();
+    if is_connected {
+        sender.connect("10.10.0.2:7000").unwrap();
+    }
+    let deliver_datagram = || {
+        let result =
+            if is_connected { sender.send(b"1") } else { sender.send_to(b"1", "10.10.0.2:7000") };
+        result.and_then(|_| receiver.recv(&mut [0; 1]))
+    };
+    deliver_datagram().unwrap();
+    // A crash loses the newest records of the origin log.
+    std::thread::sleep(PROBE_DURATION);
+    client.namespace.run(|| client.agent.restart());
+    client.agent.wait_until_forwarding();
+    testbed.run_json("renumber 100.64.0.0/10 --wait complete");
+    deliver_datagram().is_ok()
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn a_connected_udp_socket_survives_a_restart_and_a_renumber() {
+    assert!(does_udp_flow_survive(true));
+}
+
+/// A known issue: neither the socket nor the origin log has the flow's addresses.
+#[test]
+#[ignore = "needs root and iproute2"]
+#[should_panic(expected = "the flow has lost its address")]
+fn an_unconnected_udp_socket_survives_a_restart_and_a_renumber() {
+    assert!(does_udp_flow_survive(false), "the flow has lost its address");
+}
+
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn a_restart_resets_the_other_end_of_a_connection_on_retired_addresses() {

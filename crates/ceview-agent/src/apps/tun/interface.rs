@@ -31,7 +31,9 @@ use super::plan::Configuration;
 use super::resolvers::{MeshResolvers, ResolverContext, list_resolvers};
 use super::routing::{Routing, RoutingState, get_table};
 use super::rules::set_rules;
-use super::sockets::{abort_connections, list_bindings, list_open_connections};
+use super::sockets::{
+    abort_connections, list_bindings, list_open_connections, list_udp_connections,
+};
 use super::sysctl::is_forwarding_from;
 use crate::log_limit::log_limited;
 
@@ -272,6 +274,9 @@ impl Interface {
             origins
                 .inherited
                 .extend(own.map(|(it, is_inbound)| ((it.local, it.remote), is_inbound)));
+            let udp =
+                list_udp_connections()?.into_iter().filter(|it| addresses.contains(it.local.ip()));
+            origins.inherited_udp_sockets = udp.map(|it| (it.local, it.remote)).collect();
             self.has_listed_connections = true;
         }
         Ok(())

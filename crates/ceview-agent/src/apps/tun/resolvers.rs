@@ -624,6 +624,14 @@ mod tests {
         }
     }
 
+    /// A known issue: a real resolver that needs TLS gives the same inputs, as in the previous test.
+    #[test]
+    #[should_panic(expected = "a query for a node can leave by the uplink")]
+    fn unidentified_resolver_gets_no_query() {
+        let [.., is_exempt] = list_exemptions(Scenario { needs_dns: true, ..Scenario::default() });
+        assert!(!is_exempt, "a query for a node can leave by the uplink");
+    }
+
     #[test]
     fn node_whose_lookups_fail_tries_a_resolver_with_the_address_of_a_node() {
         for has_redirect in [false, true] {
