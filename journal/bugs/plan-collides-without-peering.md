@@ -21,23 +21,18 @@ free: excluding them would let one node's report stop every enrollment. The test
 tester got a `--tun` node's gateway address, and clear text to the router. That is worse, so it was undone, and
 `an_unused_address_in_a_local_subnet_precedes_a_quarantined_one` is expected to fail. Avoiding only the subnets of related nodes is untried.
 
-**Third fix.** A later rule, a retag, an import or a machine's new network could still relate such a pair. Under state version 5, the entry
-that does so now also peers a `--tun` node with each node that it may dial in its subnets, and that peering is never dropped as idle. This
-protects agents of 0.3.0 too. Refusing the rule change lost: a carrier's subnet on one truck would block an ordinary `policy apply`.
+**Open.** A later rule, a retag, a range that is otherwise used up, an explicitly imported address or a machine's new network can still relate such a pair.
+`a_later_rule_relates_no_node_in_a_local_subnet` is expected to fail.
 
-`a_later_rule_relates_no_node_in_a_local_subnet` failed before. The other tests have `subnet_peering` in their names, and
-`a_node_in_a_local_subnet_is_reached_by_the_tunnel_once_a_rule_allows_it` runs real processes.
+**Second failed attempt,** in commit 3537f43. The controllers peered a `--tun` node with each node that it may dial in its subnets, except on the
+addresses of its gateways, resolvers and controllers. That ended the clear text on real processes. But a peering hides the LAN host with that
+address, and a model tester got each of these from the upgrade alone, with no dial:
 
-**Cost.** The machine loses a LAN host that has such a node's address, at once instead of at their first peering. Under an allow-all rule, that can
-be most of a LAN, from the upgrade on. The peerings count in every gate. Each entry that enrolls or changes relations visits every `--tun` node's report.
-
-With this fix, an unused address in a subnet would cost a LAN host instead of clear text. That is still no better than a quarantined address, so the order stays.
-
-## What remains
-
-| case | why |
+| harm | could it be fixed |
 |---|---|
-| the node has the address of the machine's gateway (`a_related_node_with_the_address_of_the_gateway_is_peered`) | in two network namespaces, a host route for the gateway ended the machine's ARP replies to it under `rp_filter=1`. The machine could lose its uplink, and then not learn of a move |
-| it has that of the machine itself, its resolver or a controller | the peering could likewise end the control connection, or the controllers' majority |
-| the subnet has over 1,024 assigned addresses, or smaller subnets already give 12,000 pairs, related or not (`related_nodes_in_a_subnet_with_over_1024_nodes_are_peered`) | 1,000 machines on a subnet with 40,000 nodes would need 40 million peerings |
-| the machine joins the subnet while it has no controller | its view has no address of a node that is not a peer |
+| the peering's other end lost its resolver or gateway, or the controllers their majority | yes, by checking both ends |
+| a controller's machine lost a node on its LAN, which went offline | only for known endpoints. A node with a new DHCP address could not report it |
+| a machine lost its LAN's database to an offline node, whose move then waited for up to a day | no. Nothing tells which of the two hosts a program means |
+
+That was no better than the bug, so it was undone. Refusing the rule change was not built: a carrier's subnet on one truck would block an ordinary
+`policy apply`, and a machine that joins the subnet later would still leak.

@@ -136,11 +136,6 @@ impl AddressPool {
         self.owners.keys().copied()
     }
 
-    /// Iterates over the owner of each assigned address in `network`.
-    pub fn iter_owners_in(&self, network: Ipv4Net) -> impl Iterator<Item = NodeId> {
-        self.owners.range(network.network()..=network.broadcast()).map(|(_, &owner)| owner)
-    }
-
     pub fn assign(&mut self, address: Ipv4Addr, node_id: NodeId) {
         Arc::make_mut(&mut self.owners).insert(address, node_id);
         if self.quarantine.contains_key(&address) {

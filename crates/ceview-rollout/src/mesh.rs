@@ -30,7 +30,6 @@ mod revocations;
 mod rotations;
 mod rule_changes;
 mod sessions;
-mod subnet_peerings;
 mod sweep;
 mod tokens;
 mod version_2;
@@ -43,7 +42,6 @@ use ceview_model::{Head, NodeId, NodeView};
 use serde::{Deserialize, Serialize};
 
 pub use self::admission::{Admission, AdmissionRequest};
-use self::controller_hosts::ControllerHosts;
 pub use self::controller_hosts::HostAddresses;
 pub use self::enrollment::validate_tag_count;
 pub use self::format::{DecodeError, FormatVersion};
@@ -101,10 +99,7 @@ pub struct Mesh {
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) released_ranges: Arc<[ipnet::Ipv4Net]>,
     #[serde(with = "ceview_model::encoding::added")]
-    pub(crate) controller_hosts: ControllerHosts,
-    /// The current entry has changed an input of `add_subnet_peerings`. False between entries.
-    #[serde(skip)]
-    pub(crate) is_subnet_check_due: bool,
+    pub(crate) controller_hosts: Arc<HostAddresses>,
 }
 
 impl Mesh {
@@ -139,7 +134,6 @@ impl Mesh {
         self.advance_renumber(observer);
         self.advance_rotations(observer);
         self.advance_revocations();
-        self.add_subnet_peerings(observer);
         reply
     }
 

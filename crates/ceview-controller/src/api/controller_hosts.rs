@@ -29,7 +29,7 @@ fn list_endpoints(api: &Api) -> BTreeMap<String, String> {
 fn are_hosts_outdated(api: &Api) -> bool {
     let (endpoints, mesh) = (list_endpoints(api), api.read_state());
     !mesh.format_version().precedes_version_5()
-        && mesh.get_controller_hosts().is_none_or(|hosts| hosts.keys().ne(endpoints.keys()))
+        && mesh.get_controller_hosts().keys().ne(endpoints.keys())
 }
 
 /// Waits for the leader's lookups, if they are in progress, as in a cluster that has just started.
@@ -53,12 +53,12 @@ pub async fn track_hosts(api: Api) {
         }
         next_lookup_at = Instant::now() + LOOKUP_INTERVAL;
         let mut hosts = resolve_hosts(list_endpoints(&api)).await;
-        let previous = api.read_state().get_controller_hosts().cloned();
+        let previous = api.read_state().get_controller_hosts().clone();
         // A failed lookup, or one that gives loopback on this machine, frees no address.
         for (host, addresses) in hosts.iter_mut().filter(|(_, it)| it.is_empty()) {
-            addresses.extend(previous.iter().filter_map(|it| it.get(host)).flatten());
+            addresses.extend(previous.get(host).into_iter().flatten());
         }
-        if previous.as_ref() != Some(&hosts) {
+        if previous != hosts {
             let action = Action::SetControllerHosts(hosts);
             let request = Request::new(rand::random(), "controller", action);
             if let Err(error) = api.replica.propose(Command::Operate(request.into())).await {

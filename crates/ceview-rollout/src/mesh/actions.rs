@@ -120,7 +120,6 @@ impl Mesh {
                     return Ok(None);
                 }
                 self.mark_former_peerings_incomplete();
-                self.controller_hosts.is_pending = true;
                 (None, "upgrade the mesh state to version 5".into())
             }
             Action::Refuse(refusal) => return Err(refusal.clone()),

@@ -124,12 +124,6 @@ impl Mesh {
         if report.interface.is_some() && previous.is_none_or(|it| it.interface.is_none()) {
             observer.notify(node_id, Notice::Ranges(self.list_ranges()));
         }
-        if let Some(interface) = &report.interface
-            && (self.address_reports.get_interface(node_id))
-                .is_none_or(|it| it.dependencies != interface.dependencies)
-        {
-            self.is_subnet_check_due |= self.has_node_in_subnets(&interface.dependencies);
-        }
         self.address_reports.insert(node_id, report.clone(), self.now());
         self.update_listener_hold(node_id);
     }

@@ -174,7 +174,6 @@ impl Mesh {
         if !draft.is_empty() {
             self.common.publish(draft, observer);
             self.prepeering.request(self.now());
-            self.is_subnet_check_due = true;
             self.announce_resolver_nodes(|address| addresses.contains(&address), observer);
         }
         results

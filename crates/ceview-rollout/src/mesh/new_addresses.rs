@@ -66,7 +66,7 @@ impl Mesh {
             reports.flat_map(|(_, it)| &it.interface).flat_map(|it| &it.dependencies);
         let resolved = dependencies.filter(|it| it.kind == DependencyKind::Controller);
         let mut addresses = BTreeSet::from_iter(literal.map(|it| *it.ip()));
-        addresses.extend(self.controller_hosts.iter_addresses());
+        addresses.extend(self.controller_hosts.values().flatten());
         // An offline node's report can be outdated, so reports count only where they are needed.
         if self.cluster.controllers.iter().any(|it| it.parse::<SocketAddr>().is_err()) {
             addresses.extend(resolved.map(|it| it.network.addr()));

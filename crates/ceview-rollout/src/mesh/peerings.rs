@@ -146,9 +146,6 @@ impl Mesh {
         let members = &self.common.members;
         if !self.are_peered(node_id, peer)
             || self.prepeering.covers(&members[node_id].record, &members[peer].record)
-            || !self.common.version.precedes_version_5()
-                && (self.needs_subnet_peering(node_id, peer)
-                    || self.needs_subnet_peering(peer, node_id))
         {
             return;
         }

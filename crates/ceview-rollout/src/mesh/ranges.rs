@@ -39,7 +39,7 @@ impl Mesh {
     }
 
     /// Returns the range of the mesh, or both ranges of an open renumber.
-    pub(super) fn list_active_ranges(&self) -> Vec<Ipv4Net> {
+    fn list_active_ranges(&self) -> Vec<Ipv4Net> {
         match self.renumber.as_ref().and_then(Renumber::get_unretired_plan) {
             Some(plan) if !plan.is_within_range() => vec![plan.old_range, plan.new_range],
             _ => Vec::from_iter(self.get_range()),

@@ -304,7 +304,6 @@ impl Mesh {
         if has_retired {
             self.retire_old_range(observer);
             self.trim_retired_plans();
-            self.is_subnet_check_due = true;
             if !self.common.version.precedes_version_5() {
                 self.addresses.record_next_node_id(id, self.common.members.get_next_id());
             }
@@ -355,7 +354,6 @@ impl Mesh {
         let previous_rules = self.policies.current().rules.clone();
         self.rule_changes.search_open_flows(&self.common, &previous_rules);
         self.policies = policies;
-        self.is_subnet_check_due = true;
         self.set_target_range(self.get_open_renumber().plan().new_range);
         let rules = &self.policies.current().rules;
         if previous_rules != *rules {

@@ -224,7 +224,6 @@ impl Mesh {
         self.mark_started(queued.id, generation);
         if affects_peerings {
             self.prepeering.invalidate(self.now());
-            self.is_subnet_check_due = true;
         }
     }
 }

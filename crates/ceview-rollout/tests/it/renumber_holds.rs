@@ -342,7 +342,9 @@ fn a_collision_under_a_queued_rule_is_refused() {
     assert!(fleet.mesh.plan_renumber(&request).is_err());
 }
 
+/// A known issue: only a renumber is compared with the networks of `--tun` nodes.
 #[test]
+#[should_panic(expected = "server-1 routes a related node to its subnet")]
 fn a_later_rule_relates_no_node_in_a_local_subnet() {
     let mut fleet = build_unrelated_collision();
     start_renumber(&mut fleet, false);
@@ -354,85 +356,9 @@ fn a_later_rule_relates_no_node_in_a_local_subnet() {
     assert!(is_refused || are_peered, "server-1 routes a related node to its subnet");
 }
 
-/// Returns a fleet under an allow-all rule, without peerings.
-fn build_unpeered_fleet() -> Fleet {
-    let mut fleet = Fleet::new(&NAMES);
-    fleet.edit_settings(|settings| settings.prepeer_small_group_size = 0);
-    fleet.apply_grants(&[("*", "*", "*")]);
-    fleet
-}
-
-fn list_server_peers(fleet: &Fleet) -> Vec<&str> {
-    let peers = fleet.mesh.iter_peers(fleet.get_id("server-1"));
-    peers.map(|id| fleet.mesh.get_node(id).unwrap().name().as_str()).collect()
-}
-
 fn set_controller_hosts(fleet: &mut Fleet, hosts: &[(&str, [u8; 4])]) {
     let hosts = hosts.iter().map(|&(host, address)| (host.into(), [address.into()].into()));
     fleet.operate(Action::SetControllerHosts(hosts.collect())).unwrap();
-}
-
-#[test]
-fn a_subnet_peering_follows_a_report_or_an_enrollment_and_is_not_dropped_when_idle() {
-    let mut fleet = build_unpeered_fleet();
-    report_subnets(&mut fleet, &["10.10.0.3/32", "10.10.5.0/24", "10.10.0.0/16"]);
-    reserve_address(&mut fleet, "dns-1", Some([10, 10, 5, 9].into()));
-    assert_eq!(list_server_peers(&fleet), ["scanner-2"]);
-    fleet.enroll("dns-1").unwrap();
-    assert_eq!(list_server_peers(&fleet), ["scanner-2", "dns-1"]);
-
-    report_subnets(&mut fleet, &["10.10.5.0/24"]);
-    for peer in ["scanner-2", "dns-1"] {
-        fleet.report("server-1", Report::Idle(vec![fleet.get_id(peer)]));
-        fleet.report(peer, Report::Idle(vec![fleet.get_id("server-1")]));
-    }
-    assert_eq!(list_server_peers(&fleet), ["dns-1"]);
-}
-
-#[test]
-fn a_subnet_peering_needs_a_rule_from_the_machine_and_starts_in_its_entry() {
-    let mut fleet = build_unpeered_fleet();
-    fleet.apply_grants(&[("*", "server-1", "*")]);
-    report_subnets(&mut fleet, &["10.10.0.0/24"]);
-    assert!(list_server_peers(&fleet).is_empty());
-    fleet.apply_grants(&[("server-1", "scanner-1", "*")]);
-    assert_eq!(list_server_peers(&fleet), ["scanner-1"]);
-}
-
-/// Returns whether server-1 peers with scanner-1, which has the address of its dependency `kind`.
-fn is_dependency_peered(kind: DependencyKind) -> bool {
-    let mut fleet = build_unpeered_fleet();
-    let dependencies = [(kind, "10.10.0.2/32"), (DependencyKind::Subnet, "10.10.0.2/31")]
-        .map(|(kind, text)| Dependency { kind, network: text.parse().unwrap() });
-    report_interface(&mut fleet, &[], &dependencies);
-    assert!(list_server_peers(&fleet).contains(&"scanner-2"));
-    list_server_peers(&fleet).contains(&"scanner-1")
-}
-
-#[test]
-fn a_subnet_peering_takes_no_address_that_the_machine_depends_on() {
-    use DependencyKind::{Controller, Endpoint, Resolver};
-    assert_eq!([Controller, Endpoint, Resolver].map(is_dependency_peered), [false; 3]);
-}
-
-/// A known issue: with a strict reverse path filter, the peering would end ARP replies to the gateway.
-#[test]
-#[should_panic(expected = "server-1 routes a related node to its gateway")]
-fn a_related_node_with_the_address_of_the_gateway_is_peered() {
-    let is_peered = is_dependency_peered(DependencyKind::Gateway);
-    assert!(is_peered, "server-1 routes a related node to its gateway");
-}
-
-#[test]
-fn subnet_peerings_wait_for_the_peer_addresses_of_the_controllers_after_the_upgrade() {
-    let mut fleet = build_unpeered_fleet();
-    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-    report_subnets(&mut fleet, &["10.10.0.0/25"]);
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    report_subnets(&mut fleet, &["10.10.0.0/24"]);
-    assert!(list_server_peers(&fleet).is_empty());
-    set_controller_hosts(&mut fleet, &[("10.10.0.2", [10, 10, 0, 2])]);
-    assert_eq!(list_server_peers(&fleet), ["scanner-2"]);
 }
 
 #[test]
@@ -622,23 +548,4 @@ fn node_that_enrolls_in_a_renumber_gets_no_old_address_of_a_controller() {
     fleet.submit(Action::Renumber(make_request("100.64.0.0/16", &[])));
     fleet.enroll("dns-1").unwrap();
     assert_eq!(fleet.get_record("dns-1").addresses.original(), Ipv4Addr::new(10, 10, 0, 5));
-}
-
-/// A known issue: the peerings for subnets are bounded.
-#[test]
-#[should_panic(expected = "scanner-0 routes related nodes to its subnet")]
-fn related_nodes_in_a_subnet_with_over_1024_nodes_are_peered() {
-    let count_peers = |node_count| {
-        let mut fleet = Fleet::with_unconnected_nodes(node_count);
-        fleet.apply_grants(&[("*", "*", "*")]);
-        let (kind, network) = (DependencyKind::Subnet, "10.10.0.0/20".parse().unwrap());
-        let dependencies = vec![Dependency { kind, network }];
-        let interface = Some(InterfaceReport { dependencies, ..Default::default() });
-        let report =
-            AddressReport { epoch: fleet.mesh.head().epoch, interface, ..Default::default() };
-        fleet.report("scanner-0", Report::Addresses(report.into()));
-        fleet.mesh.iter_peers(fleet.get_id("scanner-0")).count()
-    };
-    assert_eq!(count_peers(1024), 1023);
-    assert_eq!(count_peers(1025), 1024, "scanner-0 routes related nodes to its subnet");
 }

@@ -205,23 +205,3 @@ fn a_host_rule_that_marks_packets_keeps_the_direct_path_to_an_address_in_the_ran
         drop((client, server, testbed));
     }
 }
-
-#[test]
-#[ignore = "needs root and iproute2"]
-fn a_node_in_a_local_subnet_is_reached_by_the_tunnel_once_a_rule_allows_it() {
-    let mut testbed = crate::tun_support::Testbed::start();
-    testbed.run_json("settings set prepeer_small_group_size=0");
-    testbed.cluster.apply_policy(r#"{"grants": []}"#, "complete");
-    let [client, server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
-    serve_echo(&server.namespace);
-    testbed.run_json("renumber --node server=10.10.40.3 --wait complete");
-    run_script("ip address add 10.10.40.3/24 dev port1; ip address add 10.10.40.4/24 dev port1");
-    client.run_script("ip address add 10.10.40.2/24 dev eth0");
-    wait_until(|| is_leaked(&client, "10.10.40.3"), |&is_leaked| is_leaked);
-
-    let policy = r#"{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["*"]}]}"#;
-    testbed.cluster.apply_policy(policy, "complete");
-    wait_for_echo(&client.namespace, "10.10.40.3:7");
-    assert!(!is_leaked(&client, "10.10.40.3"));
-    assert!(is_leaked(&client, "10.10.40.4"));
-}

@@ -174,7 +174,6 @@ impl TryFrom<MeshV2> for Mesh {
             retired_ranges: <_>::default(),
             released_ranges: <_>::default(),
             controller_hosts: <_>::default(),
-            is_subnet_check_due: false,
             requests: stored.requests,
             events: stored.events,
             next_timer_check_at: stored.next_timer_check_at,
