@@ -1,12 +1,14 @@
 //! TCP port forwards, into and out of the mesh.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use tokio::net::{TcpSocket, TcpStream};
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
 use super::Sockets;
@@ -67,11 +69,25 @@ async fn connect_service(target: &HostPort) -> io::Result<TcpStream> {
     Err(last_error)
 }
 
+/// Unlike tokio's `connect`, succeeds if the service has already responded and reset the connection.
 async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
     // The service can have the connection before this task learns of it.
     reset_on_close(&socket);
-    let service = socket.connect(address).await?;
+    if let Err(error) = socket.connect(&address.into())
+        && error.raw_os_error() != Some(libc::EINPROGRESS)
+    {
+        return Err(error);
+    }
+    let service = TcpStream::from_std(socket.into())?;
+    service.writable().await?;
+    // A peek takes the pending error only if neither data nor a FIN preceded it.
+    if let Err(error) = SockRef::from(&service).peek(&mut [MaybeUninit::uninit()])
+        && error.kind() != io::ErrorKind::WouldBlock
+    {
+        return Err(error);
+    }
     let _ = service.set_nodelay(true);
     Ok(service)
 }
