@@ -48,7 +48,8 @@ connection that fails does not complete the exchange of FINs. In the table, the 
 | the other application, its agent or the path | complete | has not shut down | every byte, a FIN, a reset |
 | the same | complete | wrote nothing, and shuts down | every byte, a FIN |
 | the same | complete, in the survivor's agent | wrote at any time, and shuts down | every byte, a reset (**fixed** for acknowledged input) |
-| the other application | complete, in that application's agent | the same | every byte, a reset (**fixed**) |
+| the other application | complete, in that application's agent | writes after the failure, and shuts down | every byte, a reset (**fixed**, unless the FIN has left and a segment is lost) |
+| the same | the same | wrote only before it, and shuts down | every byte, a FIN (**open** if that application had not read) |
 | the other application, its agent or the path | incomplete | had shut down | what has arrived, a reset (**now** without a timeout) |
 | the same | incomplete | had not | what it reads in 5 s, a reset |
 | a removal or cut-off | incomplete | any | a reset at once |
@@ -66,6 +67,11 @@ that is blocked in a write, so it no longer applies to one that has shut down.
 
 **Cost.** A client that shuts down after a failure gets a reset after the whole response even if the server had read its request. A FIN is always a
 packet of its own. A half-closed reader that never reads keeps its failed connection until it closes. A reader's agent of 0.3.0 does not wait.
+
+**A failed attempt.** At first, earlier input also counted as lost when the other application had failed. A model tester showed that this reset ordinary
+exchanges with a server that reads, responds and aborts. At 3% loss it truncated 24 of 400 responses, and 12 of 400 clients hung, because a reset is not
+retransmitted. That part was undone (`response_to_a_delivered_request_ends_with_a_fin_although_its_sender_aborted`). A reset does not tell whether
+its sender had read, so `upload_loss_is_reported_after_an_abort_by_the_server` is expected to fail.
 
 **Still open.** In the last two rows the upload's reader gets a reset, but its writer does not, as when a host fails with acknowledged data in its kernel.
 

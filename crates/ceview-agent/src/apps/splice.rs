@@ -108,11 +108,8 @@ async fn copy_streams(local: &LocalStream, mesh: &ceview_stack::TcpStream) -> io
             drain_stream(mesh, error, inbound, local, has_lost_input, has_shut_down).await;
         }
         Either::Right(error) => {
-            let has_shut_down = mesh.has_received_fin();
-            // As in TCP, an abort after both FINs does not report the input that it left unread.
-            let has_lost_input = mesh_progress.has_read_data.load(Ordering::Relaxed)
-                && !mesh_progress.has_read_fin.load(Ordering::Relaxed);
-            drain_stream(local, error, outbound, mesh, has_lost_input, has_shut_down).await;
+            // The application may have read its input, and the mesh retransmits a FIN but no reset.
+            drain_stream(local, error, outbound, mesh, false, mesh.has_received_fin()).await;
         }
     }
     Err(failure.into_inner())
