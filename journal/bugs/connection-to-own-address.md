@@ -26,3 +26,9 @@ The next tester showed the same for a host behind the gateway (`socket_from_the_
 
 **Open.** A socket that is connected during the collision has the node's address at both ends, and reaches the machine itself. It equals one that means
 the node, which P3 protects, so it holds the address until it is closed. `socket_opened_during_a_collision_holds_no_address` is expected to fail.
+
+## Open for userspace nodes
+
+A model tester dialed a userspace node's own old address after its switch. The retirement reset that connection, as in release 0.3.0. Its source is the new
+address, and only a packet with equal addresses stays local after a retirement. Using the dialed address as the source should fix it, and was not tried for
+lack of time. `connection_to_the_own_old_address_survives_its_retirement` is expected to fail.

@@ -214,6 +214,32 @@ async fn resets_of_a_stopping_stack_pass_a_link_that_truncates_bursts() {
     assert!(started_at.elapsed() < SECOND);
 }
 
+/// An open bug: `journal/bugs/syn-meets-time-wait.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no SYN can replace the socket in TIME-WAIT")]
+async fn connect_passes_a_time_wait_socket_that_ignores_resets() {
+    let (mut peer, _stream) = Peer::connect().await;
+    let stack = peer.stack.clone();
+    stack.set_address(SERVER_ADDRESS);
+    let remote = std::net::SocketAddrV4::new(CLIENT_ADDRESS, PORT);
+    let connect = tokio::spawn(async move { stack.connect(remote).await });
+    let first_syn = peer.receive_segments(STEP).await.remove(0);
+    let (dst_port, former_end) = (first_syn.src_port(), first_syn.seq_number() + 1000);
+    while !connect.is_finished() {
+        peer.send_segment(TcpRepr {
+            dst_port,
+            ack_number: Some(former_end),
+            ..peer.build_segment()
+        });
+        let is_acceptable =
+            |it: &Segment| it.syn() && (it.src_port() != dst_port || it.seq_number() > former_end);
+        if peer.receive_segments(SECOND).await.iter().any(is_acceptable) {
+            return;
+        }
+    }
+    panic!("no SYN can replace the socket in TIME-WAIT");
+}
+
 #[tokio::test(start_paused = true)]
 async fn withheld_fin_is_replaced_by_a_reset_after_the_data() {
     let (mut peer, mut stream) = Peer::connect().await;

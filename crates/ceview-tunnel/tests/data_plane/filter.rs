@@ -748,6 +748,32 @@ fn a_server_probes_a_client_that_has_forgotten_the_reset() {
     assert!(has_packet, "no keepalive reaches the client's kernel");
 }
 
+/// An open bug: `journal/bugs/server-keeps-forgotten-connection.md`.
+#[test]
+#[should_panic(expected = "nothing answers the server's probe")]
+fn a_server_is_reset_after_a_long_cut_off() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    for (duration, message) in
+        [(40, "the control has failed"), (700, "nothing answers the server's probe")]
+    {
+        let client = (get_client().0, get_client().1 + duration);
+        assert_passes(&mut network, 0, &build_tcp(client, get_server(), "S", 100, None));
+        assert_passes(&mut network, 1, &build_tcp(get_server(), client, "S", 500, Some(101)));
+        network[1].is_reachable = false;
+        network.apply(0, vec![Operation::SetCutOff(NodeId(1), true)]);
+        network.run_for(seconds(duration.into()));
+        network[1].is_reachable = true;
+        network.apply(0, vec![Operation::SetCutOff(NodeId(1), false)]);
+        network[0].inbox.clear();
+        // The agent's rounds of probes.
+        for interval in [2, 12, 10] {
+            network.send(1, &build_tcp(get_server(), client, "", 501, Some(101)));
+            network.run_for(seconds(interval));
+        }
+        assert!(BOTH.iter().any(|&index| !network[index].inbox.is_empty()), "{message}");
+    }
+}
+
 /// An open bug: `journal/bugs/stop-sends-resets-once.md`.
 #[test]
 #[should_panic(expected = "no segment makes the restarted node reset the connection")]
