@@ -10,6 +10,7 @@ that could not have reported meanwhile.
 **Fix.** The time in the leader's stamps stops after 1 s without a newly applied entry. Merely capping the stamp would let the clock catch up later,
 which could end a lease early. `apply` is unchanged.
 
-**Test.** `proposals_that_do_not_commit_gain_one_second_in_total`.
+**Tests.** `proposals_that_do_not_commit_gain_one_second_in_total`, and `writes_that_wait_for_a_hung_disk_do_not_advance_the_replicated_clock`
+on real processes.
 
 **Cost.** While commits take over 1 s, deadlines and the controllers' view of leases run slower than before.

@@ -16,4 +16,5 @@ each other either then had no leader for 23 s of every 27 s, and that one contro
 **Tests.** `a_leader_that_no_follower_can_dial_hands_over` and `a_leader_stays_if_its_followers_cannot_dial_each_other_either`. Both failed with the
 first version.
 
-**Cost.** One new request between controllers. Release 0.3.0 cannot answer it, and so is never the successor.
+**Cost.** One new request between controllers. Release 0.3.0 cannot answer it, and so is never the successor. The successor cannot dial the old
+leader, which therefore no longer counts toward the majority.

@@ -283,3 +283,27 @@ fn a_transfer_to_a_voter_whose_disk_hangs_does_not_pause_writes() {
         });
     });
 }
+
+#[test]
+fn writes_that_wait_for_a_hung_disk_do_not_advance_the_replicated_clock() {
+    use std::time::{Duration, Instant};
+    let cluster = Cluster::start(2);
+    cluster.run("controller transfer-leader 1");
+    let read_clock = || {
+        cluster.run("controller backup backup");
+        Duration::from_millis(SavedState::load(&cluster.get_path("backup")).unwrap().mesh.now().0)
+    };
+    let (started_at, initial_time) = (Instant::now(), read_clock());
+    run_with_hung_disk(&cluster, 1, || {
+        let client = cluster.connect(&[0]).with_timeout(Duration::from_millis(500));
+        std::thread::scope(|scope| {
+            for _ in 0..20 {
+                scope.spawn(|| cluster.try_save_policy(&client, build_policy(1)).unwrap_err());
+                std::thread::sleep(Duration::from_millis(500));
+            }
+        });
+    });
+    cluster.wait_until_healthy();
+    let (gain, elapsed) = (read_clock() - initial_time, started_at.elapsed());
+    assert!(gain + Duration::from_secs(6) < elapsed, "gain={gain:?} elapsed={elapsed:?}");
+}

@@ -183,10 +183,13 @@ fn a_leader_stays_if_its_followers_cannot_dial_each_other_either() {
     cluster.run("controller remove 1");
     cluster.wait_until_healthy();
     cluster.run("controller transfer-leader 2");
+    let get_term = |id| cluster.wait_for_status(1, id, |it| it.leader == Some(2)).term;
+    let expected_terms = [2, 3, 4].map(get_term);
     firewalls.iter().for_each(|sources| *sources.lock().unwrap() = vec![2, 3]);
     std::thread::sleep(Duration::from_secs(8));
     let client = cluster.connect(&[1]).with_timeout(Duration::from_secs(10));
     cluster.try_save_policy(&client, build_policy(1)).unwrap();
+    assert_eq!([2, 3, 4].map(get_term), expected_terms);
 }
 
 /// Returns the segment sizes of the connections that a controller opens to a peer that never answers.
