@@ -143,9 +143,9 @@ impl LeaseState {
         Some(request_id)
     }
 
-    /// Returns whether the lease could expire if a proxy delayed its renewal.
+    /// Returns whether the lease is missing, or could expire if a proxy delayed its renewal.
     pub fn is_at_risk(&self, now: Millis) -> bool {
-        self.current.is_ok_and(|lease| {
+        self.current.ok().is_none_or(|lease| {
             lease.expires_at.saturating_sub(now) < MIN_SAFE_REMAINDER_MS.max(lease.duration_ms / 2)
         })
     }

@@ -667,3 +667,17 @@ fn a_node_whose_round_trip_exceeds_the_timeout_of_a_proxy_leaves_it() -> Result<
     assert!(dial_count <= 10, "dial_count={dial_count}");
     Ok(())
 }
+
+#[test]
+fn a_node_moves_to_no_proxy_before_it_has_a_lease() -> Result<()> {
+    let mut simulation = start_mesh(2, |_| {})?;
+    enable_proxies(&mut simulation)?;
+    simulation.crash_machine(1, 0);
+    simulation.run_until(MINUTE, |it| {
+        it.machines[1].get_client().is_some_and(|client| client.is_established())
+    })?;
+    simulation.stop_controllers(3000);
+    simulation.run_for(5 * SECOND / 2)?;
+    assert_eq!(simulation.machines[1].get_proxy_slot(), None);
+    simulation.run_until(MINUTE, |it| it.machines[1].get_proxy_slot().is_some())
+}
