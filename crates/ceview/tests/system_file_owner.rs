@@ -1,4 +1,6 @@
-//! A controller that root runs in the data directory of a service.
+//! A controller or an agent that root runs in the data directory of a service.
+
+mod support;
 
 use std::os::unix::fs::{MetadataExt, chown};
 use std::process::{Command, Stdio};
@@ -33,5 +35,24 @@ fn root_takes_no_file_from_the_service_or_the_operator() {
     assert_eq!(config_path.metadata().unwrap().uid(), SERVICE_UID + 1);
     for name in ["controller.toml", "log.redb", "log.tail", "origin", "snapshot"] {
         assert_eq!(data_directory.join(name).metadata().unwrap().uid(), SERVICE_UID, "name={name}");
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn an_agent_of_root_takes_no_file_from_the_service() {
+    let cluster = support::Cluster::start(1);
+    let mut agent = cluster.start_agent("dock", &[]);
+    agent.kill();
+    let paths = std::fs::read_dir(cluster.get_path("dock")).unwrap().map(|it| it.unwrap().path());
+    let paths = Vec::from_iter(paths.filter(|path| path.is_file()));
+    paths.iter().for_each(|path| chown(path, Some(SERVICE_UID), None).unwrap());
+    let mut agent = cluster.start_agent("dock", &[]);
+    cluster.run_ok(&["key", "rotate", "--all", "--wait", "complete"]);
+    agent.kill();
+    assert!(paths.iter().any(|path| path.ends_with(ceview_agent::STORE_FILE_NAME)));
+    // A kill can leave a temporary file, which the next run creates anew.
+    for path in paths.iter().filter(|path| !path.to_string_lossy().ends_with("new")) {
+        assert_eq!(path.metadata().unwrap().uid(), SERVICE_UID, "path={path:?}");
     }
 }

@@ -9,6 +9,8 @@ mod cluster;
 #[path = "system_upgrade/controllers.rs"]
 mod controllers;
 mod nat_support;
+#[path = "controllers/slow_link.rs"]
+mod slow_link;
 mod support;
 
 use std::fs::File;

@@ -91,3 +91,19 @@ fn a_controller_starts_with_a_mismatched_api_certificate() {
     cluster.grow_to(1);
     assert!(cluster.read_log(0).contains("cannot use api_certificate.key"));
 }
+
+#[test]
+fn a_new_operator_file_has_no_retired_authority() {
+    let cluster = Cluster::start(1);
+    let load_config = |name| ceview_api::Config::load(&cluster.get_path(name)).unwrap();
+    let outdated = load_config("operator.toml");
+    for command in ["rotate-ca", "status --wait", "retire-ca", "status --wait", "refresh-config"] {
+        cluster.run(&format!("controller {command}"));
+    }
+    let mut expected = load_config("operator.toml");
+    outdated.save(&cluster.get_path("operator.toml")).unwrap();
+    cluster.run("token create --operator ada --write-config ada.toml");
+    let written = load_config("ada.toml");
+    expected.token = written.token.clone();
+    assert!(written == expected, "the new file has outdated trust anchors");
+}

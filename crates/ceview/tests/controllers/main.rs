@@ -13,5 +13,6 @@ mod old_disks;
 mod relay;
 mod releases;
 mod restores;
+mod slow_link;
 #[path = "../support/mod.rs"]
 mod support;

@@ -377,7 +377,7 @@ fn start_with_lagging_voter(
     // While armed, the link stops each connection at a TLS data record of a membership's size.
     let is_armed: &AtomicBool = Box::leak(Box::default());
     let address =
-        crate::links::start_slow_link((cluster.get_ip(1), PEER_PORT).into(), move |bytes| {
+        crate::slow_link::start_slow_link((cluster.get_ip(1), PEER_PORT).into(), move |bytes| {
             let has_membership =
                 bytes[0] == u8::from(rustls::ContentType::ApplicationData) && bytes.len() >= 250;
             if has_membership && is_armed.load(Ordering::SeqCst) {

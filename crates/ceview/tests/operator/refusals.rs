@@ -233,3 +233,19 @@ fn a_controller_without_a_majority_answers_no_long_poll_and_names_no_authority()
         assert!(response.starts_with("HTTP/1.1 503"), "{target}: {response}");
     }
 }
+
+#[test]
+fn an_address_map_and_a_lab_report_replace_no_other_file() {
+    let cluster = Cluster::start_with_inventory();
+    let write_map = "renumber 100.64.0.0/10 --dry-run --write-map";
+    cluster.write_file("demo.toml", include_str!("../../../../scenarios/demo.toml"));
+    for contents in ["token = \"secret\"", "{\n  \"grants\": []\n}"] {
+        cluster.write_file("other", contents);
+        cluster.refuse(&format!("{write_map} other"), 1, "is not an address map");
+        cluster.refuse("lab run demo.toml --report other", 1, "is not a report");
+        assert_eq!(std::fs::read_to_string(cluster.get_path("other")).unwrap(), contents);
+    }
+    for name in ["map.csv", "map.csv", "/dev/null"] {
+        assert!(cluster.build_command(&format!("{write_map} {name}")).output().unwrap().status.success());
+    }
+}

@@ -1,10 +1,13 @@
 //! Controllers of both releases, without traffic.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use ceview_api::{Client, Config};
 
-use crate::cluster::{API_PORT, Cluster, SHORT_TIMEOUT, build_policy, copy_directory, wait_until};
+use crate::cluster::{API_PORT, Cluster, PEER_PORT, SHORT_TIMEOUT, build_policy, copy_directory, wait_until};
+use crate::slow_link::start_slow_link;
 use crate::{CURRENT_RELEASE, find_previous_release};
 
 fn initialize_cluster(binary: PathBuf) -> Cluster {
@@ -103,4 +106,47 @@ fn an_old_disk_that_the_previous_release_has_reached_stays_stopped_after_a_resta
     cluster.runtime.block_on(client.get_policy()).unwrap_err();
     (1..3).for_each(|machine| cluster.spawn(machine));
     cluster.assert_policy(&[0, 1, 2], 1);
+}
+
+#[test]
+#[ignore = "needs the previous release"]
+fn the_state_is_upgraded_although_a_controller_is_distant() {
+    static DELAY_MS: AtomicU64 = AtomicU64::new(0);
+    let Some(previous_release) = find_previous_release() else { return };
+    let mut cluster = initialize_cluster(previous_release);
+    cluster.spawn(0);
+    let address = start_slow_link((cluster.get_ip(1), PEER_PORT).into(), |_| {
+        Duration::from_millis(DELAY_MS.load(Ordering::Relaxed))
+    });
+    cluster.create(1, &format!("join --non-voting --peer-address {address}"));
+    cluster.spawn(1);
+    cluster.wait_until_healthy();
+    cluster.kill(&[0, 1]);
+    DELAY_MS.store(380, Ordering::Relaxed);
+    cluster.binary = CURRENT_RELEASE.into();
+    for machine in 0..2 {
+        let path = cluster.get_data_directory(machine).join("controller.toml");
+        let text = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, text.replace("\"900ms\"", "\"8s\"")).unwrap();
+        cluster.spawn(machine);
+    }
+    wait_until("the state is upgraded", || {
+        let output = cluster.build_command("audit").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("state to version 5").then_some(())
+    });
+}
+
+/// A known issue: see `journal/bugs/status-misses-lagging-controller.md`.
+#[test]
+#[ignore = "needs the previous release"]
+#[should_panic(expected = "no warning names the lagging controller")]
+fn status_names_a_lagging_first_controller() {
+    let message = "no warning names the lagging controller";
+    let mut cluster = initialize_cluster(find_previous_release().expect(message));
+    cluster.grow_to(3);
+    cluster.binary = CURRENT_RELEASE.into();
+    cluster.kill(&[1]);
+    cluster.spawn(1);
+    cluster.wait_until_healthy();
+    assert!(cluster.run("controller status").contains("earlier release"), "{message}");
 }
