@@ -106,8 +106,12 @@ fn write_or_remove(path: &Path, write: OriginWrite) -> io::Result<()> {
         }
         OriginWrite::Replace(bytes) => {
             (File::options().write(true).create(true).truncate(true).mode(0o600))
+                .custom_flags(libc::O_NOFOLLOW)
                 .open(&temporary_path)
-                .and_then(|mut file| file.write_all(&bytes))
+                .and_then(|mut file| {
+                    ceview_proto::inherit_file_owner(&file, path)?;
+                    file.write_all(&bytes)
+                })
                 .and_then(|()| fs::rename(&temporary_path, path))
         }
     };

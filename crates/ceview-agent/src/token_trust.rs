@@ -4,11 +4,11 @@
 //! The token that enrolled a node often stays in its configuration, and must not undo `retire-ca`.
 //! So only the first start with a token uses its anchors.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::sync::Arc;
 
 use ceview_model::control::ClusterInfo;
-use ceview_proto::{EnrollmentToken, write_secret_file};
+use ceview_proto::{EnrollmentToken, inherit_file_owner, replace_secret_file, write_secret_file};
 
 use crate::Host;
 
@@ -42,7 +42,10 @@ pub(crate) async fn trust_new_token(host: &Host, token: Option<&str>) -> anyhow:
             host.import_disk(&name, image).await?;
         }
     }
-    Ok(write_secret_file(&path, (seen_lines + &line).as_bytes())?)
+    Ok(replace_secret_file(&path, |file| {
+        inherit_file_owner(file, &path)?;
+        file.write_all((seen_lines + &line).as_bytes())
+    })?)
 }
 
 /// Returns `None` if `cluster` has an anchor of `token`.

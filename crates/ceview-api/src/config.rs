@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use base64::Engine;
@@ -111,12 +110,7 @@ impl Config {
         let mut text = toml::to_string_pretty(&keys).map_err(io::Error::other)?;
         text.extend(self.membership.iter().map(|stamp| format!("{MEMBERSHIP_PREFIX}{stamp}\n")));
         ceview_proto::replace_secret_file(path, |file| {
-            if let Ok(previous) = path.metadata()
-                && previous.uid() != 0
-                && file.metadata()?.uid() == 0
-            {
-                fchown(&*file, Some(previous.uid()), Some(previous.gid()))?;
-            }
+            ceview_proto::inherit_file_owner(file, path)?;
             file.write_all(text.as_bytes())
         })
     }

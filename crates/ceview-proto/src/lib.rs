@@ -45,7 +45,9 @@ pub use relay_tls::{
     create_frame_queue,
 };
 pub use resolver::{are_lookups_succeeding, resolve_host, resolve_or_use_cache};
-pub use secret_file::{create_private_directory, replace_secret_file, write_secret_file};
+pub use secret_file::{
+    create_private_directory, inherit_file_owner, replace_secret_file, write_secret_file,
+};
 pub use socket::{
     BufferUsage, SegmentSize, StreamStatistics, bind_tcp_listener, bind_udp_socket,
     bind_unspecified, configure_node_socket, create_tcp_socket, find_source_address,

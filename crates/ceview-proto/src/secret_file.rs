@@ -2,7 +2,7 @@
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::Path;
 
 /// Atomically and durably replaces `path` with a file of mode 0600.
@@ -22,6 +22,17 @@ pub fn replace_secret_file(
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(directory)?.sync_all()
+}
+
+/// Gives `file`, if root has created it, the owner of the file at `path`, which it will replace.
+pub fn inherit_file_owner(file: &File, path: &Path) -> io::Result<()> {
+    if let Ok(previous) = path.metadata()
+        && previous.uid() != 0
+        && file.metadata()?.uid() == 0
+    {
+        fchown(file, Some(previous.uid()), Some(previous.gid()))?;
+    }
+    Ok(())
 }
 
 /// Durably creates `path` and its missing parents with mode 0700. An existing one keeps its mode.

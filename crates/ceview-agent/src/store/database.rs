@@ -348,7 +348,11 @@ fn replace_file(
 ) -> anyhow::Result<()> {
     let new_path = path.with_extension(extension);
     let _ = std::fs::remove_file(&new_path);
-    let result = create(&new_path).and_then(|()| Ok(std::fs::rename(&new_path, path)?));
+    let result = create(&new_path).and_then(|()| {
+        let file = File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(&new_path)?;
+        ceview_proto::inherit_file_owner(&file, path)?;
+        Ok(std::fs::rename(&new_path, path)?)
+    });
     result.inspect_err(|_| drop(std::fs::remove_file(&new_path)))
 }
 

@@ -171,12 +171,15 @@ impl Replica {
         if id == self.id {
             return Some((id, self.get_status()));
         }
-        // A round trip is under a ninth of the election timeout, and a new connection needs three.
-        let limit = STATUS_TIMEOUT.max(self.options.election_timeout / 2);
-        match self.connections.call(id, &Request::GetStatus, limit).await {
+        match self.connections.call(id, &Request::GetStatus, self.get_status_timeout()).await {
             Ok(Response::Status(status)) => Some((id, *status)),
             _ => None,
         }
+    }
+
+    /// A round trip is under a ninth of the election timeout, and a new connection needs three.
+    pub(super) fn get_status_timeout(&self) -> Duration {
+        STATUS_TIMEOUT.max(self.options.election_timeout / 2)
     }
 
     /// Has each member query its own nodes, and returns the responses that arrive in time.

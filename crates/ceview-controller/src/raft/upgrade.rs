@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ceview_rollout::{Action, FormatVersion};
 
-use super::messages::{Request, Response, STATUS_TIMEOUT};
+use super::messages::{Request, Response};
 use super::replica::{Raft, Replica};
 use super::types::ControllerId;
 
@@ -53,7 +53,7 @@ impl Replica {
     async fn list_unconfirmed_controllers(&self) -> Vec<ControllerId> {
         let ask = async |id| match self
             .connections
-            .call(id, &Request::GetFormatVersion, STATUS_TIMEOUT)
+            .call(id, &Request::GetFormatVersion, self.get_status_timeout())
             .await
         {
             Ok(Response::FormatVersion(version)) if version >= FormatVersion::LATEST => None,

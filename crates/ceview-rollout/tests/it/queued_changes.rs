@@ -186,6 +186,7 @@ fn after_a_restore_two_revoked_peers_that_have_not_resynced_hold_the_queue() {
 fn a_read_in_a_lost_epoch_has_seen_no_change_of_an_earlier_epoch() {
     let mut fleet = Fleet::new_site();
     let unseen_id = fleet.apply_grants(ONLY_HTTPS);
+    fleet.views.clear();
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
     let retag_id = queue_change(&mut fleet, "tags");
     let lost_id = ChangeId(retag_id.0 - 1);

@@ -3,8 +3,6 @@
 mod setup;
 mod status;
 
-use std::fs::File;
-use std::io::Read;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,8 +14,10 @@ use ceview_controller::config::CONFIG_FILE_NAME;
 use ceview_controller::provision::SavedState;
 use serde_json::json;
 
+pub use self::status::fetch_config;
 use self::status::refresh_config;
 use crate::exit::Failure;
+use crate::operator::output_file::validate_output_path;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 
@@ -135,23 +135,7 @@ fn validate_backup_path(path: &Path) -> Result<()> {
         let failure = Failure::failed(format!("{path:?} exists, and is not a regular file"));
         return Err(failure.with_help("name a new file, or an earlier backup itself").into());
     }
-    let mut prefix = Vec::new();
-    if path.is_file() {
-        let length = SavedState::BACKUP_PREFIX.len() as u64;
-        let result = File::open(path).and_then(|file| file.take(length).read_to_end(&mut prefix));
-        result.with_context(|| format!("cannot read {path:?}"))?;
-    }
-    // A snapshot has the format of a backup, and a lock or marker is as empty as a file of `mktemp`.
-    let is_data_file = path.is_file()
-        && (prefix.is_empty() || path.ends_with("snapshot"))
-        && [CONFIG_FILE_NAME, ceview_agent::STORE_FILE_NAME]
-            .iter()
-            .any(|name| path.with_file_name(name).exists());
-    if SavedState::BACKUP_PREFIX.starts_with(&prefix) && !is_data_file {
-        return Ok(());
-    }
-    let failure = Failure::failed(format!("{path:?} exists, and is not a backup"));
-    Err(failure.with_help("choose another name, or delete that file").into())
+    validate_output_path(path, SavedState::BACKUP_PREFIX, "a backup")
 }
 
 fn write_backup(file: PathBuf, options: &GlobalOptions) -> Result<()> {

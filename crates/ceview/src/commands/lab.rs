@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::Failure;
 use crate::operator::format::quote_path;
+use crate::operator::output_file::validate_output_path;
 use crate::options::GlobalOptions;
 use crate::output::{note, print_result};
 
@@ -172,6 +173,7 @@ fn run_scenario(arguments: RunArguments, global: &GlobalOptions) -> Result<()> {
     );
     let report_path = arguments.report.filter(|_| machine_index.unwrap_or(0) == 0);
     if let Some(path) = &report_path {
+        validate_output_path(path, b"{\n  \"name\": ", "a report")?;
         // Fails before the run, and leaves no earlier report to be mistaken for this one.
         write_report(path, b"")?;
     }

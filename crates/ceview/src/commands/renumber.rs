@@ -11,6 +11,7 @@ use crate::commands::change::format_address_map;
 use crate::exit::Failure;
 use crate::operator::confirmation::{ask_confirmation, is_interactive};
 use crate::operator::input::read_csv;
+use crate::operator::output_file::validate_output_path;
 use crate::operator::preview_text::render_preview;
 use crate::operator::submit::{DeadlineArguments, SubmitArguments, fetch_preview, submit_change};
 use crate::options::GlobalOptions;
@@ -85,6 +86,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
     let Some(path) = arguments.write_map else {
         return submit_change(options, &operation, arguments.submit);
     };
+    let header = ceview_policy::write_address_map([]);
+    validate_output_path(&path, header.trim_end().as_bytes(), "an address map")?;
     let preview =
         options.run_with_client(async |client| fetch_preview(client, &operation).await)?;
     let map = preview.address_map.as_ref().context("the dry run has no address map")?;

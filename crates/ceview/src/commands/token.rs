@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use ceview_api::{Operation, Token, TokenScope, TokenState, WriteScope};
 
+use crate::commands::controller::fetch_config;
 use crate::operator::format::{format_list, format_quantity, format_relative, format_table};
 use crate::operator::submit::{DryRunArguments, submit_action};
 use crate::options::{GlobalOptions, parse_keyword};
@@ -128,8 +129,10 @@ fn create_token(options: &GlobalOptions, arguments: CreateArguments) -> anyhow::
         }
     };
     let Lifetime(lifetime) = expires.unwrap_or(Lifetime(scope.get_default_lifetime()));
-    let created =
-        options.run_with_client(async |client| Ok(client.create_token(scope, lifetime).await?))?;
+    let (config, created) = options.run_with_client(async |client| {
+        let config = if write_config.is_some() { Some(fetch_config(client).await?) } else { None };
+        Ok((config, client.create_token(scope, lifetime).await?))
+    })?;
     let details = &created.details;
     note(&format!(
         "token {}: {}; expires {}",
@@ -137,10 +140,11 @@ fn create_token(options: &GlobalOptions, arguments: CreateArguments) -> anyhow::
         describe_scope(&details.scope),
         format_expiry(details)
     ));
-    let Some(path) = write_config else {
+    let Some((path, mut config)) = write_config.zip(config) else {
         return print_result(options.json, &created, |created| created.token.clone());
     };
-    let mut config = options.load_config()?;
+    // The caller's addresses can be those of a load balancer.
+    config.controllers = options.load_config()?.controllers;
     config.token = created.token.clone();
     config
         .save(&path)

@@ -6,6 +6,7 @@ pub mod format;
 pub mod input;
 pub mod membership_cache;
 pub mod old_addresses_text;
+pub mod output_file;
 pub mod policy_cache;
 pub mod preview_text;
 pub mod submit;

@@ -39,4 +39,3 @@ pub fn start_slow_link(
     });
     address
 }
-

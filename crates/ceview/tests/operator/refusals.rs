@@ -246,6 +246,13 @@ fn an_address_map_and_a_lab_report_replace_no_other_file() {
         assert_eq!(std::fs::read_to_string(cluster.get_path("other")).unwrap(), contents);
     }
     for name in ["map.csv", "map.csv", "/dev/null"] {
-        assert!(cluster.build_command(&format!("{write_map} {name}")).output().unwrap().status.success());
+        assert!(
+            cluster
+                .build_command(&format!("{write_map} {name}"))
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
     }
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use ceview_api::{Client, Config};
 
-use crate::cluster::{API_PORT, Cluster, PEER_PORT, SHORT_TIMEOUT, build_policy, copy_directory, wait_until};
+use crate::cluster::{
+    API_PORT, Cluster, PEER_PORT, SHORT_TIMEOUT, build_policy, copy_directory, wait_until,
+};
 use crate::slow_link::start_slow_link;
 use crate::{CURRENT_RELEASE, find_previous_release};
 

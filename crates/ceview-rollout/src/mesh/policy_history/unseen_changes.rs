@@ -116,9 +116,11 @@ impl Mesh {
     }
 
     fn find_last_seen_change(&self, actor: &str, last_read_id: Option<ChangeId>) -> ChangeId {
-        // An unknown ID after the newest was read before a restore.
+        // An unknown ID after a known one was read in a history that a restore has lost.
+        let known_ids = self.policies.iter_versions().map(|it| it.version.id);
+        let known_ids = known_ids.chain([self.get_saved_policy().0]);
         let last_read_id = last_read_id
-            .filter(|&id| id <= self.get_saved_policy().0 || self.find_policy_version(id).is_ok());
+            .filter(|&id| known_ids.filter(|&it| it <= id).max().is_none_or(|it| it == id));
         // A caller that tracks its reads names its own change until it has read the policy again.
         let own =
             self.policies.iter_versions().filter(|VersionEntry { state, version, .. }| {

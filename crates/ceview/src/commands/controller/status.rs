@@ -67,12 +67,8 @@ fn render_row(controller: &Controller) -> [String; 7] {
     ]
 }
 
-/// Rewrites the operator's file with the current API addresses and trust anchors.
-pub async fn refresh_config(client: &Client, options: &GlobalOptions) -> Result<Config> {
-    let path = options.get_config_path()?.canonicalize()?;
-    // Concurrent joins take turns, so that the last to write has seen every member.
-    let directory = File::open(path.parent().unwrap_or(Path::new("/")))?;
-    directory.lock()?;
+/// Returns a configuration with the current API addresses and trust anchors, and an empty token.
+pub async fn fetch_config(client: &Client) -> Result<Config> {
     let status = client.get_current_cluster_status().await?;
     let anchors: Vec<_> = status
         .trust_anchors
@@ -81,9 +77,20 @@ pub async fn refresh_config(client: &Client, options: &GlobalOptions) -> Result<
         .collect::<Result<_, _>>()?;
     let addresses =
         status.controllers.into_iter().map(|controller| controller.addresses.api_address);
-    let old_config = Config::load(&path)?;
-    let mut config = Config::new(addresses.collect(), &anchors, old_config.token.clone());
+    let mut config = Config::new(addresses.collect(), &anchors, String::new());
     config.membership = status.membership;
+    Ok(config)
+}
+
+/// Rewrites the operator's file with the current API addresses and trust anchors.
+pub async fn refresh_config(client: &Client, options: &GlobalOptions) -> Result<Config> {
+    let path = options.get_config_path()?.canonicalize()?;
+    // Concurrent joins take turns, so that the last to write has seen every member.
+    let directory = File::open(path.parent().unwrap_or(Path::new("/")))?;
+    directory.lock()?;
+    let mut config = fetch_config(client).await?;
+    let old_config = Config::load(&path)?;
+    config.token = old_config.token.clone();
     if config != old_config {
         config.save(&path).with_context(|| format!("cannot write {path:?}"))?;
     }
