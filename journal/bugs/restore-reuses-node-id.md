@@ -45,6 +45,9 @@ A model tester repeated a lost renumber, as the runbook says, and the next node 
 **Still open.** Two restores of one backup skip to the same address. The second cannot know of the first, so an offset from the clock would only make a collision less
 likely, and was not built. The expected failure is `two_restores_of_one_backup_allocate_different_addresses`.
 
+Another model tester showed that the fix covers only a mesh's first restore. After that, a lost renumber has skipped as far as its repetition does. Skipping once for each
+restore would need their count in the state, and was not tried. The expected failure is `renumbers_before_and_after_a_second_restore_allocate_different_addresses`.
+
 ## A lost rename and rotation
 
 A model tester showed the first fix's cost on real processes: the connections of such a node are reset, and 0.3.0 keeps them. It is still open.

@@ -380,6 +380,23 @@ fn two_restores_of_one_backup_allocate_different_addresses() {
     assert_ne!(first, second, "the node has the address of a lost node");
 }
 
+/// A known issue: see `journal/bugs/restore-reuses-node-id.md`.
+#[test]
+#[should_panic(expected = "the node has the address of a lost node")]
+fn renumbers_before_and_after_a_second_restore_allocate_different_addresses() {
+    let [lost_address, address] = [1, 2].map(|restore_count| {
+        let mut fleet = Fleet::with_range(OLD_RANGE, &[]);
+        for _ in 0..restore_count {
+            fleet.operate(Action::StartRecoveryEpoch).unwrap();
+        }
+        fleet.enroll("first").unwrap();
+        start_staged(&mut fleet, NEW_RANGE, &[("first", "100.64.0.1")]);
+        fleet.enroll("next").unwrap();
+        fleet.get_record("next").addresses.target()
+    });
+    assert_ne!(address, lost_address, "the node has the address of a lost node");
+}
+
 #[test]
 fn a_second_restore_does_not_return_to_the_skipped_addresses() {
     let mut fleet = Fleet::with_range("10.10.0.0/24", &[]);
