@@ -15,3 +15,6 @@
   Its datagrams equal those that no rule allows, so no filter can pass them. The same holds once a stop has exceeded the flow's timeout.
 - The flow of an unconnected socket holds no address between a restart and its next datagram
   (`an_unconnected_udp_socket_survives_a_restart_and_a_renumber`). The origin log would have to store addresses, which was not tried.
+- A flow between equal ports has no record either, as a model tester found (`unrecorded_subscription_continues_between_equal_ports`). No fix was tried.
+- The fix caused a smaller bug, which two model testers found. An expired flow's record stays open until the next sweep, for up to 60 s. If both agents
+  restart then, its replies pass again while its rule exists (`recently_expired_flow_stays_closed_after_a_restart`). A sweep at the stop was not tried.

@@ -549,3 +549,16 @@ fn node_that_enrolls_in_a_renumber_gets_no_old_address_of_a_controller() {
     fleet.enroll("dns-1").unwrap();
     assert_eq!(fleet.get_record("dns-1").addresses.original(), Ipv4Addr::new(10, 10, 0, 5));
 }
+
+/// A known issue: server-1 can be on another controller's machine, whose agent knows no peer address.
+#[test]
+#[should_panic(expected = "server-1 routes a controller's peer address into the tunnel")]
+fn no_peering_takes_the_peer_address_of_a_controller() {
+    let mut fleet = Fleet::new(&NAMES);
+    set_controller_hosts(&mut fleet, &[("10.10.0.2", [10, 10, 0, 2])]);
+    report_subnets(&mut fleet, &["10.10.0.0/24"]);
+    fleet.apply_grants(&[("*", "*", "*")]);
+    fleet.request_peering("scanner-1", "server-1");
+    let are_peered = fleet.mesh.are_peered(fleet.get_id("server-1"), fleet.get_id("scanner-1"));
+    assert!(!are_peered, "server-1 routes a controller's peer address into the tunnel");
+}

@@ -248,6 +248,37 @@ fn unrecorded_subscription_continues_after_a_restart() {
     assert!(network.transfer(1, 0, &reply).contains(&reply), "the stream has ended");
 }
 
+/// Returns whether a reply to `client_port` passes after `idle_s` of silence and a restart of both nodes.
+fn does_reply_pass_after_restart(client_port: u16, idle_s: u64) -> bool {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    let client = (get_client().0, client_port);
+    // An earlier flow determines when the table is swept.
+    assert_passes(&mut network, 0, &build_udp((client.0, 50_000), get_server(), b"other"));
+    network.run_for(seconds(10));
+    assert_passes(&mut network, 0, &build_udp(client, get_server(), b"subscribe"));
+    network.run_for(seconds(idle_s));
+    BOTH.iter().for_each(|&index| network.restart(index));
+    network.run_for(seconds(5));
+    let reply = build_udp(get_server(), client, b"stream");
+    network.transfer(1, 0, &reply).contains(&reply)
+}
+
+/// A known issue: the record of an expired flow stays open until the next sweep.
+#[test]
+#[should_panic(expected = "the restart has reopened the flow")]
+fn recently_expired_flow_stays_closed_after_a_restart() {
+    assert!(!does_reply_pass_after_restart(40_000, 250));
+    assert!(!does_reply_pass_after_restart(40_000, 200), "the restart has reopened the flow");
+}
+
+/// A known issue: a flow between equal ports has no record.
+#[test]
+#[should_panic(expected = "the stream has ended")]
+fn unrecorded_subscription_continues_between_equal_ports() {
+    assert!(does_reply_pass_after_restart(40_000, 0));
+    assert!(does_reply_pass_after_restart(get_server().1, 0), "the stream has ended");
+}
+
 /// Opens enough short UDP flows from node 1 to fill both generations of each origin log.
 fn evict_origin_records(network: &mut Network) {
     for round in 0..8 {
