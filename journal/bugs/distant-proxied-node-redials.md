@@ -10,4 +10,5 @@
 
 **Test.** `a_node_whose_round_trip_exceeds_the_timeout_of_a_proxy_leaves_it`, which counted 267 dials in 10 min without the fix.
 
-**Cost.** Such a node gets no benefit from a proxy.
+**Cost.** Such a node gets no benefit from a proxy, and still tries it. On real processes each attempt cost about 15 dials and 16 KB: three in the first
+90 s, and three more in the next 7 min.
