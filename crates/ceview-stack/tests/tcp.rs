@@ -406,7 +406,8 @@ async fn stack_opens_no_connection_after_it_has_reset_all() {
     let _listeners = [&network.client, &network.server].map(|stack| stack.listen(80).unwrap());
     network.server.reset_connections().await;
     let inbound = network.client.connect(SocketAddrV4::new(SERVER_ADDRESS, 80)).await;
-    assert_eq!(inbound.unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    // A refusal would keep the SYN's retransmission from reaching the restarted agent.
+    assert_eq!(inbound.unwrap_err().kind(), ErrorKind::TimedOut);
     let outbound = network.server.connect(SocketAddrV4::new(CLIENT_ADDRESS, 80)).await;
     assert_eq!(outbound.unwrap_err().kind(), ErrorKind::NetworkDown);
 }

@@ -38,7 +38,7 @@ impl Stack {
         Ok(stream)
     }
 
-    /// Resets every connection, refuses new ones, and returns once the driver has taken the resets. Peers
+    /// Resets every connection, opens no new one, and returns once the driver has taken the resets. Peers
     /// of a node that stops without this notice only when their next segment or keepalive goes unanswered.
     /// Each reset is sent twice: in one burst, and then paced, because the burst can overflow a queue.
     pub async fn reset_connections(&self) {

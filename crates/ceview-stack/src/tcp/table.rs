@@ -77,10 +77,9 @@ impl TcpTable {
         });
         let id = match id {
             Some(id) => id,
-            None if is_open_request
-                && !self.is_closed
-                && self.listeners.contains_key(&tuple.local.port()) =>
-            {
+            // The SYN's retransmission can reach the restarted node.
+            None if is_open_request && self.is_closed => return,
+            None if is_open_request && self.listeners.contains_key(&tuple.local.port()) => {
                 // Over a limit the SYN is dropped, so that the peer retries.
                 let Some(id) = self.open_passively(tuple, outbox.mtu, now) else { return };
                 id
@@ -119,7 +118,7 @@ impl TcpTable {
         self.entries.iter().filter_map(|(_, entry)| entry.connection.build_reset()).collect()
     }
 
-    /// Resets every connection, and refuses new ones.
+    /// Resets every connection, and opens no new ones.
     pub fn fail_all(&mut self, error: &SocketError) {
         self.is_closed = true;
         for (id, entry) in &mut self.entries {
