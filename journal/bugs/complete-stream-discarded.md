@@ -42,3 +42,9 @@ cut-off test passed at first, because its upload fitted into the kernel's buffer
 **Cost.** A reader that has not taken a complete stream learns of the failure only after reading it, or after writing 64 MiB, which
 loses the rest of that stream. That includes a removal: what had arrived before it is still delivered. The reset after an incomplete
 stream now also waits up to 5 s for data in the kernel's send buffer.
+
+## Open with a reader's agent of 0.3.0
+
+A model tester found that an upgraded agent passes on an abort that follows a complete response, which 0.3.0 did not. A reader's agent of 0.3.0 then
+discards the unread part, with a reset. Suppressing that reset would leave half-closed connections open again, so no fix was tried.
+`an_agent_of_the_previous_release_delivers_the_response_of_an_aborted_server` is expected to fail.

@@ -14,7 +14,8 @@ mod slow_link;
 mod support;
 
 use std::fs::File;
-use std::net::{SocketAddr, TcpStream};
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -361,6 +362,44 @@ fn a_rolling_upgrade_in_the_middle_of_each_kind_of_change_keeps_traffic() {
     });
     deployment.run_all_changes(CURRENT_RELEASE, 2);
     deployment.assert_no_node_resynced();
+}
+
+/// An open bug: `journal/bugs/complete-stream-discarded.md`.
+#[test]
+#[ignore = "needs the previous release"]
+#[should_panic(expected = "a reset truncates a complete response")]
+fn an_agent_of_the_previous_release_delivers_the_response_of_an_aborted_server() {
+    let previous_release = find_previous_release().expect(
+        "skipped without the previous release, in which a reset truncates a complete response",
+    );
+    let mut deployment = Deployment::start(previous_release);
+    deployment.controllers.iter_mut().for_each(|it| it.restart(CURRENT_RELEASE));
+    deployment.run_current("controller status --wait");
+    let (service, agent) = (TcpListener::bind("127.0.0.1:0").unwrap(), &mut deployment.agents[1]);
+    *agent.arguments.iter_mut().find(|it| it.starts_with("tcp:7=")).unwrap() =
+        format!("tcp:7={}", service.local_addr().unwrap());
+    agent.restart(CURRENT_RELEASE);
+    const RESPONSE_LENGTH: usize = 600_000;
+    let server = std::thread::spawn(move || {
+        let mut stream = service.accept().unwrap().0;
+        stream.write_all(&vec![0; RESPONSE_LENGTH]).unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).unwrap();
+        // The response, and then the reset, must reach the client's agent.
+        std::thread::sleep(Duration::from_secs(2));
+        drop(stream);
+        std::thread::sleep(Duration::from_secs(2));
+    });
+    let connect = || {
+        let stream = TcpStream::connect(deployment.forwards[0])?;
+        stream.peek(&mut [0]).map(|_| stream)
+    };
+    let mut client = wait_until(connect, Result::is_ok).unwrap();
+    server.join().unwrap();
+    let _ = client.shutdown(Shutdown::Write);
+    std::thread::sleep(Duration::from_secs(2));
+    let result = client.read_exact(&mut vec![0; RESPONSE_LENGTH]);
+    result.expect("a reset truncates a complete response");
 }
 
 /// An open bug: `journal/bugs/udp-fails-in-one-direction.md`.
