@@ -7,6 +7,8 @@
 **Fix.** Root's replacement keeps the owner of the file that it replaces, as for the operator file. The directory's owner was rejected:
 it would give the keys of a root agent to whoever owns its directory.
 
-**Limit.** A file that root is the first to create stays root's.
+**Failed attempt.** A failed change of owner first failed the replacement. A model tester showed that root without `CAP_CHOWN` then erased no retired key.
 
-**Test.** `an_agent_of_root_takes_no_file_from_the_service`.
+**Limit.** A file stays root's if root is the first to create it, or lacks that capability.
+
+**Tests.** `an_agent_of_root_takes_no_file_from_the_service`, `an_agent_of_root_replaces_its_store_without_cap_chown`.

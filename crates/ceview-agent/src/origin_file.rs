@@ -109,7 +109,7 @@ fn write_or_remove(path: &Path, write: OriginWrite) -> io::Result<()> {
                 .custom_flags(libc::O_NOFOLLOW)
                 .open(&temporary_path)
                 .and_then(|mut file| {
-                    ceview_proto::inherit_file_owner(&file, path)?;
+                    ceview_proto::inherit_file_owner(&file, path).ok();
                     file.write_all(&bytes)
                 })
                 .and_then(|()| fs::rename(&temporary_path, path))

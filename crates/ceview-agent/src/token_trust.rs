@@ -43,7 +43,7 @@ pub(crate) async fn trust_new_token(host: &Host, token: Option<&str>) -> anyhow:
         }
     }
     Ok(replace_secret_file(&path, |file| {
-        inherit_file_owner(file, &path)?;
+        inherit_file_owner(file, &path).ok();
         file.write_all((seen_lines + &line).as_bytes())
     })?)
 }

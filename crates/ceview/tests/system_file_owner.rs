@@ -5,6 +5,8 @@ mod support;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::process::{Command, Stdio};
 
+use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+
 const SERVICE_UID: u32 = 4711;
 
 #[test]
@@ -55,4 +57,21 @@ fn an_agent_of_root_takes_no_file_from_the_service() {
     for path in paths.iter().filter(|path| !path.to_string_lossy().ends_with("new")) {
         assert_eq!(path.metadata().unwrap().uid(), SERVICE_UID, "path={path:?}");
     }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn an_agent_of_root_replaces_its_store_without_cap_chown() {
+    let cluster = support::Cluster::start(1);
+    cluster.start_agent("dock", &[]).kill();
+    let path = cluster.get_path("dock").join(ceview_agent::STORE_FILE_NAME);
+    chown(&path, Some(SERVICE_UID), None).unwrap();
+    // The bounding set belongs to one thread, whose children inherit it.
+    let rotate_keys = move || {
+        remove_capability_from_bounding_set(CapabilitySet::CHOWN).unwrap();
+        let _agent = cluster.start_agent("dock", &[]);
+        cluster.run_ok(&["key", "rotate", "--all", "--wait", "complete"]);
+        support::wait_until(|| path.metadata().unwrap().uid(), |&uid| uid == 0);
+    };
+    std::thread::spawn(rotate_keys).join().unwrap();
 }
