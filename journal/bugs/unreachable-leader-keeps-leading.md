@@ -18,3 +18,8 @@ first version.
 
 **Cost.** One new request between controllers. Release 0.3.0 cannot answer it, and so is never the successor. The successor cannot dial the old
 leader, which therefore no longer counts toward the majority.
+With 0.8 s for each fsync, a third model tester saw the election pause writes through the old leader for 11.2 s, against 4.1 s without a handover.
+
+**Still open.** That tester let three of five voters each admit only its predecessor. The leadership then cycles every 5 s, although writes and leases
+continue. The leader checks whom the successor can dial, but not who can dial it. That check was not tried. The expected failure is
+`the_leadership_settles_in_a_ring_of_firewalls`.

@@ -681,3 +681,18 @@ fn a_node_moves_to_no_proxy_before_it_has_a_lease() -> Result<()> {
     assert_eq!(simulation.machines[1].get_proxy_slot(), None);
     simulation.run_until(MINUTE, |it| it.machines[1].get_proxy_slot().is_some())
 }
+
+/// A known issue: see `journal/bugs/metered-node-misses-prompts.md`.
+#[test]
+#[should_panic(expected = "P4: n0 has no fault, but is Some(Offline)")]
+fn a_metered_node_without_prompts_stays_live_after_a_route_loss() {
+    let mut simulation = start_mesh(2, |machine| machine.is_metered = true).unwrap();
+    enforce_rule_change(&mut simulation, SECOND).unwrap();
+    let machine = &mut simulation.machines[0];
+    let index = machine.get_replica_index().unwrap();
+    machine.replica_blocked_until_ms[index] = u64::MAX;
+    machine.tunnel_ingress_blocked_until_ms = u64::MAX;
+    let change = RuleChange::from_grants([Grant::allow_all(2)]);
+    simulation.operate(Operation::ChangeRules(change), None).unwrap();
+    simulation.run_for(15 * SECOND).unwrap();
+}

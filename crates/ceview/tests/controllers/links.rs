@@ -103,7 +103,7 @@ type BlockedSources = Arc<Mutex<Vec<usize>>>;
 fn join_behind_firewall(cluster: &mut Cluster, machine: usize, options: &str) -> BlockedSources {
     let listener = TcpListener::bind((cluster.get_ip(machine), 0)).unwrap();
     let (address, sources) = (listener.local_addr().unwrap(), BlockedSources::default());
-    let (ips, blocked) = (Vec::from_iter((0..4).map(|it| cluster.get_ip(it))), sources.clone());
+    let (ips, blocked) = (Vec::from_iter((0..5).map(|it| cluster.get_ip(it))), sources.clone());
     std::thread::spawn(move || {
         while let Ok((client, remote)) = listener.accept() {
             let Ok(server) = TcpStream::connect((address.ip(), PEER_PORT)) else { continue };
@@ -155,6 +155,24 @@ fn a_leader_stays_if_its_followers_cannot_dial_each_other_either() {
     let client = cluster.connect(&[1]).with_timeout(Duration::from_secs(10));
     cluster.try_save_policy(&client, build_policy(1)).unwrap();
     assert_eq!([2, 3, 4].map(get_term), expected_terms);
+}
+
+/// A known issue: see `journal/bugs/unreachable-leader-keeps-leading.md`.
+#[test]
+#[should_panic(expected = "the leadership cycles")]
+fn the_leadership_settles_in_a_ring_of_firewalls() {
+    let mut cluster = Cluster::start(2);
+    let firewalls = [2, 3, 4].map(|machine| join_behind_firewall(&mut cluster, machine, ""));
+    cluster.run("controller transfer-leader 3");
+    let get_term = || cluster.wait_for_status(0, 1, |_| true).term;
+    let (initial_term, started_at) = (get_term(), Instant::now());
+    for (sources, predecessor) in firewalls.iter().zip([4, 2, 3]) {
+        *sources.lock().unwrap() = (0..5).filter(|&it| it != predecessor).collect();
+    }
+    while started_at.elapsed() < Duration::from_secs(120) {
+        assert!(get_term() < initial_term + 3, "the leadership cycles");
+        std::thread::sleep(Duration::from_millis(500));
+    }
 }
 
 /// Returns the segment sizes of the connections that a controller opens to a peer that never answers.
