@@ -47,6 +47,12 @@ cut off, although it had no fault but the lack of CPU time. Its peers then retir
 **Late gateways with 10,000 nodes** had [a cause in the lab](partitioned-nodes-hold-handshake-slots.md). With its fix, `rotations-with-outages` passes
 at that size.
 
+**With that fix at 40,000 nodes,** one run of each on commit 183b266, with priority over several builds. Both passed P1, P2, P4 and P5, and both failed.
+
+- **`rotations-with-outages`:** 34 gateways were late, and the surviving controllers peaked at 18,674 and 18,664 nodes. There were 1,197 gaps over
+  their limit. As the 8,000 gateways returned, the CPUs were 98% busy, and the kernel dropped about 200,000 datagrams.
+- **`changes-with-controller-faults`:** 93 gaps over their limit, and 158,011 findings under P6.
+
 **Wrong guesses.** `nice` seemed to give a run priority, but the kernel groups processes by session first. An idle share of 10-40% seemed to rule out a shortage of CPU time. That figure covers the whole machine, and was 27%
 while the run's own cores were saturated.
 

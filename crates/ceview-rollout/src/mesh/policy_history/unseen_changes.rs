@@ -24,6 +24,22 @@ impl Mesh {
         last_read_id: Option<ChangeId>,
         retags: &[Identity],
     ) -> Option<UnseenChanges> {
+        self.find_changes_since_read(actor, last_read_id, retags).or_else(|| {
+            // An unknown ID after a known one is from a lost history, which may lack earlier changes too.
+            let read_id = last_read_id?;
+            let known_ids = self.policies.iter_versions().map(|it| it.version.id);
+            let known_ids = known_ids.chain([self.get_saved_policy().0]);
+            let is_lost = known_ids.filter(|&id| id <= read_id).max()? != read_id;
+            is_lost.then(|| self.find_changes_since_read(actor, None, retags))?
+        })
+    }
+
+    fn find_changes_since_read(
+        &self,
+        actor: &str,
+        last_read_id: Option<ChangeId>,
+        retags: &[Identity],
+    ) -> Option<UnseenChanges> {
         let nodes = retags.iter().filter_map(|identity| self.find_node(&identity.name).ok());
         let origins: BTreeSet<_> = nodes.map(|node| self.policies.get_origin(node.id())).collect();
         let is_overwritten = |version: &PolicyVersion| {
@@ -116,11 +132,9 @@ impl Mesh {
     }
 
     fn find_last_seen_change(&self, actor: &str, last_read_id: Option<ChangeId>) -> ChangeId {
-        // An unknown ID after a known one was read in a history that a restore has lost.
-        let known_ids = self.policies.iter_versions().map(|it| it.version.id);
-        let known_ids = known_ids.chain([self.get_saved_policy().0]);
+        // An unknown ID after the newest was read before a restore.
         let last_read_id = last_read_id
-            .filter(|&id| known_ids.filter(|&it| it <= id).max().is_none_or(|it| it == id));
+            .filter(|&id| id <= self.get_saved_policy().0 || self.find_policy_version(id).is_ok());
         // A caller that tracks its reads names its own change until it has read the policy again.
         let own =
             self.policies.iter_versions().filter(|VersionEntry { state, version, .. }| {
