@@ -163,19 +163,17 @@ impl Replica {
         }
     }
 
-    /// Returns the statuses once each controller that answers uses the current authority, or after
-    /// `CERTIFICATE_TIMEOUT`. Controllers replace their certificates shortly after a rotation commits.
+    /// Returns the statuses once they allow a retirement, or after `CERTIFICATE_TIMEOUT`. Controllers
+    /// replace their certificates shortly after a rotation commits, and a call can fail meanwhile.
     async fn wait_for_new_certificates(
         &self,
         raft: &Raft,
     ) -> Result<BTreeMap<ControllerId, ReplicaStatus>, AdminError> {
-        let authority = self.read_current_cluster(raft).await?.authority;
+        let cluster = self.read_current_cluster(raft).await?;
         let deadline = Instant::now() + CERTIFICATE_TIMEOUT;
         loop {
             let statuses = self.collect_statuses().await;
-            if statuses.values().all(|status| status.authority.name == authority.get_name())
-                || Instant::now() >= deadline
-            {
+            if plan_retirement(&cluster, &statuses).is_ok() || Instant::now() >= deadline {
                 return Ok(statuses);
             }
             sleep(CERTIFICATE_POLL_INTERVAL).await;

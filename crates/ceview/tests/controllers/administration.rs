@@ -294,6 +294,18 @@ fn a_retirement_right_after_a_rotation_waits_for_the_new_certificates() {
 }
 
 #[test]
+fn a_retirement_asks_a_controller_again_after_a_failed_call() {
+    let mut cluster = Cluster::start(3);
+    for command in ["transfer-leader 1", "rotate-ca", "status --wait"] {
+        cluster.run(&format!("controller {command}"));
+    }
+    cluster.kill(&[2]);
+    let start = std::time::Instant::now();
+    cluster.assert_fails("controller retire-ca", 1, "controller 3 is unreachable");
+    assert!(start.elapsed().as_secs() >= 2, "one failed call ended the wait");
+}
+
+#[test]
 fn an_expired_authority_is_reported_and_replaced_by_the_leader() {
     let mut cluster = Cluster::new();
     cluster.create(0, "init --range 10.10.0.0/16 --ca-lifetime 5s");
