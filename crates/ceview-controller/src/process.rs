@@ -119,19 +119,19 @@ pub fn run_controller(
     let raft_task = raft_runtime.spawn(replica.clone().run(peer_listener));
     let (relay_listener, streams) =
         RelayListener::new(credentials.build_relay_acceptor(), relay_runtime.clone());
-    let (prompt_sender, prompts) =
-        tokio::sync::mpsc::channel(crate::nodes::PROMPTS_PER_MILLISECOND);
+    let (check_request_sender, check_requests) =
+        tokio::sync::mpsc::channel(crate::nodes::CHECK_REQUESTS_PER_MILLISECOND);
     relay_runtime.spawn(crate::relay::serve(
         node_listener.local_addr()?,
         streams,
-        prompts,
+        check_requests,
         state.clone(),
     ));
     let node_task = node_runtime.spawn(crate::nodes::serve(
         node_listener,
         credentials.build_node_acceptor(),
         relay_listener,
-        prompt_sender,
+        check_request_sender,
         state.clone(),
         replica.clone(),
         addresses.node_address,

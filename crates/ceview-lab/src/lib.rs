@@ -7,6 +7,7 @@
 
 mod controller_launcher;
 mod coordinator;
+mod detached;
 mod fault_window;
 mod host;
 mod machine;
@@ -17,7 +18,6 @@ mod rpc;
 mod run;
 mod run_options;
 pub mod scenario;
-mod standing;
 
 use std::path::{Path, PathBuf};
 
@@ -25,11 +25,11 @@ use anyhow::{Context, Result, ensure};
 use ceview_checker::Report;
 use futures::future::LocalBoxFuture;
 
+pub use detached::DetachedLab;
 pub use network::DEFAULT_BASE_PORT;
 pub use plan::{Plan, PlanOptions};
 pub use run_options::{ClusterOptions, RunOptions};
 pub use scenario::Scenario;
-pub use standing::StandingLab;
 
 // A future is compiled into the crate that polls or boxes it. These functions keep the lab's code
 // in this crate, which is optimized for speed and is not resident in agents.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ceview_lab::plan::{Flow, count_hub_pairs, list_pairs};
 use ceview_lab::scenario::Protocol;
-use ceview_lab::{Plan, PlanOptions, Scenario, StandingLab};
+use ceview_lab::{DetachedLab, Plan, PlanOptions, Scenario};
 
 fn get_repository_path(relative_path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(relative_path)
@@ -185,6 +185,6 @@ fn invalid_scenarios_name_the_cause() {
 #[test]
 fn lab_file_of_version_1_still_loads() {
     let lab =
-        StandingLab::load(&get_repository_path("crates/ceview-lab/tests/samples/lab-v1")).unwrap();
+        DetachedLab::load(&get_repository_path("crates/ceview-lab/tests/samples/lab-v1")).unwrap();
     assert_eq!(lab.controllers[0].command[1..3], ["controller", "run"]);
 }

@@ -4,11 +4,11 @@
 //! that state onto itself and its peers. [`Update`]s move a view from one generation to a later one.
 
 mod address_report;
+mod check_request;
 pub mod control;
 pub mod encoding;
 mod ids;
 mod membership_stamp;
-mod prompt;
 mod proxy;
 mod record;
 mod release;
@@ -20,11 +20,11 @@ mod view;
 pub use address_report::{
     AddressReport, Binding, Dependency, DependencyKind, FlowSummary, InterfaceReport, Listener,
 };
+pub use check_request::{CheckCause, ConnectionCheckRequest};
 pub use ids::{
     ChangeId, Generation, Head, HistoryHash, IdentityKey, InstanceId, LockId, NodeId, WireguardKey,
 };
 pub use membership_stamp::MembershipStamp;
-pub use prompt::{Prompt, PromptCause};
 pub use proxy::{ControlPath, ProxyCandidate, ProxyListener, ProxyOffer, is_public_address};
 pub use record::{Addresses, Endpoints, Identity, KeyStep, Keys, NodeRecord};
 pub use release::{Capabilities, Capability, Release};

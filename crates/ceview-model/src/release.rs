@@ -14,8 +14,8 @@ pub enum Capability {
     FlowAddresses = 1,
     /// Since 0.2.0: joins `Chunk` messages.
     Chunks = 8,
-    /// Since 0.2.0: acts on a [`crate::Prompt`], and takes `Detached` as the answer to a heartbeat.
-    Prompts = 9,
+    /// Since 0.2.0: acts on a [`crate::ConnectionCheckRequest`], and takes `Detached` as the answer to a heartbeat.
+    CheckRequests = 9,
     // Release 0.2.0 used index 10 for answering a `Ping`.
     /// Since 0.3.0: takes an `EarlyAck`. A controller withholds it until the state is upgraded.
     EarlyAcks = 16,
@@ -45,7 +45,7 @@ impl Capabilities {
         .with(Capability::ExtensibleMessages)
         .with(Capability::FlowAddresses)
         .with(Capability::Chunks)
-        .with(Capability::Prompts);
+        .with(Capability::CheckRequests);
     /// The capabilities of this program.
     pub const SUPPORTED: Self = Self::REQUIRED
         .with(Capability::EarlyAcks)

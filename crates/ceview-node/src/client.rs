@@ -107,7 +107,7 @@ pub struct ControlClient {
     persistence: Persistence,
     phase: Phase,
     is_heartbeat_due: bool,
-    /// That of the last controller that welcomed the node.
+    /// The release in the last `Welcome` message.
     controller_release: Release,
     confirmations: Confirmations,
     peering_requests: PeeringRequests,

@@ -10,7 +10,7 @@ mod transfer;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use ceview_model::{IdentityKey, Prompt, PromptCause, ProxyCandidate, ProxyOffer};
+use ceview_model::{CheckCause, ConnectionCheckRequest, IdentityKey, ProxyCandidate, ProxyOffer};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -87,7 +87,7 @@ pub(crate) struct ControlLink {
     backoff: Backoff,
     open: Option<OpenConnection>,
     dial: Option<Dial>,
-    /// `None` once the node has stopped dialing, until a restored controller prompts it.
+    /// `None` once the node has stopped dialing, until a restored controller sends it a check request.
     dials_at: Option<Instant>,
     /// The controller to which the open connection's has redirected the node.
     move_target: Option<String>,
@@ -107,8 +107,8 @@ pub(crate) struct ControlLink {
     /// The last connection ended with a stall.
     has_stalled: bool,
     is_proxy: bool,
-    /// The `time` of the newest [`Prompt`].
-    prompt_time: (u64, u64),
+    /// The `time` of the newest [`ConnectionCheckRequest`].
+    check_request_time: (u64, u64),
     /// Why the last connection or attempt failed, until a controller serves the node.
     error: Option<String>,
 }
@@ -135,7 +135,7 @@ impl ControlLink {
             stalled_at: None,
             has_stalled: false,
             is_proxy: false,
-            prompt_time: (0, 0),
+            check_request_time: (0, 0),
             error: None,
         }
     }
@@ -211,7 +211,7 @@ impl ControlLink {
         previous
             .iter()
             .filter(|_| !dial.is_move)
-            .for_each(|it| self.blame_connection(it, true, now));
+            .for_each(|it| self.deprioritize_endpoint(it, true, now));
         self.handshake_timeout = MIN_HANDSHAKE_TIMEOUT;
         let settings = HeartbeatSettings::new(self.config.is_metered);
         // The controller aligns the heartbeats of a proxy's nodes, which jitter would undo.
@@ -222,8 +222,8 @@ impl ControlLink {
                 dial.deadline.or(previous.and_then(|it| it.liveness.get_failover_time()));
             liveness.set_proxy_deadline(deadline.unwrap_or(now + PROXY_TIMEOUT));
         } else if !dial.is_move && self.follows_proxy {
-            // The proxy may have held the node until after the prompts for a late acknowledgement (R30).
-            liveness.record_prompt(PromptCause::Lateness, now);
+            // The proxy may have held the node until after the check requests for a late acknowledgement (R30).
+            liveness.record_check_request(CheckCause::Lateness, now);
         }
         let address = dial.targets.swap_remove(info.target_index).address;
         self.open = Some(OpenConnection {
@@ -290,7 +290,7 @@ impl ControlLink {
         // A proxy closes its sessions when it changes controllers, which is no fault.
         let is_excused = open.proxy.is_some_and(|proxy| !self.proxies.record_close(proxy));
         if !is_excused || !open.is_stable(now) || kind == FailureKind::Unreachable {
-            self.blame_connection(&open, false, now);
+            self.deprioritize_endpoint(&open, false, now);
         }
         let path = match (open.proxy, open.controller) {
             (Some(proxy), _) => format!("proxy={}", proxy.address),
@@ -365,9 +365,11 @@ impl ControlLink {
         }
     }
 
-    /// As [`Self::request_heartbeat`], with the short timeout that follows a prompt.
+    /// As [`Self::request_heartbeat`], with the short timeout that follows a check request.
     pub fn check_connection(&mut self, client: &mut ControlClient, now: Instant) {
-        self.open.iter_mut().for_each(|it| it.liveness.record_prompt(PromptCause::Lateness, now));
+        self.open
+            .iter_mut()
+            .for_each(|it| it.liveness.record_check_request(CheckCause::Lateness, now));
         self.request_heartbeat(client, now);
     }
 
@@ -393,20 +395,29 @@ impl ControlLink {
     }
 
     /// Handles a controller's statement that the node's path may have failed, or that it is back.
-    pub fn handle_prompt(&mut self, client: &mut ControlClient, datagram: &[u8], now: Instant) {
-        // Restored controllers know only an earlier key. The node's peers rejoin at their own prompts,
+    pub fn handle_check_request(
+        &mut self,
+        client: &mut ControlClient,
+        datagram: &[u8],
+        now: Instant,
+    ) {
+        // Restored controllers know only an earlier key. The node's peers rejoin at their own check requests,
         // and then refuse its current key until it has rejoined too (R21).
-        let prompt = (client.keys().iter())
+        let check_request = (client.keys().iter())
             .flat_map(|pair| std::iter::once(pair.identity_key).chain(pair.chain.iter_keys()))
-            .find_map(|key| Prompt::decode(datagram, key));
-        let Some(prompt) = prompt.filter(|prompt| prompt.time > self.prompt_time) else { return };
-        self.prompt_time = prompt.time;
+            .find_map(|key| ConnectionCheckRequest::decode(datagram, key));
+        let Some(check_request) =
+            check_request.filter(|check_request| check_request.time > self.check_request_time)
+        else {
+            return;
+        };
+        self.check_request_time = check_request.time;
         let cluster = client.cluster().clone();
         let controllers = &cluster.controllers;
-        let sender = controllers.get(usize::from(prompt.sender_index));
+        let sender = controllers.get(usize::from(check_request.sender_index));
         if let Some(open) = &mut self.open {
             // The node has moved, and the sender has not heard of that yet.
-            if let PromptCause::Silence(index) = prompt.cause
+            if let CheckCause::Silence(index) = check_request.cause
                 && open.controller.as_ref().is_none_or(|address| {
                     controllers.contains(address)
                         && controllers.get(usize::from(index)) != Some(address)
@@ -414,7 +425,7 @@ impl ControlLink {
             {
                 return;
             }
-            open.liveness.record_prompt(prompt.cause, now);
+            open.liveness.record_check_request(check_request.cause, now);
             self.request_heartbeat(client, now);
         } else {
             // A dial that is this old is probably waiting for the controller that failed.
@@ -425,7 +436,7 @@ impl ControlLink {
         }
         self.controllers.prefer_controller(sender);
         // A restore has lost the revocation of a node that has stopped, or the confirmation of that stop.
-        let is_restored = prompt.time.0 > client.view().map_or(0, |view| view.head.epoch);
+        let is_restored = check_request.time.0 > client.view().map_or(0, |view| view.head.epoch);
         self.dials_at = self.dials_at.map(|time| time.min(now)).or(is_restored.then_some(now));
     }
 
@@ -558,7 +569,7 @@ impl ControlLink {
 
     /// Makes the proxy or the controller of `open` the last choice. `is_replaced` says that another
     /// path has worked meanwhile.
-    fn blame_connection(&mut self, open: &OpenConnection, is_replaced: bool, now: Instant) {
+    fn deprioritize_endpoint(&mut self, open: &OpenConnection, is_replaced: bool, now: Instant) {
         match (open.proxy, &open.controller) {
             (Some(proxy), _) => {
                 self.proxies.record_failure(proxy, is_replaced, self.config.is_metered, now)

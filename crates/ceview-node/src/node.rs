@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::control::PeerTarget;
-use ceview_model::{NodeId, NodeView, Prompt, ProxyOffer, ViewChange};
+use ceview_model::{ConnectionCheckRequest, NodeId, NodeView, ProxyOffer, ViewChange};
 use ceview_tunnel::{
     ComputedHandshakes, Config, Context, DataPlane, DecryptedBatch, Entropy, Event, HandshakeBatch,
     HandshakeClass, Output, PrivateKey,
@@ -77,7 +77,7 @@ pub struct Node {
     is_proxy_state_sent: bool,
     saves_timestamp_at: Option<Instant>,
     /// The addresses that this node saw retired within a current range, and has seen no owner of since.
-    vacated_addresses: BTreeSet<Ipv4Addr>,
+    released_addresses: BTreeSet<Ipv4Addr>,
     /// The requested addresses that are retired or vacated, sorted by the time of their refusal.
     retired_requests: VecDeque<(Instant, Ipv4Addr)>,
     /// Built on the first lookup by name. Entries of former peers are removed.
@@ -117,7 +117,7 @@ impl Node {
             proxy_state: None,
             is_proxy_state_sent: false,
             saves_timestamp_at: None,
-            vacated_addresses: BTreeSet::new(),
+            released_addresses: BTreeSet::new(),
             retired_requests: VecDeque::new(),
             peers_by_name: None,
         };
@@ -174,8 +174,8 @@ impl Node {
         now: Now,
         output: &mut Output,
     ) {
-        if Prompt::has_type(bytes) {
-            return self.link.handle_prompt(&mut self.client, bytes, now.instant);
+        if ConnectionCheckRequest::has_type(bytes) {
+            return self.link.handle_check_request(&mut self.client, bytes, now.instant);
         }
         self.run_data_plane(now, output, |plane, context| {
             plane.handle_datagram(context, source, bytes)
@@ -195,8 +195,8 @@ impl Node {
         now: Now,
         output: &mut Output,
     ) {
-        if Prompt::has_type(bytes) {
-            return self.link.handle_prompt(&mut self.client, bytes, now.instant);
+        if ConnectionCheckRequest::has_type(bytes) {
+            return self.link.handle_check_request(&mut self.client, bytes, now.instant);
         }
         self.run_data_plane(now, output, |plane, context| {
             plane.handle_stream_frame(context, relay, bytes)
@@ -215,8 +215,10 @@ impl Node {
 
     /// See [`DataPlane::handle_batch`].
     pub fn handle_batch(&mut self, batch: DecryptedBatch, now: Now, output: &mut Output) {
-        for (_, prompt) in batch.iter_other_datagrams().filter(|(_, it)| Prompt::has_type(it)) {
-            self.link.handle_prompt(&mut self.client, prompt, now.instant);
+        for (_, check_request) in
+            batch.iter_other_datagrams().filter(|(_, it)| ConnectionCheckRequest::has_type(it))
+        {
+            self.link.handle_check_request(&mut self.client, check_request, now.instant);
         }
         self.run_data_plane(now, output, |plane, context| plane.handle_batch(context, batch));
     }
@@ -425,7 +427,7 @@ impl Node {
                 });
             }
             ClientEvent::PeeringRefused { target: PeerTarget::Address(address), reason } => {
-                if self.is_vacated(address) {
+                if self.is_address_released(address) {
                     self.retired_requests.retain(|&(_, requested)| requested != address);
                 }
                 self.run_data_plane(now, output, |plane, context| {

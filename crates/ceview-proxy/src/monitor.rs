@@ -76,7 +76,7 @@ impl<Id: Copy + Ord> UplinkMonitor<Id> {
 
     /// Among equally near controllers the lowest `rank` is preferred, so random ranks share the load.
     pub fn add_uplink(&mut self, id: Id, rank: u64, round_trip_time: Duration, now: Instant) {
-        let remote = RemoteStatus { heard_at: now, is_serving: true, ping_interval: None };
+        let remote = RemoteStatus { last_received_at: now, is_serving: true, ping_interval: None };
         let (pinged_at, unanswered_since) = (None, None);
         let uplink = UplinkState {
             rank,
@@ -97,7 +97,7 @@ impl<Id: Copy + Ord> UplinkMonitor<Id> {
     pub fn update_status(&mut self, id: Id, remote: RemoteStatus) {
         if let Some(uplink) = self.uplinks.get_mut(&id) {
             uplink.remote = remote;
-            uplink.unanswered_since.take_if(|sent_at| remote.heard_at > *sent_at);
+            uplink.unanswered_since.take_if(|sent_at| remote.last_received_at > *sent_at);
         }
     }
 
@@ -155,7 +155,7 @@ impl<Id: Copy + Ord> UplinkMonitor<Id> {
         }
         let suspected_at = *selection.suspected_at.get_or_insert(now);
         let has_answered =
-            |id, it: &UplinkState| id != selection.id && it.remote.heard_at > suspected_at;
+            |id, it: &UplinkState| id != selection.id && it.remote.last_received_at > suspected_at;
         // Sessions leave a silent leader during the election, in which no controller is serving.
         // They go by rank alone, or all of a region's would overload its other controller.
         let answering = self.uplinks.iter().filter(|&(&id, it)| has_answered(id, it));

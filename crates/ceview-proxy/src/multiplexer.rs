@@ -47,7 +47,7 @@ impl Role {
 #[derive(Clone, Copy, Debug)]
 pub struct RemoteStatus {
     /// When the last frame arrived.
-    pub heard_at: Instant,
+    pub last_received_at: Instant,
     /// That of a controller's last pong.
     pub is_serving: bool,
     /// That of a proxy's last ping.
@@ -101,7 +101,7 @@ impl Multiplexer {
             unaccepted: VecDeque::new(),
             control: Vec::new(),
             send_queues: Default::default(),
-            remote: RemoteStatus { heard_at: now, is_serving: true, ping_interval: None },
+            remote: RemoteStatus { last_received_at: now, is_serving: true, ping_interval: None },
             is_ping_unanswered: false,
             is_closed: false,
         }
@@ -117,7 +117,7 @@ impl Multiplexer {
 
     /// Handles the complete frames at the start of `bytes`, and returns their length.
     pub fn handle_bytes(&mut self, bytes: &[u8], now: Instant) -> Result<usize, ProtocolError> {
-        self.remote.heard_at = now;
+        self.remote.last_received_at = now;
         let mut remainder = bytes;
         while let Some((frame, rest)) = Frame::decode(remainder)? {
             self.handle_frame(frame)?;

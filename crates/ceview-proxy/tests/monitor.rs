@@ -46,9 +46,10 @@ impl Fixture {
                     MonitorAction::Ping { id, .. } if conditions[id] == Silent => {}
                     MonitorAction::Ping { id, .. } => {
                         self.ping_counts[id] += 1;
-                        let (heard_at, is_serving) =
+                        let (last_received_at, is_serving) =
                             (self.now + STEP / 2, conditions[id] == Serving);
-                        let status = RemoteStatus { heard_at, is_serving, ping_interval: None };
+                        let status =
+                            RemoteStatus { last_received_at, is_serving, ping_interval: None };
                         self.monitor.update_status(id, status);
                     }
                 }

@@ -58,7 +58,7 @@ pub(crate) struct PolicyStore {
     first_position: u64,
     version_bytes: usize,
     /// For each node that replaced another, the first node of that line.
-    origins: imbl::OrdMap<NodeId, NodeId>,
+    first_node_ids: imbl::OrdMap<NodeId, NodeId>,
     /// That of the current rules. The first view that needs it builds it, outside `apply`.
     #[serde(skip)]
     holder_index: Arc<OnceLock<HolderIndex>>,
@@ -92,7 +92,7 @@ impl PolicyStore {
             history: history.into_iter().map(Arc::new).collect(),
             first_position,
             version_bytes: 0,
-            origins: imbl::OrdMap::new(),
+            first_node_ids: imbl::OrdMap::new(),
             holder_index: Arc::default(),
         };
         store.version_bytes = store.count_version_bytes();
@@ -154,13 +154,17 @@ impl PolicyStore {
     }
 
     /// Returns the ID by which the history knows `node_id`, which a replacement keeps.
-    pub fn get_origin(&self, node_id: NodeId) -> NodeId {
-        self.origins.get(&node_id).copied().unwrap_or(node_id)
+    pub fn get_first_node_id(&self, node_id: NodeId) -> NodeId {
+        self.first_node_ids.get(&node_id).copied().unwrap_or(node_id)
     }
 
-    /// Returns the last node of the line of replacements that starts with `origin`.
-    pub fn find_replacement(&self, origin: NodeId) -> Option<NodeId> {
-        self.origins.iter().filter(|it| *it.1 == origin).map(|(&node_id, _)| node_id).max()
+    /// Returns the last node of the line of replacements that starts with `first_node_id`.
+    pub fn find_replacement(&self, first_node_id: NodeId) -> Option<NodeId> {
+        self.first_node_ids
+            .iter()
+            .filter(|it| *it.1 == first_node_id)
+            .map(|(&node_id, _)| node_id)
+            .max()
     }
 
     /// Returns the edit that makes `policy` the newest saved one.
@@ -282,8 +286,8 @@ impl PolicyStore {
 
     /// Makes the queued and past retags of a replaced node apply to its `successor`.
     pub fn redirect_retags(&mut self, replaced: NodeId, successor: NodeId) {
-        let origin = self.origins.remove(&replaced).unwrap_or(replaced);
-        self.origins.insert(successor, origin);
+        let first_node_id = self.first_node_ids.remove(&replaced).unwrap_or(replaced);
+        self.first_node_ids.insert(successor, first_node_id);
         for retag in self.queue.iter_mut().flat_map(|queued| Arc::make_mut(&mut queued.retags)) {
             if retag.0 == replaced {
                 retag.0 = successor;
@@ -292,7 +296,7 @@ impl PolicyStore {
     }
 
     pub fn delete_node(&mut self, node_id: NodeId) {
-        self.origins.remove(&node_id);
+        self.first_node_ids.remove(&node_id);
     }
 
     pub fn check_invariants(&self) -> Result<(), InvariantError> {
@@ -329,7 +333,7 @@ impl PolicyStore {
 
     fn to_version(&self, queued: &QueuedRuleChange, members: &Members) -> PolicyVersion {
         let retags = queued.retags.iter().map(|(node_id, identity)| Retag {
-            origin: self.get_origin(*node_id),
+            first_node_id: self.get_first_node_id(*node_id),
             previous: members[*node_id].record.identity.clone(),
             identity: identity.clone(),
         });

@@ -46,7 +46,7 @@ pub(crate) struct Rotation {
     queued: RoaringBitmap,
     /// The nodes owe this rotation to an earlier one, which did not wait for them.
     #[serde(with = "ceview_model::encoding::added")]
-    is_owed: bool,
+    is_deferred: bool,
     /// The queued nodes whose earlier rotation asked for keys after this one started. Those keys
     /// satisfy this one too.
     #[serde(with = "ceview_model::encoding::added")]
@@ -184,7 +184,7 @@ impl Rotations {
             switch_waves: Vec::new(),
             retire_waves: Vec::new(),
             queued: RoaringBitmap::new(),
-            is_owed: false,
+            is_deferred: false,
             covered: RoaringBitmap::new(),
             taken_over: RoaringBitmap::new(),
         };
@@ -209,14 +209,14 @@ impl Rotations {
         draft
     }
 
-    pub fn mark_owed(&mut self, id: ChangeId) {
-        self.get_rotation_mut(id).is_owed = true;
+    pub fn mark_deferred(&mut self, id: ChangeId) {
+        self.get_rotation_mut(id).is_deferred = true;
     }
 
     /// Skips the nodes that have not reported new keys. The others finish their rotation,
     /// because peers may already be using those keys.
     pub fn draft_abort(&mut self, id: ChangeId) -> Result<Draft, Refusal> {
-        if self.open[&id].is_owed {
+        if self.open[&id].is_deferred {
             let message =
                 format!("change {id} replaces keys that an earlier rotation has superseded");
             return Err(Refusal::conflict(message)

@@ -6,25 +6,25 @@
 //! The controller and the simulation drive the same types.
 
 mod batcher;
+mod check_requester;
 mod chunks;
 mod connection;
 mod fan_out;
 mod mailbox;
 mod negotiation;
 mod pacer;
-mod prompter;
 mod proxy_directory;
 mod redirects;
 mod route;
 
 pub use batcher::{BatchItem, Batcher, Health};
+pub use check_requester::{AddressedCheckRequest, CheckRequester};
 pub use chunks::ChunkStore;
 pub use connection::{CloseReason, Connection, OfflineTimer, ReplicaStatus, SendProgress};
 pub use fan_out::FanOut;
 pub use mailbox::{Mailbox, MailboxClosed, UsageSupport};
 pub use negotiation::{Negotiation, NegotiationStep};
 pub use pacer::{Receipt, ReceiptId};
-pub use prompter::{AddressedPrompt, Prompter};
 pub use proxy_directory::ProxyDirectory;
 pub use redirects::Redirects;
 pub use route::{ProxyRoute, Route};

@@ -27,28 +27,28 @@ struct Generator {
 }
 
 impl Generator {
-    fn draw(&mut self, count: u64) -> u64 {
+    fn sample_range(&mut self, count: u64) -> u64 {
         self.random.random_range(0..count)
     }
 
     /// Keys come from a small set, so that offers collide with keys in use.
     fn draw_keys(&mut self) -> PublicKeys {
-        let bytes = [1 + self.draw(40) as u8; 32];
+        let bytes = [1 + self.sample_range(40) as u8; 32];
         PublicKeys { wireguard: WireguardKey(bytes), identity: IdentityKey(bytes) }
     }
 
     fn draw_node_id(&mut self) -> NodeId {
-        NodeId(self.draw(2 * SLOT_COUNT) as u32)
+        NodeId(self.sample_range(2 * SLOT_COUNT) as u32)
     }
 
     fn draw_report(&mut self, node_id: NodeId) -> Report {
         let (head, other, keys) = (self.mesh.head(), self.draw_node_id(), self.draw_keys());
-        let generation = Generation((head.generation.0 + 1).saturating_sub(self.draw(4)));
+        let generation = Generation((head.generation.0 + 1).saturating_sub(self.sample_range(4)));
         let node = self.mesh.get_node(node_id);
         let (incarnation, epoch) = node.map_or((0, 0), |node| (node.incarnation, node.lease.epoch));
         let request =
             node.and_then(|_| self.mesh.build_view(node_id).key_request).unwrap_or(generation);
-        match self.draw(15) {
+        match self.sample_range(15) {
             0 => Report::Online,
             1 => Report::Offline,
             2 => Report::RequestLease { request_id: 0 },
@@ -61,18 +61,20 @@ impl Generator {
             7 | 8 => Report::RequestPeering(PeerTarget::Name(format_name(other.0 as usize))),
             9 => Report::Idle(vec![other, self.draw_node_id(), node_id]),
             10 => {
-                let held_keys =
-                    (1..=40).filter(|_| self.draw(4) > 0).map(|it| IdentityKey([it; 32])).collect();
+                let held_keys = (1..=40)
+                    .filter(|_| self.sample_range(4) > 0)
+                    .map(|it| IdentityKey([it; 32]))
+                    .collect();
                 Report::Resync(Box::new(Resync {
                     incarnation,
                     held_keys,
-                    offer: (self.draw(3) > 0).then_some((request, keys)),
-                    instance: ceview_model::InstanceId(self.draw(2)),
+                    offer: (self.sample_range(3) > 0).then_some((request, keys)),
+                    instance: ceview_model::InstanceId(self.sample_range(2)),
                     ..Resync::default()
                 }))
             }
             11 => {
-                let stored = Generation(self.draw(head.generation.0 + 2));
+                let stored = Generation(self.sample_range(head.generation.0 + 2));
                 Report::EarlyAck { epoch: head.epoch, generation, stored }
             }
             _ => Report::Ack { epoch: head.epoch, generation },
@@ -80,21 +82,21 @@ impl Generator {
     }
 
     fn draw_operation(&mut self) -> Operation {
-        let [slot, other] = [(); 2].map(|()| self.draw(SLOT_COUNT) as usize);
+        let [slot, other] = [(); 2].map(|()| self.sample_range(SLOT_COUNT) as usize);
         let range = self.mesh.get_range().unwrap();
-        match self.draw(18) {
+        match self.sample_range(18) {
             0..=2 => Operation::ChangeRules(RuleChange {
-                grants: Some(vec![Grant::allow_all(1 + self.draw(2) as u16)]),
+                grants: Some(vec![Grant::allow_all(1 + self.sample_range(2) as u16)]),
                 retags: vec![(slot, other as u8)],
-                is_overlapping: self.draw(4) == 0,
-                is_serial: self.draw(2) == 0,
+                is_overlapping: self.sample_range(4) == 0,
+                is_serial: self.sample_range(2) == 0,
             }),
             3 => Operation::ChangeRules(RuleChange::from_grants([Grant::between(slot, other, 1)])),
             4 => Operation::Renumber("10.20.0.0/29".parse().unwrap()),
             5 => Operation::Renumber(INITIAL_RANGE),
             6 => Operation::Move(
                 slot,
-                Ipv4Addr::from_bits(range.network().to_bits() + self.draw(8) as u32),
+                Ipv4Addr::from_bits(range.network().to_bits() + self.sample_range(8) as u32),
             ),
             7 => Operation::Rotate(None),
             8 => Operation::Rotate(Some(slot)),
@@ -106,7 +108,7 @@ impl Generator {
             13 => Operation::Other(Action::Remove(format_name(slot))),
             14 => Operation::Other(Action::StartRecoveryEpoch),
             15 => Operation::create_token(
-                get_token_secret(3 + self.draw(3) as u8),
+                get_token_secret(3 + self.sample_range(3) as u8),
                 TokenScope::Replace { name: format_name(slot) },
             ),
             _ => Operation::Other(Action::ImportInventory(vec![Reservation {
@@ -117,31 +119,36 @@ impl Generator {
     }
 
     fn draw_command(&mut self, index: u128) -> Option<Command> {
-        match self.draw(8) {
+        match self.sample_range(8) {
             0 => {
-                let deadline = Duration::from_secs(self.draw(10));
+                let deadline = Duration::from_secs(self.sample_range(10));
                 self.draw_operation().to_command(&self.mesh, index, Some(deadline))
             }
             1 => {
                 let draw_enrollment = |_| {
                     Enrollment::new(
-                        TokenHash::from_secret(&get_token_secret(self.draw(6) as u8)),
-                        format_name(self.draw(SLOT_COUNT) as usize),
+                        TokenHash::from_secret(&get_token_secret(self.sample_range(6) as u8)),
+                        format_name(self.sample_range(SLOT_COUNT) as usize),
                         self.draw_keys(),
                     )
                 };
                 Some(Command::Enroll((0..2).map(draw_enrollment).collect()))
             }
             _ => {
-                let node_ids: Vec<_> = (0..self.draw(12)).map(|_| self.draw_node_id()).collect();
+                let node_ids: Vec<_> =
+                    (0..self.sample_range(12)).map(|_| self.draw_node_id()).collect();
                 let reports = node_ids.into_iter().map(|id| (id, self.draw_report(id))).collect();
-                Some(Command::Reports { replica: ReplicaId(self.draw(2)), sequence: 0, reports })
+                Some(Command::Reports {
+                    replica: ReplicaId(self.sample_range(2)),
+                    sequence: 0,
+                    reports,
+                })
             }
         }
     }
 
     fn apply(&mut self, command: Option<Command>) {
-        self.now_ms += self.draw(400);
+        self.now_ms += self.sample_range(400);
         let stamp = Stamp { clock_id: 0, monotonic_ms: self.now_ms, unix_ms: self.now_ms };
         self.mesh.apply(&Entry { stamp, command: command.unwrap_or(Command::Tick) }, &mut ());
     }

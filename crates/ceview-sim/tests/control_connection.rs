@@ -206,7 +206,7 @@ fn hostile_proxies_delay_a_rule_change_for_less_than_five_seconds() -> Result<()
 }
 
 #[test]
-fn a_proxy_delays_a_rule_change_for_less_than_five_seconds_without_prompts() -> Result<()> {
+fn a_proxy_delays_a_rule_change_for_less_than_five_seconds_without_check_requests() -> Result<()> {
     let stall = ProxyFault { is_stalled: true, ..ProxyFault::default() };
     let faults = [stall, hold_messages(HeldMessages::Updates)];
     for (fault, phase) in faults.into_iter().flat_map(|fault| (0..8).map(move |it| (fault, it))) {
@@ -221,7 +221,8 @@ fn a_proxy_delays_a_rule_change_for_less_than_five_seconds_without_prompts() -> 
 }
 
 #[test]
-fn a_metered_node_is_prompted_again_after_the_first_prompts_are_lost() -> Result<()> {
+fn a_metered_node_gets_another_check_request_after_the_first_check_requests_are_lost() -> Result<()>
+{
     let mut simulation = start_mesh(2, |machine| machine.is_metered = true)?;
     let (until_ms, machine) = (simulation.now_ms() + 7000, &mut simulation.machines[0]);
     let index = machine.get_replica_index().unwrap();
@@ -464,7 +465,8 @@ fn an_unmetered_node_with_little_grace_left_leaves_an_unreachable_controller_in_
 }
 
 #[test]
-fn a_restarted_controller_prompts_a_metered_node_behind_nat_before_its_keepalive() -> Result<()> {
+fn a_restarted_controller_requests_a_check_from_a_metered_node_behind_nat_before_its_keepalive()
+-> Result<()> {
     let mut simulation = start_mesh(1, |machine| {
         (machine.is_metered, machine.attachment.is_behind_nat) = (true, true);
     })?;
@@ -685,7 +687,7 @@ fn a_node_moves_to_no_proxy_before_it_has_a_lease() -> Result<()> {
 /// A known issue: see `journal/bugs/metered-node-misses-prompts.md`.
 #[test]
 #[should_panic(expected = "P4: n0 has no fault, but is Some(Offline)")]
-fn a_metered_node_without_prompts_stays_live_after_a_route_loss() {
+fn a_metered_node_without_check_requests_stays_live_after_a_route_loss() {
     let mut simulation = start_mesh(2, |machine| machine.is_metered = true).unwrap();
     enforce_rule_change(&mut simulation, SECOND).unwrap();
     let machine = &mut simulation.machines[0];

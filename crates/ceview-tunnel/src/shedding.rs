@@ -60,10 +60,10 @@ impl LoadShedder {
     /// Returns whether to handle a datagram.
     pub fn admit_datagram(&mut self, source: SocketAddr, bytes: &[u8], backlog: Backlog) -> bool {
         let Backlog { read_at, delay, is_congested } = backlog;
-        let is_standing = read_at >= *self.first_read_at.get_or_insert(read_at) + MAX_BURST_TIME;
-        let is_stale = is_standing && delay > MAX_STANDING_DELAY;
-        self.is_overrun = is_standing && delay > 2 * MAX_STANDING_DELAY;
-        let is_congested = is_congested || (is_standing && delay > MAX_STANDING_DELAY / 2);
+        let is_detached = read_at >= *self.first_read_at.get_or_insert(read_at) + MAX_BURST_TIME;
+        let is_stale = is_detached && delay > MAX_STANDING_DELAY;
+        self.is_overrun = is_detached && delay > 2 * MAX_STANDING_DELAY;
+        let is_congested = is_congested || (is_detached && delay > MAX_STANDING_DELAY / 2);
         let (sender, message) = match Frame::decode(bytes) {
             Some(Frame::Delivery { source: sender, payload }) => (Some(sender), payload),
             _ => (None, bytes),

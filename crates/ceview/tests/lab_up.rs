@@ -9,7 +9,7 @@ use std::path::Path;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
-use ceview_lab::StandingLab;
+use ceview_lab::DetachedLab;
 use lab_support::{RunningProcess, assert_status, build_command};
 use serde_json::Value;
 
@@ -17,10 +17,10 @@ use serde_json::Value;
 struct Lab(tempfile::TempDir);
 
 impl Lab {
-    fn start(arguments: &[&str]) -> (Self, StandingLab) {
+    fn start(arguments: &[&str]) -> (Self, DetachedLab) {
         let lab = Self(tempfile::tempdir().unwrap());
         assert_status(&lab.run("up", arguments), 0);
-        let description = StandingLab::load(lab.0.path()).unwrap();
+        let description = DetachedLab::load(lab.0.path()).unwrap();
         (lab, description)
     }
 

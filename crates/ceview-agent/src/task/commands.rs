@@ -163,7 +163,9 @@ impl NodeTask {
                 Err(Refusal::AddressRetired)
             }
             Ok(None) => Err(match lookup.target {
-                PeerTarget::Address(it) if self.node.is_vacated(it) => Refusal::AddressRetired,
+                PeerTarget::Address(it) if self.node.is_address_released(it) => {
+                    Refusal::AddressRetired
+                }
                 _ => Refusal::PeeringTimeout,
             }),
             // The node is starting, which usually takes a few milliseconds.

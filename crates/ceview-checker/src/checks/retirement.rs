@@ -47,7 +47,7 @@ pub(super) fn check_retirements(context: &Context, findings: &mut Findings) {
         let flow = record.get_declaration();
         for (owner, peer) in [(flow.source, flow.destination), (flow.destination, flow.source)] {
             for retirement in &retirements[owner as usize] {
-                if is_stranded(context, record, peer, retirement) {
+                if has_bootstrap_failed(context, record, peer, retirement) {
                     add_violation(owner, retirement, peer);
                 }
             }
@@ -55,7 +55,7 @@ pub(super) fn check_retirements(context: &Context, findings: &mut Findings) {
     }
 }
 
-fn is_stranded(
+fn has_bootstrap_failed(
     context: &Context,
     flow: &FlowHistory,
     peer: NodeIndex,

@@ -17,7 +17,7 @@ use ceview_model::NodeId;
 use ceview_proto::{ClientKind, NodeAcceptor, StreamStatistics};
 use ceview_rollout::ReplicaId;
 use ceview_session::{
-    AddressedPrompt, ChunkStore, Health, Prompter, ProxyDirectory, Redirects, Route,
+    AddressedCheckRequest, CheckRequester, ChunkStore, Health, ProxyDirectory, Redirects, Route,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
@@ -40,7 +40,7 @@ const MAX_PROXIED_HANDSHAKE_COUNT: usize = 2048;
 const MAX_CLIENT_HELLO_AGE: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A longer burst could overflow the interface's queue.
-pub(crate) const PROMPTS_PER_MILLISECOND: usize = 64;
+pub(crate) const CHECK_REQUESTS_PER_MILLISECOND: usize = 64;
 
 /// What every connection shares.
 struct Server {
@@ -60,7 +60,7 @@ struct Server {
     uplinks: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
     /// Apart from those of direct connections, so that proxies cannot block the fallback.
     proxied_handshakes: Arc<Semaphore>,
-    /// The proxies whose nodes have yet to be prompted.
+    /// The proxies whose nodes have yet to get a check request.
     silent_proxies: Mutex<Vec<NodeId>>,
     /// Runs the sessions.
     runtime: Handle,
@@ -72,7 +72,7 @@ pub(crate) async fn serve(
     listener: TcpListener,
     acceptor: NodeAcceptor,
     relay: RelayListener,
-    prompts: mpsc::Sender<AddressedPrompt>,
+    check_requests: mpsc::Sender<AddressedCheckRequest>,
     state: Arc<SharedState>,
     replica: Replica,
     advertised_address: String,
@@ -105,7 +105,7 @@ pub(crate) async fn serve(
     let state = server.state.clone();
     tasks.spawn(async move { state.fan_out.run_timer().await });
     tasks.spawn(survey_nodes(server.clone()));
-    tasks.spawn(send_prompts(server.clone(), prompts));
+    tasks.spawn(send_check_requests(server.clone(), check_requests));
     tasks.spawn(accept_connections(listener, server));
     tasks.join_all().await;
 }
@@ -127,21 +127,25 @@ async fn survey_nodes(server: Arc<Server>) {
     }
 }
 
-async fn send_prompts(server: Arc<Server>, relay: mpsc::Sender<AddressedPrompt>) {
-    let mut prompter = Prompter::new(server.replica_id);
+async fn send_check_requests(server: Arc<Server>, relay: mpsc::Sender<AddressedCheckRequest>) {
+    let mut check_requester = CheckRequester::new(server.replica_id);
     loop {
-        tokio::time::sleep(Prompter::INTERVAL).await;
+        tokio::time::sleep(CheckRequester::INTERVAL).await;
         let (health, now) = (server.committer.get_health(), Instant::now());
-        server.silent_proxies.lock().drain(..).for_each(|id| prompter.record_silent_proxy(id));
+        server
+            .silent_proxies
+            .lock()
+            .drain(..)
+            .for_each(|id| check_requester.record_silent_proxy(id));
         let leader = server.replica.find_silent_leader();
-        let prompts = server
+        let check_requests = server
             .state
             .try_read()
-            .map(|mesh| prompter.poll_prompts(&mesh, health, leader.as_deref(), now));
-        for (count, prompt) in (1..).zip(prompts.unwrap_or_default()) {
+            .map(|mesh| check_requester.poll_check_requests(&mesh, health, leader.as_deref(), now));
+        for (count, check_request) in (1..).zip(check_requests.unwrap_or_default()) {
             // The relay stops only when the process shuts down.
-            let _ = relay.send(prompt).await;
-            if count % PROMPTS_PER_MILLISECOND == 0 {
+            let _ = relay.send(check_request).await;
+            if count % CHECK_REQUESTS_PER_MILLISECOND == 0 {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
         }

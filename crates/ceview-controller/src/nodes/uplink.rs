@@ -20,9 +20,9 @@ use super::handshake::serve_node;
 const MAX_HANDSHAKE_COUNT: usize = 256;
 /// The most uplinks of one proxy: one in use, and one that has not timed out yet.
 const MAX_UPLINK_COUNT: usize = 2;
-/// A ping that is this late makes the replica prompt the proxy's nodes.
+/// A ping that is this late makes the replica send check requests to the proxy's nodes.
 const PING_TOLERANCE: Duration = Duration::from_millis(200);
-const MIN_PROMPT_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_CHECK_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -86,14 +86,14 @@ async fn accept_sessions(
 }
 
 /// Fails once the node is no longer a proxy, or has been silent for long. A short silence only
-/// prompts its nodes, each of which then checks for itself.
+/// sends check requests to its nodes, each of which then checks for itself.
 async fn watch_proxy(
     server: &Server,
     uplink: &Uplink,
     node_id: NodeId,
 ) -> anyhow::Result<Infallible> {
     let started_at = Instant::now();
-    let (mut checks_at, mut prompts_at) = (started_at + MAX_CHECK_INTERVAL, started_at);
+    let (mut checks_at, mut check_requests_at) = (started_at + MAX_CHECK_INTERVAL, started_at);
     loop {
         sleep_until(checks_at.into()).await;
         let (remote, now) = (uplink.get_remote_status(), Instant::now());
@@ -102,13 +102,14 @@ async fn watch_proxy(
             now < started_at + 2 * Redirects::INTERVAL || server.proxies.read().is_proxy(node_id),
             "the node is no longer a proxy"
         );
-        if now >= remote.heard_at + SILENCE_TIMEOUT {
+        if now >= remote.last_received_at + SILENCE_TIMEOUT {
             bail!("the proxy has been silent for {SILENCE_TIMEOUT:?}");
         }
-        let due_at =
-            remote.heard_at + remote.ping_interval.unwrap_or(SILENCE_TIMEOUT) + PING_TOLERANCE;
-        if now >= due_at.max(prompts_at) && uplink.count_streams() > 0 {
-            prompts_at = now + MIN_PROMPT_INTERVAL;
+        let due_at = remote.last_received_at
+            + remote.ping_interval.unwrap_or(SILENCE_TIMEOUT)
+            + PING_TOLERANCE;
+        if now >= due_at.max(check_requests_at) && uplink.count_streams() > 0 {
+            check_requests_at = now + MIN_CHECK_REQUEST_INTERVAL;
             server.silent_proxies.lock().push(node_id);
         }
         checks_at = if due_at > now {

@@ -80,8 +80,8 @@ impl Replica {
     pub(super) async fn maintain_leadership(&self, raft: &Raft) -> Result<()> {
         tokio::try_join!(
             self.track_lag(raft),
-            self.hand_over_while_unfit(raft),
-            self.hand_over_while_unreachable(raft)
+            self.transfer_leadership_while_unhealthy(raft),
+            self.transfer_leadership_while_unreachable(raft)
         )
         .map(drop)
     }
@@ -148,7 +148,7 @@ impl Replica {
         });
     }
 
-    async fn hand_over_while_unfit(&self, raft: &Raft) -> Result<()> {
+    async fn transfer_leadership_while_unhealthy(&self, raft: &Raft) -> Result<()> {
         let mut fit_at = Instant::now();
         loop {
             sleep(POLL_INTERVAL).await;
@@ -156,13 +156,13 @@ impl Replica {
             if !has_disk_error && !self.is_lagging() {
                 fit_at = Instant::now();
             } else if fit_at.elapsed() >= HANDOVER_DELAY && raft.is_leader() {
-                self.hand_over_leadership(raft, has_disk_error).await;
+                self.transfer_leadership_to_peer(raft, has_disk_error).await;
                 fit_at = Instant::now();
             }
         }
     }
 
-    async fn hand_over_while_unreachable(&self, raft: &Raft) -> Result<()> {
+    async fn transfer_leadership_while_unreachable(&self, raft: &Raft) -> Result<()> {
         let mut silent_since = BTreeMap::new();
         loop {
             sleep(POLL_INTERVAL).await;
@@ -213,7 +213,7 @@ impl Replica {
 
     /// If this controller leads, asks the first other voter that answers and does not lag to take
     /// over. With `accepts_lag` and no such voter, it asks the one that lags least.
-    pub(super) async fn hand_over_leadership(&self, raft: &Raft, accepts_lag: bool) -> bool {
+    pub(super) async fn transfer_leadership_to_peer(&self, raft: &Raft, accepts_lag: bool) -> bool {
         if !raft.is_leader() {
             return false;
         }

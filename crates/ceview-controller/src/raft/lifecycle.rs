@@ -33,7 +33,7 @@ impl Replica {
     /// Hands over the leadership, stops Raft and closes the log.
     pub(crate) async fn shut_down(&self) {
         if let Some(raft) = self.raft.get() {
-            if self.hand_over_leadership(raft, true).await {
+            if self.transfer_leadership_to_peer(raft, true).await {
                 timeout(SHUTDOWN_STEP_TIMEOUT, wait_for_other_leader(raft, self.id)).await.ok();
             }
             self.stopping.cancel();

@@ -10,9 +10,9 @@ use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::directory_marker::DirectoryMarker;
 use super::leader::{MAX_CURRENT_LAG, find_current_controllers};
 use super::messages::LeaderRequest;
-use super::origin_file::OriginFile;
 use super::planning::{is_in_last_fraction, plan_promotion};
 use super::replica::{Raft, Replica, get_leader_silence};
 use super::snapshot::ClusterState;
@@ -43,7 +43,7 @@ impl Replica {
             self.reconcile_cluster_state(raft),
             self.detect_removal(),
             self.detect_fork_from_clients(),
-            self.renew_origin_file(),
+            self.renew_directory_marker(),
             self.maintain_idle_connections(),
             self.upgrade_mesh(raft),
         )
@@ -172,16 +172,16 @@ impl Replica {
         }
     }
 
-    /// Replaces the origin file at the start and with each membership, so that an earlier one is
+    /// Replaces the directory marker at the start and with each membership, so that an earlier one is
     /// also detected if it is copied over the current one.
-    async fn renew_origin_file(&self) -> Result<()> {
+    async fn renew_directory_marker(&self) -> Result<()> {
         let mut renewed_for = None;
         loop {
             let log_id = Some(*self.machine.read_cluster().membership.log_id());
             if std::mem::replace(&mut renewed_for, log_id) != log_id {
-                let origin = OriginFile::new(&self.directory);
-                if let Err(error) = self.machine.run_blocking(move |_| origin.renew()).await {
-                    tracing::warn!(%error, "cannot replace the origin file");
+                let marker = DirectoryMarker::new(&self.directory);
+                if let Err(error) = self.machine.run_blocking(move |_| marker.renew()).await {
+                    tracing::warn!(%error, "cannot replace the directory marker");
                 }
             }
             sleep(POLL_INTERVAL).await;

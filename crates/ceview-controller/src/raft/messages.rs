@@ -1,6 +1,6 @@
 //! The messages between controllers.
 //!
-//! A connection starts with a [`Greeting`] and its answer. One with [`Purpose::Append`] then carries
+//! A connection starts with a [`PeerHello`] and its answer. One with [`Purpose::Append`] then carries
 //! pipelined `AppendEntries`; one with [`Purpose::Call`] carries one [`Request`] at a time.
 
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
 pub const MAX_SNAPSHOT_BYTES: usize = 4 << 30;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Greeting {
+pub struct PeerHello {
     pub cluster_id: u64,
     pub sender: ControllerId,
     /// Lets a controller that moved be reached before the membership says so.
@@ -40,10 +40,10 @@ pub struct Greeting {
 
 /// Release 0.3.0 has the first two variants, as a `Result<(), String>`.
 #[derive(Serialize, Deserialize)]
-pub enum GreetingResponse {
+pub enum PeerHelloResponse {
     Accepted,
     Refused(String),
-    /// Answers a greeting that has a report.
+    /// Answers a hello that has a report.
     AcceptedWithReport(Box<MembershipReport>),
 }
 

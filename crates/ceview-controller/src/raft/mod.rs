@@ -6,13 +6,14 @@
 //!   `state_machine` applies entries and `snapshot` stores their result;
 //! - network: `peer_connections` makes connections, `network` sends Raft's messages and `server` answers;
 //! - restart: `recovery` holds the rule (R20) and `startup` carries it out; `rollback`,
-//!   `log_history`, `origin_file` and `state_replacement` cover a disk with one or two voters;
+//!   `log_history`, `directory_marker` and `state_replacement` cover a disk with one or two voters;
 //!   `migration` comes first for a directory of release 0.1.0;
 //! - requests: `requests` sends them to `leader`, which executes what `planning` has checked;
 //! - tasks: `lifecycle` starts and stops them, `leadership` keeps an unfit controller from
 //!   leading, and `maintenance` has the other periodic ones.
 
 pub(crate) mod data_file;
+mod directory_marker;
 #[cfg(test)]
 mod disk_fault_tests;
 mod disk_health;
@@ -27,7 +28,6 @@ mod maintenance;
 mod messages;
 pub(crate) mod migration;
 mod network;
-mod origin_file;
 mod peer_connections;
 mod planning;
 pub mod recovery;

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
 use super::log_file::Identity;
-use super::messages::{Greeting, GreetingResponse, MAX_FRAME_BYTES, Purpose, Request, Response};
+use super::messages::{MAX_FRAME_BYTES, PeerHello, PeerHelloResponse, Purpose, Request, Response};
 use super::rollback::{MembershipReport, MembershipReporter};
 use super::types::{ControllerId, StoredMembership};
 use crate::credentials::{Credentials, PEER_PROTOCOL};
@@ -30,7 +30,7 @@ const MIN_IDLE_CONNECTIONS_PER_PEER: usize = 2;
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
 /// A controller that cannot use its connection to a member dials again within seconds.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(10);
-const MAX_GREETING_BYTES: usize = 4 << 10;
+const MAX_PEER_HELLO_BYTES: usize = 4 << 10;
 /// Closes the connections of a machine that vanished.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
 
@@ -65,7 +65,7 @@ pub enum CallError {
 struct Peer {
     /// From the newest membership that named the peer.
     member_address: Option<(Option<super::types::LogId>, String)>,
-    /// From the peer's own greeting, until a connection to it fails.
+    /// From the peer's own hello, until a connection to it fails.
     greeted_address: Option<String>,
     idle_connections: Vec<CallConnection>,
 }
@@ -81,7 +81,7 @@ pub struct PeerConnections {
     /// `None` during a migration.
     pub(super) reporter: Option<MembershipReporter>,
     peers: Mutex<BTreeMap<ControllerId, Peer>>,
-    /// From each process's last greeting, also if that was refused for its history. The key is the
+    /// From each process's last hello, also if that was refused for its history. The key is the
     /// `clock_id`, because both sides of a fork can have a controller with one ID.
     last_reports: Mutex<BTreeMap<u64, (Instant, MembershipReport)>>,
 }
@@ -241,7 +241,7 @@ impl PeerConnections {
         let connect =
             self.credentials.get_peer_connector().connect(tls::get_controller_name(), socket);
         let mut io = PeerIo::new(connect.await.map_err(classify_handshake_error)?.into())?;
-        let greeting = Greeting {
+        let hello = PeerHello {
             cluster_id: self.identity.cluster_id,
             sender: self.identity.controller_id,
             sender_address: self.own_address.clone(),
@@ -249,12 +249,12 @@ impl PeerConnections {
             purpose,
             report: self.report_membership(),
         };
-        let mut stream = MessageStream::new(&mut io.stream, MAX_GREETING_BYTES);
-        stream.send(&greeting).await?;
+        let mut stream = MessageStream::new(&mut io.stream, MAX_PEER_HELLO_BYTES);
+        stream.send(&hello).await?;
         match receive(&mut stream).await? {
-            GreetingResponse::Accepted => {}
-            GreetingResponse::Refused(reason) => bail!(reason),
-            GreetingResponse::AcceptedWithReport(report) => self.check_history(&report)?,
+            PeerHelloResponse::Accepted => {}
+            PeerHelloResponse::Refused(reason) => bail!(reason),
+            PeerHelloResponse::AcceptedWithReport(report) => self.check_history(&report)?,
         }
         Ok(io)
     }
@@ -280,42 +280,42 @@ impl PeerConnections {
         configure_socket(socket.connect(address).await?)
     }
 
-    /// Authenticates an incoming connection and reads its greeting.
-    pub async fn accept(&self, socket: TcpStream) -> Result<(Greeting, PeerIo)> {
+    /// Authenticates an incoming connection and reads its hello.
+    pub async fn accept(&self, socket: TcpStream) -> Result<(PeerHello, PeerIo)> {
         let accept = self.credentials.get_peer_acceptor().accept(configure_socket(socket)?);
         let mut io = PeerIo::new(accept.await.map_err(classify_handshake_error)?.into())?;
-        let mut stream = MessageStream::new(&mut io.stream, MAX_GREETING_BYTES);
-        let greeting: Greeting = receive(&mut stream).await?;
-        let result = self.check_greeting(&greeting);
+        let mut stream = MessageStream::new(&mut io.stream, MAX_PEER_HELLO_BYTES);
+        let hello: PeerHello = receive(&mut stream).await?;
+        let result = self.check_hello(&hello);
         let response = match &result {
-            Ok(()) if greeting.report.committed.cluster_id.is_none() => GreetingResponse::Accepted,
-            Ok(()) => GreetingResponse::AcceptedWithReport(self.report_membership().into()),
-            Err(error) => GreetingResponse::Refused(error.to_string()),
+            Ok(()) if hello.report.committed.cluster_id.is_none() => PeerHelloResponse::Accepted,
+            Ok(()) => PeerHelloResponse::AcceptedWithReport(self.report_membership().into()),
+            Err(error) => PeerHelloResponse::Refused(error.to_string()),
         };
         stream.send(&response).await?;
         result?;
-        if !self.reporter.as_ref().is_some_and(|it| it.may_share_member_id(&greeting.report)) {
-            self.peers.lock().entry(greeting.sender).or_default().greeted_address =
-                Some(greeting.sender_address.clone());
+        if !self.reporter.as_ref().is_some_and(|it| it.may_share_member_id(&hello.report)) {
+            self.peers.lock().entry(hello.sender).or_default().greeted_address =
+                Some(hello.sender_address.clone());
         }
-        Ok((greeting, io))
+        Ok((hello, io))
     }
 
-    fn check_greeting(&self, greeting: &Greeting) -> Result<()> {
+    fn check_hello(&self, hello: &PeerHello) -> Result<()> {
         let Identity { cluster_id, controller_id } = self.identity;
         ensure!(
-            greeting.cluster_id == cluster_id,
+            hello.cluster_id == cluster_id,
             "cluster_id={:016x} differs from cluster_id={cluster_id:016x}: one side was restored, \
              and the other must join it with an empty data directory",
-            greeting.cluster_id
+            hello.cluster_id
         );
         ensure!(
-            greeting.target == controller_id && greeting.sender != controller_id,
+            hello.target == controller_id && hello.sender != controller_id,
             "the address of controller {} leads to controller {controller_id}",
-            greeting.target
+            hello.target
         );
-        self.record_report(greeting.report);
-        self.check_history(&greeting.report)
+        self.record_report(hello.report);
+        self.check_history(&hello.report)
     }
 
     fn record_report(&self, report: MembershipReport) {

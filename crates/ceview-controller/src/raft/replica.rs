@@ -20,12 +20,12 @@ use tokio::sync::{Semaphore, SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::directory_marker::DirectoryMarker;
 use super::disk_health::HANG_TIMEOUT;
 use super::leader::ProposalClock;
 use super::leadership::ForwardedRequests;
 use super::log_store::LogStore;
 use super::messages::AdminError;
-use super::origin_file::OriginFile;
 use super::peer_connections::PeerConnections;
 use super::recovery;
 use super::rollback::{MembershipReporter, RollbackState};
@@ -155,7 +155,7 @@ impl Replica {
         );
         let replica = Self(Arc::new(ReplicaState {
             id,
-            is_copy: OriginFile::new(&storage.directory).is_copy(),
+            is_copy: DirectoryMarker::new(&storage.directory).is_copy(),
             directory: storage.directory,
             options,
             log,

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::generator::Generator;
 use super::log_file::LogWrite;
-use super::messages::{AppendResponse, Greeting, GreetingResponse, Request, Response};
+use super::messages::{AppendResponse, PeerHello, PeerHelloResponse, Request, Response};
 use super::snapshot::ClusterState;
 use super::types::TypeConfig;
 
@@ -60,7 +60,7 @@ fn list_formats() -> [Format; 15] {
         Format::new::<Checkpoint>("Checkpoint"),
         Format::new::<LogRecord>("LogRecord"),
         Format::new::<Command>("Command"),
-        Format::new::<Greeting>("Greeting"),
+        Format::new::<PeerHello>("PeerHello"),
         Format::new::<Request>("PeerRequest"),
         Format::new::<Response>("PeerResponse"),
         Format::new::<AppendEntriesRequest<TypeConfig>>("AppendRequest"),
@@ -68,7 +68,7 @@ fn list_formats() -> [Format; 15] {
         Format::new::<ClusterState>("ClusterState"),
         Format::new::<Mesh>("Mesh"),
         Format::new::<LogWrite>("LogWrite"),
-        Format::new::<GreetingResponse>("GreetingResponse"),
+        Format::new::<PeerHelloResponse>("PeerHelloResponse"),
     ]
 }
 
@@ -128,8 +128,8 @@ fn every_field_and_variant_has_a_sample_that_decodes_to_the_same_value() {
 }
 
 #[test]
-fn a_greeting_response_has_the_encoding_of_release_0_3_0() {
-    let responses = [GreetingResponse::Accepted, GreetingResponse::Refused("reason".into())];
+fn a_hello_response_has_the_encoding_of_release_0_3_0() {
+    let responses = [PeerHelloResponse::Accepted, PeerHelloResponse::Refused("reason".into())];
     assert_eq!(Encoding::V2.encode(&responses), Encoding::V2.encode(&[Ok(()), Err("reason")]));
 }
 

@@ -58,16 +58,16 @@ async fn serve_connection(
     limit.wait_for_client_hello(&socket).await.context("no ClientHello")?;
     let permit =
         limit.try_acquire_permit(socket.peer_addr()?.ip()).context("too many handshakes")?;
-    let (greeting, io) = timeout(HANDSHAKE_TIMEOUT, replica.connections.accept(socket)).await??;
+    let (hello, io) = timeout(HANDSHAKE_TIMEOUT, replica.connections.accept(socket)).await??;
     drop(permit);
-    let is_restricted = replica.compare_memberships(greeting.sender, &greeting.report).await?;
+    let is_restricted = replica.compare_memberships(hello.sender, &hello.report).await?;
     let mut cluster = replica.machine.watch_cluster();
     let anchors = cluster.borrow().authority.get_trust_anchors();
     let serve = async {
-        match greeting.purpose {
+        match hello.purpose {
             Purpose::Append if is_restricted => bail!(OLD_DISK_MESSAGE),
             Purpose::Append => serve_appends(io, replica).await,
-            Purpose::Call => serve_calls(io, greeting.sender, is_restricted, replica).await,
+            Purpose::Call => serve_calls(io, hello.sender, is_restricted, replica).await,
         }
     };
     // The peer's certificate may come from an authority that has just been retired.

@@ -12,9 +12,9 @@ use openraft::SnapshotPolicy;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep};
 
+use super::directory_marker::DirectoryMarker;
 use super::messages::{LeaderRequest, LeaderResponse, ProbeResponse, Request, Response};
 use super::network::Network;
-use super::origin_file::OriginFile;
 use super::peer_connections::CallError;
 use super::recovery::{self, Probe, ProbeTicket};
 use super::replica::{Constraints, Raft, RecoveryPhase, Replica};
@@ -119,7 +119,7 @@ impl Replica {
             && self.report_membership().upper_bound.is_some()
             && self.get_membership().voter_ids().any(|id| id == self.id);
         let listening_time = self.options.election_timeout * LISTENING_TIMEOUT_COUNT;
-        let origin = OriginFile::new(&self.directory);
+        let marker = DirectoryMarker::new(&self.directory);
         let mut is_unconfirmed_copy = must_listen && self.is_copy;
         let start = Instant::now();
         let mut next_report = start + REPORT_DELAY;
@@ -131,7 +131,7 @@ impl Replica {
             let peers = self.connections.list_peers();
             // Even a sole voter hears from each known peer, or fails to, before it decides.
             let has_tried_all = peers.iter().all(|id| failures.contains_key(id));
-            is_unconfirmed_copy = is_unconfirmed_copy && origin.is_copy();
+            is_unconfirmed_copy = is_unconfirmed_copy && marker.is_copy();
             let may_decide = !must_listen
                 || (has_tried_all && !is_unconfirmed_copy && start.elapsed() >= listening_time);
             if let Some(constraints) = recovery.decide().filter(|_| may_decide)
@@ -141,7 +141,7 @@ impl Replica {
             }
             if before_raft {
                 let phase = match recovery.decide() {
-                    Some(_) if is_unconfirmed_copy => describe_unconfirmed_copy(&origin),
+                    Some(_) if is_unconfirmed_copy => describe_unconfirmed_copy(&marker),
                     Some(_) if may_decide => RecoveryPhase::Blocked(
                         "restarted, and waits for a controller with a later membership".into(),
                     ),
@@ -168,7 +168,7 @@ impl Replica {
                 Contact::Probed(id, ticket, response) => {
                     self.check_still_member(response.is_sender_removed)?;
                     is_unconfirmed_copy = is_unconfirmed_copy
-                        && match origin.is_outdated() {
+                        && match marker.is_outdated() {
                             // The probe has compared this log with a later history, if there was one.
                             true => !self.lacks_membership(&response.report.committed),
                             // A fork needs both of two voters.
@@ -332,11 +332,11 @@ fn describe_retired_authority(id: ControllerId) -> anyhow::Error {
     )
 }
 
-fn describe_unconfirmed_copy(origin: &OriginFile) -> RecoveryPhase {
+fn describe_unconfirmed_copy(marker: &DirectoryMarker) -> RecoveryPhase {
     RecoveryPhase::Blocked(format!(
         "its data directory is a copy, and the cluster may have grown since it was made; it waits \
          for a later controller. If none has ever joined and this is the newest copy, delete {:?}",
-        origin.path
+        marker.path
     ))
 }
 

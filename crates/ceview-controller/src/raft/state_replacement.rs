@@ -11,8 +11,8 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::data_file::write_data_file;
+use super::directory_marker::DirectoryMarker;
 use super::messages::{MAX_SNAPSHOT_BYTES, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES};
-use super::origin_file::OriginFile;
 use super::replica::{RecoveryPhase, Replica};
 use super::rollback::RollbackVerdict;
 use super::snapshot::{ClusterState, decode_snapshot};
@@ -118,7 +118,7 @@ impl Replica {
     }
 
     /// Another history has given this controller's ID to another machine, and either history can be
-    /// the original. Each greeting keeps the other side from answering the clients of this one.
+    /// the original. Each hello keeps the other side from answering the clients of this one.
     async fn wait_for_other_history_to_stop(&self) {
         let reason = format!(
             "two controllers have joined with id={}, one of them through a controller with an old \
@@ -177,9 +177,9 @@ impl Replica {
 
     /// Keeps a restart without a replacement from running Raft on the old state.
     async fn mark_directory_outdated(&self) {
-        let origin = OriginFile::new(&self.directory);
-        if let Err(error) = self.machine.run_blocking(move |_| origin.mark_outdated()).await {
-            tracing::debug!(%error, "cannot replace the origin file");
+        let marker = DirectoryMarker::new(&self.directory);
+        if let Err(error) = self.machine.run_blocking(move |_| marker.mark_outdated()).await {
+            tracing::debug!(%error, "cannot replace the directory marker");
         }
     }
 

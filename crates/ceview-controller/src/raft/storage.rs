@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use openraft::LogIdOptionExt;
 
 use super::data_file::write_data_file;
+use super::directory_marker::DirectoryMarker;
 use super::log_file::{Identity, LogContents, LogFile, LogWrite};
-use super::origin_file::OriginFile;
 use super::snapshot::{ClusterState, SnapshotFile, decode_snapshot, split_snapshot};
 use super::snapshot_migration::{migrate_snapshot, needs_migration};
 use super::state_machine::StateMachine;
@@ -49,8 +49,8 @@ impl Storage {
             .with_context(|| format!("cannot create {path:?}"))?;
         let path = directory.join(SNAPSHOT_FILE_NAME);
         write_data_file(&path, snapshot).with_context(|| format!("cannot write {path:?}"))?;
-        let origin = OriginFile::new(directory);
-        origin.renew().with_context(|| format!("cannot write {:?}", origin.path))
+        let marker = DirectoryMarker::new(directory);
+        marker.renew().with_context(|| format!("cannot write {:?}", marker.path))
     }
 
     /// A directory of release 0.1.0 gives an error for which [`needs_migration`] holds.
@@ -138,7 +138,7 @@ fn install_replacement(path: &Path) -> Result<()> {
     check_snapshot(&cluster, identity, &LogContents::default())?;
     let last_applied = cluster.last_applied.context("the snapshot holds no entry")?;
     log_file.write(&list_reset_writes(last_applied, None))?;
-    OriginFile::new(&path.with_file_name(".")).renew()?;
+    DirectoryMarker::new(&path.with_file_name(".")).renew()?;
     std::fs::rename(path, path.with_file_name(SNAPSHOT_FILE_NAME))?;
     Ok(std::fs::File::open(path.with_file_name("."))?.sync_all()?)
 }

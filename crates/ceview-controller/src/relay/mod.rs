@@ -9,9 +9,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::Prompt;
+use ceview_model::ConnectionCheckRequest;
 use ceview_proto::{NeighborFilter, UdpClient, UdpListener, bind_udp_socket};
-use ceview_session::AddressedPrompt;
+use ceview_session::AddressedCheckRequest;
 use ceview_tunnel::relay::{Hop, RelayServer};
 use ceview_tunnel::{Output, PrivateKey};
 use socket2::SockRef;
@@ -28,7 +28,7 @@ pub(crate) use streams::{RelayListener, Streams};
 const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Holds the queries of a reconnect storm. The kernel lowers it to `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
-/// Holds a round of prompts. The kernel lowers it to `net.core.wmem_max`.
+/// Holds a round of check requests. The kernel lowers it to `net.core.wmem_max`.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 const MAX_DATAGRAM_SIZE: usize = 65_536;
 /// How often the relay tries to read the state while frames wait for it.
@@ -38,7 +38,7 @@ const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub(crate) async fn serve(
     address: SocketAddr,
     mut streams: Streams,
-    mut prompts: mpsc::Receiver<AddressedPrompt>,
+    mut check_requests: mpsc::Receiver<AddressedCheckRequest>,
     state: Arc<SharedState>,
 ) {
     let mut socket: Option<UdpListener> = None;
@@ -65,7 +65,7 @@ pub(crate) async fn serve(
                 }
                 udp_sender = Some(sender);
             }
-            Some(AddressedPrompt { node_id, endpoints, datagram }) = prompts.recv() => {
+            Some(AddressedCheckRequest { node_id, endpoints, datagram }) = check_requests.recv() => {
                 let (node, now) = ((node_id, &*endpoints), Instant::now());
                 server.send_to_node(node, address, &datagram, now, &mut output);
             }
@@ -91,7 +91,7 @@ pub(crate) async fn serve(
             let Some(socket) = &socket else { break };
             let remote = transmit.destination;
             for datagram in transmit.iter_datagrams() {
-                // A send that waited would delay every other node's frames and prompts.
+                // A send that waited would delay every other node's frames and check requests.
                 let send_from = |local_ip| {
                     if neighbors.admit_send(socket, remote.ip(), datagram.len())
                         && let Err(error) =
@@ -103,8 +103,10 @@ pub(crate) async fn serve(
                 match udp_sender.filter(|sender| sender.remote == remote) {
                     _ if !address.ip().is_unspecified() => send_from(None),
                     Some(sender) => send_from(sender.local_ip),
-                    // A directly reachable node accepts a prompt from any address.
-                    None if Prompt::has_type(datagram) => send_from(sources.find_dialed_ip(remote)),
+                    // A directly reachable node accepts a check request from any address.
+                    None if ConnectionCheckRequest::has_type(datagram) => {
+                        send_from(sources.find_dialed_ip(remote))
+                    }
                     None => sources.select_sources(remote, Instant::now()).for_each(send_from),
                 }
             }

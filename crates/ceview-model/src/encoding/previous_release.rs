@@ -50,7 +50,7 @@ fn is_added_in_0_2(name: &str, field: &str) -> bool {
             | ("RenumberRequest", "is_staged")
             | ("Request", "message" | "translation")
             | ("Resync", "instance" | "succession")
-            | ("Rotation", "queued" | "is_owed" | "covered")
+            | ("Rotation", "queued" | "is_deferred" | "covered")
             | ("TokenScope", "allows_other_names" | "scopes")
             | ("Tokens", "imported")
     )

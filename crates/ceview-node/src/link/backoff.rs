@@ -68,7 +68,7 @@ impl Backoff {
             (_, false) => 2,
         });
         if kind == FailureKind::Persistent {
-            // Each prompt causes a dial (R29), so the counts can reach their limits within seconds.
+            // Each check request causes a dial (R29), so the counts can reach their limits within seconds.
             let elapsed = now - *self.first_persistent_at.get_or_insert(now);
             limit = limit.min(elapsed.max(MAX_INITIAL_PERSISTENT_BACKOFF));
         }

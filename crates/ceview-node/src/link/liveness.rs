@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use ceview_model::PromptCause;
+use ceview_model::CheckCause;
 use ceview_model::control::ANSWER_TIMEOUT;
 
 /// The most that a direct connection adds to its heartbeat interval.
@@ -13,8 +13,8 @@ const MAX_HEARTBEAT_JITTER: Duration = Duration::from_secs(1);
 /// The timeout for a heartbeat's reply on a link without delay. It covers a busy controller.
 const BASE_REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The same timeout once another controller has reported this one silent.
-const PROMPTED_REPLY_TIMEOUT: Duration = Duration::from_millis(80);
-/// The same timeout after a prompt that names no controller.
+const CHECK_REPLY_TIMEOUT: Duration = Duration::from_millis(80);
+/// The same timeout after a check request that names no controller.
 const LATE_REPLY_TIMEOUT: Duration = Duration::from_millis(800);
 /// How long a node relies on proxies without a sign that it is current. With the heartbeat interval,
 /// this bounds what a hostile proxy can delay.
@@ -47,9 +47,9 @@ pub(crate) enum MessageKind {
     Current {
         heartbeat_delay: Duration,
     },
-    /// Answers a heartbeat, and confirms a prompt.
+    /// Answers a heartbeat, and confirms a check request.
     Detached,
-    /// Refutes no prompt, because a controller without a leader sends these too.
+    /// Refutes no check request, because a controller without a leader sends these too.
     Other,
 }
 
@@ -62,9 +62,9 @@ pub(super) struct Liveness {
     last_sent: Instant,
     /// When the unanswered heartbeat, or the `Hello`, was sent.
     probe_sent_at: Option<Instant>,
-    /// When a prompt takes effect, unless the controller refutes it by answering.
-    prompt_deadline: Option<Instant>,
-    /// The proxied heartbeat in flight is older than a prompt, so its answer does not refute it.
+    /// When a check request takes effect, unless the controller refutes it by answering.
+    check_request_deadline: Option<Instant>,
+    /// The proxied heartbeat in flight is older than a check request, so its answer does not refute it.
     is_probe_stale: bool,
     /// Set on a connection through a proxy: when the next heartbeat is due.
     proxied_heartbeat_at: Option<Instant>,
@@ -97,7 +97,7 @@ impl Liveness {
             last_head_received: now,
             last_sent: now,
             probe_sent_at: Some(now),
-            prompt_deadline: None,
+            check_request_deadline: None,
             is_probe_stale: false,
             proxied_heartbeat_at: None,
             round_trip_time,
@@ -111,9 +111,10 @@ impl Liveness {
 
     /// Marks a new connection as one through a proxy, which has to answer the `Hello` by `deadline`.
     pub fn set_proxy_deadline(&mut self, deadline: Instant) {
-        // Prompts can be lost, so only heartbeats bound what a proxy delays, also on a metered link.
+        // Check requests can be lost, so only heartbeats bound what a proxy delays, also on a metered link.
         self.settings.interval = HeartbeatSettings::new(false).interval;
-        (self.proxied_heartbeat_at, self.prompt_deadline) = (Some(self.last_sent), Some(deadline));
+        (self.proxied_heartbeat_at, self.check_request_deadline) =
+            (Some(self.last_sent), Some(deadline));
     }
 
     fn is_proxied(&self) -> bool {
@@ -182,10 +183,10 @@ impl Liveness {
         if is_stale {
             self.proxied_heartbeat_at = Some(now);
         }
-        self.prompt_deadline = match kind {
-            MessageKind::Detached => self.prompt_deadline.map(|_| now),
-            _ if is_stale => self.prompt_deadline,
-            MessageKind::Other => self.prompt_deadline,
+        self.check_request_deadline = match kind {
+            MessageKind::Detached => self.check_request_deadline.map(|_| now),
+            _ if is_stale => self.check_request_deadline,
+            MessageKind::Other => self.check_request_deadline,
             MessageKind::Welcome | MessageKind::Head | MessageKind::Current { .. } => None,
         };
     }
@@ -194,7 +195,8 @@ impl Liveness {
     pub fn record_progress(&mut self, now: Instant) {
         (self.last_received, self.is_receiving) = (now, true);
         if !self.is_proxied() {
-            (self.probe_sent_at, self.prompt_deadline) = (self.probe_sent_at.map(|_| now), None);
+            (self.probe_sent_at, self.check_request_deadline) =
+                (self.probe_sent_at.map(|_| now), None);
         }
     }
 
@@ -208,14 +210,15 @@ impl Liveness {
         self.last_sent = now;
     }
 
-    pub fn record_prompt(&mut self, cause: PromptCause, now: Instant) {
+    pub fn record_check_request(&mut self, cause: CheckCause, now: Instant) {
         let timeout = match cause {
-            PromptCause::Lateness => LATE_REPLY_TIMEOUT,
-            PromptCause::Recovery | PromptCause::Silence(_) => PROMPTED_REPLY_TIMEOUT,
+            CheckCause::Lateness => LATE_REPLY_TIMEOUT,
+            CheckCause::Recovery | CheckCause::Silence(_) => CHECK_REPLY_TIMEOUT,
         };
         self.is_probe_stale = self.is_proxied() && self.is_awaiting_reply();
         let deadline = now + timeout + 2 * self.get_bounded_round_trip();
-        self.prompt_deadline = Some(self.prompt_deadline.map_or(deadline, |it| it.min(deadline)));
+        self.check_request_deadline =
+            Some(self.check_request_deadline.map_or(deadline, |it| it.min(deadline)));
     }
 
     fn get_bounded_round_trip(&self) -> Duration {
@@ -251,7 +254,11 @@ impl Liveness {
             (false, true) => BASE_REPLY_TIMEOUT.max(metered_timeout) + 4 * self.round_trip_time,
             (false, false) => ADMISSION_REPLY_TIMEOUT + 4 * self.round_trip_time,
         };
-        self.probe_sent_at.map(|time| time + timeout).into_iter().chain(self.prompt_deadline).min()
+        self.probe_sent_at
+            .map(|time| time + timeout)
+            .into_iter()
+            .chain(self.check_request_deadline)
+            .min()
     }
 
     pub fn get_expiry(&self) -> Instant {
@@ -326,12 +333,12 @@ mod tests {
     }
 
     #[test]
-    fn only_an_answer_with_the_head_refutes_a_prompt() {
+    fn only_an_answer_with_the_head_refutes_a_check_request() {
         let now = Instant::now();
         let mut liveness = create_welcomed(true, Duration::ZERO, now);
-        liveness.record_prompt(PromptCause::Silence(0), now);
+        liveness.record_check_request(CheckCause::Silence(0), now);
         liveness.record_received(MessageKind::Other, now);
-        assert_eq!(liveness.get_failover_time(), Some(now + PROMPTED_REPLY_TIMEOUT));
+        assert_eq!(liveness.get_failover_time(), Some(now + CHECK_REPLY_TIMEOUT));
         liveness.record_received(MessageKind::Detached, now);
         assert_eq!(liveness.get_failover_time(), Some(now));
         liveness.record_received(MessageKind::Head, now);
@@ -359,13 +366,13 @@ mod tests {
     }
 
     #[test]
-    fn a_proxy_cannot_refute_a_prompt_with_the_answer_to_an_earlier_heartbeat() {
+    fn a_proxy_cannot_refute_a_check_request_with_the_answer_to_an_earlier_heartbeat() {
         let now = Instant::now();
         let mut liveness = Liveness::new(HeartbeatSettings::new(true), Duration::ZERO, 0.0, now);
         let answer = MessageKind::Current { heartbeat_delay: Duration::ZERO };
         liveness.set_proxy_deadline(now + PROXY_TIMEOUT);
         liveness.record_received(MessageKind::Welcome, now);
-        liveness.record_prompt(PromptCause::Lateness, now);
+        liveness.record_check_request(CheckCause::Lateness, now);
         liveness.record_received(answer, now);
         assert_eq!(liveness.get_failover_time(), Some(now + LATE_REPLY_TIMEOUT));
         assert_eq!(liveness.get_heartbeat_time(), Some(now));

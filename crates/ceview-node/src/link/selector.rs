@@ -21,7 +21,7 @@ const MAX_TARGET_COUNT: usize = 5;
 pub(super) struct ControllerSelector {
     /// The controllers that have failed this node, the latest last.
     failed: Vec<String>,
-    /// A controller that has said in a prompt that it works.
+    /// A controller that has said in a check request that it works.
     preferred: Option<String>,
 }
 
@@ -94,7 +94,7 @@ mod tests {
         let after_two_failures =
             list_orders(|it| ["b", "a"].into_iter().for_each(|x| it.record_failure(x)));
         assert_eq!(after_two_failures, ["c0 b300 a600"]);
-        let after_prompt = list_orders(|it| it.prefer_controller(Some(&"b".into())));
-        assert_eq!(after_prompt, ["b0 a300 c600", "b0 c300 a600"]);
+        let after_check_request = list_orders(|it| it.prefer_controller(Some(&"b".into())));
+        assert_eq!(after_check_request, ["b0 a300 c600", "b0 c300 a600"]);
     }
 }

@@ -109,19 +109,19 @@ impl Node {
                 && let Some(plane) = self.data_plane.as_mut().filter(|it| it.is_retired(address))
             {
                 plane.forget_retired_address(address);
-                self.vacated_addresses.insert(address);
+                self.released_addresses.insert(address);
             }
         }
         let Some(view) = self.client.view() else { return };
         let records = change.previous_records.keys().filter_map(|&id| view.get_record(id));
         for address in records.flat_map(|record| record.addresses.iter()) {
-            self.vacated_addresses.remove(&address);
+            self.released_addresses.remove(&address);
         }
     }
 
     /// Returns whether `address` counts as retired if no controller answers in [`Self::LOOKUP_TIMEOUT`].
-    pub fn is_vacated(&self, address: Ipv4Addr) -> bool {
-        self.vacated_addresses.contains(&address)
+    pub fn is_address_released(&self, address: Ipv4Addr) -> bool {
+        self.released_addresses.contains(&address)
     }
 
     /// Requests the peering for which the data plane holds packets to `address`.
@@ -129,7 +129,7 @@ impl Node {
         self.client.request_peering(PeerTarget::Address(address));
         let deadline = match self.is_in_retired_range(address) {
             true => now + self.get_new_owner_timeout(),
-            false if self.is_vacated(address) => now + Self::LOOKUP_TIMEOUT,
+            false if self.is_address_released(address) => now + Self::LOOKUP_TIMEOUT,
             false => return,
         };
         let index = self.retired_requests.partition_point(|&(other, _)| other <= deadline);
@@ -140,7 +140,7 @@ impl Node {
     pub(super) fn expire_retired_requests(&mut self, now: Now, output: &mut Output) {
         while let Some((_, address)) = self.retired_requests.pop_front_if(|it| it.0 <= now.instant)
         {
-            if self.is_in_retired_range(address) || self.is_vacated(address) {
+            if self.is_in_retired_range(address) || self.is_address_released(address) {
                 self.run_data_plane(now, output, |plane, context| {
                     plane.handle_peering_refusal(context, address, PeeringRefusal::AddressRetired)
                 });

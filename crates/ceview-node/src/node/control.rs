@@ -247,7 +247,7 @@ impl Node {
         let needs_confirmation = match message {
             // An application waits for the answer, which a proxy could hold until the next heartbeat.
             Some(NodeMessage::RequestPeering(_)) => self.link.get_proxy().is_some(),
-            // Prompts go to these, so none would reveal that this report was lost (R29).
+            // Check requests go to these, so none would reveal that this report was lost (R29).
             Some(NodeMessage::SetEndpoints(_)) => true,
             _ => false,
         };

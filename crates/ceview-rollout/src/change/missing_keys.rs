@@ -5,7 +5,7 @@
 use ceview_model::{Generation, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::responsiveness::{excuse_failover, get_response_timeout};
+use super::responsiveness::{get_response_timeout, get_unresponsive_start};
 use crate::common::Common;
 use crate::node_map::iter_ids;
 use crate::rotation::Rotations;
@@ -42,7 +42,7 @@ impl MissingKeys {
 
     /// Returns when the grace period for the keys of `node` ends, if they are missing.
     pub fn get_grace_end(&self, node: &Node, common: &Common) -> Option<ClusterTime> {
-        let start = excuse_failover(node, *self.0.get(&node.id())?, common);
+        let start = get_unresponsive_start(node, *self.0.get(&node.id())?, common);
         Some(start + common.settings.grace.max(get_response_timeout(node, common)))
     }
 }

@@ -80,7 +80,7 @@ impl Responsiveness {
                 }
                 status @ Some(Status::Unresponsive { .. }) => status,
                 _ if let Some(start) = silence_start.filter(|&start| is_overdue(start))
-                    && let start = excuse_failover(node, start, common)
+                    && let start = get_unresponsive_start(node, start, common)
                     && is_overdue(start) =>
                 {
                     Some(Status::Unresponsive { since: backdate_start(start, status) })
@@ -147,7 +147,7 @@ impl Responsiveness {
         let grace = common.settings.grace;
         let start = get_silence_start(node, common).unwrap_or(common.now());
         let min_end = start + get_min_silence(common);
-        let start = excuse_failover(node, start, common);
+        let start = get_unresponsive_start(node, start, common);
         match self.by_node.get(node.id()).copied() {
             Some(Status::Unresponsive { since }) => (since + grace).max(min_end),
             status => (backdate_start(start, status) + grace)
@@ -167,7 +167,11 @@ fn backdate_start(start: ClusterTime, status: Option<Status>) -> ClusterTime {
     }
 }
 
-/// Returns from when the silence of `node`, which began at `start`, is not its controller's.
-pub(super) fn excuse_failover(node: &Node, start: ClusterTime, common: &Common) -> ClusterTime {
+/// Returns `start`, the time at which `node` went silent, moved past a failover of its controller.
+pub(super) fn get_unresponsive_start(
+    node: &Node,
+    start: ClusterTime,
+    common: &Common,
+) -> ClusterTime {
     start.max(common.members.get_failover_end(node, common.now()))
 }

@@ -96,13 +96,13 @@ impl Mesh {
     }
 
     /// Starts a new incarnation of `node_id` at the generation that `draft` becomes. Appends the
-    /// node to `owed_rotations` if it returns with keys that a rotation has to replace.
+    /// node to `deferred_rotations` if it returns with keys that a rotation has to replace.
     pub(super) fn resync_node(
         &mut self,
         draft: &mut Draft,
         node_id: NodeId,
         resync: &Resync,
-        owed_rotations: &mut Vec<NodeId>,
+        deferred_rotations: &mut Vec<NodeId>,
         observer: &mut dyn Observer,
     ) {
         let node = &self.common.members[node_id];
@@ -137,7 +137,7 @@ impl Mesh {
             if !has_keys(self) {
                 return;
             }
-            owed_rotations.extend(is_refused.then_some(node_id));
+            deferred_rotations.extend(is_refused.then_some(node_id));
         }
         if is_active {
             self.rotations.discard_lost_keys(draft, node_id, held_keys, &self.common);
@@ -154,7 +154,7 @@ impl Mesh {
             ) {
                 Readmission::Refused => return,
                 Readmission::Granted => {}
-                Readmission::RotationOwed => owed_rotations.push(node_id),
+                Readmission::RotationOwed => deferred_rotations.push(node_id),
             }
             self.common.members.activate(node_id);
             self.common.members.restart_grace_period(node_id, self.common.clock.now());

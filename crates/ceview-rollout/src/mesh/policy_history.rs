@@ -23,7 +23,7 @@ const HISTORY_HELP: &str = "`ceview policy history` prints the IDs";
 pub struct PolicySnapshot<'a> {
     pub text: Arc<str>,
     mesh: &'a Mesh,
-    /// By origin. The other nodes have their current identities.
+    /// By first node ID. The other nodes have their current identities.
     identities: BTreeMap<NodeId, &'a Arc<Identity>>,
     /// The renumbers since, oldest first.
     plans: Vec<&'a AddressPlan>,
@@ -32,7 +32,7 @@ pub struct PolicySnapshot<'a> {
 impl<'a> PolicySnapshot<'a> {
     /// Returns `node` as the rules of [`Self::text`] saw it.
     pub fn get_subject(&self, node: &'a Node) -> Subject<'a> {
-        let identity = self.identities.get(&self.mesh.policies.get_origin(node.id()));
+        let identity = self.identities.get(&self.mesh.policies.get_first_node_id(node.id()));
         let address = node.record.addresses.target();
         Subject {
             identity: identity.copied().unwrap_or(&node.record.identity),
@@ -72,7 +72,9 @@ impl Mesh {
         }
         let VersionEntry { position, version, .. } = self.find_policy_version(id)?;
         let mut snapshot = self.build_policy_snapshot(position + 1, Some(version.text));
-        snapshot.identities.extend(version.retags.iter().map(|it| (it.origin, &it.identity)));
+        snapshot
+            .identities
+            .extend(version.retags.iter().map(|it| (it.first_node_id, &it.identity)));
         Ok(snapshot)
     }
 
@@ -215,7 +217,7 @@ impl Mesh {
             literal => matches!(literal, Selector::Node(_)),
         }));
         let prefix_lengths = literals.iter().fold(0, |bits, it| bits | it.prefix_length_bit());
-        let is_later = |node: &&Node| self.policies.get_origin(node.id()) >= next_node_id;
+        let is_later = |node: &&Node| self.policies.get_first_node_id(node.id()) >= next_node_id;
         for node in self.iter_nodes().filter(is_later) {
             let selectors = node.record.as_subject().list_selectors(prefix_lengths);
             if let Some(literal) = selectors.iter().rfind(|it| literals.contains(it)) {

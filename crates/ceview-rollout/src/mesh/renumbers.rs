@@ -94,7 +94,8 @@ impl Mesh {
                 }
             })?;
             let owner = self.addresses.get_owner(address)?;
-            let is_later = next_node_id.is_some_and(|it| self.policies.get_origin(owner) >= it);
+            let is_later =
+                next_node_id.is_some_and(|it| self.policies.get_first_node_id(owner) >= it);
             self.get_node(owner).filter(|_| !is_later)
         }
     }

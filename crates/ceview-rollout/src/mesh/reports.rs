@@ -19,7 +19,7 @@ impl Mesh {
     ) {
         let now = self.now();
         let mut peerings = PeeringDraft::default();
-        let (mut resyncs, mut owed_rotations) = (Draft::default(), Vec::new());
+        let (mut resyncs, mut deferred_rotations) = (Draft::default(), Vec::new());
         for &(node_id, ref report) in reports {
             let Some(node) = self.common.members.get(node_id) else { continue };
             let has_moved = node.replica.is_some_and(|current| current != replica);
@@ -146,11 +146,11 @@ impl Mesh {
                     .get(*node_id)
                     .is_some_and(|node| node.incarnation == resync.incarnation)
             {
-                self.resync_node(&mut resyncs, *node_id, resync, &mut owed_rotations, observer);
+                self.resync_node(&mut resyncs, *node_id, resync, &mut deferred_rotations, observer);
             }
         }
         self.common.publish_unless_empty(resyncs, observer);
-        self.start_owed_rotation(owed_rotations, observer);
+        self.start_deferred_rotation(deferred_rotations, observer);
     }
 
     fn record_ack(&mut self, node_id: NodeId, epoch: u64, acked: Generation, stored: Generation) {

@@ -68,7 +68,7 @@ impl Mesh {
     }
 
     /// Rotates nodes that resynced with superseded keys, because offline peers need those.
-    pub(super) fn start_owed_rotation(
+    pub(super) fn start_deferred_rotation(
         &mut self,
         node_ids: Vec<NodeId>,
         observer: &mut dyn Observer,
@@ -80,7 +80,7 @@ impl Mesh {
             );
             let id = self.save_automatic_rotation(description, Some(Duration::ZERO));
             self.start_rotation(id, node_ids, observer);
-            self.rotations.mark_owed(id);
+            self.rotations.mark_deferred(id);
         }
     }
 

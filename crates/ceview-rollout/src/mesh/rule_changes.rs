@@ -88,7 +88,8 @@ impl Mesh {
         basis: PolicyBasis,
         retags: &[(NodeId, Arc<Identity>)],
     ) -> Result<(), Refusal> {
-        let origins = BTreeSet::from_iter(retags.iter().map(|it| self.policies.get_origin(it.0)));
+        let origins =
+            BTreeSet::from_iter(retags.iter().map(|it| self.policies.get_first_node_id(it.0)));
         let later = self.iter_rule_changes_after(basis.newest_id);
         let mut retagged = later.flat_map(|entry| self.policies.iter_retagged(entry.version));
         if basis.revision == self.policies.revision() && !retagged.any(|it| origins.contains(&it)) {

@@ -43,8 +43,8 @@ pub struct PolicyVersion {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Retag {
-    /// From [`PolicyStore::get_origin`].
-    pub origin: NodeId,
+    /// From [`PolicyStore::get_first_node_id`].
+    pub first_node_id: NodeId,
     pub previous: Arc<Identity>,
     pub identity: Arc<Identity>,
 }
@@ -143,23 +143,24 @@ impl PolicyStore {
         indexes.map(|index| &*self.history[index]).filter(|version| !version.is_aborted)
     }
 
-    /// Returns, by origin, the identities that the versions before `position` leave, where a
+    /// Returns, by first node ID, the identities that the versions before `position` leave, where a
     /// started or queued change makes them differ from those in force.
     pub fn list_identities_before(&self, position: u64) -> BTreeMap<NodeId, &Arc<Identity>> {
         let undone = self.iter_started_from(position).rev().flat_map(|version| &version.retags);
         let queued_count = position.saturating_sub(self.first_position + self.history.len() as u64);
         let queued = self.queue.iter().take(queued_count as usize).flat_map(|it| it.retags.iter());
         let mut identities = BTreeMap::new();
-        identities.extend(undone.map(|retag| (retag.origin, &retag.previous)));
-        identities.extend(queued.map(|(node_id, identity)| (self.get_origin(*node_id), identity)));
+        identities.extend(undone.map(|retag| (retag.first_node_id, &retag.previous)));
+        identities
+            .extend(queued.map(|(node_id, identity)| (self.get_first_node_id(*node_id), identity)));
         identities
     }
 
-    /// Iterates over the origins of the nodes that `version` retags.
+    /// Iterates over the first node IDs of the nodes that `version` retags.
     pub fn iter_retagged<'a>(&'a self, version: &'a PolicyVersion) -> impl Iterator<Item = NodeId> {
         let queued = self.queue.iter().filter(|queued| queued.id == version.id);
-        let queued = queued.flat_map(|it| it.retags.iter()).map(|it| self.get_origin(it.0));
-        queued.chain(version.retags.iter().map(|retag| retag.origin))
+        let queued = queued.flat_map(|it| it.retags.iter()).map(|it| self.get_first_node_id(it.0));
+        queued.chain(version.retags.iter().map(|retag| retag.first_node_id))
     }
 
     pub(super) fn append_version(&mut self, version: PolicyVersion) {

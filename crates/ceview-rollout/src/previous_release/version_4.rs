@@ -71,10 +71,12 @@ impl Mesh {
         }
         let has_tag = |identity: &Identity| identity.tags.iter().any(|tag| tags.contains(tag));
         let retags = self.policies.iter_versions().flat_map(|entry| &entry.version.retags);
-        let origins =
-            BTreeSet::from_iter(retags.filter(|it| has_tag(&it.previous)).map(|it| it.origin));
+        let first_node_ids = BTreeSet::from_iter(
+            retags.filter(|it| has_tag(&it.previous)).map(|it| it.first_node_id),
+        );
         let nodes = self.common.members.iter_all().filter(|node| {
-            has_tag(&node.record.identity) || origins.contains(&self.policies.get_origin(node.id()))
+            has_tag(&node.record.identity)
+                || first_node_ids.contains(&self.policies.get_first_node_id(node.id()))
         });
         nodes.map(Node::id).collect()
     }

@@ -49,7 +49,7 @@ impl Rotations {
     fn find_old_keys(&self, id: ChangeId, owners: &RoaringBitmap, common: &Common) -> Vec<OldKey> {
         let mut unfinished = RoaringBitmap::new();
         for (&other_id, rotation) in &self.open {
-            if other_id == id || other_id > id && rotation.is_owed {
+            if other_id == id || other_id > id && rotation.is_deferred {
                 rotation.iter_sets().for_each(|set| unfinished |= set);
             }
         }

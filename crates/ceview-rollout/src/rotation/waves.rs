@@ -163,7 +163,7 @@ impl Rotations {
     pub fn is_enforced(&self, id: ChangeId, enforcements: &Enforcements, common: &Common) -> bool {
         let rotation = &self.open[&id];
         // A resync starts an owed rotation, and its node becomes reachable only in a later entry.
-        if rotation.is_owed
+        if rotation.is_deferred
             && !common.version.precedes_version_5()
             && common.now() < rotation.started_at + common.settings.step_timeout
             && !rotation.iter_unswitched().all(RoaringBitmap::is_empty)

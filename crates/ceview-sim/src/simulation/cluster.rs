@@ -66,12 +66,12 @@ impl Cluster {
     pub fn fail_over(&mut self, environment: &mut Environment, duration_ms: u64) {
         self.has_quorum_from_ms = self.has_quorum_from_ms.max(environment.now_ms + duration_ms);
         self.clock_id += 1;
-        self.clock_offset_ms = environment.draw(0..=1_000_000);
+        self.clock_offset_ms = environment.sample_range(0..=1_000_000);
     }
 
     pub fn propose(&mut self, environment: &mut Environment, proposal: Proposal) {
         if environment.sample_bool(self.duplicate_rate) {
-            let due_ms = proposal.due_ms + environment.draw(0..=5000);
+            let due_ms = proposal.due_ms + environment.sample_range(0..=5000);
             self.proposals.push(Proposal { due_ms, proposer: None, ..proposal.clone() });
         }
         self.proposals.push(proposal);

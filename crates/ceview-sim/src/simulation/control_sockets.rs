@@ -64,7 +64,7 @@ impl ControlSockets {
                     environment.trace(|| format!("n{} dials {:?}", machine.slot, request.targets));
                     machine.dial_count += 1;
                     let started_ms = environment.now_ms;
-                    let round_trip_ms = environment.draw(0..=2 * environment.max_delay_ms);
+                    let round_trip_ms = environment.sample_range(0..=2 * environment.max_delay_ms);
                     let mut timeout_ms = DIAL_TIMEOUT_MS;
                     let targets = request.targets.iter().map(|target| {
                         let due_ms = started_ms + target.delay.as_millis() as u64;

@@ -140,7 +140,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn restored_controllers_prompt_nodes_that_rotated_after_the_backup() -> Result<()> {
+    fn restored_controllers_request_checks_from_nodes_that_rotated_after_the_backup() -> Result<()>
+    {
         let mut simulation = Simulation::new(1, 5, &Settings::default())?;
         simulation.machines.iter_mut().for_each(|machine| machine.is_metered = true);
         simulation.converge(Duration::from_secs(60))?;

@@ -44,7 +44,7 @@ pub struct Machine {
     pub disk_full_until_ms: u64,
     /// No write that starts before this time ends before it.
     pub disk_stalled_until_ms: u64,
-    /// For each replica: control connections and prompts do not pass. This exempts nothing.
+    /// For each replica: control connections and check requests do not pass. This exempts nothing.
     pub replica_blocked_until_ms: [u64; REPLICA_COUNT],
     /// The machine skips its egress check.
     pub is_hostile: bool,

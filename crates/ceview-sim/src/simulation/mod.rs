@@ -51,7 +51,7 @@ const INITIAL_UNIX_MS: u64 = 1_800_000_000_000;
 const RECOVERY_TIMEOUT_MS: u64 = 12_000;
 /// How long a connected node takes to store its keys, and to have its offer committed.
 const MAX_REPORT_DELAY_MS: u64 = 1000;
-/// How long a metered node takes to notice a failed controller without a prompt.
+/// How long a metered node takes to notice a failed controller without a check request.
 const METERED_DETECTION_MS: u64 = 25_000;
 
 pub struct Simulation {
@@ -377,12 +377,12 @@ impl Simulation {
     /// Returns whether `slot` has been able to follow the controllers for [`RECOVERY_TIMEOUT_MS`].
     fn has_recovered(&self, slot: Slot) -> bool {
         let machine = &self.machines[slot];
-        // A restored controller can lack the key or the endpoint that a prompt needs.
-        let can_miss_prompts = self.mesh().head().epoch > 0
+        // A restored controller can lack the key or the endpoint that a check request needs.
+        let can_miss_check_requests = self.mesh().head().epoch > 0
             || machine.get_tunnel_fault_end_ms().saturating_add(METERED_DETECTION_MS)
                 > self.now_ms().saturating_sub(RECOVERY_TIMEOUT_MS);
         let detection_ms =
-            if machine.is_metered && can_miss_prompts { METERED_DETECTION_MS } else { 0 };
+            if machine.is_metered && can_miss_check_requests { METERED_DETECTION_MS } else { 0 };
         let detected_ms = if self.controller_fault_end_ms > 0 {
             self.controller_fault_end_ms + detection_ms
         } else {

@@ -29,16 +29,16 @@ impl Environment {
         self.epoch + Duration::from_millis(time_ms)
     }
 
-    pub fn draw(&mut self, range: RangeInclusive<u64>) -> u64 {
+    pub fn sample_range(&mut self, range: RangeInclusive<u64>) -> u64 {
         self.random.random_range(range)
     }
 
     pub fn draw_index(&mut self, length: usize) -> usize {
-        self.draw(0..=length as u64 - 1) as usize
+        self.sample_range(0..=length as u64 - 1) as usize
     }
 
     pub fn draw_due_time(&mut self) -> u64 {
-        self.now_ms + self.draw(0..=self.max_delay_ms)
+        self.now_ms + self.sample_range(0..=self.max_delay_ms)
     }
 
     pub fn sample_bool(&mut self, probability: f64) -> bool {

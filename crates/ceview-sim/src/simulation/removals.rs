@@ -51,9 +51,9 @@ impl Simulation {
         }
     }
 
-    /// Returns whether `machine` is metered, and may not get the prompts on which a direct
+    /// Returns whether `machine` is metered, and may not get the check requests on which a direct
     /// connection relies.
-    fn lacks_prompts(&self, machine: &Machine) -> bool {
+    fn lacks_check_requests(&self, machine: &Machine) -> bool {
         let recovered_at_ms = machine.get_tunnel_fault_end_ms().saturating_add(RECOVERY_TIMEOUT_MS);
         machine.is_metered
             && machine.get_proxy_slot().is_none()
@@ -67,7 +67,7 @@ impl Simulation {
             for node in mesh.list_unacknowledged_nodes(&[generation]) {
                 let machine = &self.machines[get_slot(&node.record)];
                 let is_promised = self.has_recovered(machine.slot)
-                    && !self.lacks_prompts(machine)
+                    && !self.lacks_check_requests(machine)
                     && !machine.is_downlink_saturated();
                 let running = machine
                     .get_running_node()

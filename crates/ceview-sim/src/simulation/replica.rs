@@ -15,7 +15,7 @@ use ceview_model::encoding::Encoding;
 use ceview_node::DialFailure;
 use ceview_rollout::{Entry, Mesh, Notice, ReplicaId};
 use ceview_session::{
-    Batcher, ChunkStore, FanOut, Health, Mailbox, Prompter, ProxyDirectory, Redirects,
+    Batcher, CheckRequester, ChunkStore, FanOut, Health, Mailbox, ProxyDirectory, Redirects,
 };
 use ceview_tunnel::PrivateKey;
 use ceview_tunnel::relay::RelayServer;
@@ -61,7 +61,7 @@ pub(super) struct Replica {
     mailboxes: BTreeMap<NodeId, Arc<Mailbox>>,
     chunks: ChunkStore,
     is_detached: bool,
-    pub prompter: Prompter,
+    pub check_requester: CheckRequester,
     relay: RelayServer,
     /// In the order of their IDs.
     sockets: Vec<Socket>,
@@ -90,7 +90,7 @@ impl Replica {
             mailboxes: BTreeMap::new(),
             batcher: Batcher::new(id, environment.get_instant()),
             proposal: None,
-            prompter: Prompter::new(id),
+            check_requester: CheckRequester::new(id),
             redirects: Redirects::default(),
             plans_redirects_at: environment.get_instant(),
             relay: RelayServer::new(PrivateKey::from_bytes(environment.random.random())),

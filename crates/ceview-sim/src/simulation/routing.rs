@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::{Result, bail};
-use ceview_model::Prompt;
+use ceview_model::ConnectionCheckRequest;
 use ceview_tunnel::relay::Hop;
 use ceview_tunnel::{Output, StreamCommand, Transmit};
 
@@ -27,16 +27,21 @@ impl Simulation {
                 let replica = &mut self.servers.replicas[index];
                 let source = replica.get_source_address(transmit.destination);
                 let departures = transmit.iter_datagrams().map(|datagram| {
-                    let is_prompt = Prompt::has_type(datagram);
-                    let kind = if is_prompt { PacketKind::Prompt } else { PacketKind::Relay };
+                    let is_check_request = ConnectionCheckRequest::has_type(datagram);
+                    let kind = if is_check_request {
+                        PacketKind::ConnectionCheckRequest
+                    } else {
+                        PacketKind::Relay
+                    };
                     replica.interface.send_packet(kind, self.environment.now_ms)
                 });
                 let has_departed = departures.flatten().count() > 0;
-                let is_prompt = transmit.iter_datagrams().any(Prompt::has_type);
+                let is_check_request =
+                    transmit.iter_datagrams().any(ConnectionCheckRequest::has_type);
                 let machine = self.machines.get(get_address_slot(transmit.destination));
                 let is_blocked =
                     machine.is_some_and(|it| !it.can_reach_replica(index, self.now_ms()));
-                if has_departed && !(is_prompt && is_blocked) {
+                if has_departed && !(is_check_request && is_blocked) {
                     self.route_transmit(source, transmit)?;
                 }
             }

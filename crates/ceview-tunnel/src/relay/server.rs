@@ -68,7 +68,7 @@ struct Client {
 struct Location {
     hop: Hop,
     timestamp: u64,
-    heard_at: Instant,
+    last_received_at: Instant,
 }
 
 impl RelayServer {
@@ -247,7 +247,8 @@ impl RelayServer {
         let client = self.clients.entry(node_id).or_default();
         // A datagram from the node does not show that it still receives UDP.
         let stream_location = client.location.filter(|it| matches!(it.hop, Hop::Tls(_)));
-        let latest = stream_location.map(|it| it.heard_at).max(client.keepalive_requested_at);
+        let latest =
+            stream_location.map(|it| it.last_received_at).max(client.keepalive_requested_at);
         if latest.is_none_or(|latest| now >= latest + MIN_REQUEST_INTERVAL) {
             client.keepalive_requested_at = Some(now);
             directory.request_keepalive(node_id);
@@ -287,18 +288,18 @@ impl RelayServer {
         let timestamp = header.timestamp;
         if let Some(location) = self.find_location(header.source, now)
             && location.timestamp >= timestamp
-            && now < location.heard_at + REBOOT_TIME
+            && now < location.last_received_at + REBOOT_TIME
         {
             return location;
         }
-        let location = Location { hop: sender, timestamp, heard_at: now };
+        let location = Location { hop: sender, timestamp, last_received_at: now };
         self.clients.entry(header.source).or_default().location = Some(location);
         location
     }
 
     fn find_location(&self, node_id: NodeId, now: Instant) -> Option<Location> {
         let location = self.clients.get(&node_id)?.location;
-        location.filter(|location| now < location.heard_at + ADDRESS_LIFETIME)
+        location.filter(|location| now < location.last_received_at + ADDRESS_LIFETIME)
     }
 }
 

@@ -66,8 +66,8 @@ type Paths = SmallVec<[Path; 4]>;
 pub(super) struct Reachability {
     /// Where the newest authentic message came from.
     pub path: Option<Path>,
-    path_heard_at: Option<Instant>,
-    /// Like `path_heard_at`, without pings and late messages. See [`Arrival::is_ping`].
+    path_last_received_at: Option<Instant>,
+    /// Like `path_last_received_at`, without pings and late messages. See [`Arrival::is_ping`].
     path_confirmed_at: Option<Instant>,
     unanswered_since: Option<Instant>,
     /// The newest packet since the peer's last message that was no reply to that message.
@@ -128,7 +128,7 @@ impl Probe {
 impl Reachability {
     /// Records an outbound packet. Returns whether that has made a ping due.
     pub fn record_offered_packet(&mut self, now: Instant) -> bool {
-        if self.path_heard_at.is_some_and(|at| now < at + MAX_REPLY_DELAY) {
+        if self.path_last_received_at.is_some_and(|at| now < at + MAX_REPLY_DELAY) {
             return false;
         }
         let was_waiting = self.is_traffic_waiting(now);
@@ -186,7 +186,7 @@ impl Reachability {
         let timeout = UNANSWERED_TIMEOUT.max(min_probe_interval);
         let is_repeated = self.unanswered_since.is_some();
         let due_at = *self.unanswered_since.get_or_insert(now) + timeout;
-        let is_request = self.path_heard_at.is_some_and(|at| now >= at + MAX_REPLY_DELAY);
+        let is_request = self.path_last_received_at.is_some_and(|at| now >= at + MAX_REPLY_DELAY);
         let starts_check = is_request
             && self.checks_relay_at.is_none()
             && !(self.has_relay_failed || self.is_peer_absent())
@@ -218,7 +218,9 @@ impl Reachability {
 
     /// Checks the relay if that is due, and leaves it if it has failed.
     fn poll_relay_check(&mut self, context: &mut TunnelContext<'_, '_>, deadline: &mut Deadline) {
-        let Some((due_at, peer_heard_at)) = self.checks_relay_at.zip(self.path_heard_at) else {
+        let Some((due_at, peer_last_received_at)) =
+            self.checks_relay_at.zip(self.path_last_received_at)
+        else {
             return;
         };
         if !deadline.has_passed(due_at) {
@@ -227,7 +229,7 @@ impl Reachability {
         // A relay that was still up some time after a packet was due has forwarded it.
         let up_at = due_at - UNANSWERED_TIMEOUT / 2;
         let min_timeout = get_overload_interval(context) / 2;
-        let check = RelayCheck { peer_heard_at, up_at, min_timeout };
+        let check = RelayCheck { peer_last_received_at, up_at, min_timeout };
         let result = self
             .find_required_relay(context)
             .map(|relay| context.shared.relays.check_relay(context.node, relay, check, deadline));
@@ -267,7 +269,7 @@ impl Reachability {
         if !is_adopted {
             return false;
         }
-        self.path_heard_at = Some(now);
+        self.path_last_received_at = Some(now);
         if !is_ping && !is_late {
             self.path_confirmed_at = Some(now);
         }
@@ -318,7 +320,7 @@ impl Reachability {
             matches!(self.path, Some(Path::Direct(address))
                 if address.is_ipv4() && address.ip() != public_ip)
         };
-        self.path_heard_at.is_some_and(|at| context.node.now >= at + MAPPING_LIFETIME)
+        self.path_last_received_at.is_some_and(|at| context.node.now >= at + MAPPING_LIFETIME)
             && !context.shared.relays.find_shared_public_ip(context.peer).is_some_and(is_on_lan)
     }
 
@@ -464,8 +466,8 @@ impl Tunnel {
         context: &mut TunnelContext<'_, '_>,
         deadline: &mut Deadline,
     ) {
-        if let Some(heard_at) = self.reachability.path_heard_at {
-            context.shared.relays.health.record_answer(context.peer.record.id, heard_at);
+        if let Some(last_received_at) = self.reachability.path_last_received_at {
+            context.shared.relays.health.record_answer(context.peer.record.id, last_received_at);
         }
         self.poll_confirmations(context, deadline);
         if self.reachability.stream_stalls_at.take_if(|at| deadline.has_passed(*at)).is_some() {

@@ -60,7 +60,7 @@ fn a_node_that_starts_without_a_controller_asks_for_the_relays_and_uses_them() {
 }
 
 #[test]
-fn two_restarted_relays_can_prompt_a_metered_gateway_soon_after_it_has_reconnected() {
+fn two_restarted_relays_can_request_a_check_from_a_metered_gateway_soon_after_it_has_reconnected() {
     // The pauses cover the phases of the gateway's keepalives.
     for (new_home, pause) in RELAYS.into_iter().flat_map(|it| [0, 5, 15].map(|pause| (it, pause))) {
         let mut network = create_network();
@@ -70,7 +70,7 @@ fn two_restarted_relays_can_prompt_a_metered_gateway_soon_after_it_has_reconnect
         network.connect_controller(1, new_home, &RELAYS, true);
         network.run_for(millis(100));
 
-        let can_prompt = |relay: &&SocketAddr| {
+        let can_request_check = |relay: &&SocketAddr| {
             let (node, mut output) = ((NodeId(1), &*network[1].endpoints), Output::default());
             network.relays[relay].send_to_node(node, **relay, b"prompt", network.now, &mut output);
             output
@@ -78,7 +78,7 @@ fn two_restarted_relays_can_prompt_a_metered_gateway_soon_after_it_has_reconnect
                 .any(|sent| network[1].accepts(**relay, sent.destination, network.now))
         };
         assert_eq!(
-            RELAYS.iter().filter(can_prompt).count(),
+            RELAYS.iter().filter(can_request_check).count(),
             2,
             "new_home={new_home} pause={pause}"
         );

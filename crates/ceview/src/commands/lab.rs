@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use ceview_checker::Report;
-use ceview_lab::{ClusterOptions, Plan, PlanOptions, RunOptions, Scenario, StandingLab};
+use ceview_lab::{ClusterOptions, DetachedLab, Plan, PlanOptions, RunOptions, Scenario};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::Failure;
@@ -115,7 +115,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
             let lab = block_on(async {
                 let interrupt = listen_for_interrupt()?;
                 tokio::select! {
-                    result = StandingLab::start(&dir, controllers, nodes) => result,
+                    result = DetachedLab::start(&dir, controllers, nodes) => result,
                     () = interrupt => anyhow::bail!("interrupted"),
                 }
             })?;
@@ -125,7 +125,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
             })
         }
         Command::Down { dir } => {
-            let stopped_count = block_on(StandingLab::load(&dir)?.stop())?;
+            let stopped_count = block_on(DetachedLab::load(&dir)?.stop())?;
             let result = serde_json::json!({ "stopped_count": stopped_count });
             print_result(options.json, &result, |_| format!("stopped {stopped_count} processes"))
         }

@@ -155,7 +155,7 @@ fn revoked_peers_confirm_their_stops_again_after_a_restore() {
     }
 }
 
-/// A known issue: a revoked agent does not dial, and prompts go to the endpoints in the backup.
+/// A known issue: a revoked agent does not dial, and check requests go to the endpoints in the backup.
 #[test]
 #[should_panic(expected = "the agent still takes itself for revoked")]
 fn a_node_that_the_lost_history_revoked_returns_from_another_endpoint() {

@@ -80,7 +80,7 @@ impl Cluster {
         let cluster = Self::start(1);
         let inventory = "name,address,tags,user\nscanner,10.10.2.7,tag:scanner,\nserver,10.10.1.5,tag:server,\n";
         cluster.write_file("inventory.csv", inventory);
-        cluster.succeed("inventory import inventory.csv");
+        cluster.run_expecting_success("inventory import inventory.csv");
         cluster
     }
 
@@ -120,7 +120,7 @@ impl Cluster {
 
     /// Returns stdout.
     #[track_caller]
-    pub fn succeed(&self, line: &str) -> String {
+    pub fn run_expecting_success(&self, line: &str) -> String {
         let output = self.run(line);
         assert_eq!(output.status, 0, "line={line:?} {output:?}");
         output.stdout
@@ -128,7 +128,7 @@ impl Cluster {
 
     #[track_caller]
     pub fn get_json(&self, line: &str) -> Value {
-        serde_json::from_str(&self.succeed(&format!("{line} --json"))).unwrap()
+        serde_json::from_str(&self.run_expecting_success(&format!("{line} --json"))).unwrap()
     }
 
     /// Runs a command on a terminal on which `answer` is typed, and returns whether it succeeded.
@@ -166,7 +166,7 @@ impl Cluster {
 
     /// Starts an agent with a new token. Dropping the result kills it.
     pub fn spawn_agent(&self, name: &str, token_options: &str, agent_options: &str) -> Agent {
-        let token = self.succeed(&format!("token create {token_options}"));
+        let token = self.run_expecting_success(&format!("token create {token_options}"));
         let arguments =
             ["--token", token.trim()].into_iter().chain(agent_options.split_whitespace());
         self.controllers.spawn_agent(name, &arguments.collect::<Vec<_>>())

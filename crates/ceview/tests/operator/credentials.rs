@@ -30,18 +30,20 @@ fn get_token_state(cluster: &Cluster, token: &Value) -> Value {
 fn a_wrong_expired_revoked_or_read_only_token_changes_nothing() {
     let cluster = Cluster::start_with_inventory();
     cluster.apply_grants(&[], "");
-    cluster.succeed("token create --operator viewer --read-only --write-config read-only.toml");
+    cluster.run_expecting_success(
+        "token create --operator viewer --read-only --write-config read-only.toml",
+    );
     let expired =
         cluster.get_json("token create --operator old --expires 1ms --write-config expired.toml");
     let revoked = cluster.get_json("token create --operator gone --write-config revoked.toml");
-    cluster.succeed("settings set drain=1s --config revoked.toml");
+    cluster.run_expecting_success("settings set drain=1s --config revoked.toml");
     assert_eq!(cluster.get_json("audit --limit 1")[0]["actor"], "gone");
-    cluster.succeed(&format!("token revoke {}", revoked["id"].as_str().unwrap()));
+    cluster.run_expecting_success(&format!("token revoke {}", revoked["id"].as_str().unwrap()));
     wait_until("the token has expired", || get_token_state(&cluster, &expired) == "expired");
     let mut config = Config::load(&cluster.get_config_path()).unwrap();
     for (name, token) in [
         ("wrong.toml", format_operator_token(&[1; 32])),
-        ("enroll.toml", cluster.succeed("token create")),
+        ("enroll.toml", cluster.run_expecting_success("token create")),
     ] {
         config.token = token;
         config.save(&cluster.get_path(name)).unwrap();
@@ -63,8 +65,8 @@ fn a_wrong_expired_revoked_or_read_only_token_changes_nothing() {
         }
     }
     let audit = cluster.get_json("audit");
-    cluster.succeed("node list --config read-only.toml");
-    cluster.succeed("renumber 100.64.0.0/10 --dry-run --config read-only.toml");
+    cluster.run_expecting_success("node list --config read-only.toml");
+    cluster.run_expecting_success("renumber 100.64.0.0/10 --dry-run --config read-only.toml");
     assert_eq!(cluster.get_json("audit"), audit);
 }
 
@@ -78,19 +80,21 @@ fn an_enrollment_token_stops_at_its_use_limit_and_is_never_listed() {
     assert!(reusable["scope"]["remaining_uses"].is_null() && reusable["expires_unix_ms"].is_null());
     cluster.start_agent("first", "--tag a --uses 1", "");
     assert_contains(
-        &cluster.succeed("token list --all"),
+        &cluster.run_expecting_success("token list --all"),
         &["used_up", "enrolls 1 node as tag:a tag:b"],
     );
-    let listings = cluster.succeed("token list --all --json") + &cluster.succeed("audit --json");
+    let listings = cluster.run_expecting_success("token list --all --json")
+        + &cluster.run_expecting_success("audit --json");
     assert!(!listings.contains("ceview1-") && !listings.contains("ceview-operator-"));
 }
 
 #[test]
 fn a_scoped_token_changes_only_what_its_scopes_name() {
     let cluster = Cluster::start_with_inventory();
-    cluster.succeed("token create --operator ci --scope policy --write-config ci.toml");
+    cluster
+        .run_expecting_success("token create --operator ci --scope policy --write-config ci.toml");
     cluster.apply_grants(&[("tag:scanner", "tag:server", "tcp:80")], "--config ci.toml");
-    cluster.succeed("policy rollback 1 --config ci.toml");
+    cluster.run_expecting_success("policy rollback 1 --config ci.toml");
     cluster.write_file("retag.csv", "name,address,tags,user\nscanner,,tag:server,\n");
     for (line, message) in [
         ("policy apply policy.hujson --inventory retag.csv", "lacks the scope nodes"),
@@ -103,9 +107,11 @@ fn a_scoped_token_changes_only_what_its_scopes_name() {
     ] {
         cluster.refuse(&format!("{line} --config ci.toml"), 1, message);
     }
-    cluster.succeed("token create --operator all --scope policy,nodes,enroll,renumber,keys --write-config all.toml");
-    cluster.succeed("policy apply policy.hujson --inventory retag.csv --force --config all.toml");
-    cluster.succeed("token create --tag server --config all.toml");
+    cluster.run_expecting_success("token create --operator all --scope policy,nodes,enroll,renumber,keys --write-config all.toml");
+    cluster.run_expecting_success(
+        "policy apply policy.hujson --inventory retag.csv --force --config all.toml",
+    );
+    cluster.run_expecting_success("token create --tag server --config all.toml");
     let admin_id = ceview_rollout::TokenHash::from_secret(
         Config::load(&cluster.get_config_path()).unwrap().token.as_bytes(),
     )
@@ -119,16 +125,17 @@ fn a_scoped_token_changes_only_what_its_scopes_name() {
         cluster.refuse(&format!("{line} --config all.toml"), 1, "not an admin");
     }
 
-    cluster.succeed("token create --operator brief --expires 1h");
+    cluster.run_expecting_success("token create --operator brief --expires 1h");
     cluster.refuse(&format!("token revoke {admin_id}"), 1, "last valid admin token");
-    cluster.succeed("token create --operator successor --expires 90d");
-    cluster.succeed(&format!("token revoke {admin_id}"));
+    cluster.run_expecting_success("token create --operator successor --expires 90d");
+    cluster.run_expecting_success(&format!("token revoke {admin_id}"));
 }
 
 #[test]
 fn a_token_for_rules_cannot_abort_a_queued_retag() {
     let cluster = Cluster::start_with_nodes();
-    cluster.succeed("token create --operator ci --scope policy --write-config ci.toml");
+    cluster
+        .run_expecting_success("token create --operator ci --scope policy --write-config ci.toml");
     ["scanner", "server"].into_iter().for_each(|name| cluster.kill_agent(name));
     cluster.apply_grants(&[], "--wait running");
     let retag = cluster.get_json("node tag scanner quarantine --no-overlap --wait saved");
@@ -138,6 +145,8 @@ fn a_token_for_rules_cannot_abort_a_queued_retag() {
         1,
         "lacks the scope nodes",
     );
-    cluster.succeed("token create --operator depot --scope nodes --write-config depot.toml");
-    cluster.succeed(&format!("change abort {} --config depot.toml", retag["id"]));
+    cluster.run_expecting_success(
+        "token create --operator depot --scope nodes --write-config depot.toml",
+    );
+    cluster.run_expecting_success(&format!("change abort {} --config depot.toml", retag["id"]));
 }

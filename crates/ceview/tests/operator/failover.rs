@@ -10,7 +10,7 @@ fn commands_get_past_a_paused_controller_and_are_saved_once() {
         assert_eq!(cluster.apply_grants(&[], "--timeout 90s")["id"], index + 1);
         assert_eq!(cluster.run("renumber 10.10.0.0/8 --timeout 90s").status, 1);
         cluster.signal_controller(index, Signal::CONT);
-        cluster.succeed("controller status --wait --timeout 90s");
+        cluster.run_expecting_success("controller status --wait --timeout 90s");
     }
     assert_eq!(cluster.get_json("change list").as_array().unwrap().len(), 3);
 }
@@ -19,10 +19,10 @@ fn commands_get_past_a_paused_controller_and_are_saved_once() {
 fn without_a_majority_only_stale_reads_succeed() {
     let cluster = Cluster::start(3);
     cluster.apply_grants(&[("*", "*", "tcp:7")], "");
-    cluster.succeed("controller status --wait");
+    cluster.run_expecting_success("controller status --wait");
     cluster.signal_controller(1, Signal::KILL);
     cluster.signal_controller(2, Signal::KILL);
-    assert_contains(&cluster.succeed("policy get --stale"), &["tcp:7"]);
+    assert_contains(&cluster.run_expecting_success("policy get --stale"), &["tcp:7"]);
     let read = cluster.run("policy get --timeout 1s");
     assert_eq!((read.status, &*read.stdout), (1, ""), "{read:?}");
 

@@ -26,12 +26,12 @@ fn apply_refuses_to_overwrite_a_change_that_this_operator_has_not_read() {
     };
     let apply_port = |port, options: &str| {
         write_policy(port);
-        cluster.succeed(&format!("policy apply policy.hujson {options}"));
+        cluster.run_expecting_success(&format!("policy apply policy.hujson {options}"));
     };
     apply_port(1, "");
-    cluster.succeed(&format!("node tag scanner --add spare {other}"));
+    cluster.run_expecting_success(&format!("node tag scanner --add spare {other}"));
     apply_port(2, "");
-    cluster.succeed(&format!("policy get {other}"));
+    cluster.run_expecting_success(&format!("policy get {other}"));
     apply_port(3, &format!("{other} --message TICKET-7"));
 
     write_policy(4);
@@ -51,12 +51,12 @@ fn apply_refuses_to_overwrite_a_change_that_this_operator_has_not_read() {
     apply_port(7, &other);
 
     // A rollback does not show the operator the text that it restores.
-    cluster.succeed("policy rollback 7");
+    cluster.run_expecting_success("policy rollback 7");
     cluster.refuse("policy apply policy.hujson", 1, "change 7 by ada");
     apply_port(6, "");
     apply_port(8, "");
     assert_eq!(
-        cluster.succeed("policy get"),
+        cluster.run_expecting_success("policy get"),
         fs::read_to_string(cluster.get_path("policy.hujson")).unwrap()
     );
 }
@@ -66,8 +66,10 @@ fn history_credits_retags_and_renumbers_and_keeps_messages() {
     let cluster = Cluster::start_with_inventory();
     cluster.apply_grants(&[("tag:scanner", "10.10.1.0/24", "tcp:1")], "");
     cluster.apply_grants(&[("tag:scanner", "10.10.1.5", "tcp:2")], "--message narrow");
-    cluster.succeed("node tag scanner spare --message quarantine");
-    cluster.succeed("renumber 10.20.0.0/16 --node server=10.20.9.9 --message move --wait complete");
+    cluster.run_expecting_success("node tag scanner spare --message quarantine");
+    cluster.run_expecting_success(
+        "renumber 10.20.0.0/16 --node server=10.20.9.9 --message move --wait complete",
+    );
 
     let versions = cluster.get_json("policy history");
     let rows = versions
@@ -82,15 +84,15 @@ fn history_credits_retags_and_renumbers_and_keeps_messages() {
         [1, "policy", "superseded", null],
     ]);
     assert_eq!(json!(Vec::from_iter(rows)), expected);
-    assert_contains(&cluster.succeed("change show 4"), &["message", "move"]);
-    assert_contains(&cluster.succeed("audit"), &["quarantine"]);
+    assert_contains(&cluster.run_expecting_success("change show 4"), &["message", "move"]);
+    assert_contains(&cluster.run_expecting_success("audit"), &["quarantine"]);
     for (options, expected) in
         [("--to 2", [1, 1]), ("--to 3", [0, 1]), ("--to 4", [0, 0]), ("--from 1", [0, 1])]
     {
         let flows = &cluster.get_json(&format!("policy diff {options}"))["flows"];
         assert_eq!([&flows["opened_count"], &flows["closed_count"]], expected, "options={options}");
     }
-    assert_contains(&cluster.succeed("policy diff"), &["+++ change 4", "10.20.9.9"]);
+    assert_contains(&cluster.run_expecting_success("policy diff"), &["+++ change 4", "10.20.9.9"]);
     cluster.refuse("policy rollback 1", 1, "moves to 10.20.9.9");
     cluster.refuse(
         &format!("policy rollback 2 --message {}", "x".repeat(1001)),
@@ -101,7 +103,10 @@ fn history_credits_retags_and_renumbers_and_keeps_messages() {
         &cluster.run("policy rollback 2").stderr,
         &["restores tags: scanner [tag:scanner]"],
     );
-    assert_contains(&cluster.succeed("policy explain scanner server 2"), &["allowed:"]);
+    assert_contains(
+        &cluster.run_expecting_success("policy explain scanner server 2"),
+        &["allowed:"],
+    );
 }
 
 #[test]
@@ -123,11 +128,11 @@ fn parallel_retags_all_take_effect() {
 fn unchanged_file_does_not_give_a_moved_address_its_old_rule() {
     let cluster = Cluster::start(1);
     cluster.write_file("nodes.csv", "name,address,tags\nadmin,10.10.0.1,\nguest,10.10.0.2,\n");
-    cluster.succeed("inventory import nodes.csv");
-    cluster.succeed("settings set drain=0s");
+    cluster.run_expecting_success("inventory import nodes.csv");
+    cluster.run_expecting_success("settings set drain=0s");
     cluster.apply_grants(&[("10.10.0.1", "tag:server", "tcp:5432")], "");
     for step in ["admin=10.10.5.5", "guest=10.10.0.1"] {
-        cluster.succeed(&format!("renumber --node {step} --wait complete"));
+        cluster.run_expecting_success(&format!("renumber --node {step} --wait complete"));
     }
     cluster.refuse("policy apply policy.hujson", 1, "which now selects guest");
     let output = cluster.run("policy apply policy.hujson --force");
@@ -137,7 +142,7 @@ fn unchanged_file_does_not_give_a_moved_address_its_old_rule() {
 #[test]
 fn unchanged_file_does_not_undo_the_rewrite_of_an_ipset_entry() {
     let cluster = Cluster::start_with_inventory();
-    cluster.succeed("settings set drain=0s");
+    cluster.run_expecting_success("settings set drain=0s");
     for (entries, old_host, address) in [
         (["add 10.10.1.0/24", "remove 10.10.1.5"], 5, "10.10.1.77"),
         (["add 10.10.1.76", "add 10.10.1.77"], 77, "10.10.1.99"),
@@ -145,11 +150,11 @@ fn unchanged_file_does_not_undo_the_rewrite_of_an_ipset_entry() {
         let grant = json!({"src": ["ipset:floor"], "dst": ["scanner"], "ip": ["tcp:1"]});
         let policy = json!({"ipsets": {"ipset:floor": entries}, "grants": [grant]});
         cluster.write_file("policy.hujson", policy.to_string());
-        cluster.succeed("policy apply policy.hujson");
-        cluster.succeed(&format!("renumber --node server={address} --wait complete"));
+        cluster.run_expecting_success("policy apply policy.hujson");
+        cluster.run_expecting_success(&format!("renumber --node server={address} --wait complete"));
         let row = format!("guest-{old_host},10.10.1.{old_host},");
         cluster.write_file("nodes.csv", format!("name,address,tags\n{row}\n"));
-        cluster.succeed("inventory import nodes.csv");
+        cluster.run_expecting_success("inventory import nodes.csv");
         cluster.refuse("policy apply policy.hujson", 1, &format!("to {address}/32"));
     }
 }
@@ -167,17 +172,17 @@ fn apply_does_not_bring_back_a_rule_that_another_operator_aborted() {
     let line = "policy apply policy.hujson --wait saved";
     // The operator has the text from its own apply without and with an earlier read, or from a read.
     for author in ["", "", &other] {
-        cluster.succeed(&format!("policy get {other}"));
+        cluster.run_expecting_success(&format!("policy get {other}"));
         let id = queue_policy(author);
         if !author.is_empty() {
-            cluster.succeed("policy get");
+            cluster.run_expecting_success("policy get");
         }
-        cluster.succeed(&format!("change abort {id} {other}"));
+        cluster.run_expecting_success(&format!("change abort {id} {other}"));
         cluster.refuse(line, 1, &format!("change {id} aborted by ada"));
-        cluster.succeed("policy get");
+        cluster.run_expecting_success("policy get");
     }
     for _ in 0..2 {
-        cluster.succeed(&format!("change abort {}", queue_policy("")));
+        cluster.run_expecting_success(&format!("change abort {}", queue_policy("")));
     }
 }
 
@@ -192,13 +197,13 @@ fn apply_is_refused_if_the_history_has_forgotten_what_followed_the_last_read() {
         cluster.write_file("nodes.csv", format!("name,tags\n{rows}"));
     };
     write_inventory(0);
-    cluster.succeed("inventory import nodes.csv");
+    cluster.run_expecting_success("inventory import nodes.csv");
     for round in 1..=2 {
         write_inventory(round);
         cluster.apply_grants(&[("tag:a", "tag:b", "*")], &format!("{other} --inventory nodes.csv"));
     }
     cluster.write_file("policy.hujson", "{}");
     cluster.refuse("policy apply policy.hujson", 1, "no longer has");
-    cluster.succeed("policy get");
-    cluster.succeed("policy apply policy.hujson");
+    cluster.run_expecting_success("policy get");
+    cluster.run_expecting_success("policy apply policy.hujson");
 }

@@ -64,7 +64,7 @@ fn every_documented_route_but_the_probes_needs_a_token_and_every_write_an_admin(
     let (mut unauthenticated, mut viewer) = (HttpClient::new(&cluster), HttpClient::new(&cluster));
     unauthenticated.config.token = "wrong".into();
     viewer.config.token =
-        cluster.succeed("token create --operator viewer --read-only").trim().into();
+        cluster.run_expecting_success("token create --operator viewer --read-only").trim().into();
     let (_, document) = unauthenticated.send_for_json("GET /v1/openapi.json", "", "");
     let paths = document["paths"].as_object().unwrap();
     assert!(
@@ -132,7 +132,7 @@ fn only_a_writer_can_send_a_list_of_nodes_of_over_16_mib() {
     let cluster = Cluster::start(1);
     let (writer, mut viewer) = (HttpClient::new(&cluster), HttpClient::new(&cluster));
     viewer.config.token =
-        cluster.succeed("token create --operator viewer --read-only").trim().into();
+        cluster.run_expecting_success("token create --operator viewer --read-only").trim().into();
     let body = format!(r#"{{"nodes": [{}{{"name": "last"}}]}}"#, " ".repeat(40 << 20));
     let statuses =
         [writer, viewer].map(|it| it.send("POST /v1/inventory?dry_run=true", "", &body).0);
@@ -189,7 +189,7 @@ fn the_event_stream_resumes_follows_and_ends_with_its_token() {
     cluster.apply_grants(&[], "");
     let states: Vec<_> = events.by_ref().take(4).map(|event| event["state"].clone()).collect();
     assert_eq!(json!(states), json!([null, "running", "enforced", "complete"]));
-    cluster.succeed(&format!("token revoke {}", token["id"].as_str().unwrap()));
+    cluster.run_expecting_success(&format!("token revoke {}", token["id"].as_str().unwrap()));
     assert_eq!(events.next(), None);
 
     let mut follower = cluster
@@ -199,7 +199,7 @@ fn the_event_stream_resumes_follows_and_ends_with_its_token() {
         .unwrap();
     let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
     assert_contains(&lines.next().unwrap().unwrap(), &["revoke token"]);
-    cluster.succeed("settings set drain=7s");
+    cluster.run_expecting_success("settings set drain=7s");
     assert_contains(&lines.next().unwrap().unwrap(), &["set drain=7s"]);
     follower.kill().and_then(|()| follower.wait()).unwrap();
 }
@@ -210,7 +210,7 @@ fn an_operator_gets_through_any_number_of_idle_connections() {
     ceview_proto::raise_open_file_limit();
     let cluster = Cluster::start(1);
     let client = HttpClient::new(&cluster);
-    let viewer_token = cluster.succeed("token create --operator viewer --read-only");
+    let viewer_token = cluster.run_expecting_success("token create --operator viewer --read-only");
     let authorization = format!("Authorization: Bearer {}\r\n", viewer_token.trim());
     let mut events = client.open("GET /v1/events/stream?after=0", "", "").lines();
     assert_eq!(events.next().unwrap().unwrap(), "HTTP/1.1 200 OK");
@@ -234,7 +234,7 @@ fn an_operator_gets_through_any_number_of_idle_connections() {
         };
         let _idle_connections: Vec<_> = (0..CONNECTION_COUNT).map(open_connection).collect();
         let setting = format!("drain={}s", index + 3);
-        cluster.succeed(&format!("settings set {setting} --timeout 4s"));
+        cluster.run_expecting_success(&format!("settings set {setting} --timeout 4s"));
         assert!(events.any(|line| line.unwrap().contains(&setting)), "request={request:?}");
     }
 }

@@ -74,7 +74,7 @@ fn dry_run_names_exactly_the_connection_that_the_change_ends() {
     );
     let unused = site.query_nodes("policy usage --unused", "")["rules"].take();
     assert_eq!(Vec::from_iter(unused.as_array().unwrap().iter().map(|it| &it["line"])), [5]);
-    assert_contains(&cluster.succeed("policy usage"), &["Unused", "tcp:22"]);
+    assert_contains(&cluster.run_expecting_success("policy usage"), &["Unused", "tcp:22"]);
     assert_eq!(site.preview_grants(&[GRANTS[0], ("*", "server", "tcp:5432")])["groups"], json!([]));
     assert_eq!(site.query_nodes("node tag scanner spare --dry-run", "/impact")["open_count"], 2);
 
@@ -91,12 +91,12 @@ fn dry_run_names_exactly_the_connection_that_the_change_ends() {
         json!([1, "tag:scanner -> tag:server tcp:5000-5999", "tcp:5432", 1, [{"source": "scanner", "destination": "server"}]])
     );
     assert_contains(
-        &cluster.succeed("policy apply policy.hujson --dry-run"),
+        &cluster.run_expecting_success("policy apply policy.hujson --dry-run"),
         &["Ends 1 open connection", "scanner -> server"],
     );
     cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "tcp:5432");
     exchange_echo(&site.streams[1]).unwrap();
-    cluster.succeed("policy apply policy.hujson --max-ended 1");
+    cluster.run_expecting_success("policy apply policy.hujson --max-ended 1");
     assert_eq!(site.streams.each_ref().map(|stream| exchange_echo(stream).is_ok()), [true, false]);
 }
 
@@ -163,7 +163,7 @@ fn terminal_asks_before_connections_end() {
 fn retag_names_the_access_that_stays_and_a_rollback_asks_before_it_undoes_one() {
     let cluster = Cluster::start(1);
     cluster.write_file("nodes.csv", "name,address,tags\nscanner,10.10.7.1,scanner\n");
-    cluster.succeed("inventory import nodes.csv");
+    cluster.run_expecting_success("inventory import nodes.csv");
     let grants =
         [GRANTS[0], ("*", "tag:server", "udp:53"), ("10.10.7.0/24", "tag:server", "udp:123")];
     let id = cluster.apply_grants(&grants, "")["id"].take();
@@ -184,9 +184,9 @@ fn nothing_is_called_unused_or_unaffected_when_both_ends_are_offline() {
     ["scanner", "server"].iter().for_each(|name| cluster.wait_for_node_state(name, "offline"));
 
     assert_eq!(cluster.get_json("policy usage --unused")["rules"], json!([]));
-    assert_contains(&cluster.succeed("policy usage"), &["Unknown", "tcp:443"]);
+    assert_contains(&cluster.run_expecting_success("policy usage"), &["Unknown", "tcp:443"]);
     cluster.write_file("policy.hujson", "{}");
-    let preview = cluster.succeed("policy apply policy.hujson --dry-run");
+    let preview = cluster.run_expecting_success("policy apply policy.hujson --dry-run");
     assert_contains(&preview, &["May end connections of 1 pair"]);
     cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "neither end reported");
     let more_grants = [&GRANTS[..], &[("tag:server", "tag:scanner", "icmp:*")]].concat();
@@ -221,7 +221,7 @@ fn uses_outlive_a_replacement_a_retag_and_a_removal_of_their_node() {
     let impact = site.preview_grants(&[]);
     assert_eq!([&impact["open_count"], &impact["recent_count"]], [0, 2]);
     for line in ["node show scanner", "node tag scanner spare", "node remove scanner"] {
-        site.cluster.succeed(line);
+        site.cluster.run_expecting_success(line);
         let rules = site.query_nodes("policy usage", "")["rules"].take();
         let uses = [0, 1, 2].map(|index| rules[index]["last_used_unix_ms"].is_u64());
         assert_eq!(uses, [true, true, false], "line={line:?}");
@@ -256,7 +256,7 @@ fn a_stopped_node_and_a_restarted_or_replaced_peer_make_the_impact_unknown() {
     site.agents[1].wait_until_forwarding();
     assert_eq!(site.count_unknown_pairs(), 1);
 
-    site.cluster.succeed("settings set prepeer_small_group_size=0");
+    site.cluster.run_expecting_success("settings set prepeer_small_group_size=0");
     site.agents[1].kill();
     std::fs::remove_dir_all(&site.agents[1].data_directory).unwrap();
     site.cluster.start_agent("server", "--replace server", "");
@@ -267,7 +267,7 @@ fn a_stopped_node_and_a_restarted_or_replaced_peer_make_the_impact_unknown() {
 fn a_dropped_peering_without_a_report_makes_the_impact_unknown() {
     let mut site = Site::start(1, ["--metered", ""]);
     // This drops the peering, as its idle timeout would.
-    site.cluster.succeed("settings set prepeer_small_group_size=0");
+    site.cluster.run_expecting_success("settings set prepeer_small_group_size=0");
     site.cluster.apply_grants(&[], "--wait complete");
     std::thread::sleep(std::time::Duration::from_secs(12));
     site.cluster.apply_grants(&GRANTS, "--wait complete");
@@ -286,8 +286,8 @@ fn a_use_by_a_removed_node_limits_the_observed_time_after_a_renumber() {
     // Reports count whole seconds.
     std::thread::sleep(std::time::Duration::from_secs(3));
     exchange_echo(&site.streams[0]).unwrap();
-    site.cluster.succeed("node remove scanner");
-    site.cluster.succeed("renumber 100.64.0.0/16 --wait complete");
+    site.cluster.run_expecting_success("node remove scanner");
+    site.cluster.run_expecting_success("renumber 100.64.0.0/16 --wait complete");
     let rules = site.query_nodes("policy usage", "")["rules"].take();
     let [used, unused] = [0, 2].map(|index| rules[index]["observed_ms"].as_u64().unwrap());
     assert!(used + 1000 < unused, "rules={rules}");

@@ -22,13 +22,13 @@ fn imported_nodes_enroll_with_their_addresses_and_tags() {
     assert_eq!(list_names(&cluster, "--state reserved"), json!(["server"]));
     assert_eq!(list_names(&cluster, "--tag scanner"), json!(["scanner"]));
     assert_eq!(list_names(&cluster, "--search ADA@"), json!(["laptop"]));
-    assert_contains(&cluster.succeed("overview"), &["2 live, 1 reserved"]);
+    assert_contains(&cluster.run_expecting_success("overview"), &["2 live, 1 reserved"]);
 
-    let export = cluster.succeed("inventory export");
+    let export = cluster.run_expecting_success("inventory export");
     assert_contains(&export, &[",,ada@example.com,x", "server,10.10.1.5,tag:server,,x"]);
     cluster.write_file("export.csv", &export);
-    cluster.succeed("inventory import export.csv");
-    assert_eq!(cluster.succeed("inventory export"), export);
+    cluster.run_expecting_success("inventory import export.csv");
+    assert_eq!(cluster.run_expecting_success("inventory export"), export);
 }
 
 #[test]
@@ -49,8 +49,8 @@ fn a_node_is_listed_as_lagging_then_replaced_revoked_and_removed() {
     assert_eq!(cluster.get_json("node show scanner")["state"], "live");
     assert_eq!(cluster.get_json("node revoke scanner --wait complete")["state"], "complete");
     assert_eq!(list_names(&cluster, "--state revoked"), json!(["scanner"]));
-    assert!(!cluster.succeed("inventory export").contains("scanner"));
-    cluster.succeed("node remove scanner");
+    assert!(!cluster.run_expecting_success("inventory export").contains("scanner"));
+    cluster.run_expecting_success("node remove scanner");
     assert_eq!(list_names(&cluster, ""), json!(["server"]));
 }
 
@@ -81,24 +81,30 @@ fn every_setting_can_be_set_read_and_audited() {
     let assignments = "drain=3s grace=11s key_lifetime=90d offline_deadline=2h offline_start_tags=tag:a,tag:b \
         overlap=false peering_idle_timeout=7h prepeer_large_group_size=9 prepeer_small_group_size=8 \
         proxy_tags=tag:c replica_timeout=12s step_timeout=4s";
-    cluster.succeed(&format!("settings set {assignments} offline_deadline_by_tag.tag:a=3h"));
+    cluster.run_expecting_success(&format!(
+        "settings set {assignments} offline_deadline_by_tag.tag:a=3h"
+    ));
     for (name, value) in assignments.split_whitespace().filter_map(|it| it.split_once('=')) {
-        assert_eq!(cluster.succeed(&format!("settings get {name}")).trim(), value, "name={name}");
+        assert_eq!(
+            cluster.run_expecting_success(&format!("settings get {name}")).trim(),
+            value,
+            "name={name}"
+        );
     }
     assert_eq!(cluster.get_json("settings get").as_object().unwrap().len(), 13);
-    cluster.succeed("settings set key-lifetime=none offline_deadline_by_tag.a=none");
+    cluster.run_expecting_success("settings set key-lifetime=none offline_deadline_by_tag.a=none");
     assert_eq!(
         cluster.get_json("audit --limit 1")[0]["message"],
         "set offline_deadline_by_tag=[] key_lifetime=none"
     );
-    assert_contains(&cluster.succeed("events --limit 1"), &["audit", "admin: set"]);
+    assert_contains(&cluster.run_expecting_success("events --limit 1"), &["audit", "admin: set"]);
 }
 
 #[test]
 fn none_clears_every_offline_deadline_by_tag() {
     let (cluster, name) = (Cluster::start(1), "offline_deadline_by_tag");
-    cluster.succeed(&format!("settings set {name}.a=3h {name}.b=4h"));
-    cluster.succeed(&format!("settings set {name}=none"));
+    cluster.run_expecting_success(&format!("settings set {name}.a=3h {name}.b=4h"));
+    cluster.run_expecting_success(&format!("settings set {name}=none"));
     cluster.refuse(&format!("settings set {name}=none {name}.a=3h"), 2, "two commands");
     assert_eq!(cluster.get_json(&format!("settings get {name}")), json!({}));
 }
@@ -126,10 +132,10 @@ fn revoke_takes_many_nodes_and_names_their_tokens() {
 #[test]
 fn a_node_is_found_by_its_new_name_and_its_former_address() {
     let cluster = Cluster::start_with_nodes();
-    cluster.succeed("node rename scanner Dock-7 --wait complete");
+    cluster.run_expecting_success("node rename scanner Dock-7 --wait complete");
     assert_eq!(list_names(&cluster, "--state live"), json!(["dock-7", "server"]));
-    cluster.succeed("settings set drain=1s");
-    cluster.succeed("renumber 100.64.0.0/10 --wait complete");
+    cluster.run_expecting_success("settings set drain=1s");
+    cluster.run_expecting_success("renumber 100.64.0.0/10 --wait complete");
     assert_eq!(cluster.get_json("node show 10.10.2.7")["name"], "dock-7");
     assert_eq!(list_names(&cluster, "--search 10.10.2.7"), json!(["dock-7"]));
 
@@ -137,16 +143,16 @@ fn a_node_is_found_by_its_new_name_and_its_former_address() {
         "tested.hujson",
         r#"{"grants": [], "tests": [{"src": "dock-7", "deny": ["server:22"]}]}"#,
     );
-    cluster.succeed("policy apply tested.hujson");
+    cluster.run_expecting_success("policy apply tested.hujson");
     cluster.refuse("node rename dock-7 dock-8", 1, "the policy would fail");
 }
 
 #[test]
 fn confirm_down_keeps_its_message_in_the_audit_log() {
     let cluster = Cluster::start_with_inventory();
-    cluster.succeed("node confirm-down scanner --message TICKET-1");
-    cluster.succeed("node confirm-down --state reserved --message TICKET-2");
-    let audit = cluster.succeed("audit");
+    cluster.run_expecting_success("node confirm-down scanner --message TICKET-1");
+    cluster.run_expecting_success("node confirm-down --state reserved --message TICKET-2");
+    let audit = cluster.run_expecting_success("audit");
     assert_eq!(["TICKET-1", "TICKET-2"].map(|it| audit.matches(it).count()), [1, 2], "{audit}");
 }
 
@@ -155,7 +161,7 @@ fn confirm_down_confirms_no_node_if_one_returns_during_its_wait() {
     let cluster = Cluster::start_with_inventory();
     let rows = String::from_iter((1..=8).map(|index| format!("gate-{index},gate\n")));
     cluster.write_file("gates.csv", format!("name,tags\n{rows}"));
-    cluster.succeed("inventory import gates.csv");
+    cluster.run_expecting_success("inventory import gates.csv");
     cluster.start_agent("server", "--tag server", "");
     let names = String::from_iter((1..=8).map(|index| format!(" gate-{index}")));
     let mut command =
@@ -166,12 +172,12 @@ fn confirm_down_confirms_no_node_if_one_returns_during_its_wait() {
     stderr.read_line(&mut first_line).unwrap();
     assert_contains(&first_line, &["is live"]);
     cluster.start_agent("gate-1", "--tag gate", "");
-    cluster.succeed("node revoke server");
+    cluster.run_expecting_success("node revoke server");
 
     assert_contains(&read_to_string(stderr).unwrap(), &["is live, so it cannot be down"]);
     let output = child.wait_with_output().unwrap();
     assert_eq!((output.status.code(), output.stdout.len()), (Some(1), 0));
-    assert!(!cluster.succeed("audit").contains("is down"));
+    assert!(!cluster.run_expecting_success("audit").contains("is down"));
 }
 
 #[test]
@@ -179,7 +185,7 @@ fn an_import_without_the_user_column_keeps_the_users() {
     let cluster = Cluster::start(1);
     for text in ["name,tags,user\na,,ada@example.com\n", "name,tags\na,\nb,dock\n"] {
         cluster.write_file("inventory.csv", text);
-        cluster.succeed("inventory import inventory.csv");
+        cluster.run_expecting_success("inventory import inventory.csv");
     }
     assert_eq!(cluster.get_json("node show a")["user"], "ada@example.com");
     cluster.write_file("inventory.csv", "name,tags,user\na,,\n");
@@ -190,6 +196,6 @@ fn an_import_without_the_user_column_keeps_the_users() {
 fn an_abort_keeps_its_message_in_the_audit_log() {
     let cluster = Cluster::start_with_inventory();
     let id = &cluster.get_json("renumber 10.20.0.0/16 --manual-retire")["id"];
-    cluster.succeed(&format!("change abort {id} --message TICKET-3"));
-    assert_contains(&cluster.succeed("audit"), &["TICKET-3"]);
+    cluster.run_expecting_success(&format!("change abort {id} --message TICKET-3"));
+    assert_contains(&cluster.run_expecting_success("audit"), &["TICKET-3"]);
 }

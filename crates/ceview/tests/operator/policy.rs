@@ -13,7 +13,7 @@ const TESTED_POLICY: &str = r#"{
 #[test]
 fn apply_get_history_diff_and_rollback_agree() {
     let cluster = Cluster::start_with_nodes();
-    let first_text = cluster.succeed("policy get");
+    let first_text = cluster.run_expecting_success("policy get");
     assert_eq!(first_text, render_policy(&[("tag:scanner", "tag:server", "tcp:443")]));
     let change =
         cluster.apply_grants(&[("tag:scanner", "tag:server", "udp:53")], "--wait complete");
@@ -30,16 +30,19 @@ fn apply_get_history_diff_and_rollback_agree() {
         [&json!(["udp:53"]), &json!(["tcp:443"])]
     );
     assert_contains(
-        &cluster.succeed("policy explain scanner 10.10.1.5 udp:53"),
+        &cluster.run_expecting_success("policy explain scanner 10.10.1.5 udp:53"),
         &["allowed", "line 3"],
     );
-    assert_contains(&cluster.succeed("policy explain scanner server 443"), &["denied", "udp:53"]);
+    assert_contains(
+        &cluster.run_expecting_success("policy explain scanner server 443"),
+        &["denied", "udp:53"],
+    );
 
     assert_eq!(cluster.get_json("policy rollback 1")["id"], 3);
-    assert_eq!(cluster.succeed("policy get"), first_text);
-    assert_contains(&cluster.succeed("policy get 2"), &["udp:53"]);
+    assert_eq!(cluster.run_expecting_success("policy get"), first_text);
+    assert_contains(&cluster.run_expecting_success("policy get 2"), &["udp:53"]);
     assert_contains(
-        &cluster.succeed("policy diff policy.hujson"),
+        &cluster.run_expecting_success("policy diff policy.hujson"),
         &["+++ policy.hujson", "Opens", "Closes"],
     );
     assert_eq!(cluster.get_json("policy history").as_array().unwrap().len(), 3);
@@ -127,15 +130,15 @@ fn bad_input_is_refused_and_changes_nothing() {
 fn tags_and_rules_change_together_and_tests_guard_a_retag() {
     let cluster = Cluster::start_with_inventory();
     cluster.write_file("policy.hujson", TESTED_POLICY);
-    cluster.succeed("policy apply policy.hujson");
-    cluster.succeed("node tag scanner --user ada@example.com");
+    cluster.run_expecting_success("policy apply policy.hujson");
+    cluster.run_expecting_success("node tag scanner --user ada@example.com");
     cluster.refuse("node tag scanner reader", 1, "tests would fail");
     cluster.write_file("policy.hujson", TESTED_POLICY.replace("tag:scanner", "tag:reader"));
     cluster.refuse("policy apply policy.hujson", 1, "line 3");
     cluster.write_file("retag.csv", "name,tags\nscanner,tag:reader\nserver,tag:server\n");
     let preview = cluster.get_json("policy apply policy.hujson --inventory retag.csv --dry-run");
     assert_eq!([&preview["flows"]["opened_count"], &preview["flows"]["closed_count"]], [0, 0]);
-    cluster.succeed("policy apply policy.hujson --inventory retag.csv");
+    cluster.run_expecting_success("policy apply policy.hujson --inventory retag.csv");
     let node = cluster.get_json("node show scanner");
     assert_eq!([&node["tags"], &node["user"]], [&json!(["tag:reader"]), &json!("ada@example.com")]);
 }
@@ -146,7 +149,7 @@ fn a_removal_between_offline_nodes_is_predicted_explained_and_resolved() {
     cluster.kill_agent("scanner");
     assert_eq!(cluster.apply_grants(&[], "--dry-run")["stragglers"]["total_count"], 0);
     cluster.kill_agent("server");
-    let preview = cluster.succeed("policy apply policy.hujson --dry-run");
+    let preview = cluster.run_expecting_success("policy apply policy.hujson --dry-run");
     assert_contains(&preview, &["Closes", "wait for 2 offline nodes", "Could still flow"]);
     assert_eq!(cluster.get_json("policy get")["id"], 1);
 
@@ -157,7 +160,7 @@ fn a_removal_between_offline_nodes_is_predicted_explained_and_resolved() {
     assert_eq!(cluster.run("change wait 2 --until complete --timeout 2s").status, 3);
     let expected =
         ["Waits for 2 offline nodes", "Can still flow", "tcp:443", "ceview node confirm-down"];
-    assert_contains(&cluster.succeed("change show 2"), &expected);
+    assert_contains(&cluster.run_expecting_success("change show 2"), &expected);
 
     assert_eq!(
         cluster.apply_grants(&[("*", "*", "icmp:*")], "--no-overlap --dry-run")["queued_behind"],
@@ -172,15 +175,18 @@ fn a_removal_between_offline_nodes_is_predicted_explained_and_resolved() {
     assert_eq!(cluster.run("change wait 3").status, 1);
     assert_eq!(cluster.apply_grants(&[("*", "*", "tcp:1")], "--overlap")["state"], "enforced");
 
-    cluster.succeed("node confirm-down scanner");
+    cluster.run_expecting_success("node confirm-down scanner");
     assert_eq!(cluster.get_json("change wait 4 --until complete")["state"], "complete");
-    assert_contains(&cluster.succeed("node show scanner"), &["cut_off, because an operator"]);
+    assert_contains(
+        &cluster.run_expecting_success("node show scanner"),
+        &["cut_off, because an operator"],
+    );
 }
 
 #[test]
 fn an_apply_names_its_open_flows_and_a_shortened_deadline_lists_whom_it_cut_off() {
     let cluster = Cluster::start_with_nodes();
-    cluster.succeed("settings set grace=0s");
+    cluster.run_expecting_success("settings set grace=0s");
     ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
     cluster.apply_grants(&[], "--dry-run");
     let output = cluster.run("policy apply policy.hujson --deadline 72h");
@@ -190,13 +196,19 @@ fn an_apply_names_its_open_flows_and_a_shortened_deadline_lists_whom_it_cut_off(
         &["beyond the lease of 2 nodes", "Can still flow", "scanner", "server"],
     );
 
-    cluster.succeed("change set-deadline 2 1h");
-    assert_contains(&cluster.succeed("node show scanner"), &["unless it answers change 2"]);
-    cluster.succeed("change set-deadline 2 0s");
+    cluster.run_expecting_success("change set-deadline 2 1h");
+    assert_contains(
+        &cluster.run_expecting_success("node show scanner"),
+        &["unless it answers change 2"],
+    );
+    cluster.run_expecting_success("change set-deadline 2 0s");
     wait_until("both ends are cut off", || {
         cluster.get_json("change show 2")["cut_off_nodes"] == json!(["scanner", "server"])
     });
-    assert_contains(&cluster.succeed("change show 2"), &["0 / 2", "Its deadline cut off 2 nodes"]);
+    assert_contains(
+        &cluster.run_expecting_success("change show 2"),
+        &["0 / 2", "Its deadline cut off 2 nodes"],
+    );
 }
 
 #[test]
@@ -248,7 +260,7 @@ fn a_queued_change_names_the_pairs_that_hold_it_and_the_commands_that_release_it
 fn waiting_for_enforced_outlasts_a_silent_live_node_and_names_it() {
     let cluster = Cluster::start_with_nodes();
     // A change that only adds a port is then complete at once.
-    cluster.succeed("settings set step_timeout=0s");
+    cluster.run_expecting_success("settings set step_timeout=0s");
     cluster.signal_agent("server", Signal::STOP);
     let grants = ["tcp:443", "tcp:80"].map(|it| ("tag:scanner", "tag:server", it));
     cluster.write_file("policy.hujson", render_policy(&grants));
@@ -266,7 +278,7 @@ fn tests_guard_retags_and_renames_although_the_policy_already_has_an_error() {
     let cluster = Cluster::start_with_inventory();
     let import_node = |row: &str| {
         cluster.write_file("nodes.csv", format!("name,tags\n{row}\n"));
-        cluster.succeed("inventory import nodes.csv");
+        cluster.run_expecting_success("inventory import nodes.csv");
     };
     import_node("printer,printer\nlaptop,guest");
     let policy = json!({
@@ -277,23 +289,23 @@ fn tests_guard_retags_and_renames_although_the_policy_already_has_an_error() {
         ],
     });
     cluster.write_file("policy.hujson", policy.to_string());
-    cluster.succeed("policy apply policy.hujson");
-    cluster.succeed("node remove printer");
+    cluster.run_expecting_success("policy apply policy.hujson");
+    cluster.run_expecting_success("node remove printer");
     cluster.refuse("node tag scanner --add admin", 1, "tests would fail");
     cluster.refuse("node rename server database", 1, "the policy would fail");
-    cluster.succeed("node tag laptop admin");
+    cluster.run_expecting_success("node tag laptop admin");
 
     import_node("intruder,scanner admin");
     cluster.refuse("node tag scanner --add admin", 1, "node scanner");
-    cluster.succeed("node tag scanner --add spare");
-    cluster.succeed("node tag intruder scanner");
+    cluster.run_expecting_success("node tag scanner --add spare");
+    cluster.run_expecting_success("node tag intruder scanner");
 }
 
 #[test]
 fn deny_test_of_an_unused_tag_fails_against_a_rule_for_the_whole_range() {
     let cluster = Cluster::start(1);
-    cluster.succeed("settings set drain=0s");
-    cluster.succeed("renumber 100.64.0.0/24 --wait complete");
+    cluster.run_expecting_success("settings set drain=0s");
+    cluster.run_expecting_success("renumber 100.64.0.0/24 --wait complete");
     let policy = json!({
         "grants": [{"src": ["100.64.0.0/24"], "dst": ["tag:server"], "ip": ["tcp:22"]}],
         "tests": [{"src": "tag:contractor", "deny": ["tag:server:22"]}],
@@ -315,9 +327,9 @@ fn export_has_the_queued_retags_so_that_applying_or_importing_it_undoes_none() {
     cluster.apply_grants(&[], "");
     let retag = cluster.get_json("node tag scanner spare --user ada@example.com --wait saved");
     assert_eq!(retag["state"], "queued");
-    cluster.write_file("export.csv", cluster.succeed("inventory export"));
-    cluster.succeed("inventory import export.csv");
-    cluster.succeed("policy apply policy.hujson --inventory export.csv --overlap");
+    cluster.write_file("export.csv", cluster.run_expecting_success("inventory export"));
+    cluster.run_expecting_success("inventory import export.csv");
+    cluster.run_expecting_success("policy apply policy.hujson --inventory export.csv --overlap");
     let node = cluster.get_json("node show scanner");
     assert_eq!((&node["tags"], &node["user"]), (&json!(["tag:spare"]), &json!("ada@example.com")));
 }
@@ -331,9 +343,9 @@ fn an_old_export_does_not_revive_the_retag_that_its_operator_aborted() {
     ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
     cluster.apply_grants(&[], "");
     let retag = cluster.get_json("node tag scanner spare --wait saved");
-    cluster.write_file("export.csv", cluster.succeed("inventory export"));
-    cluster.succeed(&format!("change abort {}", retag["id"]));
-    cluster.succeed("policy get");
+    cluster.write_file("export.csv", cluster.run_expecting_success("inventory export"));
+    cluster.run_expecting_success(&format!("change abort {}", retag["id"]));
+    cluster.run_expecting_success("policy get");
     cluster.refuse(APPLY_EXPORT, 1, STALE_EXPORT);
 }
 
@@ -341,15 +353,15 @@ fn an_old_export_does_not_revive_the_retag_that_its_operator_aborted() {
 fn an_old_export_does_not_undo_a_started_retag_after_a_read_of_the_policy() {
     let cluster = Cluster::start_with_inventory();
     cluster.apply_grants(&[], "");
-    let export = cluster.succeed("inventory export");
+    let export = cluster.run_expecting_success("inventory export");
     let retag = cluster.get_json("node tag scanner spare");
-    cluster.succeed("policy get");
+    cluster.run_expecting_success("policy get");
     for text in [export.replace("tag:scanner", "tag:scanner north"), export] {
         cluster.write_file("export.csv", text);
         cluster.refuse(APPLY_EXPORT, 1, STALE_EXPORT);
         cluster.refuse(&format!("{APPLY_EXPORT} --if-match {}", retag["id"]), 1, STALE_EXPORT);
     }
-    cluster.succeed(&format!("{APPLY_EXPORT} --force"));
+    cluster.run_expecting_success(&format!("{APPLY_EXPORT} --force"));
     assert_eq!(cluster.get_json("node show scanner")["tags"], json!(["tag:scanner"]));
 }
 
@@ -359,12 +371,12 @@ fn an_old_export_does_not_undo_a_started_retag_after_a_read_of_the_policy() {
 fn an_old_export_without_its_digest_does_not_undo_a_retag() {
     let cluster = Cluster::start_with_inventory();
     cluster.apply_grants(&[], "");
-    let export = cluster.succeed("inventory export");
+    let export = cluster.run_expecting_success("inventory export");
     let rows = Vec::from_iter(export.lines().map(|row| row.rsplit_once(',').unwrap().0));
     cluster.write_file("export.csv", rows.join("\n"));
-    cluster.succeed("node tag scanner spare");
-    cluster.succeed("policy get");
-    cluster.succeed(APPLY_EXPORT);
+    cluster.run_expecting_success("node tag scanner spare");
+    cluster.run_expecting_success("policy get");
+    cluster.run_expecting_success(APPLY_EXPORT);
     let node = cluster.get_json("node show scanner");
     assert_eq!(node["tags"], json!(["tag:spare"]), "the export has undone the retag");
 }
@@ -373,11 +385,11 @@ fn an_old_export_without_its_digest_does_not_undo_a_retag() {
 fn an_export_does_not_undo_what_another_inventory_of_its_operator_applied() {
     let cluster = Cluster::start_with_inventory();
     cluster.apply_grants(&[], "");
-    let export = cluster.succeed("inventory export");
+    let export = cluster.run_expecting_success("inventory export");
     let edited = export.replace("tag:scanner", "tag:north");
     for text in [&edited, &edited, &edited.replace("tag:server", "tag:south")] {
         cluster.write_file("export.csv", text);
-        cluster.succeed(APPLY_EXPORT);
+        cluster.run_expecting_success(APPLY_EXPORT);
         assert_eq!(cluster.get_json("node show scanner")["tags"], json!(["tag:north"]));
     }
     cluster.write_file("export.csv", export.replace("tag:scanner", "tag:scanner east"));
@@ -404,8 +416,8 @@ fn a_policy_is_refused_if_it_selects_by_addresses_that_only_its_inventory_has() 
         cluster.refuse(&format!("{APPLY_EXPORT} --force"), 1, "scanner has the address 10.10.2.7");
     }
     write_files("10.10.2.0/24", "10.10.2.8");
-    cluster.succeed(APPLY_EXPORT);
-    cluster.succeed("renumber 100.64.0.0/16 --wait complete");
+    cluster.run_expecting_success(APPLY_EXPORT);
+    cluster.run_expecting_success("renumber 100.64.0.0/16 --wait complete");
     write_files("100.64.2.0/24", "10.10.2.7");
-    cluster.succeed(APPLY_EXPORT);
+    cluster.run_expecting_success(APPLY_EXPORT);
 }

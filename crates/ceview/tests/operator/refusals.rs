@@ -71,10 +71,11 @@ const FINAL_ATTEMPT: &str = "Idempotency-Key: k\r\nCeview-Final-Attempt: true\r\
 fn every_write_route_commits_the_refusal_of_a_final_attempt_or_reports_an_unknown_outcome() {
     let cluster = Cluster::start(1);
     let [admin, mut viewer, mut unknown] = [(); 3].map(|()| HttpClient::new(&cluster));
-    viewer.config.token = cluster.succeed("token create --operator v --read-only").trim().into();
+    viewer.config.token =
+        cluster.run_expecting_success("token create --operator v --read-only").trim().into();
     unknown.config.token = "wrong".into();
     let count_in_state = |text: &str| {
-        cluster.succeed("controller backup backup");
+        cluster.run_expecting_success("controller backup backup");
         let backup = std::fs::read(cluster.get_path("backup")).unwrap();
         let state = ceview_controller::provision::SavedState::decode(&backup).unwrap();
         // The length that precedes a stored refusal tells it from an audit entry that quotes it.
@@ -105,7 +106,7 @@ fn every_write_route_commits_the_refusal_of_a_final_attempt_or_reports_an_unknow
 #[test]
 fn every_write_route_refuses_an_unknown_field() {
     let cluster = Cluster::start(1);
-    cluster.succeed("controller status --wait");
+    cluster.run_expecting_success("controller status --wait");
     let (client, audit) = (HttpClient::new(&cluster), cluster.get_json("audit"));
     for (target, mut body) in list_writes(&client) {
         body["dry_run"] = true.into();
@@ -131,7 +132,7 @@ fn a_token_that_is_revoked_before_its_body_arrives_writes_on_no_route() {
         assert_eq!(&response, b"HTTP/1.1 100 Continue\r\n\r\n", "{target}");
         (target, stream, body)
     }));
-    cluster.succeed(&format!("token revoke {}", token["id"].as_str().unwrap()));
+    cluster.run_expecting_success(&format!("token revoke {}", token["id"].as_str().unwrap()));
     for (target, mut stream, body) in requests {
         let mut response = String::new();
         stream.write_all(body.as_bytes()).unwrap();
@@ -144,7 +145,8 @@ fn a_token_that_is_revoked_before_its_body_arrives_writes_on_no_route() {
 fn a_request_outside_the_scope_of_its_token_is_refused_before_it_is_prepared() {
     let cluster = Cluster::start(1);
     let mut client = HttpClient::new(&cluster);
-    client.config.token = cluster.succeed("token create --operator k --scope keys").trim().into();
+    client.config.token =
+        cluster.run_expecting_success("token create --operator k --scope keys").trim().into();
     let prefixes = ["policy", "nodes", "inventory", "renumber"].map(|it| format!("POST /v1/{it}"));
     for (target, body) in list_writes(&client) {
         if prefixes.iter().any(|prefix| target.starts_with(prefix)) {
@@ -208,7 +210,7 @@ fn a_backup_replaces_only_a_backup_and_each_download_is_audited() {
         let mut response = HttpClient::new(&cluster).open("GET /v1/backup", FIRST_ATTEMPT, "");
         response.read_to_end(&mut Vec::new()).unwrap();
     }
-    assert_eq!(cluster.succeed("audit").matches("download a backup").count(), 2);
+    assert_eq!(cluster.run_expecting_success("audit").matches("download a backup").count(), 2);
 }
 
 #[test]

@@ -145,7 +145,7 @@ pub struct MeshResolvers {
     needs_dns_since: Option<Instant>,
     connected_since: Option<Instant>,
     /// Lookups have failed after `CONNECT_TIMEOUT`, and no controller has answered since.
-    is_stranded: bool,
+    has_bootstrap_failed: bool,
     /// The machine's own addresses and gateways, which change when it joins another network.
     uplinks: Vec<Dependency>,
     probe_id: u16,
@@ -159,7 +159,7 @@ impl MeshResolvers {
             candidates: BTreeMap::new(),
             needs_dns_since: None,
             connected_since: None,
-            is_stranded: false,
+            has_bootstrap_failed: false,
             uplinks: Vec::new(),
             probe_id: rand::random_range(PROBE_IDS),
             due_probes: Vec::new(),
@@ -182,7 +182,7 @@ impl MeshResolvers {
         self.node_addresses.retain(|address| resolvers.is_empty() || resolvers.contains(address));
         self.needs_dns_since = context.needs_dns.then(|| self.needs_dns_since.unwrap_or(now));
         self.connected_since = context.is_connected.then(|| self.connected_since.unwrap_or(now));
-        self.is_stranded = (self.is_stranded || !context.can_resolve)
+        self.has_bootstrap_failed = (self.has_bootstrap_failed || !context.can_resolve)
             && self.needs_dns_since.is_some_and(|time| now >= time + CONNECT_TIMEOUT);
         let is_uplink =
             |it: &Dependency| matches!(it.kind, DependencyKind::Endpoint | DependencyKind::Gateway);
@@ -240,7 +240,7 @@ impl MeshResolvers {
             let awaits_answer = is_in_doubt || is_node && candidate.unanswered_since.is_some();
             candidate.needs_update = !is_shared
                 && if is_real { awaits_answer } else { awaits_query || candidate.is_probing(now) };
-            let may_be_real = self.is_stranded
+            let may_be_real = self.has_bootstrap_failed
                 || candidate.is_refused && !candidate.is_node
                 || candidate.was_exempt && is_undecided;
             candidate.is_exempt = is_shared || is_real || may_be_real && !was_peer;
@@ -255,7 +255,9 @@ impl MeshResolvers {
             candidate.allowed_services = match is_node {
                 _ if !candidate.is_exempt || is_shared || has_other_role => None,
                 true if is_answering => was_peer.then_some(DNS_SERVICES),
-                true => Some(if self.is_stranded && !was_peer { DNS_SERVICES } else { &[] }),
+                true => {
+                    Some(if self.has_bootstrap_failed && !was_peer { DNS_SERVICES } else { &[] })
+                }
                 false => (!is_real && !candidate.is_refused).then_some(DNS_SERVICES),
             };
             self.candidates.insert(address, candidate);

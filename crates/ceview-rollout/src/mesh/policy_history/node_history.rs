@@ -11,10 +11,11 @@ impl Mesh {
     /// Returns a function that finds the node which replaced an ID, or else the node with that ID.
     pub fn build_successor_lookup<'a>(&'a self) -> impl Fn(NodeId) -> Option<&'a Node> {
         let replacements = self.iter_nodes().filter(|node| self.is_replacement(node));
-        let by_origin =
-            HashMap::from_iter(replacements.map(|it| (self.policies.get_origin(it.id()), it)));
+        let by_first_node_id = HashMap::from_iter(
+            replacements.map(|it| (self.policies.get_first_node_id(it.id()), it)),
+        );
         move |node_id| {
-            let successor = by_origin.get(&node_id).copied();
+            let successor = by_first_node_id.get(&node_id).copied();
             successor.or_else(|| self.find_successor_by_name(node_id)).or(self.get_node(node_id))
         }
     }
@@ -23,11 +24,13 @@ impl Mesh {
     pub(crate) fn find_successor_by_name(&self, node_id: NodeId) -> Option<&Node> {
         let node = self.get_node(node_id).filter(|it| !it.is_member())?;
         let owner = self.find_node(node.name()).ok()?;
-        (self.policies.get_origin(owner.id())..owner.id()).contains(&node_id).then_some(owner)
+        (self.policies.get_first_node_id(owner.id())..owner.id())
+            .contains(&node_id)
+            .then_some(owner)
     }
 
     pub fn is_replacement(&self, node: &Node) -> bool {
-        self.policies.get_origin(node.id()) != node.id()
+        self.policies.get_first_node_id(node.id()) != node.id()
     }
 
     /// Returns when `node` enrolled, which is known until its first rotation.
@@ -48,7 +51,7 @@ impl Mesh {
                 it.ended_unix_ms.unwrap_or(self.common.clock.unix_ms())
             });
             for retag in version.retags.iter().filter(|_| until_unix_ms >= since_unix_ms) {
-                let Some(node) = find_node(retag.origin) else { continue };
+                let Some(node) = find_node(retag.first_node_id) else { continue };
                 let identity = Identity { name: node.name().clone(), ..(*retag.previous).clone() };
                 let former: &mut Vec<(Identity, u64)> = identities.entry(node.id()).or_default();
                 if identity != *node.record.identity && former.iter().all(|it| it.0 != identity) {

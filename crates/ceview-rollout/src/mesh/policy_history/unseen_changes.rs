@@ -41,10 +41,14 @@ impl Mesh {
         retags: &[Identity],
     ) -> Option<UnseenChanges> {
         let nodes = retags.iter().filter_map(|identity| self.find_node(&identity.name).ok());
-        let origins: BTreeSet<_> = nodes.map(|node| self.policies.get_origin(node.id())).collect();
+        let first_node_ids: BTreeSet<_> =
+            nodes.map(|node| self.policies.get_first_node_id(node.id())).collect();
         let is_overwritten = |version: &PolicyVersion| {
             version.edits_text()
-                || self.policies.iter_retagged(version).any(|origin| origins.contains(&origin))
+                || self
+                    .policies
+                    .iter_retagged(version)
+                    .any(|first_node_id| first_node_ids.contains(&first_node_id))
         };
         let seen_id = self.find_last_seen_change(actor, last_read_id);
         let (mut descriptions, mut previous_text) = (Vec::new(), None);
@@ -103,8 +107,9 @@ impl Mesh {
     /// and `retags` repeat it. An export from before the abort has it, whatever `actor` read since.
     fn describe_revived_retags(&self, actor: &str, retags: &[Identity]) -> Vec<String> {
         let mut identities = BTreeMap::from_iter(retags.iter().filter_map(|identity| {
-            let origin = self.policies.get_origin(self.find_node(&identity.name).ok()?.id());
-            Some((origin, normalize_identity(identity).ok()?))
+            let first_node_id =
+                self.policies.get_first_node_id(self.find_node(&identity.name).ok()?.id());
+            Some((first_node_id, normalize_identity(identity).ok()?))
         }));
         let mut descriptions = Vec::new();
         for VersionEntry { state, version, .. } in self.policies.iter_versions() {
@@ -113,7 +118,7 @@ impl Mesh {
             }
             let mut is_repeated = false;
             for retag in version.retags.iter() {
-                let Some(identity) = identities.remove(&retag.origin) else { continue };
+                let Some(identity) = identities.remove(&retag.first_node_id) else { continue };
                 let mut added =
                     retag.identity.tags.iter().filter(|tag| !retag.previous.tags.contains(tag));
                 is_repeated |=

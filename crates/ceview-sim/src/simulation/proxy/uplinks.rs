@@ -13,17 +13,17 @@ use crate::simulation::replica::{Origin, Replica};
 use crate::simulation::underlay::REPLICA_COUNT;
 
 const REDIAL_DELAY_MS: u64 = 500;
-/// A replica prompts a proxy's nodes if a ping is this late, and at most at this interval.
+/// A replica sends check requests to a proxy's nodes if a ping is this late, and at most at this interval.
 const PING_TOLERANCE_MS: u64 = 200;
-const MIN_PROMPT_INTERVAL_MS: u64 = 5000;
+const MIN_CHECK_REQUEST_INTERVAL_MS: u64 = 5000;
 
 struct Uplink {
     replica_id: ReplicaId,
     route: ProxyRoute,
     /// When the unanswered ping can be answered, and the interval that it announces.
     ping: Option<(u64, Duration)>,
-    /// When the replica prompts the proxy's nodes, unless it gets a ping first.
-    prompts_at_ms: u64,
+    /// When the replica sends check requests to the proxy's nodes, unless it gets a ping first.
+    check_requests_at_ms: u64,
 }
 
 pub(super) struct Uplinks {
@@ -63,12 +63,12 @@ impl Uplinks {
     ) {
         for (uplink, replica) in self.uplinks.iter_mut().zip(replicas) {
             if let Some(uplink) = uplink
-                && now_ms >= uplink.prompts_at_ms
+                && now_ms >= uplink.check_requests_at_ms
                 && uplink.replica_id == replica.id
                 && is_used(replica.index)
             {
-                uplink.prompts_at_ms = now_ms + MIN_PROMPT_INTERVAL_MS;
-                replica.prompter.record_silent_proxy(uplink.route.node_id);
+                uplink.check_requests_at_ms = now_ms + MIN_CHECK_REQUEST_INTERVAL_MS;
+                replica.check_requester.record_silent_proxy(uplink.route.node_id);
             }
         }
     }
@@ -98,9 +98,10 @@ impl Uplinks {
                     let Some((_, interval)) = uplink.ping.take_if(|it| it.0 <= now_ms) else {
                         continue;
                     };
-                    uplink.prompts_at_ms = now_ms + interval.as_millis() as u64 + PING_TOLERANCE_MS;
+                    uplink.check_requests_at_ms =
+                        now_ms + interval.as_millis() as u64 + PING_TOLERANCE_MS;
                     let status = RemoteStatus {
-                        heard_at: now,
+                        last_received_at: now,
                         is_serving: replica.is_serving(),
                         ping_interval: None,
                     };
@@ -142,10 +143,19 @@ impl Uplinks {
             return;
         };
         let round_trip_time = Duration::from_millis(machine.attachment.round_trips_ms[index]);
-        self.monitor.add_uplink(index, environment.draw(0..=u64::MAX), round_trip_time, now);
+        self.monitor.add_uplink(
+            index,
+            environment.sample_range(0..=u64::MAX),
+            round_trip_time,
+            now,
+        );
         let route = ProxyRoute { node_id, opened_at: now };
-        self.uplinks[index] =
-            Some(Uplink { replica_id: replica.id, route, ping: None, prompts_at_ms: u64::MAX });
+        self.uplinks[index] = Some(Uplink {
+            replica_id: replica.id,
+            route,
+            ping: None,
+            check_requests_at_ms: u64::MAX,
+        });
     }
 }
 

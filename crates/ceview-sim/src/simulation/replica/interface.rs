@@ -20,7 +20,7 @@ pub enum PacketKind {
     /// A TCP acknowledgement without data.
     BareAck,
     Retransmission,
-    Prompt,
+    ConnectionCheckRequest,
     Relay,
     Raft,
 }

@@ -58,11 +58,13 @@ impl Replica {
             );
         }
         let local = list_controller_addresses(self.index)[0];
-        for prompt in self.prompter.poll_prompts(&self.mesh, self.batcher.health(), None, now) {
+        for check_request in
+            self.check_requester.poll_check_requests(&self.mesh, self.batcher.health(), None, now)
+        {
             self.relay.send_to_node(
-                (prompt.node_id, &prompt.endpoints),
+                (check_request.node_id, &check_request.endpoints),
                 local,
-                &prompt.datagram,
+                &check_request.datagram,
                 now,
                 &mut output,
             );

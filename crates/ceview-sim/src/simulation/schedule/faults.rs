@@ -74,7 +74,8 @@ impl Schedule {
         let (kind, slot, other) = (KINDS[index], self.draw_slot(), self.draw_slot());
         let replica_index = self.draw_index(self.simulation.servers.replicas.len());
         let max_ms = self.choose(&[500, 4000, MAX_FAULT_MS * self.time_scale]);
-        let (duration_ms, step_ms) = (self.draw(max_ms), self.draw(2 * MAX_CLOCK_STEP_MS));
+        let (duration_ms, step_ms) =
+            (self.sample_range(max_ms), self.sample_range(2 * MAX_CLOCK_STEP_MS));
         if self.fault_mask >> index & 1 == 0 {
             return Ok(());
         }
@@ -156,7 +157,7 @@ impl Schedule {
     pub(super) fn inject_proxy_fault(&mut self, slot: Slot, until_ms: u64) {
         use HeldMessages::{ToController, ToNode, Updates};
         let mut draw_delay = |max_ms| {
-            let delay_ms = self.draw(max_ms);
+            let delay_ms = self.sample_range(max_ms);
             self.choose(&[None, Some(delay_ms)])
         };
         let (handshake_delay_ms, delay_ms) = (draw_delay(2500), draw_delay(1200));
@@ -165,7 +166,7 @@ impl Schedule {
             closes_after_ms: draw_delay(4000),
             handshake_delay_ms: handshake_delay_ms.unwrap_or(0),
             delay_ms: delay_ms.unwrap_or(0),
-            is_stalled: self.draw(7) == 0,
+            is_stalled: self.sample_range(7) == 0,
             bytes_per_step: self.choose(&[None, None, None, Some(1), Some(5)]),
             held_messages: self.choose(&[
                 None,

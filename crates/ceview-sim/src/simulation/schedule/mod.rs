@@ -149,13 +149,15 @@ impl Schedule {
             attachment.is_behind_nat = environment.sample_bool(nat_rate);
             attachment.downlink_bytes_per_second =
                 environment.sample_bool(slow_link_rate).then_some(2000);
-            attachment.round_trips_ms.fill_with(|| environment.draw(0..=environment.max_delay_ms));
-            machine.clock_rate = environment.draw(995..=1005);
+            attachment
+                .round_trips_ms
+                .fill_with(|| environment.sample_range(0..=environment.max_delay_ms));
+            machine.clock_rate = environment.sample_range(995..=1005);
             machine.is_hostile = environment.sample_bool(0.1);
         }
         if environment.sample_bool(0.3) {
             simulation.machines[node_count - 1].down_until_ms =
-                environment.draw(0..=FAULT_PHASE_MS);
+                environment.sample_range(0..=FAULT_PHASE_MS);
         }
         for _ in 0..node_count + 2 {
             let source = environment.draw_index(node_count);
@@ -189,7 +191,7 @@ impl Schedule {
             return Ok(());
         }
         for slot in 0..self.simulation.machines.len() {
-            if self.draw(2) == 0 {
+            if self.sample_range(2) == 0 {
                 self.inject_proxy_fault(slot, u64::MAX);
             }
         }
@@ -197,8 +199,8 @@ impl Schedule {
         self.simulation.run_for(Duration::from_millis(duration_ms))
     }
 
-    fn draw(&mut self, max: u64) -> u64 {
-        self.simulation.environment.draw(0..=max)
+    fn sample_range(&mut self, max: u64) -> u64 {
+        self.simulation.environment.sample_range(0..=max)
     }
 
     fn draw_index(&mut self, length: usize) -> usize {
@@ -223,24 +225,30 @@ impl Schedule {
 
     fn run_fault_phase(&mut self, duration_ms: u64) -> Result<()> {
         let end_ms = self.simulation.now_ms() + duration_ms * self.time_scale;
-        let (max_pause_ms, fault_percent) = (500 + self.draw(2000), self.draw(60));
+        let (max_pause_ms, fault_percent) = (500 + self.sample_range(2000), self.sample_range(60));
         while self.simulation.now_ms() < end_ms {
             // Short pauses put a fault between the steps of the operation before it.
-            let max_ms =
-                if self.draw(2) == 0 { max_pause_ms / 5 } else { max_pause_ms * self.time_scale };
-            let pause = Duration::from_millis(self.draw(max_ms));
+            let max_ms = if self.sample_range(2) == 0 {
+                max_pause_ms / 5
+            } else {
+                max_pause_ms * self.time_scale
+            };
+            let pause = Duration::from_millis(self.sample_range(max_ms));
             self.simulation.run_for(pause)?;
             let slot = self.draw_slot();
             if self.simulation.machines[slot].disk.checkpoint.is_some() {
                 self.backups[slot] = self.simulation.machines[slot].disk.clone();
             }
-            if self.draw(119) == 0 && self.simulation.cluster.has_quorum(self.simulation.now_ms()) {
+            if self.sample_range(119) == 0
+                && self.simulation.cluster.has_quorum(self.simulation.now_ms())
+            {
                 self.controller_backup = Some(self.simulation.cluster.clone());
             }
-            if self.draw(99) < fault_percent {
+            if self.sample_range(99) < fault_percent {
                 self.inject_fault()?;
             } else if let Some(operation) = self.draw_operation() {
-                let deadline = (self.draw(1) == 0).then(|| Duration::from_millis(self.draw(8000)));
+                let deadline = (self.sample_range(1) == 0)
+                    .then(|| Duration::from_millis(self.sample_range(8000)));
                 let simulation = &mut self.simulation;
                 if let Some(proposal) = simulation.build_proposal(operation, deadline) {
                     simulation.cluster.propose(&mut simulation.environment, proposal);

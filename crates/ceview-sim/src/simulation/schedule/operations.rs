@@ -80,14 +80,14 @@ impl Schedule {
             Kind::ApproveRetire => Operation::ApproveRetire,
             Kind::Move => Operation::Move(
                 slot,
-                Ipv4Addr::from_bits(range.network().to_bits() + 4 + self.draw(8) as u32),
+                Ipv4Addr::from_bits(range.network().to_bits() + 4 + self.sample_range(8) as u32),
             ),
             Kind::RotateAll => Operation::Rotate(None),
             Kind::RotateOne => Operation::Rotate(Some(slot)),
             Kind::Abort => Operation::Abort(change_kind),
             Kind::ConfirmDown if !self.has_offline_start => Operation::ConfirmDown(slot),
-            Kind::Revoke if self.draw(2) == 0 => Operation::Revoke(slot),
-            Kind::StartRecoveryEpoch if self.draw(4) == 0 => {
+            Kind::Revoke if self.sample_range(2) == 0 => Operation::Revoke(slot),
+            Kind::StartRecoveryEpoch if self.sample_range(4) == 0 => {
                 if is_enabled {
                     self.simulation.record_controller_fault(MAX_FAULT_MS);
                 }
@@ -110,24 +110,27 @@ impl Schedule {
 
     fn draw_rule_change(&mut self) -> RuleChange {
         let draw_grant = |schedule: &mut Self| {
-            let port = PORTS.start + schedule.draw(PORTS.len() as u64 - 1) as u16;
+            let port = PORTS.start + schedule.sample_range(PORTS.len() as u64 - 1) as u16;
             Grant { source: schedule.draw_selector(), destination: schedule.draw_selector(), port }
         };
-        let mut grants: Vec<_> = (0..self.draw(4)).map(|_| draw_grant(self)).collect();
-        grants.extend((self.draw(1) == 0).then(|| Grant::allow_all(PORTS.start)));
-        let retag_count = self.draw(4).saturating_sub(2);
+        let mut grants: Vec<_> = (0..self.sample_range(4)).map(|_| draw_grant(self)).collect();
+        grants.extend((self.sample_range(1) == 0).then(|| Grant::allow_all(PORTS.start)));
+        let retag_count = self.sample_range(4).saturating_sub(2);
         let mut retags: Vec<_> = (0..retag_count)
-            .map(|_| (self.draw_slot(), self.draw(u64::from(TAG_COUNT) - 1) as u8))
+            .map(|_| (self.draw_slot(), self.sample_range(u64::from(TAG_COUNT) - 1) as u8))
             .collect();
         retags.retain(|retag| !self.has_removals || retag.0 + 1 < self.simulation.machines.len());
-        let grants = (retags.is_empty() || self.draw(2) > 0).then_some(grants);
-        let order = self.draw(5);
+        let grants = (retags.is_empty() || self.sample_range(2) > 0).then_some(grants);
+        let order = self.sample_range(5);
         RuleChange { grants, retags, is_overlapping: order == 0, is_serial: order == 1 }
     }
 
     fn draw_selector(&mut self) -> Selector {
-        let (kind, slot, tag) =
-            (self.draw(6), self.draw_slot(), self.draw(u64::from(TAG_COUNT) - 1) as u8);
+        let (kind, slot, tag) = (
+            self.sample_range(6),
+            self.draw_slot(),
+            self.sample_range(u64::from(TAG_COUNT) - 1) as u8,
+        );
         let mesh = self.simulation.mesh();
         let Ok(node) = mesh.find_node(&format_name(slot)) else { return Selector::Any };
         let pair = Ipv4Net::new_assert(node.record.addresses.target(), 31).trunc();

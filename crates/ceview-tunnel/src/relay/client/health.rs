@@ -63,9 +63,9 @@ impl Health {
         }
     }
 
-    /// Records that an authentic message from the peer arrived at `heard_at`.
-    pub fn record_answer(&mut self, peer_id: NodeId, heard_at: Instant) {
-        if self.silent_peers.get(&peer_id).is_some_and(|peer| peer.failed_at <= heard_at) {
+    /// Records that an authentic message from the peer arrived at `last_received_at`.
+    pub fn record_answer(&mut self, peer_id: NodeId, last_received_at: Instant) {
+        if self.silent_peers.get(&peer_id).is_some_and(|peer| peer.failed_at <= last_received_at) {
             self.silent_peers.remove(&peer_id);
         }
         self.needs_update |= self.fault.is_some();

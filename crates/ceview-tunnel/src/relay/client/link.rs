@@ -44,7 +44,7 @@ enum Derivation {
 /// What a tunnel asks about the relay on which its traffic depends.
 pub(crate) struct RelayCheck {
     /// The relay has to have kept its state since the peer was last heard.
-    pub peer_heard_at: Instant,
+    pub peer_last_received_at: Instant,
     /// The relay has to have been up at this time or later.
     pub up_at: Instant,
     /// How long an answer may wait in this node's own backlog.
@@ -75,7 +75,7 @@ pub(super) struct Link {
     /// Spaces the queries after refusals that a new binding did not cure.
     last_refusal_at: Option<Instant>,
     /// The time of the relay's newest delivery or binding.
-    heard_at: Option<Instant>,
+    last_received_at: Option<Instant>,
     /// When the relay last refused a frame, showed a new key or ended the connection. It may have
     /// lost every location then.
     reset_at: Option<Instant>,
@@ -108,7 +108,7 @@ impl Link {
             key: None,
             derivation: Derivation::Deferred,
             last_refusal_at: None,
-            heard_at: None,
+            last_received_at: None,
             reset_at: None,
             key_refused_at: None,
             redialed_at: None,
@@ -169,7 +169,8 @@ impl Link {
 
     pub fn send_keepalive(&mut self, context: &mut Context<'_>, clock: &mut TimestampClock) {
         let (node_id, now) = (context.view.local.id, context.now);
-        let is_check_due = self.heard_at.is_none_or(|at| now >= at + STANDBY_CHECK_INTERVAL);
+        let is_check_due =
+            self.last_received_at.is_none_or(|at| now >= at + STANDBY_CHECK_INTERVAL);
         let needs_answer = !self.selector.is_querying()
             && (self.selector.route == Route::Tls || (self.is_standby && is_check_due));
         if needs_answer && self.has_version_2 {
@@ -224,7 +225,7 @@ impl Link {
     /// Tests UDP to the relay of a peer that has not answered since `silent_since`, unless the relay
     /// has. With `needs_tls`, the test also takes TLS.
     pub fn check_route_to_peer(&mut self, silent_since: Instant, needs_tls: bool, now: Instant) {
-        if self.selector.route != Route::Tls && self.heard_at <= Some(silent_since) {
+        if self.selector.route != Route::Tls && self.last_received_at <= Some(silent_since) {
             self.selector.request_answer(now, Duration::ZERO);
             // The tunnel's payloads wait for the route that answers, and need no further round.
             self.is_binding_stale |=
@@ -235,10 +236,10 @@ impl Link {
 
     /// One query serves the checks of all tunnels, and a delivery makes it unnecessary.
     pub fn check_relay(&mut self, check: RelayCheck, deadline: &mut Deadline) -> RelayCheckResult {
-        let RelayCheck { peer_heard_at, up_at, min_timeout } = check;
-        if self.reset_at > Some(peer_heard_at) {
+        let RelayCheck { peer_last_received_at, up_at, min_timeout } = check;
+        if self.reset_at > Some(peer_last_received_at) {
             RelayCheckResult::Failed
-        } else if self.heard_at >= Some(up_at) {
+        } else if self.last_received_at >= Some(up_at) {
             RelayCheckResult::Passed
         } else if deadline.has_passed(self.selector.request_answer(deadline.now, min_timeout)) {
             RelayCheckResult::Failed
@@ -269,7 +270,7 @@ impl Link {
     }
 
     pub fn record_delivery(&mut self, source: Hop, now: Instant) {
-        self.heard_at = Some(now);
+        self.last_received_at = Some(now);
         self.liveness.cancel_checks();
         if let Hop::Tls(_) = source {
             self.selector.record_stream_frame(now);
@@ -370,7 +371,7 @@ impl Link {
                 } else if self.last_refusal_at >= Some(previous_answer_at) {
                     self.key_refused_at = Some(now);
                 }
-                self.heard_at = Some(now);
+                self.last_received_at = Some(now);
                 if previous.is_none_or(|previous| previous.relay_key != binding.relay_key) {
                     (self.key, self.derivation) = (None, Derivation::Deferred);
                     self.reset_at = Some(now);

@@ -253,7 +253,7 @@ impl RelayClient {
                 link.renew_binding();
             } else if Some(link.get_relay()) == self.standby.relay {
                 // The controllers may have restarted together. The standby then has no address for
-                // this node until its next keepalive, and could not prompt it to fail over (R29).
+                // this node until its next keepalive, and could not request a check from it (R29).
                 link.selector.start_query();
             }
         }

@@ -59,7 +59,7 @@ struct Query {
 enum Stream {
     Closed,
     Connecting { since: Instant },
-    Open { heard_at: Instant },
+    Open { last_received_at: Instant },
 }
 
 pub(super) struct RouteSelector {
@@ -140,7 +140,7 @@ impl RouteSelector {
 
     pub fn record_stream_frame(&mut self, now: Instant) {
         if self.stream != Stream::Closed {
-            self.stream = Stream::Open { heard_at: now };
+            self.stream = Stream::Open { last_received_at: now };
         }
     }
 
@@ -201,7 +201,7 @@ impl RouteSelector {
         }
         match route {
             Route::Tls => {
-                (self.stream, self.failed_dial_count) = (Stream::Open { heard_at: now }, 0)
+                (self.stream, self.failed_dial_count) = (Stream::Open { last_received_at: now }, 0)
             }
             Route::Udp | Route::FallbackUdp => self.close_stream(output),
         }
@@ -236,9 +236,10 @@ impl RouteSelector {
         }
         let silence_timeout =
             RECONNECT_INTERVAL_COUNT * self.first_interval + options.backlog_delay;
-        if let (Stream::Open { heard_at }, Some(sent_at)) = (self.stream, query.first_sent_at)
+        if let (Stream::Open { last_received_at }, Some(sent_at)) =
+            (self.stream, query.first_sent_at)
             && !query.has_requested_successor
-            && deadline.has_passed(heard_at.max(sent_at) + silence_timeout)
+            && deadline.has_passed(last_received_at.max(sent_at) + silence_timeout)
         {
             query.has_requested_successor = true;
             output.replace_stream(self.stream_address);
@@ -250,7 +251,9 @@ impl RouteSelector {
         if query.last_sent_at.replace(now).is_none() {
             self.nonce = Some(generate_nonce());
         }
-        if let Stream::Connecting { since: at } | Stream::Open { heard_at: at } = self.stream {
+        if let Stream::Connecting { since: at } | Stream::Open { last_received_at: at } =
+            self.stream
+        {
             let silence = now - at.max(first_sent_at);
             if silence >= MAX_STREAM_SILENCE {
                 self.close_stream(output);

@@ -28,7 +28,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The content of `lab.json`.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct StandingLab {
+pub struct DetachedLab {
     pub version: u32,
     /// The operator's configuration file.
     pub config: PathBuf,
@@ -46,7 +46,7 @@ pub struct LabProcess {
     pub log: PathBuf,
 }
 
-impl StandingLab {
+impl DetachedLab {
     /// Starts a cluster in `directory`, and returns when its nodes are live. If that fails or the
     /// future is dropped, it stops what it started.
     pub async fn start(
@@ -119,7 +119,7 @@ impl Drop for Children {
 
 struct Starter {
     directory: PathBuf,
-    lab: StandingLab,
+    lab: DetachedLab,
     children: Children,
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::{Endpoints, Generation, NodeId, Prompt, PromptCause};
+use ceview_model::{CheckCause, ConnectionCheckRequest, Endpoints, Generation, NodeId};
 use ceview_rollout::{ChangeKind, Mesh, Node, ReplicaId, Settings};
 
 use crate::Health;
@@ -12,12 +12,12 @@ use crate::batcher::MAX_BATCH_INTERVAL;
 
 /// A replica is silent if this replica commits a batch this long after the other's last one.
 const SILENCE_TIMEOUT: Duration = MAX_BATCH_INTERVAL.saturating_add(Duration::from_millis(400));
-/// The delay before each round of prompts. The first lets the batches that waited for an election
+/// The delay before each round of check requests. The first lets the batches that waited for an election
 /// commit. The later rounds repair lost datagrams.
 const ROUND_DELAYS_MS: [u64; 6] = [40, 300, 400, 800, 2000, 4000];
 /// The rounds before this one skip the nodes of proxies, which change controllers by themselves.
 const FIRST_PROXIED_ROUND_INDEX: usize = 3;
-/// When a node that has not acknowledged a generation is prompted. The last is before the default
+/// When a node that has not acknowledged a generation gets a check request. The last is before the default
 /// `grace`, after which a deadline can cut the node off.
 const ACK_CHECKS: [AckCheck; 7] = [
     AckCheck { delay_ms: 1000, is_urgent: false, recipients: Recipients::NearCutOff },
@@ -28,7 +28,7 @@ const ACK_CHECKS: [AckCheck; 7] = [
     AckCheck { delay_ms: 4000, is_urgent: false, recipients: Recipients::Metered },
     AckCheck { delay_ms: 6000, is_urgent: false, recipients: Recipients::Metered },
 ];
-/// The last check repeats at this interval while it finds a node, because prompts can be lost.
+/// The last check repeats at this interval while it finds a node, because check requests can be lost.
 const ACK_CHECK_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// By this age of a generation, a metered node's own heartbeat has tested its connection.
 const MAX_ACK_CHECK_AGE: Duration = Duration::from_secs(30);
@@ -36,7 +36,7 @@ const MAX_ACK_CHECK_AGE: Duration = Duration::from_secs(30);
 const MIN_REMAINING_GRACE: Duration = Duration::from_secs(5);
 /// A replica that has just started looks no further back.
 const MAX_CHECKED_GENERATION_COUNT: u64 = 1024;
-/// Changes that start within this time share one series of prompts.
+/// Changes that start within this time share one series of check requests.
 const MIN_LATE_ACK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RECENT_CHANGE_COUNT: usize = 64;
 
@@ -81,14 +81,14 @@ impl Recipients {
 }
 
 #[derive(Debug)]
-pub struct AddressedPrompt {
+pub struct AddressedCheckRequest {
     pub node_id: NodeId,
     pub endpoints: Arc<Endpoints>,
     pub datagram: Vec<u8>,
 }
 
-/// The caller calls [`Self::poll_prompts`] every [`Self::INTERVAL`].
-pub struct Prompter {
+/// The caller calls [`Self::poll_check_requests`] every [`Self::INTERVAL`].
+pub struct CheckRequester {
     replica: ReplicaId,
     health: Health,
     /// The sequence number of each replica's last batch, and when this replica first saw it.
@@ -104,7 +104,7 @@ pub struct Prompter {
     silent_proxies: Vec<NodeId>,
 }
 
-impl Prompter {
+impl CheckRequester {
     pub const INTERVAL: Duration = Duration::from_millis(20);
 
     pub fn new(replica: ReplicaId) -> Self {
@@ -119,20 +119,20 @@ impl Prompter {
         }
     }
 
-    /// Prompts the nodes whose sessions `proxy_id` carries to this replica.
+    /// Requests a check from the nodes whose sessions `proxy_id` carries to this replica.
     pub fn record_silent_proxy(&mut self, proxy_id: NodeId) {
         self.silent_proxies.push(proxy_id);
     }
 
-    /// Returns the prompts to send now. `silent_leader` is the address of a leader that this replica
+    /// Returns the check requests to send now. `silent_leader` is the address of a leader that this replica
     /// no longer hears, whose nodes can then move during the election.
-    pub fn poll_prompts(
+    pub fn poll_check_requests(
         &mut self,
         mesh: &Mesh,
         health: Health,
         silent_leader: Option<&str>,
         now: Instant,
-    ) -> Vec<AddressedPrompt> {
+    ) -> Vec<AddressedCheckRequest> {
         let silent_proxies = std::mem::take(&mut self.silent_proxies);
         let has_changed = std::mem::replace(&mut self.health, health) != health;
         if health == Health::Stalled {
@@ -153,28 +153,36 @@ impl Prompter {
                 *round = schedule_round(round.0 + 1, now);
             }
         }
-        let mut prompts = Vec::new();
+        let mut check_requests = Vec::new();
         for (target, index) in due_rounds {
             let cause = match target.filter(|&it| it != self.replica) {
-                None => Some(PromptCause::Recovery),
+                None => Some(CheckCause::Recovery),
                 // This also reaches a node that has moved to a second failed controller.
-                Some(_) if index > 0 && silent_leader.is_none() => Some(PromptCause::Lateness),
-                Some(replica) => find_index(mesh, replica).map(PromptCause::Silence),
+                Some(_) if index > 0 && silent_leader.is_none() => Some(CheckCause::Lateness),
+                Some(replica) => find_index(mesh, replica).map(CheckCause::Silence),
             };
-            let is_shared = cause != Some(PromptCause::Recovery);
+            let is_shared = cause != Some(CheckCause::Recovery);
             let skips_proxied = is_shared && index < FIRST_PROXIED_ROUND_INDEX;
             let nodes = (mesh.iter_nodes().chain(mesh.iter_removed_nodes()))
                 .filter(|node| node.replica == target)
                 .filter(|node| !skips_proxied || node.path.proxy_id.is_none())
                 .filter(|node| !is_shared || self.is_sender(node, index));
-            prompts.extend(self.build_prompts(mesh, cause.unwrap_or(PromptCause::Recovery), nodes));
+            check_requests.extend(self.build_check_requests(
+                mesh,
+                cause.unwrap_or(CheckCause::Recovery),
+                nodes,
+            ));
         }
         if let Some(index) = find_index(mesh, self.replica).filter(|_| !silent_proxies.is_empty()) {
             let nodes = mesh.iter_nodes().filter(|node| {
                 node.replica == Some(self.replica)
                     && node.path.proxy_id.is_some_and(|id| silent_proxies.contains(&id))
             });
-            prompts.extend(self.build_prompts(mesh, PromptCause::Silence(index), nodes));
+            check_requests.extend(self.build_check_requests(
+                mesh,
+                CheckCause::Silence(index),
+                nodes,
+            ));
         }
         self.schedule_ack_checks(mesh, now);
         for (index, check) in ACK_CHECKS.iter().enumerate() {
@@ -199,10 +207,14 @@ impl Prompter {
                 let sender_count = if let Recipients::Metered = check.recipients { 1 } else { 2 };
                 let rounds = (index + repeat_count as usize..).take(sender_count);
                 nodes.retain(|node| rounds.clone().any(|round| self.is_sender(node, round)));
-                prompts.extend(self.build_prompts(mesh, PromptCause::Lateness, nodes.into_iter()));
+                check_requests.extend(self.build_check_requests(
+                    mesh,
+                    CheckCause::Lateness,
+                    nodes.into_iter(),
+                ));
             }
         }
-        prompts
+        check_requests
     }
 
     /// A controller can work for the cluster while some of its nodes cannot reach it, and a proxy can
@@ -256,7 +268,7 @@ impl Prompter {
     }
 
     /// The reporting replicas share the nodes, differently in each round. A node's own replica may be
-    /// the one that it cannot reach, so that one sends only if it is alone. All of them prompt a node
+    /// the one that it cannot reach, so that one sends only if it is alone. All of them send to a node
     /// behind a NAT, which passes only some relays' datagrams.
     fn is_sender(&self, node: &Node, round_index: usize) -> bool {
         let is_reporting = |&&replica: &&ReplicaId| {
@@ -269,22 +281,23 @@ impl Prompter {
             || index.is_none_or(|it| senders.nth(it) == Some(&self.replica))
     }
 
-    fn build_prompts<'a>(
+    fn build_check_requests<'a>(
         &self,
         mesh: &Mesh,
-        cause: PromptCause,
+        cause: CheckCause,
         nodes: impl Iterator<Item = &'a Node>,
-    ) -> Vec<AddressedPrompt> {
+    ) -> Vec<AddressedCheckRequest> {
         let Some(sender_index) = find_index(mesh, self.replica) else { return Vec::new() };
-        let prompt = Prompt { time: (mesh.head().epoch, mesh.now().0), sender_index, cause };
+        let check_request =
+            ConnectionCheckRequest { time: (mesh.head().epoch, mesh.now().0), sender_index, cause };
         // A revoked node no longer dials, and a restore may have lost the confirmation of its stop.
         let is_restored = mesh.head().epoch > 0;
         (nodes.filter(|it| it.is_member() || is_restored && mesh.awaits_stop_confirmation(it)))
             .filter_map(|node| {
-                Some(AddressedPrompt {
+                Some(AddressedCheckRequest {
                     node_id: node.id(),
                     endpoints: node.endpoints.clone(),
-                    datagram: prompt.encode(mesh.iter_identity_keys(node.id()).next()?),
+                    datagram: check_request.encode(mesh.iter_identity_keys(node.id()).next()?),
                 })
             })
             .collect()

@@ -13,11 +13,11 @@ use super::data_file::{replace_data_file, write_data_file};
 /// Replaces the creation time in a directory that is known to be old.
 const OUTDATED_MARK: &[u8] = b"outdated\n";
 
-pub struct OriginFile {
+pub struct DirectoryMarker {
     pub path: PathBuf,
 }
 
-impl OriginFile {
+impl DirectoryMarker {
     pub fn new(directory: &Path) -> Self {
         Self { path: directory.join("origin") }
     }

@@ -1,6 +1,6 @@
 //! The datagram with which a controller tells a node to check its control connection (R29).
 //!
-//! A prompt is only a hint: at worst it costs the node a heartbeat or a dial. Its tag is keyed with
+//! A check request is only a hint: at worst it costs the node a heartbeat or a dial. Its tag is keyed with
 //! the node's public identity key, which every controller has and which no peer and no observer of
 //! the network ever sees.
 
@@ -15,7 +15,7 @@ const RECOVERY: u16 = u16::MAX;
 const LATENESS: u16 = u16::MAX - 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PromptCause {
+pub enum CheckCause {
     /// The sender serves nodes again.
     Recovery,
     /// The controller with this index, or the node's proxy to it, has gone silent.
@@ -25,15 +25,15 @@ pub enum PromptCause {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Prompt {
-    /// The recovery epoch and the replicated clock. A node ignores all but the newest prompt.
+pub struct ConnectionCheckRequest {
+    /// The recovery epoch and the replicated clock. A node ignores all but the newest check request.
     pub time: (u64, u64),
     /// The index of the sender in [`crate::control::ClusterInfo::controllers`].
     pub sender_index: u16,
-    pub cause: PromptCause,
+    pub cause: CheckCause,
 }
 
-impl Prompt {
+impl ConnectionCheckRequest {
     pub fn has_type(datagram: &[u8]) -> bool {
         datagram.starts_with(&TYPE)
     }
@@ -41,9 +41,9 @@ impl Prompt {
     pub fn encode(self, key: IdentityKey) -> Vec<u8> {
         let (epoch, clock) = (self.time.0.to_le_bytes(), self.time.1.to_le_bytes());
         let cause = match self.cause {
-            PromptCause::Recovery => RECOVERY,
-            PromptCause::Lateness => LATENESS,
-            PromptCause::Silence(index) => index,
+            CheckCause::Recovery => RECOVERY,
+            CheckCause::Lateness => LATENESS,
+            CheckCause::Silence(index) => index,
         };
         let indexes = [self.sender_index, cause].map(u16::to_le_bytes);
         let mut datagram = [&TYPE[..], &epoch, &clock, indexes.as_flattened()].concat();
@@ -56,16 +56,16 @@ impl Prompt {
         let (epoch, rest) = body.strip_prefix(&TYPE)?.split_first_chunk()?;
         let (clock, rest) = rest.split_first_chunk()?;
         let (&[sender_index, cause], []) = rest.as_chunks() else { return None };
-        let prompt = Self {
+        let check_request = Self {
             time: (u64::from_le_bytes(*epoch), u64::from_le_bytes(*clock)),
             sender_index: u16::from_le_bytes(sender_index),
             cause: match u16::from_le_bytes(cause) {
-                RECOVERY => PromptCause::Recovery,
-                LATENESS => PromptCause::Lateness,
-                index => PromptCause::Silence(index),
+                RECOVERY => CheckCause::Recovery,
+                LATENESS => CheckCause::Lateness,
+                index => CheckCause::Silence(index),
             },
         };
-        (compute_tag(body, key) == *tag).then_some(prompt)
+        (compute_tag(body, key) == *tag).then_some(check_request)
     }
 }
 
@@ -79,34 +79,45 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_prompt_keeps_the_bytes_of_release_0_2_0() {
+    fn a_check_request_keeps_the_bytes_of_release_0_2_0() {
         let key = IdentityKey([7; 32]);
         for (cause, bytes) in [
-            (PromptCause::Silence(4), [4, 0]),
-            (PromptCause::Recovery, [255, 255]),
-            (PromptCause::Lateness, [254, 255]),
+            (CheckCause::Silence(4), [4, 0]),
+            (CheckCause::Recovery, [255, 255]),
+            (CheckCause::Lateness, [254, 255]),
         ] {
             let time = [1, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0];
             let body = [&[0x90, 0, 0, 0][..], &time, &[3, 0], &bytes].concat();
             let expected = [&body[..], blake3::keyed_hash(&key.0, &body).as_bytes()].concat();
-            assert_eq!(Prompt { time: (1, 2), sender_index: 3, cause }.encode(key), expected);
+            assert_eq!(
+                ConnectionCheckRequest { time: (1, 2), sender_index: 3, cause }.encode(key),
+                expected
+            );
         }
     }
 
     #[test]
-    fn only_an_unchanged_prompt_for_the_same_key_decodes() {
-        let (prompt, key) = (
-            Prompt { time: (3, 4000), sender_index: 2, cause: PromptCause::Silence(1) },
+    fn only_an_unchanged_check_request_for_the_same_key_decodes() {
+        let (check_request, key) = (
+            ConnectionCheckRequest {
+                time: (3, 4000),
+                sender_index: 2,
+                cause: CheckCause::Silence(1),
+            },
             IdentityKey([7; 32]),
         );
-        let datagram = prompt.encode(key);
-        assert_eq!(Prompt::decode(&datagram, key), Some(prompt));
-        assert_eq!(Prompt::decode(&datagram, IdentityKey([8; 32])), None);
+        let datagram = check_request.encode(key);
+        assert_eq!(ConnectionCheckRequest::decode(&datagram, key), Some(check_request));
+        assert_eq!(ConnectionCheckRequest::decode(&datagram, IdentityKey([8; 32])), None);
         for index in 0..datagram.len() {
             let mut changed = datagram.clone();
             changed[index] ^= 1;
-            assert_eq!(Prompt::decode(&changed, key), None, "index={index}");
-            assert_eq!(Prompt::decode(&datagram[..index], key), None, "length={index}");
+            assert_eq!(ConnectionCheckRequest::decode(&changed, key), None, "index={index}");
+            assert_eq!(
+                ConnectionCheckRequest::decode(&datagram[..index], key),
+                None,
+                "length={index}"
+            );
         }
     }
 }
