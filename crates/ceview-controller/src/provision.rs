@@ -136,7 +136,7 @@ impl NewCluster {
         let description = describe_cluster(&new_cluster.cluster);
         new_cluster.apply_as("controller", Action::SetCluster(description), epoch_ms)?;
         new_cluster.apply_as(actor, Action::Audit(message), now_ms)?;
-        new_cluster.apply(Action::UpgradeToVersion5)?;
+        new_cluster.apply(Action::UpgradeToVersion6)?;
         new_cluster.apply_as("controller", Action::StartRecoveryEpoch, epoch_ms)?;
         Ok(new_cluster)
     }

@@ -32,6 +32,15 @@ pub enum Capability {
     IdleDrops = 33,
     /// Since 0.4.0: reads `ResyncReason::Revoked`.
     StopConfirmations = 41,
+    // Address exclusions, indexes 42 to 45:
+
+    // Incarnations, indexes 46 to 49:
+
+    // Restores, indexes 50 to 53:
+
+    // Flows, indexes 54 to 57:
+
+    // Sites and devices, indexes 58 to 61:
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.

@@ -112,6 +112,15 @@ pub enum Report {
     /// Like `Online`, with the time of the state that admitted the node. It does not displace a
     /// session that another replica admitted later.
     OnlineSince(ClusterTime),
+    // Address exclusions:
+
+    // Incarnations:
+
+    // Restores:
+
+    // Rule queue and policy parts:
+
+    // Sites and devices:
 }
 
 impl Report {
@@ -300,6 +309,18 @@ pub enum Action {
     ConfirmAllDown(Vec<SmolStr>),
     /// Replaces the leader's lookups of the controllers' hosts. It writes no audit entry.
     SetControllerHosts(crate::HostAddresses),
+    /// Makes the state version 6. Every controller must support that version, because release 0.4.0
+    /// stops at this entry.
+    UpgradeToVersion6,
+    // Address exclusions:
+
+    // Incarnations:
+
+    // Restores:
+
+    // Rule queue and policy parts:
+
+    // Sites and devices:
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

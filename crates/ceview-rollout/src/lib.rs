@@ -8,6 +8,7 @@
 mod address_plan;
 mod address_pool;
 mod address_reports;
+mod behavior;
 mod change;
 mod classes;
 mod clock;
@@ -39,6 +40,7 @@ mod waves;
 
 pub use address_plan::AddressPlan;
 pub use address_reports::Collision;
+pub use behavior::Behavior;
 pub use change::{Change, ChangeKind, ChangeState};
 pub use clock::{ClusterTime, Stamp};
 pub use command::*;

@@ -32,6 +32,7 @@ mod rule_changes;
 mod sessions;
 mod sweep;
 mod tokens;
+mod upgrade;
 mod version_2;
 
 use std::net::Ipv4Addr;
@@ -100,6 +101,15 @@ pub struct Mesh {
     pub(crate) released_ranges: Arc<[ipnet::Ipv4Net]>,
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) controller_hosts: Arc<HostAddresses>,
+    // Address exclusions:
+
+    // Incarnations:
+
+    // Restores:
+
+    // Rule queue and policy parts:
+
+    // Sites and devices:
 }
 
 impl Mesh {

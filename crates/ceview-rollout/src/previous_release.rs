@@ -108,6 +108,7 @@ impl FormatVersion {
         match self {
             Self::V2 | Self::V3 => Some(PreviousRelease::V0_2),
             Self::V4 => Some(PreviousRelease::V0_3),
+            Self::V5 => Some(PreviousRelease::V0_4),
             _ => None,
         }
     }
@@ -161,8 +162,7 @@ impl Command {
     /// Returns the command as it may enter the log of a state at `version`.
     pub fn restrict_to(mut self, version: FormatVersion) -> Result<Self, Refusal> {
         // The leader proposes the upgrade once every controller can read it.
-        let is_upgrade =
-            matches!(&self, Self::Operate(it) if it.action == Action::UpgradeToVersion5);
+        let is_upgrade = matches!(&self, Self::Operate(it) if matches!(it.action, Action::UpgradeToVersion5 | Action::UpgradeToVersion6));
         let Some(release) = version.get_previous_release().filter(|_| !is_upgrade) else {
             return Ok(self);
         };
@@ -172,10 +172,7 @@ impl Command {
         let is_request = matches!(self, Self::Operate(_));
         convert_to_previous_release(&self, release)
             .filter(|it| !is_request || *it == self)
-            .ok_or_else(|| {
-                Refusal::conflict("this request needs every controller to run release 0.4.0")
-                    .with_help("`ceview controller status` names those that are not upgraded")
-            })
+            .ok_or_else(|| version.build_upgrade_refusal("this request"))
     }
 }
 

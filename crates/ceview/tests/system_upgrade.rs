@@ -170,7 +170,7 @@ impl Deployment {
     }
 
     fn is_state_upgraded(&self) -> bool {
-        self.run_previous("audit").contains("upgrade the mesh state to version 5")
+        self.run_previous("audit").contains("upgrade the mesh state to version 6")
     }
 
     fn wait_for_agent_versions(&self, expected: [&str; 3]) {

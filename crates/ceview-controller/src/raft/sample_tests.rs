@@ -2,8 +2,8 @@
 //! introduced it.
 //!
 //! A line of `tests/samples/messages-RELEASE.tsv` has a type, the fields and variants that the line
-//! is the first to cover, the bytes, and the value as text. `CEVIEW_WRITE_SAMPLES=1` writes the file
-//! of this release. In a released file only names may change.
+//! is the first to cover, the bytes, and the value as text. `CEVIEW_WRITE_SAMPLES=1` writes
+//! `messages-unreleased.tsv`, which a release renames. In a released file only names may change.
 
 mod generator;
 
@@ -25,9 +25,11 @@ use super::messages::{AppendResponse, PeerHello, PeerHelloResponse, Request, Res
 use super::snapshot::ClusterState;
 use super::types::TypeConfig;
 
-const RELEASES: [&str; 3] = ["0.2.0", "0.3.0", env!("CARGO_PKG_VERSION")];
+const RELEASES: [&str; 4] = ["0.2.0", "0.3.0", "0.4.0", UNRELEASED];
+const UNRELEASED: &str = "unreleased";
 const SAMPLES_0_2: &str = include_str!("../../tests/samples/messages-0.2.0.tsv");
 const SAMPLES_0_3: &str = include_str!("../../tests/samples/messages-0.3.0.tsv");
+const SAMPLES_0_4: &str = include_str!("../../tests/samples/messages-0.4.0.tsv");
 const SEED_COUNT: u64 = 1000;
 
 /// A type that is encoded by itself.
@@ -104,9 +106,7 @@ fn every_field_and_variant_has_a_sample_that_decodes_to_the_same_value() {
     for release in RELEASES {
         let name = format!("tests/samples/messages-{release}.tsv");
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(name);
-        if release == env!("CARGO_PKG_VERSION")
-            && std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some()
-        {
+        if release == UNRELEASED && std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
             std::fs::write(&path, generate_missing_samples(&mut covered.clone())).unwrap();
         }
         for line in std::fs::read_to_string(&path).unwrap().lines() {
@@ -143,6 +143,11 @@ fn only_what_release_0_3_0_decodes_enters_the_log_at_version_4() {
     check_restricted_log(FormatVersion::V4, &[SAMPLES_0_2], SAMPLES_0_3);
 }
 
+#[test]
+fn only_what_release_0_4_0_decodes_enters_the_log_at_version_5() {
+    check_restricted_log(FormatVersion::V5, &[SAMPLES_0_2, SAMPLES_0_3], SAMPLES_0_4);
+}
+
 fn check_restricted_log(
     version: FormatVersion,
     earlier_files: &[&'static str],
@@ -165,11 +170,13 @@ fn check_restricted_log(
         let command = Command::deserialize(&mut generator).unwrap();
         assert_eq!(command.clone().restrict_to(FormatVersion::LATEST).as_ref(), Ok(&command));
         // The upgrade is proposed only once every controller can read it.
-        let is_upgrade = generator.visited.contains("Action::UpgradeToVersion5");
+        let is_upgrade = ["Action::UpgradeToVersion5", "Action::UpgradeToVersion6"]
+            .iter()
+            .any(|it| generator.visited.contains(*it));
         let later = generator.visited.iter().find(|it| !is_upgrade && !known.contains(it.as_str()));
         match (later, command.clone().restrict_to(version)) {
             (None, restricted) => assert_eq!(restricted, Ok(command)),
-            (Some(_), Err(refusal)) => assert!(refusal.message.contains("every controller")),
+            (Some(_), Err(refusal)) => assert!(refusal.message.contains("needs state version")),
             (Some(label), Ok(restricted)) => {
                 assert!(!matches!(command, Command::Operate(_)), "a request lost {label}");
                 assert_ne!(restricted, command, "a report kept {label}");

@@ -24,7 +24,7 @@ impl Replica {
         while self.get_format_version() < min_version {
             if raft.is_leader()
                 && self.list_unconfirmed_controllers().await.is_empty()
-                && let Err(error) = self.propose_action(Action::UpgradeToVersion5).await
+                && let Err(error) = self.propose_action(Action::UpgradeToVersion6).await
             {
                 tracing::info!("the upgrade of the mesh failed and will be repeated: {error:#}");
             }

@@ -122,6 +122,12 @@ impl Mesh {
                 self.mark_former_peerings_incomplete();
                 (None, "upgrade the mesh state to version 5".into())
             }
+            Action::UpgradeToVersion6 => {
+                if !self.upgrade_to_version_6(observer) {
+                    return Ok(None);
+                }
+                (None, "upgrade the mesh state to version 6".into())
+            }
             Action::Refuse(refusal) => return Err(refusal.clone()),
             Action::Audit(message) => (None, message.clone()),
             Action::Abort(id) => {

@@ -50,7 +50,8 @@ impl FormatVersion {
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
-    pub const LATEST: Self = Self::V5;
+    pub const V6: Self = Self(6);
+    pub const LATEST: Self = Self::V6;
 }
 
 impl Default for FormatVersion {
@@ -81,7 +82,7 @@ impl Mesh {
         let mut mesh: Self = match version {
             FormatVersion(1) => return Err(DecodeError::ObsoleteVersion),
             FormatVersion::V2 => return Err(DecodeError::NeedsMigration),
-            FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 => {
+            FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 | FormatVersion::V6 => {
                 Encoding::V2.decode(body)?
             }
             FormatVersion(unknown) => return Err(DecodeError::UnknownVersion(unknown)),

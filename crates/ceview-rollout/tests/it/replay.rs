@@ -116,7 +116,7 @@ fn check_upgrades(version: FormatVersion) {
                 mesh.check_invariants().unwrap_or_else(|error| panic!("log={name:?}: {error}"));
                 after.iter().for_each(|step| drop(mesh.apply(&step.0, &mut ())));
                 mesh.check_invariants().unwrap_or_else(|error| panic!("log={name:?}: {error}"));
-                assert_eq!(mesh.format_version(), FormatVersion::LATEST);
+                assert_eq!(mesh.format_version(), FormatVersion::V5);
                 mesh
             };
             let (first, second) =

@@ -347,7 +347,7 @@ fn a_version_3_mesh_is_upgraded_only_once_every_controller_has_answered() {
 
     cluster.spawn(1);
     wait_until("the mesh is upgraded", || {
-        cluster.run("audit --json").contains("upgrade the mesh state to version 5").then_some(())
+        cluster.run("audit --json").contains("upgrade the mesh state to version 6").then_some(())
     });
     assert!(!has_warning(&cluster));
     cluster.kill(&[0, 1]);

@@ -150,7 +150,7 @@ fn a_join_of_release_0_3_0_is_refused_once_it_cannot_read_the_mesh_state() {
     });
     let (client, request) = (cluster.connect(&[0]), serde_json::from_value(request).unwrap());
     let error = cluster.runtime.block_on(client.add_controller(&request)).unwrap_err();
-    assert!(error.to_string().contains("the mesh state has version 5"), "{error}");
+    assert!(error.to_string().contains("the mesh state has version 6"), "{error}");
     assert_eq!(cluster.wait_until_healthy().controllers.len(), 1);
 }
 
@@ -161,6 +161,6 @@ fn a_replacement_by_release_0_3_0_removes_no_controller_once_its_join_is_refused
     let result: Result<(), _> =
         cluster.runtime.block_on(client.post("/v1/controllers/3/remove", &()));
     let error = result.unwrap_err();
-    assert!(error.to_string().contains("the mesh state has version 5"), "{error}");
+    assert!(error.to_string().contains("the mesh state has version 6"), "{error}");
     assert_eq!(cluster.wait_until_healthy().controllers.len(), 3);
 }

@@ -134,7 +134,7 @@ fn the_state_is_upgraded_although_a_controller_is_distant() {
     }
     wait_until("the state is upgraded", || {
         let output = cluster.build_command("audit").output().unwrap();
-        String::from_utf8_lossy(&output.stdout).contains("state to version 5").then_some(())
+        String::from_utf8_lossy(&output.stdout).contains("state to version 6").then_some(())
     });
 }
 

@@ -1,0 +1,43 @@
+//! Names each way in which state version 6 behaves differently from version 5.
+//!
+//! Controllers of two releases apply one log until an entry upgrades the state. So at version 5
+//! [`crate::Mesh::apply`] does exactly what release 0.4.0 does, down to the texts of events, and
+//! `tests/it/replay.rs` compares the two.
+
+use crate::{FormatVersion, Refusal};
+
+/// A behavior that starts with [`FormatVersion::LATEST`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    /// Log entries and the state may have fields and variants that release 0.4.0 lacks.
+    UnrestrictedLog,
+    // Address exclusions:
+
+    // Incarnations:
+
+    // Restores:
+
+    // Rule queue and policy parts:
+
+    // Sites and devices:
+}
+
+impl FormatVersion {
+    /// Returns whether a state of this version has `behavior`.
+    pub fn supports(self, _behavior: Behavior) -> bool {
+        self >= Self::V6
+    }
+
+    /// Refuses `feature`, a noun phrase such as "adding a device", unless this version has `behavior`.
+    pub fn require(self, behavior: Behavior, feature: &str) -> Result<(), Refusal> {
+        if self.supports(behavior) { Ok(()) } else { Err(self.build_upgrade_refusal(feature)) }
+    }
+
+    pub(crate) fn build_upgrade_refusal(self, feature: &str) -> Refusal {
+        let latest = Self::LATEST;
+        Refusal::conflict(format!(
+            "{feature} needs state version {latest}, and the mesh has version {self}"
+        ))
+        .with_help("upgrade every controller; `ceview controller status` shows what is pending")
+    }
+}

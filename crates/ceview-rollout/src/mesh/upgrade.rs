@@ -1,0 +1,44 @@
+//! The upgrade from state version 5, that of release 0.4.0, to version 6.
+
+use crate::{FormatVersion, Mesh, Notice, Observer};
+
+impl Mesh {
+    /// Describes what the upgrade would take from users, one line for each finding. An operator has
+    /// to accept the findings before the upgrade is proposed.
+    pub fn list_upgrade_warnings(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Returns whether the state had an earlier version.
+    pub(super) fn upgrade_to_version_6(&mut self, observer: &mut dyn Observer) -> bool {
+        if self.common.version >= FormatVersion::V6 {
+            return false;
+        }
+        if self.upgrade_to_version_5(observer) {
+            self.mark_former_peerings_incomplete();
+        }
+        self.common.version = FormatVersion::V6;
+        self.convert_to_version_6(observer);
+        true
+    }
+
+    /// Derives what version 6 adds from nothing but what version 5 stores, because a replica can
+    /// have its state from release 0.4.0.
+    fn convert_to_version_6(&mut self, observer: &mut dyn Observer) {
+        // Address exclusions:
+
+        // Incarnations:
+
+        // Restores:
+
+        // Rule queue and policy parts:
+
+        // Sites and devices:
+
+        // A new `Welcome` announces the capabilities that version 5 withholds, and makes a node
+        // repeat the reports that version 5 drops.
+        for node_id in self.common.members.list_ids(|node| node.replica.is_some()) {
+            observer.notify(node_id, Notice::StateUpgraded);
+        }
+    }
+}
