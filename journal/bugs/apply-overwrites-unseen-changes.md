@@ -15,3 +15,5 @@ client therefore records its own change as read. An older client with an earlier
 `apply_is_refused_if_the_history_has_forgotten_what_followed_the_last_read`.
 
 **Cost.** An operator whose last read or apply is older than the history needs a `policy get`, even if nothing has changed.
+
+A read no longer counts as the base of a file: see [the base of a policy file](../policy-base.md).

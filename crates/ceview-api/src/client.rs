@@ -105,10 +105,7 @@ impl Client {
     pub async fn submit(&self, operation: &Operation) -> Result<Outcome, ClientError> {
         let outcome = self.send_operation(operation, false).await?;
         if let Operation::ApplyPolicy(request) = operation {
-            let mut known = self.known_policy.lock();
-            known.text = request.text.as_str().into();
-            // Only a read shows that the controllers accept `last_read`.
-            known.last_read = known.last_read.and(outcome.change.as_ref().map(|change| change.id));
+            self.set_known_policy(KnownPolicy { text: request.text.as_str().into() });
         }
         Ok(outcome)
     }
@@ -133,9 +130,7 @@ impl Client {
         let Operation::ApplyPolicy(request) = operation else {
             return self.send_write(operation.to_path_and_body(), query).await;
         };
-        let known = self.get_known_policy();
-        let query = &WriteQuery { last_read: known.last_read, ..query.clone() };
-        if let Some(patch) = known.to_patch(request) {
+        if let Some(patch) = self.get_known_policy().to_patch(request) {
             match self.send_write(("/v1/policy/patch".into(), to_json(&patch)), query).await {
                 Err(ClientError::Refused(Problem { code: ProblemCode::NotFound, .. })) => {}
                 result => return result,
@@ -223,12 +218,10 @@ impl Client {
         self.get(&path, &DetailQuery { limit: Some(limit) }).await
     }
 
-    /// Returns the newest saved policy, which later submissions then count as read.
+    /// Returns the newest saved policy. The next submitted text is sent as a patch of it.
     pub async fn get_policy(&self) -> Result<PolicyText, ClientError> {
         let policy: PolicyText = self.get("/v1/policy", &()).await?;
-        // A controller that omits the state would refuse a request with `last_read`.
-        let last_read = policy.state.map(|_| policy.id);
-        self.set_known_policy(KnownPolicy { last_read, text: policy.text.as_str().into() });
+        self.set_known_policy(KnownPolicy { text: policy.text.as_str().into() });
         Ok(policy)
     }
 

@@ -12,8 +12,6 @@ const MIN_PATCHED_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownPolicy {
-    /// Sent as [`WriteQuery::last_read`](crate::WriteQuery::last_read).
-    pub last_read: Option<u64>,
     /// The text that the client read or applied last. The next one is sent as a patch of it.
     pub text: Arc<str>,
 }

@@ -30,7 +30,7 @@ pub struct References {
     pub literals: Vec<Literal>,
     /// Each use of a node name, with its offset.
     pub node_names: Vec<(SmolStr, usize)>,
-    pub host_names: Vec<SmolStr>,
+    pub hosts: HashMap<SmolStr, Selectors>,
     /// The bytes and the name of each entry of `hosts`, `ipsets` and the like.
     pub definitions: Vec<(Range<usize>, SmolStr)>,
 }
@@ -66,7 +66,7 @@ impl Resolver {
 
     pub fn finish(mut self) -> (References, Diagnostics) {
         self.references.literals.sort_unstable_by_key(|literal| literal.span.start);
-        self.references.host_names = self.hosts.into_keys().collect();
+        self.references.hosts = self.hosts;
         (self.references, self.diagnostics)
     }
 

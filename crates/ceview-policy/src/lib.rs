@@ -8,6 +8,7 @@ mod alias;
 mod coverage;
 mod diff;
 mod document;
+mod elements;
 mod error;
 mod inventory;
 mod limits;
@@ -26,6 +27,7 @@ mod unified_diff;
 
 pub use address::{LiteralUse, list_literal_uses, may_have_literals};
 pub use diff::{FlowChange, FlowDiff, diff_flows};
+pub use elements::Elements;
 pub use error::{Location, PolicyError, PolicyErrors};
 pub use inventory::{
     Inventory, InventoryRow, read_address_map, read_inventory, write_address_map, write_inventory,

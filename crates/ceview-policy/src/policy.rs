@@ -6,9 +6,10 @@ use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::address::Literal;
 use crate::document::Document;
 use crate::error::{Diagnostic, Diagnostics, Location, PolicyError, PolicyErrors};
-use crate::names::quote;
+use crate::names::{normalize_name, quote};
 use crate::rewrite::rewrite_literals;
 use crate::statement::Statement;
 use crate::test_runner::{TestedNodes, run_assertions};
@@ -110,6 +111,27 @@ impl Policy {
     /// Lists the parts of the policy that are accepted and have no effect.
     pub fn warnings(&self) -> Vec<PolicyError> {
         self.document.warnings.iter().map(|warning| warning.clone().locate(&self.text)).collect()
+    }
+
+    /// Warns of each address literal that has no network for which `is_in_mesh` holds.
+    pub fn list_foreign_literals(&self, is_in_mesh: impl Fn(Ipv4Net) -> bool) -> Vec<PolicyError> {
+        const MAX_WARNING_COUNT: usize = 20;
+        let literals = self.document.references.literals.iter();
+        let foreign = literals
+            .filter(|it| it.prefix != "remove " && !it.networks.iter().copied().any(&is_in_mesh));
+        let to_warning = |literal: &Literal| {
+            let text = &self.text[literal.span.clone()];
+            let message = format!("{text} is outside the mesh's range, so it selects no node");
+            Diagnostic::new(literal.span.start, message).locate(&self.text)
+        };
+        foreign.take(MAX_WARNING_COUNT).map(to_warning).collect()
+    }
+
+    /// Returns the selectors of the entry of `hosts` that `name` refers to.
+    pub fn find_host(&self, name: &str) -> Option<&[Selector]> {
+        let name = normalize_name(name);
+        let name = name.strip_prefix("host:").unwrap_or(&name);
+        self.document.references.hosts.get(name).map(|selectors| &selectors[..])
     }
 
     /// Returns whether [`Self::check`] reads its `subjects`. If not, a caller need not list them.
@@ -254,7 +276,7 @@ fn validate_node_names(
             diagnostics.add_error(error.with_help(format!("did you mean {tag:?}?")));
             continue;
         }
-        let host_names = references.host_names.iter().map(SmolStr::as_str);
+        let host_names = references.hosts.keys().map(SmolStr::as_str);
         let error =
             error.with_help("enroll or import the node first, or define the name in \"hosts\"");
         diagnostics.add_error(error.with_suggestion(name, host_names.chain(known_names.clone())));

@@ -108,11 +108,11 @@ pub struct WriteQuery {
     pub dry_run: bool,
     /// The reason, in up to 1,000 bytes. It is kept with the change and in the audit log.
     pub message: Option<String>,
-    /// The `id` from the caller's last `GET /v1/policy`, or of the policy that it applied after that.
-    /// Unless `force` or `if_match` is set, a
-    /// policy is refused if another operator has changed it since then and since the caller did.
+    /// The `id` of the policy of which the submitted text is an edit. Unless `force` or `if_match` is
+    /// set, a text is refused if it undoes what another operator has changed since that policy and
+    /// since the caller's own last one.
     pub last_read: Option<u64>,
-    /// Overwrite changes to the policy that the caller has not read.
+    /// Undo the changes that other operators have made to the policy since `last_read`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
     /// Refuse a rule change that ends more connections than this: the `open_count` plus the

@@ -133,9 +133,9 @@ pub struct PolicyDiff {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ExplainQuery {
-    /// A node name or address.
+    /// A node name, a name from `hosts` or an address.
     pub source: String,
-    /// A node name or address.
+    /// A node name, a name from `hosts` or an address.
     pub destination: String,
     /// `443`, `udp:53` or `icmp`.
     pub service: String,

@@ -137,7 +137,7 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
     }
     let is_change = policy.text != mesh.get_saved_policy().1.text || !request.retags.is_empty();
     if is_change && !writer.query.force && options.if_match.is_none() {
-        match describe_unseen_changes(mesh, writer, &request.retags) {
+        match describe_unseen_changes(mesh, writer, &policy.text, &request.retags) {
             Some(refusal) if writer.query.dry_run => warnings.push(refusal.message),
             Some(refusal) => return Err(refusal),
             None => {}
@@ -159,13 +159,18 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
     Ok(Proposal { action: Action::ApplyPolicy(request), warnings })
 }
 
-fn describe_unseen_changes(mesh: &Mesh, writer: &Writer, retags: &[Identity]) -> Option<Refusal> {
+fn describe_unseen_changes(
+    mesh: &Mesh,
+    writer: &Writer,
+    text: &str,
+    retags: &[Identity],
+) -> Option<Refusal> {
     let last_read_id = writer.query.last_read.map(ChangeId);
-    let unseen = mesh.find_unseen_changes(&writer.name, last_read_id, retags)?;
+    let unseen = mesh.find_unseen_changes(&writer.name, last_read_id, text, retags)?;
     let (newest_id, saved) = mesh.get_saved_policy();
     let diff = unseen.previous_text.map(|it| diff_texts(&it, &saved.text)).unwrap_or_default();
     let mut message =
-        "another operator has changed the policy since you last read or applied it:".to_owned();
+        "another operator has changed the policy, and this would undo that:".to_owned();
     for description in unseen.descriptions.iter().take(MAX_LISTED_COUNT) {
         message.extend(["\n  ", description]);
     }
@@ -173,7 +178,7 @@ fn describe_unseen_changes(mesh: &Mesh, writer: &Writer, retags: &[Identity]) ->
         message += &format!("\n  and {} earlier", unseen.descriptions.len() - MAX_LISTED_COUNT);
     }
     let mut help = format!(
-        "merge it from `ceview policy get`, give --if-match {newest_id} if your file has it, or overwrite it with --force"
+        "merge it into your file, or edit the result of `ceview policy get > FILE`; to undo it on purpose, give --if-match {newest_id} or --force"
     );
     for (index, line) in diff.lines().take(MAX_DIFF_LINE_COUNT + 1).enumerate() {
         let line = if index == MAX_DIFF_LINE_COUNT { "..." } else { line };

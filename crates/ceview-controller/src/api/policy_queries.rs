@@ -3,7 +3,7 @@
 use ceview_api::{
     ExplainQuery, Explanation, FlowChange, FlowDiff, NodeState, ReadQuery, RuleLocation,
 };
-use ceview_model::{RuleSet, Service, Subject};
+use ceview_model::{RuleSet, Selector, Service, Subject};
 use ceview_policy::{self as policy, Policy, RuleMatch};
 use ceview_rollout::{ChangeKind, Mesh, Node, Refusal};
 use utoipa_axum::routes;
@@ -64,11 +64,30 @@ async fn explain_flow(
     reader.scan_to_json(move |mesh| build_explanation(mesh, &query)).await
 }
 
+/// Resolves `name` as a rule does: an entry of `hosts` hides a node of the same name.
+fn resolve_end<'a>(mesh: &'a Mesh, policy: &Policy, name: &str) -> Result<&'a Node, Refusal> {
+    let Some(selectors) = policy.find_host(name) else { return resolve_node(mesh, name) };
+    match selectors {
+        [Selector::Network(network)] if network.prefix_len() == 32 => {
+            let address = network.addr();
+            mesh.find_node_by_address(address).ok_or_else(|| {
+                Refusal::not_found(format!(
+                    "the policy's host {name:?} is {address}, and no node has that address"
+                ))
+            })
+        }
+        _ => Err(Refusal::invalid(format!(
+            "the policy's host {name:?} is not a single IPv4 address"
+        ))
+        .with_help("give the name or address of one of its nodes")),
+    }
+}
+
 fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, Refusal> {
     let (protocol, port) = policy::parse_probe(&query.service).map_err(Refusal::invalid)?;
-    let (source, destination) =
-        (resolve_node(mesh, &query.source)?, resolve_node(mesh, &query.destination)?);
     let policy = parse_saved_policy(&mesh.get_current_policy().text)?;
+    let source = resolve_end(mesh, &policy, &query.source)?;
+    let destination = resolve_end(mesh, &policy, &query.destination)?;
     let (is_allowed, rules) = match policy.explain(
         source.record.as_subject(),
         destination.record.as_subject(),

@@ -97,8 +97,11 @@ function showDisconnection(message) {
   showConnection("disconnected", message);
 }
 
-/** @param {unknown} error */
-function showError(error) {
+/**
+ * @param {unknown} error
+ * @param {boolean} isStale Whether the controller may lack saved changes.
+ */
+function showError(error, isStale) {
   if (error instanceof ConnectionError) {
     showDisconnection(`${error.message} Retrying.`);
   } else if (!(error instanceof ApiError)) {
@@ -115,7 +118,10 @@ function showError(error) {
     );
   } else {
     patchChildren(getElement("content"), null);
-    showConnection(error.code === "unavailable" ? "stale" : "live", formatSentence(error.message));
+    const message = formatSentence(error.message);
+    if (error.code === "unavailable") showConnection("stale", message);
+    else if (isStale) showConnection("stale", `${message} ${STALE_MESSAGE}`);
+    else showConnection("live", message);
   }
 }
 
@@ -128,8 +134,8 @@ async function refreshScreen(signal) {
   const silenceTimer = setInterval(() => {
     if (!signal.aborted) showDisconnection("The controller has not answered yet.");
   }, SILENCE_TIMEOUT_MS);
+  const isStale = !(await confirmMajority());
   try {
-    const isStale = !(await confirmMajority());
     recordMajority(!isStale);
     /** @type {Overview} */
     const overview = await fetchJson("overview");
@@ -148,7 +154,7 @@ async function refreshScreen(signal) {
     }
     return overview.open_changes.length > 0 ? OPEN_CHANGE_INTERVAL_MS : IDLE_INTERVAL_MS;
   } catch (error) {
-    if (!signal.aborted) showError(error);
+    if (!signal.aborted) showError(error, isStale);
     return OPEN_CHANGE_INTERVAL_MS;
   } finally {
     clearInterval(silenceTimer);

@@ -432,6 +432,16 @@ test("without a majority the page shows local data and says so", async () => {
   await saveScreenshot("no-majority");
 });
 
+test("without a majority no error message is labelled as live", async () => {
+  for (const link of ["nodes?name=unknown-1", "changes?id=999999", "nodes?limit=many"]) {
+    await page.goto(`${url}#overview`);
+    await waitForText("Unreachable");
+    await page.goto(`${url}#${link}`);
+    await waitForText(/(unknown-1|999999|many).*cannot reach a majority/, page.getByRole("alert"));
+    await waitForText("Stale", page.getByRole("status"));
+  }
+});
+
 test("signing out removes the token, the data and the pasted policy", async () => {
   assert.notEqual(await page.locator("#draft-text").inputValue(), "");
   await page.getByRole("button", { name: "Sign out" }).click();

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
-use ceview_api::{Change, Client, ClientError, Problem, ProblemCode, TokenScope};
+use ceview_api::{Change, Client, ClientError, Problem, ProblemCode, TokenScope, WriteQuery};
 use ceview_checker::{Event, Timestamp};
 
 use super::Coordinator;
@@ -25,7 +25,9 @@ impl Coordinator {
             if !draft.is_policy_current(read_id) {
                 continue;
             }
-            let base_id = draft.policy_id;
+            let (base_id, base_flags) = (draft.policy_id, draft.grant_flags.clone());
+            let query = WriteQuery { last_read: Some(read_id), ..WriteQuery::default() };
+            let client = client.clone().with_write_query(query);
             let (operation, recorded) = draft.edit_policy(&self.plan, edit, repetition)?;
             let request = self.allocate_id();
             self.history.record_at(due_at, Event::Due { request });
@@ -40,8 +42,9 @@ impl Coordinator {
                 result => result?,
             };
             let mesh = &mut *self.mesh.lock().await;
+            // Two changes that cancel each other leave nothing to erase.
             ensure!(
-                mesh.policy_id == base_id,
+                mesh.policy_id == base_id || mesh.grant_flags == base_flags,
                 "an edit of change {base_id} was saved, and erased change {}",
                 mesh.policy_id
             );

@@ -127,7 +127,12 @@ impl Mesh {
                 .map_err(to_invalid)?;
         }
         let if_match = policy.needs_subjects().then_some(self.get_saved_policy().0);
-        let warnings = policy.warnings().iter().map(PolicyError::to_string).collect();
+        let mut warnings = policy.warnings();
+        if self.get_range().is_some() {
+            let is_in_mesh = |network| self.addresses.overlaps_current_ranges(network);
+            warnings.extend(policy.list_foreign_literals(is_in_mesh));
+        }
+        let warnings = warnings.iter().map(PolicyError::to_string).collect();
         let address_version = self.policies.current().address_version;
         let (text, rules) = (policy.text().into(), Arc::new(policy.into_rules()));
         let policy = Some(CompiledPolicy { text, rules, address_version });

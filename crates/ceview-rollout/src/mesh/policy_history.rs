@@ -2,6 +2,7 @@
 
 mod node_history;
 mod rewritten_literals;
+mod undone_edits;
 mod unseen_changes;
 
 use std::collections::BTreeMap;

@@ -383,7 +383,9 @@ fn no_restore_reuses_the_id_of_a_lost_change() {
         let id = fleet.apply_grants(&[]);
         assert!(id > lost_id, "id={id} lost_id={lost_id}");
         fleet.mesh.check_if_match(Some(lost_id)).unwrap_err();
-        let unseen = fleet.mesh.find_unseen_changes("other", Some(lost_id), &[]).unwrap();
+        let lost_text = &backup.get_saved_policy().1.text;
+        let unseen =
+            fleet.mesh.find_unseen_changes("other", Some(lost_id), lost_text, &[]).unwrap();
         assert_eq!(unseen.descriptions.len(), 1);
         lost_id = id;
     }

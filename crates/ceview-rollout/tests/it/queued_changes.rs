@@ -145,8 +145,9 @@ fn exported_tags_do_not_undo_the_queued_retag_of_another_operator() {
     let id = fleet.submit(Action::ApplyPolicy(request));
     assert_eq!(fleet.get_state(id), ChangeState::Queued);
 
-    assert!(fleet.mesh.find_unseen_changes("ada", Some(id), &[]).is_none());
-    let unseen = fleet.mesh.find_unseen_changes("ada", Some(id), &[exported]);
+    let text = fleet.mesh.get_saved_policy().1.text.clone();
+    assert!(fleet.mesh.find_unseen_changes("ada", Some(id), &text, &[]).is_none());
+    let unseen = fleet.mesh.find_unseen_changes("ada", Some(id), &text, &[exported]);
     assert!(unseen.is_some_and(|it| it.descriptions[0].contains("scanner-2")));
 }
 
@@ -156,11 +157,12 @@ fn exported_tags_do_not_revive_the_retag_that_another_operator_aborted() {
     let id = queue_change(&mut fleet, "tags");
     fleet.submit(Action::Abort(id));
     let read_id = Some(fleet.mesh.get_saved_policy().0);
+    let text = fleet.mesh.get_saved_policy().1.text.clone();
     for (tags, is_refused) in
         [(&["spare"][..], true), (&["north", "spare"], true), (&["north"], false)]
     {
         let unseen =
-            fleet.mesh.find_unseen_changes("ada", read_id, &[make_retag("scanner-2", tags)]);
+            fleet.mesh.find_unseen_changes("ada", read_id, &text, &[make_retag("scanner-2", tags)]);
         assert_eq!(unseen.is_some(), is_refused, "tags={tags:?}");
     }
 }
@@ -191,6 +193,6 @@ fn a_read_in_a_lost_epoch_has_seen_no_change_of_an_earlier_epoch() {
     let retag_id = queue_change(&mut fleet, "tags");
     let lost_id = ChangeId(retag_id.0 - 1);
     assert!(unseen_id < lost_id);
-    assert!(fleet.mesh.find_unseen_changes("ada", Some(lost_id), &[]).is_some());
-    assert!(fleet.mesh.find_unseen_changes("ada", Some(unseen_id), &[]).is_none());
+    assert!(fleet.mesh.find_unseen_changes("ada", Some(lost_id), "{}", &[]).is_some());
+    assert!(fleet.mesh.find_unseen_changes("ada", Some(unseen_id), "{}", &[]).is_none());
 }

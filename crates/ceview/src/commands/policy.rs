@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use ceview_api::{
     DiffQuery, ExplainQuery, Explanation, FlowDiff, Operation, PolicyRequest, PolicyState,
-    PolicyVersion, RollbackRequest,
+    PolicyVersion, RollbackRequest, WriteQuery,
 };
 use ceview_policy::Policy;
 use serde_json::json;
@@ -33,7 +33,7 @@ pub enum Arguments {
         /// Also give nodes the tags and users in this CSV, in the same generation
         #[arg(long, value_name = "CSV")]
         inventory: Option<PathBuf>,
-        /// Overwrite what other operators have changed since you last read or applied the policy
+        /// Apply the file even if it undoes what other operators have changed since its base
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -60,9 +60,9 @@ pub enum Arguments {
     },
     /// Name the rule that allows a flow, or say that none does
     Explain {
-        /// A node name or address
+        /// A node name, a name from `hosts` or an address
         source: String,
-        /// A node name or address
+        /// A node name, a name from `hosts` or an address
         destination: String,
         /// 443 (TCP), udp:53 or icmp
         port: String,
@@ -99,10 +99,11 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             let request = PolicyRequest {
                 text: read_policy(&file)?,
                 inventory,
-
                 options: change.to_options(),
             };
-            submit_change(options, &Operation::ApplyPolicy(request), change.into_submit(force))
+            let mut arguments = change.into_submit(force);
+            arguments.policy_file = Some(file);
+            submit_change(options, &Operation::ApplyPolicy(request), arguments)
         }
         Arguments::Get { id } => print_policy(options, id),
         Arguments::Rollback { id, change } => {
@@ -117,7 +118,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             })
         }
         Arguments::Diff { file: Some(file), .. } => {
-            let preview = preview_text(options, read_policy(&file)?)?;
+            let preview = preview_text(options, &file, read_policy(&file)?)?;
             let (text_diff, flows) =
                 (preview.text_diff.unwrap_or_default(), preview.flows.unwrap_or_default());
             let value = json!({ "text_diff": text_diff, "flows": flows });
@@ -148,19 +149,22 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
 }
 
 fn print_policy(options: &GlobalOptions, id: Option<u64>) -> anyhow::Result<()> {
-    let policy = options.run_with_client(async |client| match id {
-        Some(id) => Ok(client.get_policy_version(id).await?),
-        None => {
-            let cache = PolicyCache::load(options, client);
-            let policy = client.get_policy().await?;
-            if cache.is_none_or(|cache| cache.save(client).is_err()) {
-                let id = policy.id;
-                note(&format!(
-                    "cannot record this read beside the configuration; apply with --if-match {id}"
-                ));
-            }
-            Ok(policy)
+    let policy = options.run_with_client(async |client| {
+        let cache = PolicyCache::load(options, client);
+        let policy = match id {
+            Some(id) => client.get_policy_version(id).await?,
+            None => client.get_policy().await?,
+        };
+        // Only the file that receives the text gets it as its base.
+        let output_file = Path::new("/dev/stdout");
+        let is_saved = cache.is_some_and(|it| it.save(client, output_file, policy.id).is_ok());
+        if !is_saved && id.is_none() {
+            let id = policy.id;
+            note(&format!(
+                "cannot record this read beside the configuration; apply with --if-match {id}"
+            ));
         }
+        Ok(policy)
     })?;
     if let Some(state @ (PolicyState::Queued | PolicyState::Aborted)) = policy.state {
         warn(&format!("change {} is {state}, and not in force", policy.id));
@@ -174,11 +178,16 @@ fn print_policy(options: &GlobalOptions, id: Option<u64>) -> anyhow::Result<()> 
     })
 }
 
-fn preview_text(options: &GlobalOptions, text: String) -> anyhow::Result<ceview_api::Preview> {
+fn preview_text(
+    options: &GlobalOptions,
+    file: &Path,
+    text: String,
+) -> anyhow::Result<ceview_api::Preview> {
     let operation = Operation::ApplyPolicy(PolicyRequest { text, ..PolicyRequest::default() });
     options.run_with_client(async |client| {
-        PolicyCache::load(options, client);
-        fetch_preview(client, &operation).await
+        let last_read = PolicyCache::load(options, client).and_then(|it| it.find_base_id(file));
+        let query = WriteQuery { last_read, ..WriteQuery::default() };
+        fetch_preview(&client.clone().with_write_query(query), &operation).await
     })
 }
 
@@ -193,7 +202,7 @@ fn check_policy(
     // The cluster goes first, because it reports unknown node names together with other errors.
     let has_cluster = inventory.is_none() && options.get_config_path().is_ok();
     if has_cluster {
-        preview_text(options, text.clone()).with_context(name_file)?;
+        preview_text(options, file, text.clone()).with_context(name_file)?;
     }
     let policy = match &inventory {
         Some(inventory) => Policy::parse_and_check(&text, || inventory.list_subjects()),

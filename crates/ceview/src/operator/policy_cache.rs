@@ -1,11 +1,14 @@
-//! Keeps the policy that this operator last read or applied in a file beside the configuration.
+//! Keeps the last policy text, and the base of each policy file, beside the configuration.
 //!
-//! Without the file, `policy apply` sends the whole text and counts only earlier applies as seen.
+//! A file's base is the version that `policy get` wrote into it, or that `policy apply` last saved
+//! from it. Without the cache, `policy apply` sends the whole text, and its base is the operator's
+//! last apply.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use ceview_api::{Client, Config, KnownPolicy};
 use serde::{Deserialize, Serialize};
@@ -20,11 +23,20 @@ struct CacheFile {
     /// Change IDs mean nothing for another token, which may belong to another cluster.
     token_hash: String,
     policy: KnownPolicy,
+    /// By canonical path.
+    #[serde(default)]
+    base_ids: BTreeMap<String, u64>,
 }
 
 pub struct PolicyCache {
     path: PathBuf,
-    token_hash: String,
+    content: CacheFile,
+}
+
+/// Returns the canonical path of a regular file. A pipe or a terminal has no base.
+fn to_cache_key(file: &Path) -> Option<String> {
+    let path = file.canonicalize().ok().filter(|it| file != Path::new("-") && it.is_file())?;
+    Some(path.to_string_lossy().into())
 }
 
 impl PolicyCache {
@@ -34,26 +46,32 @@ impl PolicyCache {
         let token_hash =
             blake3::hash(Config::load(&config_path).ok()?.token.as_bytes()).to_string();
         let path = config_path.with_added_extension("policy");
-        let file = std::fs::read(&path)
+        let stored = std::fs::read(&path)
             .ok()
-            .and_then(|bytes| serde_json::from_slice::<CacheFile>(&bytes).ok());
-        if let Some(file) =
-            file.filter(|it| it.version == FORMAT_VERSION && it.token_hash == token_hash)
-        {
-            client.set_known_policy(file.policy);
-        }
-        Some(Self { path, token_hash })
+            .and_then(|bytes| serde_json::from_slice::<CacheFile>(&bytes).ok())
+            .filter(|it| it.version == FORMAT_VERSION && it.token_hash == token_hash);
+        let content = stored.unwrap_or(CacheFile {
+            version: FORMAT_VERSION,
+            token_hash,
+            policy: KnownPolicy::default(),
+            base_ids: BTreeMap::new(),
+        });
+        client.set_known_policy(content.policy.clone());
+        Some(Self { path, content })
     }
 
-    pub fn save(self, client: &Client) -> std::io::Result<()> {
-        let file = CacheFile {
-            version: FORMAT_VERSION,
-            token_hash: self.token_hash,
-            policy: client.get_known_policy(),
-        };
+    pub fn find_base_id(&self, file: &Path) -> Option<u64> {
+        self.content.base_ids.get(&to_cache_key(file)?).copied()
+    }
+
+    /// Stores the text that `client` knows, and that `file` holds the policy of change `base_id`.
+    pub fn save(mut self, client: &Client, file: &Path, base_id: u64) -> std::io::Result<()> {
+        self.content.policy = client.get_known_policy();
+        self.content.base_ids.retain(|path, _| Path::new(path).is_file());
+        self.content.base_ids.extend(to_cache_key(file).map(|key| (key, base_id)));
         // A partly written file is invalid JSON and counts as absent, so the write needs no fsync.
         let mut output =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(self.path)?;
-        output.write_all(&serde_json::to_vec(&file)?)
+        output.write_all(&serde_json::to_vec(&self.content)?)
     }
 }

@@ -1,5 +1,6 @@
 //! Submits or previews one operation, and waits for the change that it creates.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use ceview_api::{
@@ -34,6 +35,9 @@ pub struct SubmitArguments {
     pub message: Option<String>,
     #[arg(skip)]
     guards: Guards,
+    /// The file that the submitted policy text is from.
+    #[arg(skip)]
+    pub policy_file: Option<PathBuf>,
     #[command(flatten)]
     pub preview: DryRunArguments,
     /// Return once the change is in this state or a later one
@@ -130,11 +134,12 @@ pub fn submit_change(
 ) -> anyhow::Result<()> {
     options.run_with_client(async |client| {
         let Guards { is_forced: force, max_ended, needs_confirmation } = arguments.guards;
-        let query =
-            WriteQuery { message: arguments.message, force, max_ended, ..WriteQuery::default() };
+        let file = arguments.policy_file.as_deref();
+        let cache = file.and_then(|_| PolicyCache::load(options, client)).zip(file);
+        let last_read = cache.as_ref().and_then(|(cache, file)| cache.find_base_id(file));
+        let message = arguments.message;
+        let query = WriteQuery { message, force, max_ended, last_read, ..WriteQuery::default() };
         let client = &client.clone().with_write_query(query);
-        let has_text = matches!(operation, Operation::ApplyPolicy(_));
-        let cache = has_text.then(|| PolicyCache::load(options, client)).flatten();
         if arguments.preview.dry_run {
             return print_preview(options, client, operation).await;
         }
@@ -142,9 +147,9 @@ pub fn submit_change(
             confirm_impact(client, operation).await?;
         }
         let outcome = report_warnings(client.submit(operation).await?);
-        // The cluster records this change as seen, so a stale cache only costs a longer request.
-        let _ = cache.map(|cache| cache.save(client));
         let change = get_change(outcome)?;
+        // The cluster also counts this change as the operator's base, so the write may fail.
+        let _ = cache.map(|(cache, file)| cache.save(client, file, change.id));
         if arguments.wait == Milestone::Saved {
             note_queue_cause(client, &change).await;
             return print_result(options.json, &change, render_headline);

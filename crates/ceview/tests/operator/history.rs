@@ -15,6 +15,50 @@ fn add_operator(cluster: &Cluster, name: &str) -> String {
     format!("--config {name}.toml")
 }
 
+/// Runs `policy get > policy.hujson`.
+fn download_policy(cluster: &Cluster, options: &str) {
+    let file = fs::File::create(cluster.get_path("policy.hujson")).unwrap();
+    let mut command = cluster.build_command(&format!("policy get {options}"));
+    assert!(command.stdout(file).status().unwrap().success());
+}
+
+#[test]
+fn a_read_is_the_base_only_of_the_file_that_received_it() {
+    let cluster = Cluster::start_with_inventory();
+    let other = add_operator(&cluster, "ada");
+    let [own, foreign, new] = ["tcp:1", "tcp:2", "tcp:3"].map(|service| ("*", "*", service));
+    let write_file = |name, grants: &[_]| cluster.write_file(name, render_policy(grants));
+    write_file("own.hujson", &[own]);
+    cluster.run_expecting_success("policy apply own.hujson");
+    cluster.apply_grants(&[own, foreign], &other);
+
+    write_file("own.hujson", &[own, new]);
+    cluster.run_expecting_success("policy get");
+    download_policy(&cluster, "");
+    cluster.refuse("policy apply own.hujson --max-ended 0", 1, "change 2 by ada");
+    // A file that has the other operator's change needs no base, whatever its order is.
+    write_file("merged.hujson", &[new, foreign, own]);
+    cluster.run_expecting_success("policy apply merged.hujson");
+
+    // The other operator removes a rule from a current file, and the merged file would restore it.
+    download_policy(&cluster, &other);
+    cluster.apply_grants(&[foreign, own], &other);
+    cluster.run_expecting_success("policy get");
+    cluster.refuse("policy apply merged.hujson", 1, "change 4 by ada");
+}
+
+#[test]
+fn apply_does_not_restore_a_rule_that_was_added_and_removed_since_the_base() {
+    let cluster = Cluster::start_with_inventory();
+    let other = add_operator(&cluster, "ada");
+    let [own, temporary] = ["tcp:1", "tcp:2"].map(|service| ("*", "*", service));
+    cluster.apply_grants(&[own], "");
+    cluster.apply_grants(&[own, temporary], &other);
+    cluster.write_file("copy.hujson", cluster.run_expecting_success("policy get"));
+    cluster.apply_grants(&[own], &other);
+    cluster.refuse("policy apply copy.hujson", 1, "change 3 by ada");
+}
+
 #[test]
 fn apply_refuses_to_overwrite_a_change_that_this_operator_has_not_read() {
     let cluster = Cluster::start_with_inventory();
@@ -31,7 +75,7 @@ fn apply_refuses_to_overwrite_a_change_that_this_operator_has_not_read() {
     apply_port(1, "");
     cluster.run_expecting_success(&format!("node tag scanner --add spare {other}"));
     apply_port(2, "");
-    cluster.run_expecting_success(&format!("policy get {other}"));
+    download_policy(&cluster, &other);
     apply_port(3, &format!("{other} --message TICKET-7"));
 
     write_policy(4);
@@ -165,24 +209,25 @@ fn apply_does_not_bring_back_a_rule_that_another_operator_aborted() {
     let other = add_operator(&cluster, "ada");
     ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
     cluster.apply_grants(&[], "");
-    let queue_policy = |options: &str| {
+    let queue_policy = |port: usize, options: &str| {
         let options = format!("--no-overlap --wait saved {options}");
-        cluster.apply_grants(&[("*", "*", "*")], &options)["id"].take()
+        cluster.apply_grants(&[("*", "*", &format!("tcp:{port}"))], &options)["id"].take()
     };
     let line = "policy apply policy.hujson --wait saved";
-    // The operator has the text from its own apply without and with an earlier read, or from a read.
-    for author in ["", "", &other] {
-        cluster.run_expecting_success(&format!("policy get {other}"));
-        let id = queue_policy(author);
-        if !author.is_empty() {
-            cluster.run_expecting_success("policy get");
+    // The operator has the text from its own apply, from a download, or from a read into a pipe.
+    for (index, author) in ["", "", &other, &other].into_iter().enumerate() {
+        download_policy(&cluster, &other);
+        let id = queue_policy(index + 1, author);
+        if index == 2 {
+            download_policy(&cluster, "");
         }
         cluster.run_expecting_success(&format!("change abort {id} {other}"));
-        cluster.refuse(line, 1, &format!("change {id} aborted by ada"));
         cluster.run_expecting_success("policy get");
+        cluster.refuse(line, 1, &format!("change {id} aborted by ada"));
+        download_policy(&cluster, "");
     }
     for _ in 0..2 {
-        cluster.run_expecting_success(&format!("change abort {}", queue_policy("")));
+        cluster.run_expecting_success(&format!("change abort {}", queue_policy(9, "")));
     }
 }
 
@@ -204,6 +249,6 @@ fn apply_is_refused_if_the_history_has_forgotten_what_followed_the_last_read() {
     }
     cluster.write_file("policy.hujson", "{}");
     cluster.refuse("policy apply policy.hujson", 1, "no longer has");
-    cluster.run_expecting_success("policy get");
-    cluster.run_expecting_success("policy apply policy.hujson");
+    download_policy(&cluster, "");
+    cluster.apply_grants(&[], "");
 }

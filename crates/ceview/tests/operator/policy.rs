@@ -421,3 +421,23 @@ fn a_policy_is_refused_if_it_selects_by_addresses_that_only_its_inventory_has() 
     write_files("100.64.2.0/24", "10.10.2.7");
     cluster.run_expecting_success(APPLY_EXPORT);
 }
+
+#[test]
+fn explain_resolves_hosts_and_an_address_outside_the_mesh_gets_a_warning() {
+    let cluster = Cluster::start_with_inventory();
+    let text = r#"{
+      "hosts": {"database": "10.10.1.5", "printer": "192.168.1.40", "docks": "10.10.2.0/24"},
+      "grants": [{"src": ["docks"], "dst": ["database", "printer", "172.16.0.0/12"], "ip": ["tcp:1"]}],
+    }"#;
+    cluster.write_file("policy.hujson", text);
+    let warnings = cluster.run("policy apply policy.hujson").stderr;
+    assert_contains(&warnings, &["\"192.168.1.40\" is outside", "\"172.16.0.0/12\" is outside"]);
+    assert_eq!(warnings.matches("is outside").count(), 2, "{warnings}");
+
+    for name in ["database", "host:Database"] {
+        let answer = cluster.run_expecting_success(&format!("policy explain scanner {name} 1"));
+        assert_contains(&answer, &["allowed: scanner -> server"]);
+    }
+    cluster.refuse("policy explain scanner printer 1", 1, "is 192.168.1.40, and no node has");
+    cluster.refuse("policy explain docks server 1", 1, "is not a single IPv4 address");
+}

@@ -1,10 +1,11 @@
-//! Finds what other operators have done to the policy since one last read or applied it.
+//! Finds the changes by other operators that a submitted policy would undo.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, Identity};
 
+use super::undone_edits::Submission;
 use crate::mesh::enrollment::normalize_identity;
 use crate::{ChangeKind, EventKind, Mesh, PolicyVersion, VersionEntry, VersionState};
 
@@ -16,21 +17,23 @@ pub struct UnseenChanges {
 }
 
 impl Mesh {
-    /// Finds the changes and aborts by other operators that a policy and `retags` from `actor` would
-    /// overwrite unseen. `actor` has seen the result of change `last_read_id`, and its own texts.
+    /// Finds the changes and aborts by other operators that `text` and `retags` from `actor` would
+    /// undo. `text` is an edit of the result of change `last_read_id`, or of the actor's last text.
     pub fn find_unseen_changes(
         &self,
         actor: &str,
         last_read_id: Option<ChangeId>,
+        text: &str,
         retags: &[Identity],
     ) -> Option<UnseenChanges> {
-        self.find_changes_since_read(actor, last_read_id, retags).or_else(|| {
+        let submission = &mut Submission::new(self, text);
+        self.find_changes_since_read(actor, last_read_id, submission, retags).or_else(|| {
             // An unknown ID after a known one is from a lost history, which may lack earlier changes too.
             let read_id = last_read_id?;
             let known_ids = self.policies.iter_versions().map(|it| it.version.id);
             let known_ids = known_ids.chain([self.get_saved_policy().0]);
             let is_lost = known_ids.filter(|&id| id <= read_id).max()? != read_id;
-            is_lost.then(|| self.find_changes_since_read(actor, None, retags))?
+            is_lost.then(|| self.find_changes_since_read(actor, None, submission, retags))?
         })
     }
 
@@ -38,22 +41,22 @@ impl Mesh {
         &self,
         actor: &str,
         last_read_id: Option<ChangeId>,
+        submission: &mut Submission<'_>,
         retags: &[Identity],
     ) -> Option<UnseenChanges> {
         let nodes = retags.iter().filter_map(|identity| self.find_node(&identity.name).ok());
         let first_node_ids: BTreeSet<_> =
             nodes.map(|node| self.policies.get_first_node_id(node.id())).collect();
-        let is_overwritten = |version: &PolicyVersion| {
-            version.edits_text()
-                || self
-                    .policies
-                    .iter_retagged(version)
-                    .any(|first_node_id| first_node_ids.contains(&first_node_id))
+        let has_common_retag = |version: &PolicyVersion| {
+            self.policies.iter_retagged(version).any(|it| first_node_ids.contains(&it))
         };
         let seen_id = self.find_last_seen_change(actor, last_read_id);
         let (mut descriptions, mut previous_text) = (Vec::new(), None);
         for VersionEntry { version, .. } in self.iter_rule_changes_after(seen_id) {
-            if version.actor != actor && is_overwritten(version) {
+            if version.actor != actor
+                && (has_common_retag(version)
+                    || submission.undoes_edit(version.previous_text, version.text))
+            {
                 descriptions.push(describe_version(version, "by", &version.actor));
                 previous_text = Some(version.previous_text);
             }
@@ -73,26 +76,33 @@ impl Mesh {
                 descriptions.push(format!("{change}, which is queued; a new export has it"));
             }
         }
-        // A version that `actor` has seen was queued then, and so were those that it built on.
+        // The text may have parts of any version that was queued since its base, or that the base
+        // built on.
         let is_aborted = |entry: &VersionEntry<'_>| entry.state == VersionState::Aborted;
-        if let Some(seen) = self.find_policy_version(seen_id).ok().filter(is_aborted) {
-            let later = self.policies.iter_versions().take_while(|it| it.position >= seen.position);
-            for VersionEntry { version, .. } in later.filter(is_aborted) {
-                if version.id <= seen_id
-                    && is_overwritten(version)
-                    && let aborter = self.find_last_actor(version.id)
-                    && aborter != Some(actor)
-                {
-                    let aborter = aborter.unwrap_or("an operator");
-                    descriptions.push(describe_version(version, "aborted by", aborter));
-                    previous_text = Some(seen.version.text);
-                }
+        let aborted_base = self.find_policy_version(seen_id).ok().filter(is_aborted);
+        for VersionEntry { version, position, .. } in
+            self.policies.iter_versions().filter(is_aborted)
+        {
+            let is_in_base =
+                version.id <= seen_id && aborted_base.is_some_and(|base| position >= base.position);
+            if (is_in_base || version.id > seen_id)
+                && let aborter = self.find_last_actor(version.id)
+                && aborter != Some(actor)
+                && (is_in_base && has_common_retag(version)
+                    || submission.undoes_edit(version.text, version.previous_text))
+            {
+                let aborter = aborter.unwrap_or("an operator");
+                descriptions.push(describe_version(version, "aborted by", aborter));
+                previous_text = Some(aborted_base.map_or(version, |base| base.version).text);
             }
         }
         for description in self.describe_revived_retags(actor, retags) {
             if !descriptions.contains(&description) {
                 descriptions.push(description);
             }
+        }
+        if submission.is_budget_exhausted() {
+            descriptions.push("possibly earlier changes, which are too many to compare".into());
         }
         if !self.has_every_version_after(seen_id) {
             descriptions.push("possibly changes that the history no longer has".into());

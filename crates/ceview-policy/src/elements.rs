@@ -1,0 +1,121 @@
+//! Splits a policy text into the parts that an operator adds and removes.
+
+use foldhash::HashSet;
+use jsonc_parser::ast::{ObjectProp, Value};
+use jsonc_parser::common::Ranged;
+use jsonc_parser::tokens::Token;
+use jsonc_parser::{Scanner, ScannerOptions};
+
+use crate::syntax::parse_hujson;
+
+/// The grants, tests, definitions, group members and comments of a policy, without their order and
+/// layout.
+#[derive(Debug, Default)]
+pub struct Elements(HashSet<String>);
+
+impl Elements {
+    /// Returns `None` if `text` is not a HuJSON object.
+    pub fn parse(text: &str) -> Option<Self> {
+        let mut elements = Self::default();
+        for section in &parse_hujson(text).ok()?.as_object()?.properties {
+            let name = section.name.as_str().to_ascii_lowercase();
+            match &section.value {
+                Value::Object(definitions) => definitions.properties.iter().for_each(|it| {
+                    let path = format!("{name} {:?}", it.name.as_str());
+                    elements.insert_values(&path, &it.value, text);
+                    elements.0.insert(path);
+                }),
+                value => elements.insert_values(&name, value, text),
+            }
+        }
+        let mut scanner = Scanner::new(text, &ScannerOptions::default());
+        while let Ok(Some(token)) = scanner.scan() {
+            if let Token::CommentLine(comment) | Token::CommentBlock(comment) = token {
+                elements.0.extend(comment.lines().map(|line| format!("//{}", line.trim())));
+            }
+        }
+        Some(elements)
+    }
+
+    fn insert_values(&mut self, path: &str, value: &Value<'_>, text: &str) {
+        let values = value.as_array().map_or(std::slice::from_ref(value), |it| &it.elements);
+        for value in values {
+            let mut element = format!("{path} ");
+            write_canonical(value, text, &mut element);
+            self.0.insert(element);
+        }
+    }
+
+    /// Returns the elements that `other` lacks.
+    pub fn subtract(&self, other: &Self) -> Self {
+        Self(self.0.difference(&other.0).cloned().collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns whether an edit from `before` to `after` adds one of these elements.
+    pub fn has_addition(&self, before: &Self, after: &Self) -> bool {
+        self.0.iter().any(|it| after.0.contains(it) && !before.0.contains(it))
+    }
+}
+
+fn write_canonical(value: &Value<'_>, text: &str, output: &mut String) {
+    match value {
+        Value::Array(array) => {
+            output.push('[');
+            array.elements.iter().for_each(|element| write_canonical(element, text, output));
+            output.push(']');
+        }
+        Value::Object(object) => {
+            let to_entry = |it: &'_ ObjectProp<'_>| {
+                let mut entry = it.name.as_str().to_ascii_lowercase() + ":";
+                write_canonical(&it.value, text, &mut entry);
+                entry
+            };
+            let mut entries = Vec::from_iter(object.properties.iter().map(to_entry));
+            entries.sort_unstable();
+            output.extend(["{", &entries.concat(), "}"]);
+        }
+        _ => output.push_str(&text[value.start()..value.end()]),
+    }
+    output.push(',');
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const POLICY: &str = r#"{
+        // TICKET-7
+        "groups": {"group:ops": ["ada@example.com", "bo@example.com"], "group:empty": []},
+        "hosts": {"printer": "10.10.0.9"},
+        "grants": [{"src": ["tag:a"], "dst": ["tag:b"], "ip": ["tcp:22"]}],
+    }"#;
+
+    fn count_missing(text: &str) -> usize {
+        Elements::parse(POLICY).unwrap().subtract(&Elements::parse(text).unwrap()).0.len()
+    }
+
+    #[test]
+    fn layout_order_and_the_case_of_keys_are_ignored() {
+        let text = "{\"Grants\":[{\"ip\":[\"tcp:22\"],\"DST\":[\"tag:b\"],\"src\":[\"tag:a\",]}],\r\n\
+            \"hosts\":{\"printer\":\"10.10.0.9\"},/* TICKET-7 */\
+            \"groups\":{\"group:empty\":[],\"group:ops\":[\"bo@example.com\",\"ada@example.com\"]}}";
+        assert_eq!(count_missing(text), 0);
+    }
+
+    #[test]
+    fn each_edit_changes_one_element() {
+        for (old, new) in [
+            ("TICKET-7", "TICKET-8"),
+            (", \"bo@example.com\"", ""),
+            (", \"group:empty\": []", ""),
+            ("10.10.0.9", "10.10.0.8"),
+            ("tcp:22", "tcp:23"),
+        ] {
+            assert_eq!(count_missing(&POLICY.replace(old, new)), 1, "old={old:?}");
+        }
+    }
+}

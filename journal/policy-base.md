@@ -1,0 +1,40 @@
+# The base of a policy file
+
+## Problem
+
+In 0.4.0, `policy get` recorded the version that it had read, and the next `policy apply` of any file claimed that version as its base. A
+model tester's pipeline ran `policy get` to get past a refusal, applied its older file, and removed another team's rule without a message.
+The same check refused a file that had been merged correctly in git, which is what taught the pipeline to read first.
+
+Both errors have one cause: the base was a property of the operator, and it is a property of the file.
+
+## Options
+
+| option | result |
+|---|---|
+| `policy get` writes the version into a comment | Rejected unbuilt. Its output would no longer be the saved text, or JSON when the saved text is, and a file in git would get a new first line with each apply |
+| Take the version that is closest to the file as its base | Rejected unbuilt. A file that removes the newest rule on purpose equals the version before it, so this is a guess |
+| Always require `--if-match` | Rejected. It breaks every documented use with two operators, and a pipeline can fetch the ID just as blindly |
+| Record a base for the file that standard output is redirected to, and compare contents since that base | Chosen |
+
+Contents are compared as sets of elements: grants, tests, definitions, group members and comment lines. Compiled rules would miss a lost
+test or comment, and a text diff would refuse every reformatted file. The submission is first reduced to what it adds and removes against
+the saved text. A change is undone if it added something that the submission removes, or the reverse.
+
+The first draft compared only the base with the saved text. That misses a rule which was added and removed, or queued and aborted, in
+between: a file taken from a pipe at that time brings it back. So each version since the base is compared, up to 16 MiB of text.
+
+## Cost
+
+`policy get | jq ... | policy apply -` needs `--if-match` to remove or alter what another operator has added since the caller's last apply.
+Additions need nothing.
+
+## What remains
+
+A file that `policy get` wrote, and that is then overwritten with older contents, equals a deliberate edit. The operator's own last apply
+is a base for all of that operator's files, because a fresh pipeline runner has nothing else.
+
+## Adapted test
+
+The black-box test `test_apply_is_refused_after_history_is_trimmed` set up a second operator's change by reading into a pipe and then
+replacing the whole policy, which is the reported bug. Its copy gives `--if-match` in that set-up step. The assertion is unchanged.
