@@ -70,3 +70,5 @@ Closing the sessions of connected nodes at the first contact gains nothing. They
 
 Both checks need a history that reaches back far enough, about 500 elections: the one between controllers to the fork's last
 command, and the one of a client to the join of a member that has been removed since. Any bound on a snapshot's size has such a limit.
+
+**Settled** by [the formation period](../formation-period.md): an image of a cluster that was installed as documented no longer starts.

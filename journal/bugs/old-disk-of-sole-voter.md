@@ -47,3 +47,5 @@ disk is the same, no later controller or client reaches it, and the client has s
 equal, and the first run must answer. Such a client is one that the grown cluster has never answered, the command line of 0.3.0, one
 whose directory is read-only, or an HTTP client that does not return the header. A node that has been offline since before the growth,
 or that runs 0.3.0, is one too: `an_isolated_image_grants_no_lease_to_a_revoked_node` is expected to fail.
+
+**Settled** by [the formation period](../formation-period.md): an image of a cluster that was installed as documented no longer starts.

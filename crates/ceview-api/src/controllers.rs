@@ -106,6 +106,10 @@ pub struct JoinRequest {
     /// and reads version 4.
     #[serde(default)]
     pub max_mesh_version: Option<u32>,
+    /// Adds a voter although the cluster has had only one for longer than its formation period. An
+    /// image of that controller's disk from this time would start as a second cluster.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accepts_old_images: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

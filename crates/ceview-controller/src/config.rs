@@ -16,6 +16,7 @@ use crate::raft::{CompactionLimits, ControllerId};
 pub const CONFIG_FILE_NAME: &str = "controller.toml";
 const FORMAT_VERSION: u32 = 1;
 const DEFAULT_ELECTION_TIMEOUT: Duration = Duration::from_millis(900);
+const DEFAULT_FORMATION_PERIOD: Duration = Duration::from_secs(3600);
 const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_ELECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -26,6 +27,14 @@ pub struct ControllerConfig {
     /// A follower campaigns after between 1 and 4/3 of this time without a leader.
     #[serde(default = "get_default_election_timeout", with = "ceview_api::duration")]
     pub election_timeout: Duration,
+    /// How long a cluster of one or two voters waits for more, before its disks resume by themselves
+    /// after a reboot. The default is not written, because release 0.4.0 refuses the key.
+    #[serde(
+        default = "get_default_formation_period",
+        with = "ceview_api::duration",
+        skip_serializing_if = "is_default_formation_period"
+    )]
+    pub formation_period: Duration,
     /// Control connections on TCP, and the relay on UDP.
     pub node: Listener,
     pub peer: Listener,
@@ -51,6 +60,14 @@ fn get_default_election_timeout() -> Duration {
     DEFAULT_ELECTION_TIMEOUT
 }
 
+fn get_default_formation_period() -> Duration {
+    DEFAULT_FORMATION_PERIOD
+}
+
+fn is_default_formation_period(period: &Duration) -> bool {
+    *period == DEFAULT_FORMATION_PERIOD
+}
+
 impl Listener {
     fn get_address(&self) -> String {
         self.address.clone().unwrap_or_else(|| self.listen.to_string())
@@ -62,6 +79,7 @@ impl ControllerConfig {
         let config = Self {
             version: FORMAT_VERSION,
             election_timeout: DEFAULT_ELECTION_TIMEOUT,
+            formation_period: DEFAULT_FORMATION_PERIOD,
             node,
             peer,
             api,

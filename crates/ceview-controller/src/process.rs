@@ -86,6 +86,7 @@ pub fn run_controller(
         peer_source_ip: config.peer.listen.ip(),
         peer_addresses: config.peer_addresses,
         election_timeout: config.election_timeout,
+        formation_period: config.formation_period,
         compaction: config.compaction,
     };
     let storage = match Storage::open(data_directory) {

@@ -97,8 +97,9 @@ impl Replica {
             LeaderRequest::GetReadIndex => respond_with(get_read_log_id(raft).await?),
             LeaderRequest::Fence => convert_write_result(raft.write_blank().await),
             LeaderRequest::TransferLeadership(id) => self.transfer_to(raft, id).await,
-            LeaderRequest::AddController(member) => {
-                self.change_membership(raft, |cluster| plan_addition(cluster, member)).await
+            LeaderRequest::AddController(member) => self.add_member(raft, member, false).await,
+            LeaderRequest::AddControllerAcceptingImages(member) => {
+                self.add_member(raft, member, true).await
             }
             LeaderRequest::RemoveController(id) => {
                 let available = self.find_available_controllers(raft).await;
@@ -119,6 +120,20 @@ impl Replica {
                 self.change_authority(raft, |cluster| plan_retirement(cluster, &statuses)).await
             }
         }
+    }
+
+    async fn add_member(
+        &self,
+        raft: &Raft,
+        member: Member,
+        accepts_old_images: bool,
+    ) -> LeaderResult {
+        if member.is_voting {
+            // Only the leader's disk decides.
+            get_read_log_id(raft).await?;
+            self.prepare_growth(accepts_old_images).await?;
+        }
+        self.change_membership(raft, |cluster| plan_addition(cluster, member)).await
     }
 
     async fn append_command(&self, raft: &Raft, command: Bytes) -> LeaderResult {

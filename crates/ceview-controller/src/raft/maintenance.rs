@@ -44,6 +44,7 @@ impl Replica {
             self.detect_removal(),
             self.detect_fork_from_clients(),
             self.renew_directory_marker(),
+            self.maintain_formation_file(),
             self.maintain_idle_connections(),
             self.upgrade_mesh(raft),
         )
@@ -302,6 +303,7 @@ mod tests {
             peer_source_ip: address.ip(),
             peer_addresses: Default::default(),
             election_timeout: config.election_timeout,
+            formation_period: config.formation_period,
             compaction: config.compaction,
         };
         let range = "10.10.0.0/16".parse().unwrap();

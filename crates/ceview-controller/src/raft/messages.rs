@@ -145,7 +145,7 @@ pub struct ProbeResponse {
     pub is_sender_removed: bool,
     #[serde(with = "ceview_model::encoding::added")]
     pub report: MembershipReport,
-    /// Its data directory is a copy, on which Raft has not run.
+    /// Its data directory is a copy or may be an image, on which Raft has not run.
     #[serde(with = "ceview_model::encoding::added")]
     pub is_copy: bool,
 }
@@ -164,6 +164,8 @@ pub enum LeaderRequest {
     TransferLeadership(ControllerId),
     RotateAuthority(RotateAuthorityRequest),
     RetireAuthorities,
+    /// Like `AddController`, although images of a settled sole voter may exist.
+    AddControllerAcceptingImages(Member),
 }
 
 #[derive(Serialize, Deserialize)]

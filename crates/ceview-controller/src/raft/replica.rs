@@ -20,8 +20,9 @@ use tokio::sync::{Semaphore, SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::directory_marker::DirectoryMarker;
 use super::disk_health::HANG_TIMEOUT;
+use super::formation::DiskStatus;
+use super::formation_tasks::read_disk_status;
 use super::leader::ProposalClock;
 use super::leadership::ForwardedRequests;
 use super::log_store::LogStore;
@@ -84,6 +85,7 @@ pub struct ReplicaOptions {
     pub peer_source_ip: IpAddr,
     pub peer_addresses: BTreeMap<ControllerId, String>,
     pub election_timeout: Duration,
+    pub formation_period: Duration,
     pub compaction: CompactionLimits,
 }
 
@@ -94,8 +96,10 @@ pub struct Replica(Arc<ReplicaState>);
 pub struct ReplicaState {
     pub(super) id: ControllerId,
     pub(super) directory: PathBuf,
-    /// The files of `directory` were copies when this process started.
-    pub(super) is_copy: bool,
+    /// The status of `directory` when this process started.
+    pub(super) initial_disk_status: DiskStatus,
+    /// The start of the formation period. Locked while the formation file is read and changed.
+    pub(super) forming_since: tokio::sync::Mutex<Instant>,
     pub(super) options: ReplicaOptions,
     pub(super) log: LogStore,
     pub(super) machine: StateMachine,
@@ -155,7 +159,8 @@ impl Replica {
         );
         let replica = Self(Arc::new(ReplicaState {
             id,
-            is_copy: DirectoryMarker::new(&storage.directory).is_copy(),
+            initial_disk_status: read_disk_status(&storage.directory),
+            forming_since: Instant::now().into(),
             directory: storage.directory,
             options,
             log,

@@ -131,10 +131,15 @@ impl Replica {
     /// Adds a learner under a new ID. The leader promotes a voting one once it has caught up.
     /// The caller validates the addresses.
     pub async fn add_controller(&self, request: JoinRequest) -> Result<ControllerId, AdminError> {
-        let JoinRequest { addresses, is_voting, join_key, max_mesh_version } = request;
+        let JoinRequest { addresses, is_voting, join_key, max_mesh_version, accepts_old_images } =
+            request;
         self.check_mesh_version(max_mesh_version)?;
-        self.submit(LeaderRequest::AddController(Member { addresses, is_voting, join_key }), true)
-            .await?;
+        let member = Member { addresses, is_voting, join_key };
+        let request = match accepts_old_images {
+            true => LeaderRequest::AddControllerAcceptingImages(member),
+            false => LeaderRequest::AddController(member),
+        };
+        self.submit(request, true).await?;
         let cluster = self.machine.read_cluster();
         let member = cluster.membership.nodes().find(|(_, member)| member.join_key == join_key);
         Ok(*member.ok_or_else(|| Refusal::conflict("the new controller was removed again"))?.0)

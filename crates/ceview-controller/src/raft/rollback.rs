@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
+use super::formation::MAX_SMALL_VOTER_COUNT;
 use super::log_history::{LogHistory, LogSegment};
 use super::log_store::LogStore;
 use super::messages::{Purpose, Request, Response};
@@ -27,8 +28,6 @@ use super::state_machine::{StateMachine, apply_to_cluster};
 use super::transfer::exchange_until_stalled;
 use super::types::{ControllerId, LogId};
 
-/// With more voters, old disks on all of them would be half of a cluster of up to six.
-const MAX_SMALL_VOTER_COUNT: usize = 2;
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 const CLIENT_STAMP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 

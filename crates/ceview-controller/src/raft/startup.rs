@@ -12,7 +12,8 @@ use openraft::SnapshotPolicy;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep};
 
-use super::directory_marker::DirectoryMarker;
+use super::formation::{DiskStatus, RestartEvidence, decide_restart};
+use super::formation_tasks::{describe_restart_decision, get_voter_set, read_disk_status};
 use super::messages::{LeaderRequest, LeaderResponse, ProbeResponse, Request, Response};
 use super::network::Network;
 use super::peer_connections::CallError;
@@ -119,8 +120,13 @@ impl Replica {
             && self.report_membership().upper_bound.is_some()
             && self.get_membership().voter_ids().any(|id| id == self.id);
         let listening_time = self.options.election_timeout * LISTENING_TIMEOUT_COUNT;
-        let marker = DirectoryMarker::new(&self.directory);
-        let mut is_unconfirmed_copy = must_listen && self.is_copy;
+        let mut evidence = RestartEvidence {
+            id: self.id,
+            disk: self.initial_disk_status,
+            newest: get_voter_set(&own.membership),
+            is_behind: false,
+            answers: BTreeMap::new(),
+        };
         let start = Instant::now();
         let mut next_report = start + REPORT_DELAY;
         let (mut contacts, mut contacted) = (FuturesUnordered::new(), BTreeSet::new());
@@ -131,18 +137,18 @@ impl Replica {
             let peers = self.connections.list_peers();
             // Even a sole voter hears from each known peer, or fails to, before it decides.
             let has_tried_all = peers.iter().all(|id| failures.contains_key(id));
-            is_unconfirmed_copy = is_unconfirmed_copy && marker.is_copy();
+            let blocked_reason = must_listen.then(|| self.check_disk_age(&mut evidence)).flatten();
             let may_decide = !must_listen
-                || (has_tried_all && !is_unconfirmed_copy && start.elapsed() >= listening_time);
+                || (has_tried_all && blocked_reason.is_none() && start.elapsed() >= listening_time);
             if let Some(constraints) = recovery.decide().filter(|_| may_decide)
                 && self.rollback.try_end_recovery(newest.1, constraints.min_log)
             {
                 return Ok(constraints);
             }
             if before_raft {
-                let phase = match recovery.decide() {
-                    Some(_) if is_unconfirmed_copy => describe_unconfirmed_copy(&marker),
-                    Some(_) if may_decide => RecoveryPhase::Blocked(
+                let phase = match (recovery.decide(), blocked_reason) {
+                    (Some(_), Some(reason)) => RecoveryPhase::Blocked(reason),
+                    (Some(_), None) if may_decide => RecoveryPhase::Blocked(
                         "restarted, and waits for a controller with a later membership".into(),
                     ),
                     _ => describe_awaited_voters(&recovery, &failures),
@@ -167,17 +173,14 @@ impl Replica {
                 }
                 Contact::Probed(id, ticket, response) => {
                     self.check_still_member(response.is_sender_removed)?;
-                    is_unconfirmed_copy = is_unconfirmed_copy
-                        && match marker.is_outdated() {
-                            // The probe has compared this log with a later history, if there was one.
-                            true => !self.lacks_membership(&response.report.committed),
-                            // A fork needs both of two voters.
-                            false => response.is_copy || !response.probe.voters.contains(&id),
-                        };
+                    evidence.is_behind |= self.lacks_membership(&response.report.committed);
+                    let is_trusted = !response.is_copy && response.probe.voters.contains(&id);
+                    evidence.answers.insert(id, is_trusted);
                     self.connections.record_membership(&response.membership);
                     reports.insert(id, response.report);
                     if response.probe.membership_log > newest.0 {
                         newest = (response.probe.membership_log, response.report);
+                        evidence.newest = get_voter_set(&response.membership);
                     }
                     recovery.record_probe(id, ticket, response.probe);
                     failures.insert(id, None);
@@ -207,6 +210,14 @@ impl Replica {
                 Contact::FenceFailed => is_fencing = false,
             }
         }
+    }
+
+    /// Returns why the disk may be an image that must not resume. An operator can confirm it meanwhile.
+    fn check_disk_age(&self, evidence: &mut RestartEvidence) -> Option<String> {
+        if evidence.disk != DiskStatus::Trusted {
+            evidence.disk = read_disk_status(&self.directory);
+        }
+        describe_restart_decision(decide_restart(evidence), evidence.disk, &self.directory)
     }
 
     fn publish_phase(&self, phase: RecoveryPhase, next_report: &mut Instant) {
@@ -291,7 +302,7 @@ impl Replica {
         let is_sender_removed =
             sender <= cluster.max_controller_id && cluster.membership.get_node(&sender).is_none();
         let is_leader = self.raft.get().is_some_and(Raft::is_leader);
-        let is_copy = self.is_copy && !self.raft.initialized();
+        let is_copy = self.initial_disk_status != DiskStatus::Trusted && !self.raft.initialized();
         ProbeResponse { probe, membership, is_leader, is_sender_removed, report, is_copy }
     }
 
@@ -330,14 +341,6 @@ fn describe_retired_authority(id: ControllerId) -> anyhow::Error {
          its disk predates `retire-ca`; to use this machine again, run `ceview controller join` with \
          an empty data directory, and with `--replace {id}` if `controller status` still lists it"
     )
-}
-
-fn describe_unconfirmed_copy(marker: &DirectoryMarker) -> RecoveryPhase {
-    RecoveryPhase::Blocked(format!(
-        "its data directory is a copy, and the cluster may have grown since it was made; it waits \
-         for a later controller. If none has ever joined and this is the newest copy, delete {:?}",
-        marker.path
-    ))
 }
 
 /// Returns whether an authenticated peer has refused the issuer of this controller's certificate.

@@ -8,6 +8,7 @@ use openraft::LogIdOptionExt;
 
 use super::data_file::write_data_file;
 use super::directory_marker::DirectoryMarker;
+use super::formation_file::FormationFile;
 use super::log_file::{Identity, LogContents, LogFile, LogWrite};
 use super::snapshot::{ClusterState, SnapshotFile, decode_snapshot, split_snapshot};
 use super::snapshot_migration::{migrate_snapshot, needs_migration};
@@ -47,6 +48,8 @@ impl Storage {
         let path = directory.join(LOG_FILE_NAME);
         LogFile::create(&path, identity, &list_reset_writes(last_applied, None))
             .with_context(|| format!("cannot create {path:?}"))?;
+        let formation = FormationFile::new(directory);
+        formation.bind().with_context(|| format!("cannot write {:?}", formation.path))?;
         let path = directory.join(SNAPSHOT_FILE_NAME);
         write_data_file(&path, snapshot).with_context(|| format!("cannot write {path:?}"))?;
         let marker = DirectoryMarker::new(directory);

@@ -7,6 +7,7 @@ mod cluster;
 mod contention;
 mod disks;
 mod faults;
+mod formation;
 mod links;
 mod nodes;
 mod old_disks;

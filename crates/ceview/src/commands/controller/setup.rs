@@ -74,6 +74,10 @@ pub struct JoinArguments {
     /// First remove this controller, whose disk is lost
     #[arg(long, value_name = "ID")]
     replace: Option<u64>,
+    /// Join a controller that has run alone for over an hour; a snapshot of its disk from that time
+    /// must never be started again
+    #[arg(long)]
+    accept_old_images: bool,
     #[command(flatten)]
     controller: ControllerArguments,
 }
@@ -129,6 +133,7 @@ pub fn join(arguments: JoinArguments, options: &GlobalOptions) -> Result<()> {
         is_voting: !arguments.non_voting,
         join_key: rand::random(),
         max_mesh_version: Some(ceview_rollout::FormatVersion::LATEST.0),
+        accepts_old_images: arguments.accept_old_images,
     };
     let id = options.run_with_client(async |client| {
         let id = match arguments.replace {

@@ -1,0 +1,144 @@
+//! Carries out [`super::formation`]: reads the status of the disk, guards joins, and binds or
+//! unbinds the data directory as the membership changes.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use ceview_rollout::Refusal;
+use tokio::time::{Instant, sleep};
+
+use super::directory_marker::DirectoryMarker;
+use super::formation::{DiskStatus, RestartDecision, VoterSet, may_add_voter};
+use super::formation_file::FormationFile;
+use super::messages::AdminError;
+use super::replica::Replica;
+use super::types::StoredMembership;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+pub fn get_voter_set(membership: &StoredMembership) -> VoterSet {
+    let voters = membership.voter_ids().collect();
+    let voting = membership.nodes().filter(|(_, member)| member.is_voting).map(|(&id, _)| id);
+    VoterSet { pending: &voting.collect() - &voters, voters }
+}
+
+pub fn read_disk_status(directory: &Path) -> DiskStatus {
+    let marker = DirectoryMarker::new(directory);
+    if marker.is_outdated() {
+        DiskStatus::Outdated
+    } else if marker.is_copy() {
+        DiskStatus::Copied
+    } else if FormationFile::new(directory).is_remounted() {
+        DiskStatus::Remounted
+    } else {
+        DiskStatus::Trusted
+    }
+}
+
+/// Returns why a controller on `disk` in `directory` waits, or `None` if it does not.
+pub fn describe_restart_decision(
+    decision: RestartDecision,
+    disk: DiskStatus,
+    directory: &Path,
+) -> Option<String> {
+    let awaited = match decision {
+        RestartDecision::Recover => return None,
+        RestartDecision::AwaitLaterController => "a later controller".into(),
+        RestartDecision::AwaitPendingVoter(id) => format!("controller {id}, which may be a voter"),
+    };
+    let formation = FormationFile::new(directory);
+    Some(match disk {
+        DiskStatus::Trusted => format!("its disk lacks a saved join; it waits for {awaited}"),
+        DiskStatus::Remounted => format!(
+            "its machine has rebooted or its disk was remounted while the cluster was forming, so the \
+             disk may be an old image; it waits for {awaited}. If this is the controller's newest \
+             disk, delete {:?}",
+            formation.path
+        ),
+        DiskStatus::Copied | DiskStatus::Outdated => format!(
+            "its data directory is a copy, and the cluster may have grown since it was made; it \
+             waits for {awaited}. If none has ever joined and this is the newest copy, delete {:?}{}",
+            DirectoryMarker::new(directory).path,
+            if formation.is_remounted() { format!(" and {:?}", formation.path) } else { "".into() }
+        ),
+    })
+}
+
+impl Replica {
+    /// Refuses a new voter if an image of this disk could then fork the cluster, unless the operator
+    /// `accepts_old_images`. Otherwise the cluster is forming again.
+    pub(super) async fn prepare_growth(&self, accepts_old_images: bool) -> Result<(), AdminError> {
+        let mut forming_since = self.forming_since.lock().await;
+        let is_bound = FormationFile::new(&self.directory).is_bound();
+        if !may_add_voter(self.get_membership().voter_ids().count(), is_bound)
+            && !accepts_old_images
+        {
+            let message = format!(
+                "controller {} has run as the only voter for longer than its formation period, so a \
+                 snapshot of its disk from that time would start as a second cluster",
+                self.id
+            );
+            let help = "delete such snapshots, which backups from `ceview controller backup` are \
+                        not, and join with --accept-old-images";
+            return Err(Refusal::conflict(message).with_help(help).into());
+        }
+        if !is_bound {
+            self.update_formation_file(FormationFile::bind).await.map_err(|error| {
+                AdminError::NotSaved(format!(
+                    "controller {} cannot write its disk: {error}",
+                    self.id
+                ))
+            })?;
+        }
+        *forming_since = Instant::now();
+        Ok(())
+    }
+
+    /// Keeps the directory bound, except once the cluster has settled. Raft must be running.
+    pub(super) async fn maintain_formation_file(&self) -> Result<()> {
+        let mut handled_voters = None;
+        loop {
+            let interval = match self.reconcile_formation_file(&mut handled_voters).await {
+                Ok(()) => POLL_INTERVAL,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot update the formation file");
+                    RETRY_INTERVAL
+                }
+            };
+            sleep(interval).await;
+        }
+    }
+
+    async fn reconcile_formation_file(
+        &self,
+        handled_voters: &mut Option<VoterSet>,
+    ) -> io::Result<()> {
+        let mut forming_since = self.forming_since.lock().await;
+        let voters = get_voter_set(&self.get_membership());
+        let is_bound = || FormationFile::new(&self.directory).is_bound();
+        if handled_voters.as_ref() != Some(&voters) {
+            if !voters.may_settle() || is_bound() {
+                self.update_formation_file(FormationFile::bind).await?;
+            }
+            (*forming_since, *handled_voters) = (Instant::now(), Some(voters));
+        } else if voters.may_settle() && forming_since.elapsed() >= self.options.formation_period {
+            *forming_since = Instant::now();
+            if is_bound() {
+                self.update_formation_file(FormationFile::unbind).await?;
+                tracing::info!("the formation period has ended, so a reboot needs no confirmation");
+            }
+        }
+        Ok(())
+    }
+
+    async fn update_formation_file(
+        &self,
+        update: fn(&FormationFile) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let file = FormationFile::new(&self.directory);
+        self.machine.run_blocking(move |_| update(&file)).await
+    }
+}

@@ -1,0 +1,182 @@
+//! Disk images and reboots while a cluster forms, and after it has settled.
+
+use std::path::Path;
+
+use ceview_api::{Client, Config};
+
+use crate::cluster::{Cluster, SHORT_TIMEOUT, build_policy, copy_directory, wait_until};
+use crate::old_disks::{is_forwarding, spawn_agent, start_live_agent, stop_agent};
+
+/// Leaves the stopped `machine` as after a reboot: its `formation` file names another boot.
+fn simulate_reboot(cluster: &Cluster, machine: usize) {
+    let path = cluster.get_data_directory(machine).join("formation");
+    if let Ok(text) = std::fs::read_to_string(&path) {
+        let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+        std::fs::write(path, text.replace(boot_id.trim(), "an earlier boot")).unwrap();
+    }
+}
+
+fn take_image(cluster: &mut Cluster, machine: usize) {
+    cluster.kill(&[machine]);
+    copy_directory(&cluster.get_data_directory(machine), &cluster.get_path("image"));
+    cluster.spawn(machine);
+}
+
+/// An image keeps the creation time of `origin`, which a directory without that file stands for.
+fn start_from_image(cluster: &mut Cluster, machine: usize) {
+    let directory = cluster.get_data_directory(machine);
+    std::fs::remove_dir_all(&directory).unwrap();
+    copy_directory(&cluster.get_path("image"), &directory);
+    std::fs::remove_file(directory.join("origin")).unwrap();
+    simulate_reboot(cluster, machine);
+    cluster.spawn(machine);
+}
+
+fn wait_until_blocked(cluster: &Cluster, machine: usize, expected_reason: &str) {
+    wait_until("the controller logs why it waits", || {
+        cluster.read_log(machine).contains(expected_reason).then_some(())
+    });
+}
+
+fn assert_unavailable(cluster: &Cluster, config: &Config) {
+    let client = Client::new(config).unwrap().with_timeout(SHORT_TIMEOUT);
+    cluster.runtime.block_on(client.get_policy()).unwrap_err();
+    cluster.try_save_policy(&client, build_policy(9)).unwrap_err();
+}
+
+fn wait_until_settled(directory: &Path) {
+    wait_until("the cluster settles", || (!directory.join("formation").exists()).then_some(()));
+}
+
+/// Returns a sole voter whose formation period has ended. A later period lasts an hour.
+fn start_settled_controller() -> Cluster {
+    const SETTING: &str = "formation_period = \"1s\"\n";
+    let mut cluster = Cluster::new();
+    cluster.create(0, "init --range 10.10.0.0/16");
+    cluster.edit_config(0, |text| format!("{SETTING}{text}"));
+    cluster.spawn(0);
+    wait_until_settled(&cluster.get_data_directory(0));
+    cluster.kill(&[0]);
+    cluster.edit_config(0, |text| text.replace(SETTING, ""));
+    simulate_reboot(&cluster, 0);
+    cluster.spawn(0);
+    cluster.save_policy(&[0], 1);
+    cluster
+}
+
+#[test]
+fn an_isolated_image_answers_no_operator_or_node_from_before_the_growth_and_rejoins() {
+    let mut cluster = Cluster::start(1);
+    let (token, old_config) =
+        (cluster.run("token create --tag tag:gateway"), cluster.load_config());
+    stop_agent(start_live_agent(&cluster, "truck", &format!("--token {token}")));
+    take_image(&mut cluster, 0);
+    cluster.kill(&[0]);
+    cluster.grow_to(3);
+    cluster.save_policy(&[0], 1);
+    cluster.run("node revoke truck --wait complete");
+    cluster.kill(&[0, 1, 2]);
+
+    start_from_image(&mut cluster, 0);
+    let _agent = spawn_agent(&cluster, "truck", "");
+    wait_until_blocked(&cluster, 0, "may be an old image");
+    assert_unavailable(&cluster, &old_config);
+    assert!(!is_forwarding(&cluster, "truck"), "a revoked node has a lease");
+    old_config.save(&cluster.get_path("old.toml")).unwrap();
+    let join = cluster.format_creation(3, "join --config old.toml --timeout 2s");
+    assert!(!cluster.build_command(&join).output().unwrap().status.success(), "the image grew");
+
+    (1..3).for_each(|machine| cluster.spawn(machine));
+    cluster.assert_policy(&[0, 1, 2], 1);
+}
+
+#[test]
+fn an_image_of_a_restored_controller_answers_nobody_after_the_growth() {
+    let mut cluster = Cluster::start(1);
+    cluster.run("controller backup backup");
+    cluster.kill(&[0]);
+    std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
+    std::fs::remove_file(cluster.get_path("operator.toml")).unwrap();
+    cluster.create(0, "restore backup --accept-loss");
+    copy_directory(&cluster.get_data_directory(0), &cluster.get_path("image"));
+    let old_config = cluster.load_config();
+    cluster.grow_to(3);
+    cluster.kill(&[0, 1, 2]);
+    start_from_image(&mut cluster, 0);
+    wait_until_blocked(&cluster, 0, "may be an old image");
+    assert_unavailable(&cluster, &old_config);
+}
+
+#[test]
+fn an_image_and_a_voter_that_lacks_the_third_promotion_wait_for_the_third_voter() {
+    let mut cluster = Cluster::start(2);
+    cluster.create(2, "join");
+    let old_config = cluster.load_config();
+    cluster.kill(&[0]);
+    simulate_reboot(&cluster, 0);
+    // Controller 1 cannot tell this reboot from one of an image that predates the promotion.
+    cluster.spawn(0);
+    wait_until_blocked(&cluster, 0, "controller 3, which may be a voter");
+    assert_unavailable(&cluster, &old_config);
+    cluster.spawn(2);
+    assert_eq!(cluster.wait_until_healthy().controllers.len(), 3);
+}
+
+#[test]
+fn a_reboot_in_the_formation_period_needs_one_confirmation() {
+    let mut cluster = Cluster::start(1);
+    cluster.save_policy(&[0], 1);
+    cluster.kill(&[0]);
+    simulate_reboot(&cluster, 0);
+    cluster.spawn(0);
+    wait_until_blocked(&cluster, 0, "data-0/formation");
+    std::fs::remove_file(cluster.get_data_directory(0).join("formation")).unwrap();
+    cluster.assert_policy(&[0], 1);
+    cluster.kill(&[0]);
+    simulate_reboot(&cluster, 0);
+    cluster.spawn(0);
+    cluster.assert_policy(&[0], 1);
+}
+
+#[test]
+fn three_voters_need_no_confirmation_after_a_reboot_of_all() {
+    let mut cluster = Cluster::start(3);
+    cluster.save_policy(&[0], 1);
+    cluster.kill(&[0, 1, 2]);
+    for machine in 0..3 {
+        simulate_reboot(&cluster, machine);
+        cluster.spawn(machine);
+    }
+    cluster.assert_policy(&[0, 1, 2], 1);
+}
+
+#[test]
+fn a_settled_controller_gains_a_voter_only_with_the_consent_of_the_operator() {
+    let mut cluster = start_settled_controller();
+    cluster.assert_fails(&cluster.format_creation(1, "join"), 1, "--accept-old-images");
+    assert_eq!(cluster.wait_until_healthy().controllers.len(), 1);
+    for (machine, option) in [(3, "--non-voting"), (1, "--accept-old-images"), (2, "")] {
+        cluster.create(machine, &format!("join {option}"));
+        cluster.spawn(machine);
+    }
+    let status = cluster.wait_until_healthy();
+    assert_eq!(status.controllers.iter().filter(|it| it.is_voter).count(), 3);
+    cluster.assert_policy(&[0, 1, 2, 3], 1);
+}
+
+/// An assumption: the image has the files and the inputs of a single controller after a reboot.
+#[test]
+#[should_panic(expected = "a read lacks a saved change")]
+fn an_accepted_image_of_a_settled_controller_gives_no_stale_read() {
+    let mut cluster = start_settled_controller();
+    let old_config = cluster.load_config();
+    take_image(&mut cluster, 0);
+    cluster.create(1, "join --accept-old-images");
+    cluster.spawn(1);
+    cluster.wait_until_healthy();
+    cluster.save_policy(&[0], 2);
+    cluster.kill(&[0, 1]);
+    start_from_image(&mut cluster, 0);
+    let policy = cluster.runtime.block_on(Client::new(&old_config).unwrap().get_policy());
+    assert!(policy.ok().is_none_or(|it| it.text == build_policy(2)), "a read lacks a saved change");
+}
