@@ -245,6 +245,11 @@ impl Mesh {
         self.common.members.iter_replica_sequences()
     }
 
+    /// Iterates over the replicas whose last report is less than a second old.
+    pub fn iter_reporting_replicas(&self) -> impl Iterator<Item = ReplicaId> {
+        self.common.members.iter_reporting_replicas(self.now())
+    }
+
     /// Iterates over the identity keys of `node_id`, the oldest first.
     pub fn iter_identity_keys(
         &self,

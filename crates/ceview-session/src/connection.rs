@@ -11,14 +11,13 @@ use ceview_model::control::{
 use ceview_model::{ControlPath, Head, NodeId, ProxyListener, ProxyOffer};
 use ceview_rollout::{Notice, Report, Session, SessionEnd, SessionOutput, sanitize_error};
 
+use crate::redirects::RedirectBackoff;
 use crate::{ChunkStore, Health, ProxyDirectory, Receipt, ReceiptId, Route};
 
 /// In each `REPORT_WINDOW`, one node may commit this many reports. A hub that returns asks for a
 /// peering with thousands of nodes, so this slows a node down and does not refuse it.
 const MAX_REPORTS_PER_WINDOW: usize = 4096;
 const REPORT_WINDOW: Duration = Duration::from_secs(1);
-/// A node can decline a redirect, and pays for the bytes of each.
-const MIN_REDIRECT_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Why the caller has to close a connection.
 #[derive(Debug, thiserror::Error)]
@@ -78,7 +77,7 @@ pub struct Connection {
     offline_at: Instant,
     /// The socket's count at the last check for progress.
     acknowledged_byte_count: u64,
-    redirects_at: Instant,
+    redirect_backoff: RedirectBackoff,
     route: Route,
     /// What the acknowledgement of the last update confirms.
     receipt_id: Option<ReceiptId>,
@@ -104,7 +103,7 @@ impl Connection {
             options,
             unsent: VecDeque::new(),
             acknowledged_byte_count: 0,
-            redirects_at: now,
+            redirect_backoff: RedirectBackoff::new(now),
             route,
             receipt_id: None,
             receipt: None,
@@ -207,10 +206,8 @@ impl Connection {
         self.update_proxy_offer(replica.proxies);
         if is_heartbeat
             && self.route.proxy.is_none()
-            && self.redirects_at <= now
-            && let Some(redirect) = take_redirect()
+            && let Some(redirect) = self.redirect_backoff.poll_redirect(take_redirect, now)
         {
-            self.redirects_at = now + MIN_REDIRECT_INTERVAL;
             self.output.messages.push(redirect);
         }
         Ok(())

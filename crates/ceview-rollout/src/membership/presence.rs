@@ -38,6 +38,13 @@ impl Members {
         self.replicas.iter().map(|(&replica, presence)| (replica, presence.last_sequence))
     }
 
+    pub fn iter_reporting_replicas(&self, now: ClusterTime) -> impl Iterator<Item = ReplicaId> {
+        self.replicas
+            .iter()
+            .filter(move |(_, it)| it.is_reporting(now))
+            .map(|(&replica, _)| replica)
+    }
+
     /// Records that `replica` is alive, and returns whether its batch `sequence` is the newest.
     pub fn record_batch(&mut self, replica: ReplicaId, sequence: u64, now: ClusterTime) -> bool {
         let was_silent = |it: &ReplicaPresence| {

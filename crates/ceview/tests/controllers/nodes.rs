@@ -130,7 +130,7 @@ fn a_pause_of_every_controller_counts_against_no_node() {
 #[test]
 fn nodes_spread_over_voting_and_non_voting_replicas_and_rebalance_after_a_failure() {
     const FLEET_SIZE: usize = 60;
-    /// Rebalancing stops when the replicas lack fewer than 8 nodes of the mean, which is 15.
+    /// Rebalancing stops when each replica is fewer than 8 nodes from the mean, which is 15.
     const MIN_SHARE: usize = 8;
     let mut cluster = Cluster::start(3);
     cluster.create(3, "join --non-voting");
