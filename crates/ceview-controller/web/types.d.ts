@@ -160,6 +160,7 @@ export interface Impact extends Coverage {
   group_count: number;
   unknown_pair_count: number;
   groups: {
+    queued_change: number | null;
     rule: string;
     service: string;
     open_count: number;

@@ -36,6 +36,8 @@ pub(crate) struct QueuedRuleChange {
 
 /// What one rule change does to the rules and identities that the changes before it leave.
 pub struct PolicyStep {
+    /// `None` for a request that is not saved yet.
+    pub queued_id: Option<ChangeId>,
     pub rules: Arc<RuleDelta>,
     pub retags: Arc<[(NodeId, Arc<Identity>)]>,
 }

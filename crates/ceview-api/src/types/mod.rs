@@ -118,6 +118,9 @@ pub struct WriteQuery {
     /// Refuse a rule change that ends more connections than this: the `open_count` plus the
     /// `recent_count` of its dry run's `impact`. For approve-retire it limits the `old_address_uses`.
     pub max_ended: Option<u64>,
+    /// Refuse a rule change that opens flows for more pairs of nodes than this: the
+    /// `opened_pair_count` of its dry run's `flows`.
+    pub max_opened: Option<u64>,
     /// The most pairs of nodes that a dry run names in each group of its `impact`; 5 by default.
     pub max_examples: Option<usize>,
 }
@@ -127,6 +130,10 @@ pub struct WriteQuery {
 pub struct Outcome {
     /// The change that the request created or affected.
     pub change: Option<Change>,
+    /// The rule change left the saved text and tags as they were, so nothing was saved. `change` is
+    /// then the newest saved rule change.
+    #[serde(default)]
+    pub is_unchanged: bool,
     /// Set by a dry run.
     pub preview: Option<Preview>,
     #[serde(default)]

@@ -10,10 +10,16 @@ pub struct Preview {
     /// The kind of change that the request would create, if any.
     pub kind: Option<ChangeKind>,
     pub description: String,
+    /// The rule change would leave the saved text and tags as they are, so it would not be saved.
+    #[serde(default)]
+    pub is_unchanged: bool,
     /// How many nodes the change would affect, offline ones included.
     pub audience_count: u64,
     /// The open rule change behind which this one would queue.
     pub queued_behind: Option<u64>,
+    /// The open changes that the request would complete, or start from the queue.
+    #[serde(default)]
+    pub released_changes: Vec<u64>,
     pub flows: Option<FlowDiff>,
     /// How many nodes a rule change gives other tags or another user.
     #[serde(default)]
@@ -45,6 +51,9 @@ pub struct FlowDiff {
     pub closed: Vec<FlowChange>,
     pub opened_count: u64,
     pub closed_count: u64,
+    /// The sum of `pair_count` over all opened entries, which `max_opened` limits.
+    #[serde(default)]
+    pub opened_pair_count: u64,
     /// The comparison reached its work limit, so more flows may open or close.
     #[serde(default)]
     pub is_incomplete: bool,

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// The connections, open now or used in the last 24 h, that a rule change would end.
+/// The connections, open now or used in the last 24 h, that a rule change and those queued before
+/// it would end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Impact {
     /// The 1,000 groups with the most connections. The counts cover all of them.
@@ -26,6 +27,8 @@ pub struct Impact {
 /// The ended connections to one service that one rule allows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EndedConnections {
+    /// The queued change that ends them before the submitted one starts. Null if that one does.
+    pub queued_change: Option<u64>,
     pub rule: String,
     pub service: String,
     /// Open connections. A UDP flow is open until 3 minutes after its last datagram.

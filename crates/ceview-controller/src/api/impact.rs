@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_api::{EndedConnections, Impact, NodeNames, NodePair, NodeState};
-use ceview_model::{NodeId, Rule, RuleSet, Selector, Service, ServiceUse, subtract_services};
+use ceview_model::{
+    ChangeId, NodeId, Rule, RuleSet, Selector, Service, ServiceUse, subtract_services,
+};
 use ceview_rollout::{FormerPeerings, Mesh, Node, PolicyRequest, PolicyStep, Refusal};
 use roaring::RoaringBitmap;
 
@@ -24,7 +26,7 @@ const MAX_NAME_COUNT: usize = 100;
 /// Asks the nodes which of their flows `change` would end. `mesh` has prepared it.
 ///
 /// Connections exist under the policy in force, so those that a queued change ends count too, even
-/// if a later change allows them again.
+/// if a later change allows them again. Their groups name that change.
 pub async fn measure_impact(
     api: &Api,
     mesh: Mesh,
@@ -50,9 +52,15 @@ pub async fn measure_impact(
 pub fn check_impact(impact: &Impact, max_count: u64) -> Result<(), Refusal> {
     let message = match (impact.open_count + impact.recent_count, impact.unknown_pair_count) {
         (count, _) if count > max_count => {
-            let EndedConnections { rule, service, .. } = &impact.groups[0];
+            let EndedConnections { rule, service, queued_change, .. } = &impact.groups[0];
+            let subject = match impact.groups.iter().any(|it| it.queued_change.is_some()) {
+                true => "the change and those queued before it",
+                false => "the change",
+            };
+            let cause = queued_change.map(|id| format!(", which queued change {id} ends"));
             format!(
-                "the change would end connections in use: {count} exceed the limit of {max_count}, most of them to {service} under {rule}"
+                "{subject} would end connections in use: {count} exceed the limit of {max_count}, most of them to {service} under {rule}{}",
+                cause.unwrap_or_default()
             )
         }
         (_, 0) => return Ok(()),
@@ -73,10 +81,14 @@ fn build_scope(mesh: &Mesh, steps: &[PolicyStep]) -> Scope {
 /// A source and a destination, and services that the policy in force allows between them.
 type Access<'a> = ([&'a Node; 2], Vec<Service>);
 
-/// Returns for each of `accesses` whether one of `steps` denies a part of it.
-fn find_denials(mesh: &Mesh, steps: &[PolicyStep], accesses: &[Access<'_>]) -> Vec<bool> {
+/// Returns for each of `accesses` the first of `steps` that denies a part of it.
+fn find_denials<'a>(
+    mesh: &Mesh,
+    steps: &'a [PolicyStep],
+    accesses: &[Access<'_>],
+) -> Vec<Option<&'a PolicyStep>> {
     let (mut rules, mut identities) = (mesh.get_current_policy().rules.clone(), BTreeMap::new());
-    let mut denials = vec![false; accesses.len()];
+    let mut denials = vec![None; accesses.len()];
     for step in steps.iter().take_while(|_| !accesses.is_empty()) {
         Arc::make_mut(&mut rules).apply_delta(&step.rules);
         identities.extend(step.retags.iter().cloned());
@@ -91,14 +103,15 @@ fn find_denials(mesh: &Mesh, steps: &[PolicyStep], accesses: &[Access<'_>]) -> V
                 (it.protocol, it.first_port) <= (service.protocol, service.last_port)
             })
         };
-        for ((ends, services), is_denied) in accesses.iter().zip(&mut denials) {
-            if !*is_denied
+        for ((ends, services), denial) in accesses.iter().zip(&mut denials) {
+            if denial.is_none()
                 && (services.iter().any(is_removed)
                     || ends.iter().any(|end| retagged.contains(end.id().0)))
             {
                 let [source, destination] = ends.map(|end| end.to_subject(&identities));
                 let allowed = rules.list_services(source, destination);
-                *is_denied = !subtract_services(services.clone(), allowed).is_empty();
+                *denial =
+                    (!subtract_services(services.clone(), allowed).is_empty()).then_some(step);
             }
         }
     }
@@ -143,8 +156,8 @@ fn list_unknown_pairs<'a>(
         let [source, destination] = ends.map(|end| end.record.as_subject());
         (ends, mesh.get_current_policy().rules.list_services(source, destination))
     }));
-    let denied = accesses.iter().zip(find_denials(mesh, steps, &accesses)).filter(|it| it.1);
-    denied.map(|((ends, _), _)| *ends).collect()
+    let denied = accesses.iter().zip(find_denials(mesh, steps, &accesses));
+    denied.filter_map(|((ends, _), denial)| denial.map(|_| *ends)).collect()
 }
 
 /// Returns whether `steps` may deny the flow `key`, of which a restore has made one end unknown.
@@ -183,22 +196,24 @@ fn build_impact(
         Some(((ends, vec![service]), (ends, key, usage)))
     });
     let (accesses, flows): (Vec<_>, Vec<_>) = flows.unzip();
-    let denied = flows.into_iter().zip(find_denials(mesh, steps, &accesses)).filter(|it| it.1);
+    let denied = flows.into_iter().zip(find_denials(mesh, steps, &accesses));
     let mut flows_by_rule = BTreeMap::<_, Vec<_>>::new();
-    for ((ends, key, usage), _) in denied {
+    for ((ends, key, usage), denial) in denied {
+        let Some(step) = denial else { continue };
         let [source, destination] = ends.map(|end| end.record.as_subject());
         mesh.get_current_policy().rules.any_rule(source, destination, |rule| {
             let is_match = rule.service.contains(key.protocol, key.port);
             if is_match {
-                flows_by_rule.entry((rule, key.port)).or_default().push((ends, usage));
+                flows_by_rule
+                    .entry((step.queued_id, rule, key.port))
+                    .or_default()
+                    .push((ends, usage));
             }
             is_match
         });
     }
     let mut groups = Vec::from_iter(
-        flows_by_rule
-            .into_iter()
-            .map(|((rule, port), flows)| build_group(rule, port, flows, max_examples)),
+        flows_by_rule.into_iter().map(|(key, flows)| build_group(key, flows, max_examples)),
     );
     groups.sort_by_key(|group| std::cmp::Reverse(group.open_count + group.recent_count));
 
@@ -218,8 +233,7 @@ fn build_impact(
 }
 
 fn build_group(
-    rule: &Rule,
-    port: u16,
+    (queued_id, rule, port): (Option<ChangeId>, &Rule, u16),
     mut flows: Vec<([&Node; 2], FlowUse)>,
     max_examples: usize,
 ) -> EndedConnections {
@@ -231,6 +245,7 @@ fn build_group(
         NodePair { source, destination }
     });
     EndedConnections {
+        queued_change: queued_id.map(|id| id.0),
         rule: rule.to_string(),
         service: Service::format_port(rule.service.protocol, port),
         open_count: flows.iter().map(|(_, usage)| u64::from(usage.open_count)).sum(),

@@ -39,6 +39,7 @@ pub fn diff_flows(old: (&RuleSet, &[Subject<'_>]), new: (&RuleSet, &[Subject<'_>
         closed: describe(&diff.closed),
         opened_count: diff.opened.len() as u64,
         closed_count: diff.closed.len() as u64,
+        opened_pair_count: diff.opened.iter().map(|change| change.pair_count).sum(),
         is_incomplete: diff.is_incomplete,
     }
 }

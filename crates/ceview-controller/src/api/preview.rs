@@ -4,12 +4,12 @@
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
-use ceview_api::{AddressMap, AddressMove, Collision, NodeState, Preview};
+use ceview_api::{AddressMap, AddressMove, Collision, FlowChange, FlowDiff, NodeState, Preview};
 use ceview_model::{Addresses, ChangeId, NodeId};
 use ceview_policy::diff_texts;
 use ceview_rollout::{
-    Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, PendingResponse, Progress,
-    Refusal, Reply, Request, ResponseKind, Stamp,
+    Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, PendingResponse, PolicyRequest,
+    Progress, Refusal, Reply, Request, ResponseKind, Stamp,
 };
 
 use super::context::get_unix_ms;
@@ -24,20 +24,41 @@ pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refus
     let Action::ApplyPolicy(change) = &request.action else {
         return simulate_request(before, request);
     };
-    let compare = || -> Result<_, Refusal> {
-        let identities =
-            [before.list_future_identities(&[])?, before.list_future_identities(&change.retags)?];
-        let [old_subjects, new_subjects] = identities.each_ref().map(|identities| {
-            Vec::from_iter(iter_unrevoked_nodes(before).map(|node| node.to_subject(identities)))
-        });
-        let old_rules = &before.get_saved_policy().1.rules;
-        Ok(diff_flows(
-            (old_rules, &old_subjects),
-            (&before.build_rules_after(change), &new_subjects),
-        ))
-    };
+    let compare = || diff_requested_flows(before, change);
     let (flows, preview) = run_in_parallel(compare, || simulate_request(before, request.clone()));
-    Ok(Preview { flows: Some(flows?), retag_count: change.retags.len() as u64, ..preview? })
+    let is_unchanged = before.find_identical_change(change).is_some();
+    let retag_count = change.retags.len() as u64;
+    Ok(Preview { flows: Some(flows?), retag_count, is_unchanged, ..preview? })
+}
+
+/// Compares the newest saved policy and tags with those that the prepared `change` leaves.
+fn diff_requested_flows(mesh: &Mesh, change: &PolicyRequest) -> Result<FlowDiff, Refusal> {
+    let identities =
+        [mesh.list_future_identities(&[])?, mesh.list_future_identities(&change.retags)?];
+    let [old_subjects, new_subjects] = identities.each_ref().map(|identities| {
+        Vec::from_iter(iter_unrevoked_nodes(mesh).map(|node| node.to_subject(identities)))
+    });
+    let old_rules = &mesh.get_saved_policy().1.rules;
+    Ok(diff_flows((old_rules, &old_subjects), (&mesh.build_rules_after(change), &new_subjects)))
+}
+
+/// Refuses the prepared `action` if it opens flows for more than `max_count` pairs of nodes.
+pub fn check_opened_pairs(mesh: &Mesh, action: &Action, max_count: u64) -> Result<(), Refusal> {
+    let Action::ApplyPolicy(change) = action else {
+        return Err(Refusal::invalid("max_opened applies only to rule changes"));
+    };
+    let FlowDiff { opened, opened_pair_count, is_incomplete, .. } =
+        diff_requested_flows(mesh, change)?;
+    let message = match opened.first() {
+        Some(FlowChange { source, destination, .. }) if opened_pair_count > max_count => format!(
+            "the change would open flows for pairs of nodes: {opened_pair_count} exceed the limit of {max_count}, most of them from {source} to {destination}"
+        ),
+        _ if is_incomplete => format!(
+            "cannot verify the limit of {max_count} opened pairs: the comparison reached its work limit"
+        ),
+        _ => return Ok(()),
+    };
+    Err(Refusal::conflict(message).with_help("a dry run without the limit lists the flows"))
 }
 
 fn run_in_parallel<First: Send, Second>(
@@ -59,6 +80,7 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
     let (old_text, new_text) =
         (&before.get_saved_policy().1.text, &after.get_saved_policy().1.text);
     preview.text_diff = (old_text != new_text).then(|| diff_texts(old_text, new_text));
+    preview.released_changes = list_released_changes(before, &after);
     let Some(id) = change_id else { return Ok(preview) };
 
     if let (Action::ApplyPolicy(change), ChangeState::Queued) =
@@ -112,6 +134,15 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
         open_flow_count: detail.open_flow_count,
         ..preview
     })
+}
+
+fn list_released_changes(before: &Mesh, after: &Mesh) -> Vec<u64> {
+    let released = before.iter_open_changes().filter(|change| {
+        after
+            .get_change(change.id)
+            .is_ok_and(|it| it.state == ChangeState::Complete || it.generation != change.generation)
+    });
+    released.map(|change| change.id.0).collect()
 }
 
 /// Returns the addresses that `action` changes in the renumber `id`.

@@ -28,7 +28,7 @@ use super::convert::to_change;
 use super::error::ApiError;
 use super::extract::Query;
 use super::impact::{check_impact, measure_impact};
-use super::preview::preview_request;
+use super::preview::{check_opened_pairs, preview_request};
 use super::reader::Reader;
 use super::scan_permits::ScanKind;
 
@@ -72,6 +72,21 @@ struct Prepared {
     event_sequence: u64,
     basis: Basis,
     result: Result<(Request, Vec<String>), Refusal>,
+    /// The saved rule change that the request would only repeat.
+    identical_id: Option<ChangeId>,
+}
+
+/// The result of a write that was not refused.
+struct Committed {
+    change_id: Option<ChangeId>,
+    is_unchanged: bool,
+    warnings: Vec<String>,
+}
+
+impl Committed {
+    fn new(change_id: Option<ChangeId>, warnings: Vec<String>) -> Self {
+        Self { change_id, is_unchanged: false, warnings }
+    }
 }
 
 /// Orders one controller's writes that would outdate each other, so that each takes one log entry,
@@ -191,11 +206,14 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         let (key, actor) = (self.idempotency_key, self.caller.name.clone());
         let message =
             self.query.message.as_deref().filter(|it| !it.trim().is_empty()).map(Into::into);
+        let max_opened = self.query.max_opened;
         let prepare = move |mesh: &Mesh| {
             let Proposal { action, mut warnings } = prepare(mesh)?;
             warnings.extend(mesh.check_deadline_against_leases(&action));
             let request = Request { message: message.clone(), ..Request::new(key, &actor, action) };
-            Ok((mesh.prepare_request(request)?, warnings))
+            let request = mesh.prepare_request(request)?;
+            max_opened.map(|count| check_opened_pairs(mesh, &request.action, count)).transpose()?;
+            Ok((request, warnings))
         };
         let mut prepare: Arc<Prepare> = Arc::new(prepare);
         if self.query.dry_run {
@@ -205,13 +223,15 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             // An earlier attempt may have been saved, so the refusal takes the usual path.
             prepare = Arc::new(move |_| Err(refusal.clone()));
         }
-        let (change_id, warnings) = self.commit(prepare).await.map_err(|error| {
-            let outcome = self.api.read_state().get_request_outcome(key);
-            ApiError { is_final: matches!(outcome, Some(Err(_))), ..error }
-        })?;
+        let Committed { change_id, is_unchanged, warnings } =
+            self.commit(prepare).await.map_err(|error| {
+                let outcome = self.api.read_state().get_request_outcome(key);
+                ApiError { is_final: matches!(outcome, Some(Err(_))), ..error }
+            })?;
         let mesh = self.api.read_state();
         let change = change_id.and_then(|id| mesh.get_change(id).ok());
-        Ok(Json(Outcome { change: change.map(|it| to_change(&mesh, it)), preview: None, warnings }))
+        let change = change.map(|it| to_change(&mesh, it));
+        Ok(Json(Outcome { change, is_unchanged, preview: None, warnings }))
     }
 
     /// Prepares the request on an up-to-date copy of the state, in turn with other reads.
@@ -244,7 +264,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         if let Some((impact, max_count)) = preview.impact.as_ref().zip(self.query.max_ended) {
             check_impact(impact, max_count)?;
         }
-        Ok(Outcome { change: None, preview: Some(preview), warnings })
+        Ok(Outcome { preview: Some(preview), warnings, ..Outcome::default() })
     }
 
     /// Returns the refusal of a rule change that ends more connections than its `max_ended`.
@@ -269,10 +289,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         Ok(check_impact(&impact, max_count).err())
     }
 
-    async fn commit(
-        &self,
-        prepare: Arc<Prepare>,
-    ) -> Result<(Option<ChangeId>, Vec<String>), ApiError> {
+    async fn commit(&self, prepare: Arc<Prepare>) -> Result<Committed, ApiError> {
         // Validation overlaps the round trip to the majority, and is repeated if it was stale.
         let replica = self.api.replica.clone();
         let linearize =
@@ -294,7 +311,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             (mesh.get_request_outcome(self.idempotency_key), mesh.last_event_sequence())
         };
         if let Some(outcome) = outcome {
-            return Ok((outcome?, Vec::new()));
+            return Ok(Committed::new(outcome?, Vec::new()));
         }
         if event_sequence != prepared.event_sequence {
             prepared = self.run_prepare(&prepare).await?;
@@ -306,8 +323,11 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
                 Err(refusal) => break refusal,
             };
             self.caller.authorize_action(&self.api, &request.action)?;
+            if let change_id @ Some(_) = prepared.identical_id {
+                return Ok(Committed { change_id, is_unchanged: true, warnings });
+            }
             let refusal = match self.propose(request).await? {
-                Ok(change_id) => return Ok((change_id, warnings)),
+                Ok(change_id) => return Ok(Committed::new(change_id, warnings)),
                 Err(refusal) => refusal,
             };
             let is_outdated = refusal.kind == RefusalKind::Conflict
@@ -323,7 +343,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             && let Ok(change_id) =
                 self.propose(Request::new(self.idempotency_key, &self.caller.name, action)).await?
         {
-            return Ok((change_id, Vec::new()));
+            return Ok(Committed::new(change_id, Vec::new()));
         }
         Err(refusal.into())
     }
@@ -334,7 +354,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
     async fn commit_rule_change_early(
         &self,
         prepared: &Prepared,
-    ) -> Result<Option<(Option<ChangeId>, Vec<String>)>, ApiError> {
+    ) -> Result<Option<Committed>, ApiError> {
         let Ok((request @ Request { action: Action::ApplyPolicy(_), .. }, warnings)) =
             &prepared.result
         else {
@@ -352,12 +372,12 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             self.caller.revalidate(&mesh).is_ok()
                 && mesh.last_event_sequence() == prepared.event_sequence
         };
-        if !(is_authorized && is_current) {
+        if !(is_authorized && is_current) || prepared.identical_id.is_some() {
             return Ok(None);
         }
         let request =
             Request { expected_event_sequence: Some(prepared.event_sequence), ..request.clone() };
-        Ok(self.propose(request).await?.ok().map(|change_id| (change_id, warnings.clone())))
+        Ok(self.propose(request).await?.ok().map(|id| Committed::new(id, warnings.clone())))
     }
 
     async fn run_prepare(&self, prepare: &Arc<Prepare>) -> Result<Prepared, ApiError> {
@@ -369,7 +389,14 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             let _permit = permit;
             let mesh = state.clone_mesh();
             let (event_sequence, basis) = (mesh.last_event_sequence(), Basis::from_mesh(&mesh));
-            Prepared { event_sequence, basis, result: prepare(&mesh) }
+            let result = prepare(&mesh);
+            let identical_id = match &result {
+                Ok((Request { action: Action::ApplyPolicy(change), .. }, _)) => {
+                    mesh.find_identical_change(change)
+                }
+                _ => None,
+            };
+            Prepared { event_sequence, basis, result, identical_id }
         });
         Ok(task.await?)
     }

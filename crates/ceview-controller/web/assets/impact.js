@@ -68,16 +68,27 @@ export async function renderImpact(parameters, overview) {
       impact ? renderConnections(impact, rollbackId) : renderNote("The nodes were not asked."),
       renderCheckTime(unixMs),
     ),
+    impact && renderQueuedConnections(impact),
     flows && renderFlowDiff(flows, false),
   ];
 }
 
-/**
- * @param {Impact} impact
- * @param {string | null} rollback
- */
-function renderConnections(impact, rollback) {
-  const rows = impact.groups.map((group) => [
+/** @param {Impact} impact */
+function renderQueuedConnections({ groups }) {
+  const ids = new Set(groups.flatMap((group) => group.queued_change ?? []));
+  return [...ids]
+    .sort((first, second) => first - second)
+    .map((id) =>
+      renderCard(
+        `Connections that queued change #${id} ends first`,
+        renderGroups(groups.filter((group) => group.queued_change === id)),
+      ),
+    );
+}
+
+/** @param {Impact["groups"]} groups */
+function renderGroups(groups) {
+  const rows = groups.map((group) => [
     createElement("code", group.rule),
     createElement("code", group.service),
     formatCount(group.open_count),
@@ -88,10 +99,20 @@ function renderConnections(impact, rollback) {
     ),
   ]);
   const headings = ["Rule", "Service", ">Open", ">Other pairs in 24 h", "Last used", "Pairs"];
+  const emptyText = "None that is open, or that a node remembers from the last 24 h.";
+  return renderTable(headings, rows, emptyText);
+}
+
+/**
+ * @param {Impact} impact
+ * @param {string | null} rollback
+ */
+function renderConnections(impact, rollback) {
+  const ownGroups = impact.groups.filter((group) => group.queued_change === null);
   const shownCount = impact.groups.reduce((sum, group) => sum + group.examples.length, 0);
   const pairCount = impact.groups.reduce((sum, group) => sum + group.pair_count, 0);
   const unknownCount = impact.unknown_pair_count;
-  const omittedCount = impact.group_count - rows.length;
+  const omittedCount = impact.group_count - impact.groups.length;
   return [
     renderCoverage(impact),
     unknownCount > 0 &&
@@ -99,12 +120,7 @@ function renderConnections(impact, rollback) {
         createElement("b", `Unknown for ${formatQuantity(unknownCount, "affected pair")}`),
         ", of which neither end reported the whole 24 h",
       ]),
-    (rows.length > 0 || unknownCount === 0) &&
-      renderTable(
-        headings,
-        rows,
-        "None that is open, or that a node remembers from the last 24 h.",
-      ),
+    (ownGroups.length > 0 || unknownCount === 0) && renderGroups(ownGroups),
     renderOmissions(shownCount, pairCount, "impact", { rollback }),
     omittedCount > 0 && renderNote(`${formatQuantity(omittedCount, "smaller group")} not shown.`),
   ];

@@ -98,7 +98,9 @@ impl IntendedMesh {
         }
         let (is_overlapping, deadline) =
             (edit.overlap.unwrap_or(self.is_overlapping), edit.deadline);
-        let text = render_policy(&policy, &self.declared_tags);
+        // An identical text would save no change, and the checker expects one for each request.
+        let text = render_policy(&policy, &self.declared_tags)
+            + &format!("\n// Follows change {}.\n", self.policy_id);
         let request = PolicyRequest {
             text,
             inventory,

@@ -8,7 +8,7 @@ use ceview_policy::{Policy, PolicyError, PolicyErrors, TestedNodes};
 use ipnet::Ipv4Net;
 
 use super::enrollment::normalize_identity;
-use crate::{CompiledPolicy, Mesh, PolicyRequest, PolicyStep, Refusal};
+use crate::{ChangeState, CompiledPolicy, Mesh, PolicyRequest, PolicyStep, Refusal};
 
 fn to_invalid(error: PolicyErrors) -> Refusal {
     Refusal::invalid(error.to_string())
@@ -67,12 +67,39 @@ impl Mesh {
 
     /// Lists each queued change, and then the prepared `request`, in the order in which they start.
     pub fn list_pending_steps(&self, request: &PolicyRequest) -> Result<Vec<PolicyStep>, Refusal> {
-        let queued = self.policies.queue().iter().map(|it| (it.rules.clone(), it.retags.clone()));
-        let rules = request.edit.as_ref().map(|edit| edit.rules.clone());
-        let steps = queued.chain([(rules, self.resolve_retags(&request.retags)?.into())]);
-        Ok(steps
-            .map(|(rules, retags)| PolicyStep { rules: rules.unwrap_or_default(), retags })
-            .collect())
+        let queued = self.policies.queue().iter().map(|queued| PolicyStep {
+            queued_id: Some(queued.id),
+            rules: queued.rules.clone().unwrap_or_default(),
+            retags: queued.retags.clone(),
+        });
+        let requested = PolicyStep {
+            queued_id: None,
+            rules: request.edit.as_ref().map(|edit| edit.rules.clone()).unwrap_or_default(),
+            retags: self.resolve_retags(&request.retags)?.into(),
+        };
+        Ok(queued.chain([requested]).collect())
+    }
+
+    /// Returns the newest saved rule change, if the prepared `request` would leave the same text and
+    /// tags and have no other effect.
+    pub fn find_identical_change(&self, request: &PolicyRequest) -> Option<ChangeId> {
+        let (id, saved) = self.get_saved_policy();
+        let newest = self.get_change(id).ok()?;
+        let releases_queue = request.is_overlapping && newest.state == ChangeState::Queued;
+        let sets_deadline = request.deadline.is_some() && newest.state < ChangeState::Complete;
+        // What a change claimed before a restore says nothing about the nodes of the lost history.
+        if releases_queue || sets_deadline || !self.has_lost_history_ended() {
+            return None;
+        }
+        let keeps_policy = request.edit.as_ref().is_none_or(|edit| {
+            edit.rules.is_empty()
+                && self.policies.patch_texts(Some(edit)).is_ok_and(|it| *it.newest() == saved.text)
+        });
+        let queued = keeps_policy.then(|| self.list_queued_identities())?;
+        let keeps_identity = |(node_id, identity): &(NodeId, Arc<Identity>)| {
+            *self.common.members[*node_id].to_subject(&queued).identity == **identity
+        };
+        self.resolve_retags(&request.retags).ok()?.iter().all(keeps_identity).then_some(id)
     }
 
     /// Lists every node as rules see it, with `identities` in place of the current ones.

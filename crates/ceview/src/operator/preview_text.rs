@@ -14,6 +14,9 @@ const MAX_ROW_COUNT: usize = 20;
 const MAX_DIFF_LINE_COUNT: usize = 200;
 
 pub fn render_preview(preview: &Preview) -> String {
+    if preview.is_unchanged {
+        return "Dry run. The policy and tags are unchanged, so this would save nothing.\n".into();
+    }
     let mut headline =
         format!("Dry run, nothing was changed. This would {}.\n", preview.description);
     if preview.kind.is_some() {
@@ -21,6 +24,9 @@ pub fn render_preview(preview: &Preview) -> String {
     }
     if let Some(id) = preview.queued_behind {
         headline += &format!("It would queue behind change {id}, unless --overlap is given.\n");
+    }
+    if !preview.released_changes.is_empty() {
+        headline += &format!("It would {}.\n", describe_release(&preview.released_changes));
     }
     let text_diff =
         preview.text_diff.as_deref().filter(|_| preview.kind == Some(ChangeKind::Renumber));
@@ -46,6 +52,12 @@ pub fn render_preview(preview: &Preview) -> String {
         },
         render_open_flows("Could still flow", open_flows, preview.open_flow_count),
     ])
+}
+
+/// `ids` are the changes that a request completes or starts.
+pub fn describe_release(ids: &[u64]) -> String {
+    let changes = format_quantity(ids.len() as u64, "change");
+    format!("end the wait of {changes}: {}", ceview_rollout::format_examples(ids.iter(), ", "))
 }
 
 pub fn render_flow_diff(diff: &FlowDiff) -> String {

@@ -16,7 +16,7 @@ use super::preview_text::render_preview;
 use super::usage_text::{count_unknown_pairs, render_impact};
 use super::wait::{
     Milestone, note_queue_cause, wait_and_print, wait_for_advance_and_print, wait_for_milestone,
-    warn_of_remaining_access,
+    wait_for_unchanged_and_print, warn_of_remaining_access,
 };
 use crate::options::GlobalOptions;
 use crate::output::{note, print_result, warn};
@@ -53,6 +53,7 @@ pub struct SubmitArguments {
 struct Guards {
     is_forced: bool,
     max_ended: Option<u64>,
+    max_opened: Option<u64>,
     needs_confirmation: bool,
 }
 
@@ -77,6 +78,9 @@ pub struct RuleChangeArguments {
     /// Refuse if the change ends more connections than this, open now or used in the last 24 h
     #[arg(long, value_name = "COUNT")]
     max_ended: Option<u64>,
+    /// Refuse if the change opens flows for more pairs of nodes than this
+    #[arg(long, value_name = "COUNT")]
+    max_opened: Option<u64>,
     /// On a terminal, do not ask before ending connections that are in use, or restoring tags
     #[arg(long, short)]
     yes: bool,
@@ -101,7 +105,7 @@ pub struct RetirementArguments {
 impl Guards {
     fn new(is_forced: bool, max_ended: Option<u64>, yes: bool) -> Self {
         let needs_confirmation = !yes && max_ended.is_none() && is_interactive();
-        Self { is_forced, max_ended, needs_confirmation }
+        Self { is_forced, max_ended, max_opened: None, needs_confirmation }
     }
 }
 
@@ -113,7 +117,8 @@ impl RetirementArguments {
 
 impl RuleChangeArguments {
     pub fn into_submit(self, is_forced: bool) -> SubmitArguments {
-        SubmitArguments { guards: Guards::new(is_forced, self.max_ended, self.yes), ..self.submit }
+        let guards = Guards::new(is_forced, self.max_ended, self.yes);
+        SubmitArguments { guards: Guards { max_opened: self.max_opened, ..guards }, ..self.submit }
     }
 
     pub fn to_options(&self) -> RuleChangeOptions {
@@ -133,12 +138,20 @@ pub fn submit_change(
     arguments: SubmitArguments,
 ) -> anyhow::Result<()> {
     options.run_with_client(async |client| {
-        let Guards { is_forced: force, max_ended, needs_confirmation } = arguments.guards;
+        let Guards { is_forced: force, max_ended, max_opened, needs_confirmation } =
+            arguments.guards;
         let file = arguments.policy_file.as_deref();
         let cache = file.and_then(|_| PolicyCache::load(options, client)).zip(file);
         let last_read = cache.as_ref().and_then(|(cache, file)| cache.find_base_id(file));
         let message = arguments.message;
-        let query = WriteQuery { message, force, max_ended, last_read, ..WriteQuery::default() };
+        let query = WriteQuery {
+            message,
+            force,
+            max_ended,
+            max_opened,
+            last_read,
+            ..WriteQuery::default()
+        };
         let client = &client.clone().with_write_query(query);
         if arguments.preview.dry_run {
             return print_preview(options, client, operation).await;
@@ -147,9 +160,13 @@ pub fn submit_change(
             confirm_impact(client, operation).await?;
         }
         let outcome = report_warnings(client.submit(operation).await?);
-        let change = get_change(outcome)?;
+        let (is_unchanged, change) = (outcome.is_unchanged, get_change(outcome)?);
         // The cluster also counts this change as the operator's base, so the write may fail.
         let _ = cache.map(|(cache, file)| cache.save(client, file, change.id));
+        if is_unchanged {
+            let (milestone, timeout) = (arguments.wait, arguments.wait_timeout);
+            return wait_for_unchanged_and_print(options, client, change, milestone, timeout).await;
+        }
         if arguments.wait == Milestone::Saved {
             note_queue_cause(client, &change).await;
             return print_result(options.json, &change, render_headline);
@@ -232,7 +249,7 @@ pub fn submit_action(
 async fn confirm_impact(client: &Client, operation: &Operation) -> anyhow::Result<()> {
     let Outcome { preview, warnings, .. } = client.preview(operation).await?;
     let Preview { impact, retag_count, old_address_uses, stragglers, .. } =
-        preview.unwrap_or_default();
+        preview.filter(|it| !it.is_unchanged).unwrap_or_default();
     if let Some(uses) = old_address_uses {
         let stragglers = render_stragglers("Completion would wait for", &stragglers);
         note(&join_sections([render_old_address_uses(&uses), stragglers]));

@@ -1,5 +1,7 @@
 //! Renders what nodes report about their connections.
 
+use std::collections::BTreeMap;
+
 use ceview_api::{EndedConnections, Impact, NodeNames, PolicyUsage, RuleUsage};
 
 use super::change_text::join_sections;
@@ -16,23 +18,6 @@ pub fn count_unknown_pairs(impact: &Impact) -> u64 {
 }
 
 pub fn render_impact(impact: &Impact) -> String {
-    let to_row = |group: &EndedConnections| {
-        let examples =
-            group.examples.iter().take(2).map(|it| format!("{} -> {}", it.source, it.destination));
-        [
-            group.rule.clone(),
-            group.service.clone(),
-            format_count(group.open_count),
-            format_count(group.recent_count),
-            format!(
-                "{} -> {}",
-                format_count(group.source_count),
-                format_count(group.destination_count)
-            ),
-            format_relative(group.last_used_unix_ms),
-            Vec::from_iter(examples).join(", "),
-        ]
-    };
     let mut gaps = render_gaps(&impact.unheard_nodes, &impact.partial_nodes, "24 h");
     match count_unknown_pairs(impact) {
         0 if impact.groups.is_empty() => {
@@ -49,13 +34,44 @@ pub fn render_impact(impact: &Impact) -> String {
     if impact.groups.is_empty() {
         return gaps;
     }
+    let mut groups_by_change = BTreeMap::<_, Vec<_>>::from([(None, Vec::new())]);
+    for group in &impact.groups {
+        groups_by_change.entry(group.queued_change).or_default().push(group);
+    }
+    let sections = groups_by_change.into_iter().map(|(id, groups)| render_groups(id, &groups));
+    join_sections(sections) + &format_omitted(impact.groups.len(), impact.group_count) + &gaps
+}
+
+/// Renders what the queued change `queued_id` ends, or the submitted one if that is `None`.
+fn render_groups(queued_id: Option<u64>, groups: &[&EndedConnections]) -> String {
+    if groups.is_empty() {
+        return "This change itself ends no connection that a node reports.\n".into();
+    }
+    let to_row = |group: &&EndedConnections| {
+        let examples =
+            group.examples.iter().take(2).map(|it| format!("{} -> {}", it.source, it.destination));
+        [
+            group.rule.clone(),
+            group.service.clone(),
+            format_count(group.open_count),
+            format_count(group.recent_count),
+            format!(
+                "{} -> {}",
+                format_count(group.source_count),
+                format_count(group.destination_count)
+            ),
+            format_relative(group.last_used_unix_ms),
+            Vec::from_iter(examples).join(", "),
+        ]
+    };
     let header = ["RULE", "SERVICE", "OPEN", "EARLIER", "NODES", "LAST USED", "EXAMPLES"];
     format!(
-        "Ends {}, and {} more used in the last 24 h\n{}{}{gaps}",
-        format_quantity(impact.open_count, "open connection"),
-        format_count(impact.recent_count),
-        indent(&format_table(header, impact.groups.iter().take(MAX_ROW_COUNT).map(to_row))),
-        format_omitted(MAX_ROW_COUNT, impact.group_count),
+        "{} {}, and {} more used in the last 24 h\n{}{}",
+        queued_id.map_or("Ends".into(), |id| format!("Queued change {id} starts first, and ends")),
+        format_quantity(groups.iter().map(|it| it.open_count).sum(), "open connection"),
+        format_count(groups.iter().map(|it| it.recent_count).sum()),
+        indent(&format_table(header, groups.iter().take(MAX_ROW_COUNT).map(to_row))),
+        format_omitted(MAX_ROW_COUNT, groups.len() as u64),
     )
 }
 

@@ -1,5 +1,6 @@
 //! Waits for a change, and shows its progress on stderr meanwhile.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
@@ -9,11 +10,12 @@ use ceview_api::{
 };
 use derive_more::Display;
 use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
 use tokio::time::sleep;
 
 use super::change_text::{
-    render_headline, render_lagging_nodes, render_old_keys, render_open_flows, render_queue_cause,
-    render_steps, summarize_wait,
+    format_state, render_headline, render_lagging_nodes, render_old_keys, render_open_flows,
+    render_queue_cause, render_steps, summarize_wait,
 };
 use super::format::format_quantity;
 use crate::exit::Failure;
@@ -89,6 +91,61 @@ pub async fn wait_and_print(
         note(&format!("waiting: {} (`ceview change show {id}`)", hold.message));
     }
     Ok(())
+}
+
+/// What a rule change prints if it only repeats `change`.
+#[derive(Serialize)]
+struct Unchanged {
+    #[serde(flatten)]
+    change: Change,
+    is_unchanged: bool,
+}
+
+/// Like [`wait_and_print`], for a request that saved nothing because it repeats `change`.
+pub async fn wait_for_unchanged_and_print(
+    options: &GlobalOptions,
+    client: &Client,
+    mut change: Change,
+    milestone: Milestone,
+    timeout: Option<Duration>,
+) -> anyhow::Result<()> {
+    let id = change.id;
+    let wait = async {
+        let change = client.wait_for_change(id, milestone.to_state()).await?;
+        match milestone {
+            Milestone::Enforced => wait_for_lagging_nodes(client, id).await,
+            _ => Ok(change),
+        }
+    };
+    let result = wait_with_progress(client, &mut change, wait, timeout).await;
+    let unchanged = Unchanged { change, is_unchanged: true };
+    print_result(options.json, &unchanged, |Unchanged { change, .. }| {
+        let state = format_state(change);
+        format!("unchanged: change {id} has the same policy and tags, and is {state}")
+    })?;
+    let listing = warn_of_remaining_access(client, &unchanged.change).await;
+    result.and(listing)?;
+    anyhow::ensure!(unchanged.change.state != ChangeState::Aborted, "change {id} was aborted");
+    Ok(())
+}
+
+/// Returns rule change `id` once each node that is live now has acknowledged it or is offline. Its
+/// `enforced` time says nothing about the nodes that have returned since.
+async fn wait_for_lagging_nodes(client: &Client, id: u64) -> Result<Change, ClientError> {
+    let mut awaited: Option<BTreeSet<String>> = None;
+    loop {
+        let ChangeDetail { change, lagging_nodes, .. } =
+            client.get_change(id, MAX_PAGE_SIZE).await?;
+        let live = lagging_nodes
+            .into_iter()
+            .flat_map(|nodes| nodes.names.into_iter().take(nodes.live_count as usize));
+        let remaining = live.filter(|name| awaited.as_ref().is_none_or(|it| it.contains(name)));
+        let remaining = remaining.collect();
+        if awaited.insert(remaining).is_empty() {
+            return Ok(change);
+        }
+        sleep(ENFORCED_POLL_INTERVAL).await;
+    }
 }
 
 /// Names every pair of nodes between which traffic that `change` denies can still pass (R9), the

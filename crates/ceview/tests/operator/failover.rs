@@ -7,7 +7,8 @@ fn commands_get_past_a_paused_controller_and_are_saved_once() {
     let cluster = Cluster::start(3);
     for index in 0..3 {
         cluster.signal_controller(index, Signal::STOP);
-        assert_eq!(cluster.apply_grants(&[], "--timeout 90s")["id"], index + 1);
+        let grants = [("*", "*", &*format!("tcp:{}", index + 1))];
+        assert_eq!(cluster.apply_grants(&grants, "--timeout 90s")["id"], index + 1);
         assert_eq!(cluster.run("renumber 10.10.0.0/8 --timeout 90s").status, 1);
         cluster.signal_controller(index, Signal::CONT);
         cluster.run_expecting_success("controller status --wait --timeout 90s");

@@ -105,7 +105,8 @@ fn an_idempotency_key_repeats_its_outcome_and_a_final_refusal_sticks() {
     let cluster = Cluster::start_with_inventory();
     let client = HttpClient::new(&cluster);
     let apply = |headers, if_match: u64| {
-        let body = json!({ "text": "{}", "options": { "if_match": if_match } }).to_string();
+        let text = format!("{{}} // Follows change {if_match}.");
+        let body = json!({ "text": text, "options": { "if_match": if_match } }).to_string();
         let (status, outcome) = client.send_for_json("POST /v1/policy", headers, &body);
         (status, outcome["change"]["id"].as_u64())
     };

@@ -207,7 +207,19 @@ fn impact_counts_the_connections_that_a_queued_change_has_not_ended_yet() {
     assert_eq!(queued["state"], "queued");
 
     assert_eq!(site.preview_grants(&[GRANTS[0], GRANTS[2]])["open_count"], 1);
+    let cause = format!("queued change {} ends", queued["id"]);
     cluster.refuse("policy apply policy.hujson --overlap --max-ended 0", 1, "tcp:5432");
+    cluster.refuse("policy apply policy.hujson --overlap --max-ended 0", 1, &cause);
+    assert_contains(
+        &cluster.run_expecting_success("policy apply policy.hujson --dry-run"),
+        &["This change itself ends no connection", "starts first, and ends 1 open connection"],
+    );
+    let impact = site.preview_grants(&[]);
+    let groups = impact["groups"].as_array().unwrap().iter();
+    assert_eq!(
+        json!(Vec::from_iter(groups.map(|it| [&it["service"], &it["queued_change"]]))),
+        json!([["tcp:443", null], ["tcp:5432", queued["id"]]])
+    );
     // Restoring the rule does not save the connection.
     assert_eq!(site.preview_grants(&GRANTS)["open_count"], 1);
 }

@@ -58,6 +58,7 @@ fn if_match_refuses_once_another_policy_is_saved() {
         1,
         "newest saved rule change is 1, not 0",
     );
+    cluster.write_file("policy.hujson", render_policy(&[("*", "*", "tcp:2")]));
     let statuses = std::thread::scope(|scope| {
         let commands =
             [(); 8].map(|()| cluster.build_command("policy apply policy.hujson --if-match 1"));
@@ -175,7 +176,9 @@ fn a_removal_between_offline_nodes_is_predicted_explained_and_resolved() {
     assert_eq!(cluster.run("change wait 3").status, 1);
     assert_eq!(cluster.apply_grants(&[("*", "*", "tcp:1")], "--overlap")["state"], "enforced");
 
-    cluster.run_expecting_success("node confirm-down scanner");
+    let confirm_down = |name| cluster.run_expecting_success(&format!("node confirm-down {name}"));
+    assert_contains(&confirm_down("nodes~suspected"), &["No change completes or starts"]);
+    assert_contains(&confirm_down("scanner"), &["end the wait of 2 changes: 2, 4"]);
     assert_eq!(cluster.get_json("change wait 4 --until complete")["state"], "complete");
     assert_contains(
         &cluster.run_expecting_success("node show scanner"),
@@ -242,7 +245,7 @@ fn a_queued_change_names_the_pairs_that_hold_it_and_the_commands_that_release_it
     cluster.apply_grants(&[], "");
     let release = "policy rollback 4 --if-match 4 --overlap";
     for (line, expected_status, expected) in [
-        ("policy apply policy.hujson --wait saved", 0, "ceview change abort 3"),
+        ("node tag server spare --wait saved", 0, "ceview change abort 3"),
         ("node tag scanner spare --wait-timeout 2500ms", 3, release),
     ] {
         let output = cluster.run(line);
@@ -440,4 +443,46 @@ fn explain_resolves_hosts_and_an_address_outside_the_mesh_gets_a_warning() {
     }
     cluster.refuse("policy explain scanner printer 1", 1, "is 192.168.1.40, and no node has");
     cluster.refuse("policy explain docks server 1", 1, "is not a single IPv4 address");
+}
+
+#[test]
+fn an_identical_rule_change_saves_nothing_and_returns_the_saved_one() {
+    let cluster = Cluster::start_with_nodes();
+    let audit = cluster.get_json("audit");
+    for line in ["policy apply policy.hujson", "policy rollback 1", "node tag scanner scanner"] {
+        for state in ["saved", "enforced", "complete"] {
+            let change = cluster.get_json(&format!("{line} --wait {state}"));
+            assert_eq!(json!([change["id"], change["is_unchanged"]]), json!([1, true]), "{line}");
+        }
+        assert_contains(&cluster.run_expecting_success(line), &["unchanged: change 1"]);
+        assert_eq!(cluster.get_json(&format!("{line} --dry-run"))["is_unchanged"], true);
+    }
+    cluster.refuse("policy apply policy.hujson --if-match 0", 1, "is 1, not 0");
+    assert_eq!(cluster.get_json("audit"), audit);
+
+    let text = std::fs::read_to_string(cluster.get_path("policy.hujson")).unwrap();
+    cluster.write_file("policy.hujson", format!("// A comment is a change.\n{text}"));
+    assert_eq!(cluster.get_json("policy apply policy.hujson")["id"], 2);
+
+    // The caller of a repeated change waits for the first one.
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+    cluster.apply_grants(&[], "");
+    assert_eq!(cluster.apply_grants(&[("*", "*", "icmp:*")], "--wait saved")["state"], "queued");
+    assert_eq!(cluster.run("policy apply policy.hujson --wait-timeout 300ms").status, 3);
+    let change = cluster.get_json("policy apply policy.hujson --overlap");
+    assert_eq!(json!([change["id"], change["state"]]), json!([5, "enforced"]));
+}
+
+#[test]
+fn max_opened_limits_the_pairs_that_a_policy_or_a_retag_opens() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.write_file("policy.hujson", render_policy(&[("*", "*", "*")]));
+    for options in ["", "--dry-run"] {
+        let line = format!("policy apply policy.hujson --max-opened 1 {options}");
+        cluster.refuse(&line, 1, "2 exceed the limit of 1");
+    }
+    cluster.apply_grants(&[("tag:admin", "tag:server", "tcp:22")], "--max-opened 0");
+    cluster.refuse("node tag scanner admin --max-opened 0", 1, "from tag:admin to tag:server");
+    cluster.run_expecting_success("node tag scanner admin --max-opened 1");
+    cluster.apply_grants(&[], "--max-opened 0");
 }

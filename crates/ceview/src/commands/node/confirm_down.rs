@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use ceview_api::{
-    Client, ClientError, ConfirmDownRequest, NodeFilter, NodeState, Operation, Problem,
+    Client, ClientError, ConfirmDownRequest, NodeFilter, NodeState, Operation, Preview, Problem,
     ProblemCode, WriteQuery,
 };
 use ceview_rollout::Node;
 use serde::Serialize;
 
 use super::EARLIER_SUFFIX;
+use crate::operator::preview_text::describe_release;
 use crate::operator::submit::{SubmitArguments, print_preview, print_previews, report_warnings};
 use crate::options::{GlobalOptions, parse_keyword};
 use crate::output::{note, print_result};
@@ -34,8 +35,10 @@ pub struct Selection {
 }
 
 #[derive(Serialize)]
-struct Confirmation {
+struct Confirmation<'a> {
     message: String,
+    /// The changes that the whole command completes or starts, by the dry run just before it.
+    released_changes: &'a [u64],
 }
 
 pub fn confirm_down(
@@ -63,14 +66,23 @@ pub fn confirm_down(
             ),
         };
         let timeout = options.timeout.unwrap_or(OFFLINE_TIMEOUT);
-        wait_until_offline(client, &operation, subject, timeout).await?;
+        let preview = wait_until_offline(client, &operation, subject, timeout).await?;
         report_warnings(client.submit(&operation).await?);
-        let confirmations =
-            names.iter().map(|name| Confirmation { message: describe_result(name) });
+        let released_changes = &preview.released_changes;
+        let confirmations = names
+            .iter()
+            .map(|name| Confirmation { message: describe_result(name), released_changes });
+        let effect = match released_changes.as_slice() {
+            [] => "No change completes or starts because of this.".into(),
+            ids => format!("That is enough to {}.", describe_release(ids)),
+        };
         match Vec::from_iter(confirmations).as_slice() {
-            [only] if is_single => print_result(options.json, only, |it| it.message.clone()),
+            [only] if is_single => {
+                print_result(options.json, only, |it| format!("{}\n{effect}", it.message))
+            }
             all => print_result(options.json, &all, |all| {
-                Vec::from_iter(all.iter().map(|it| it.message.as_str())).join("\n")
+                Vec::from_iter(all.iter().map(|it| it.message.as_str()).chain([&*effect]))
+                    .join("\n")
             }),
         }
     })
@@ -93,13 +105,13 @@ async fn wait_until_offline(
     operation: &Operation,
     subject: &str,
     timeout: Duration,
-) -> Result<(), ClientError> {
+) -> Result<Preview, ClientError> {
     let (start, mut has_announced_wait) = (Instant::now(), false);
     loop {
         match client.preview(operation).await {
             Err(ClientError::Refused(Problem { code: ProblemCode::Conflict, .. }))
                 if start.elapsed() < timeout => {}
-            result => return result.map(drop),
+            result => return Ok(result?.preview.unwrap_or_default()),
         }
         if !std::mem::replace(&mut has_announced_wait, true) {
             note(&format!(
@@ -113,6 +125,6 @@ async fn wait_until_offline(
 fn describe_result(name: &str) -> String {
     let is_group = [Node::LOST_NODES_NAME, Node::SUSPECTED_INSTANCES_NAME].contains(&name);
     let state =
-        if name.ends_with(EARLIER_SUFFIX) || is_group { "has no lease" } else { "is cut off" };
+        if name.ends_with(EARLIER_SUFFIX) || is_group { "is confirmed down" } else { "is cut off" };
     format!("{name} {state}")
 }
