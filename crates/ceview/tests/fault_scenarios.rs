@@ -1,11 +1,11 @@
-//! Runs every scenario in `scenarios/faults/`, and checks that those in `long/` are valid.
+//! Runs each scenario in `scenarios/faults/` as a test of its own, and checks that those in `long/` are valid.
 
 mod lab_support;
 
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 
 use lab_support::{assert_status, build_command};
+use libtest_mimic::{Arguments, Failed, Trial};
 
 fn get_scenario_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)
@@ -20,40 +20,31 @@ fn list_scenarios(directory: &str) -> Vec<PathBuf> {
     paths
 }
 
-/// Returns a description of the failure, if any. A failed run keeps its history and logs.
-fn run_scenario(path: &Path) -> Option<String> {
+/// A failed run keeps its history and logs.
+fn run_scenario(path: &Path) -> Result<(), Failed> {
     let directory = tempfile::tempdir().unwrap();
     let mut command = build_command(["lab", "run"]);
     let output = command.arg(path).arg("--dir").arg(directory.path().join("run")).output().unwrap();
-    (!output.status.success()).then(|| {
-        let [stdout, stderr] =
-            [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
-        format!("scenario={path:?} directory={:?}\n{stderr}\n{stdout}", directory.keep())
-    })
+    if output.status.success() {
+        return Ok(());
+    }
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    Err(format!("scenario={path:?} directory={:?}\n{stderr}\n{stdout}", directory.keep()).into())
 }
 
-#[test]
-fn every_quick_fault_scenario_passes() {
-    let paths = list_scenarios("faults");
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let (queue, failures) = (Mutex::new(paths.iter()), Mutex::new(Vec::new()));
-    let take_path = || queue.lock().unwrap().next();
-    std::thread::scope(|scope| {
-        for _ in 0..paths.len().min(core_count) {
-            scope.spawn(|| {
-                for failure in std::iter::from_fn(take_path).filter_map(|path| run_scenario(path)) {
-                    failures.lock().unwrap().push(failure);
-                }
-            });
-        }
-    });
-    let failures = failures.into_inner().unwrap();
-    assert!(failures.is_empty(), "{} scenarios failed:\n{}", failures.len(), failures.join("\n"));
-}
-
-#[test]
-fn every_long_fault_scenario_is_valid() {
+fn validate_long_scenarios() -> Result<(), Failed> {
     for path in list_scenarios("faults/long") {
         assert_status(&build_command(["lab", "plan"]).arg(path).output().unwrap(), 0);
     }
+    Ok(())
+}
+
+fn main() -> std::process::ExitCode {
+    let to_trial = |path: PathBuf| {
+        let name = path.file_stem().unwrap().to_string_lossy().into_owned();
+        Trial::test(name, move || run_scenario(&path))
+    };
+    let mut trials = Vec::from_iter(list_scenarios("faults").into_iter().map(to_trial));
+    trials.push(Trial::test("every_long_fault_scenario_is_valid", validate_long_scenarios));
+    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }
