@@ -27,6 +27,7 @@ pub(crate) enum Command {
     GetDoctorSubject(oneshot::Sender<doctor::Subject>),
     CaptureSyn(doctor::SynCapture),
     SetListenersBound,
+    SetGatewayReport(Box<ceview_model::GatewayReport>),
     HandleRouteChange,
     ShutDown,
     Crash,

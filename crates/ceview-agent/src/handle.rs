@@ -119,6 +119,10 @@ impl NodeHandle {
         self.send_command(Command::SetListenersBound).await;
     }
 
+    pub(crate) async fn set_gateway_report(&self, report: ceview_model::GatewayReport) {
+        self.send_command(Command::SetGatewayReport(Box::new(report))).await;
+    }
+
     /// Makes the node check whether its address has changed. [`crate::watch_routes`] calls it.
     pub async fn handle_route_change(&self) {
         self.send_command(Command::HandleRouteChange).await;

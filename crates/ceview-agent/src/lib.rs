@@ -13,6 +13,7 @@ mod descriptors;
 pub mod doctor;
 mod enrollment;
 mod error;
+mod gateway;
 mod handle;
 pub mod hooks;
 mod host;

@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::apps::{self, AppArgs};
 use crate::enrollment::{TokenFile, load_cluster_versions, select_stored_nodes};
+use crate::gateway::GatewayResources;
 use crate::local::{Server, Services};
 use crate::readiness::{notify_ready, notify_when_bindable};
 use crate::restart_backoff::RestartBackoff;
@@ -30,6 +31,8 @@ pub struct AgentOptions {
     pub nodes: Vec<NodeConfig>,
     /// Started only if there is exactly one node.
     pub apps: AppArgs,
+    /// Makes the only node a gateway, which routes for its devices at this address of their LAN.
+    pub router_address: Option<std::net::Ipv4Addr>,
     /// The default is 8, or 1 for each 250 nodes, up to the number of cores.
     pub thread_count: Option<usize>,
 }
@@ -43,15 +46,20 @@ pub fn run_agent(options: AgentOptions) -> anyhow::Result<()> {
     result
 }
 
-/// Drops `CAP_NET_ADMIN` unless `apps` need it. The systemd unit grants it, so that `--tun` works
-/// without editing that. Capabilities belong to a thread, so call this before any other one starts.
-pub fn drop_unused_capabilities(apps: &AppArgs) -> std::io::Result<()> {
-    if apps.tun.is_none() && capability_is_in_ambient_set(CapabilitySet::NET_ADMIN) == Ok(true) {
-        let mut sets = capabilities(None)?;
-        for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {
-            set.remove(CapabilitySet::NET_ADMIN);
+/// Drops `CAP_NET_ADMIN` unless `apps` need it, and `CAP_NET_RAW` unless `is_gateway`. The systemd
+/// unit grants both, so that `--tun` and `--gateway` work without editing it. Capabilities belong to
+/// a thread, so call this before any other one starts.
+pub fn drop_unused_capabilities(apps: &AppArgs, is_gateway: bool) -> std::io::Result<()> {
+    let needs =
+        [(CapabilitySet::NET_ADMIN, apps.tun.is_some()), (CapabilitySet::NET_RAW, is_gateway)];
+    for (capability, is_needed) in needs {
+        if !is_needed && capability_is_in_ambient_set(capability) == Ok(true) {
+            let mut sets = capabilities(None)?;
+            for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {
+                set.remove(capability);
+            }
+            set_capabilities(None, sets)?;
         }
-        set_capabilities(None, sets)?;
     }
     Ok(())
 }
@@ -67,7 +75,11 @@ fn build_runtimes(options: &AgentOptions) -> std::io::Result<(Runtime, Option<Ru
     let build_pool = |count| Builder::new_multi_thread().worker_threads(count).enable_all().build();
     Ok(match options.thread_count.unwrap_or(useful_count.min(core_count)) {
         1 => (build_single()?, None),
-        count if options.nodes.len() == 1 && options.apps.tun.is_none() => {
+        count
+            if options.nodes.len() == 1
+                && options.apps.tun.is_none()
+                && options.router_address.is_none() =>
+        {
             (build_single()?, Some(build_pool(count - 1)?))
         }
         count => (build_pool(count)?, None),
@@ -116,6 +128,9 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
     if let [config] = options.nodes.as_mut_slice() {
         config.awaits_interface = options.apps.tun.is_some();
     }
+    let gateway = (options.router_address.zip(options.nodes.first()))
+        .map(|(address, config)| GatewayResources::open(address, host.data_directory(), config))
+        .transpose()?;
     let nodes =
         try_join_all(options.nodes.into_iter().map(|config| host.start_node(config))).await?;
     if let Some(token) = file_token {
@@ -140,6 +155,7 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
         }
         _ => notify_ready(),
     }
+    let gateway = gateway.map(|it| it.start_gateway(nodes[0].clone())).transpose()?;
     let services = Arc::new(Services { nodes, apps });
     let exit: Option<Result<(), AgentError>> = tokio::select! {
         _ = interrupt.recv() => None,
@@ -151,6 +167,9 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
     };
     if let Some(apps) = &services.apps {
         apps.reset_connections().await;
+    }
+    if let Some(gateway) = gateway {
+        gateway.shut_down().await;
     }
     join_all(services.nodes.iter().map(NodeHandle::shut_down)).await;
     if let Some(Err(AgentError::Rejected { .. } | AgentError::InvalidToken(_))) = exit

@@ -87,6 +87,8 @@ pub enum NodeMessage {
     ProxyListener(Box<ProxyListener>),
     /// Answers `RequestKeyChain`.
     KeyChain(KeyChain),
+    /// From a node with `--gateway`, on each connection and after each change.
+    Gateway(Box<crate::GatewayReport>),
 }
 
 /// A local application opened a flow to the old address of `peer`, which is already switched.
@@ -186,6 +188,8 @@ pub enum ControllerMessage {
     /// Precedes `PeeringRefused` if the node has reported its target as a resolver, and that address is
     /// or was a node's (R27).
     ResolverIsNode(Ipv4Addr),
+    /// Follows each change of the assignment, and each `Gateway` that names another revision.
+    GatewayAssignment(Arc<crate::GatewayAssignment>),
 }
 
 impl ControllerMessage {

@@ -7,6 +7,7 @@ mod address_report;
 mod check_request;
 pub mod control;
 pub mod encoding;
+mod gateway;
 mod ids;
 mod membership_stamp;
 mod proxy;
@@ -21,6 +22,10 @@ pub use address_report::{
     AddressReport, Binding, Dependency, DependencyKind, FlowSummary, InterfaceReport, Listener,
 };
 pub use check_request::{CheckCause, ConnectionCheckRequest};
+pub use gateway::{
+    DeviceGroup, DeviceLink, GatewayAssignment, GatewayReport, GatewayStatus, format_device_name,
+    parse_device_name,
+};
 pub use ids::{
     ChangeId, Generation, Head, HistoryHash, IdentityKey, InstanceId, LockId, NodeId, WireguardKey,
 };

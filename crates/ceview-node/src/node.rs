@@ -3,6 +3,7 @@
 mod addresses;
 mod control;
 mod deferral;
+mod gateway;
 mod idle;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
@@ -75,6 +76,7 @@ pub struct Node {
     proxy_state: Option<Result<(), SmolStr>>,
     /// The open connection has carried `proxy_state`.
     is_proxy_state_sent: bool,
+    gateway: Option<Box<gateway::GatewayState>>,
     saves_timestamp_at: Option<Instant>,
     /// The addresses that this node saw retired within a current range, and has seen no owner of since.
     released_addresses: BTreeSet<Ipv4Addr>,
@@ -116,6 +118,7 @@ impl Node {
             proxy_offer: None,
             proxy_state: None,
             is_proxy_state_sent: false,
+            gateway: None,
             saves_timestamp_at: None,
             released_addresses: BTreeSet::new(),
             retired_requests: VecDeque::new(),

@@ -16,12 +16,14 @@ use crate::table::{Column, CsvError, read_table, write_table};
 const NAME: Column =
     Column { headings: &["name", "node", "node name", "hostname"], is_required: true };
 
-const INVENTORY_COLUMNS: [Column; 5] = [
+const INVENTORY_COLUMNS: [Column; 7] = [
     NAME,
     Column { headings: &["address", "ip", "ip address", "ipv4"], is_required: false },
     Column { headings: &["tags", "tag"], is_required: true },
     Column { headings: &["user"], is_required: false },
     Column { headings: &["export_digest"], is_required: false },
+    Column { headings: &["via"], is_required: false },
+    Column { headings: &["lan_address", "lan ip"], is_required: false },
 ];
 
 const ADDRESS_MAP_COLUMNS: [Column; 2] =
@@ -43,6 +45,8 @@ pub struct InventoryRow {
     pub address: Option<Ipv4Addr>,
     /// Identifies the tags and the user with which the row was exported.
     pub export_digest: Option<String>,
+    /// For a device: the selector of its gateways, and its address on their LAN.
+    pub device: Option<(SmolStr, Ipv4Addr)>,
 }
 
 impl Inventory {
@@ -56,12 +60,15 @@ impl Inventory {
     }
 }
 
-/// Reads the columns `name`, `address` (optional), `tags` and `user` (optional).
+/// Reads the columns `name`, `address` (optional), `tags`, `user` (optional), and for devices `via`
+/// and `lan_address`.
 pub fn read_inventory(text: &str) -> Result<Inventory, CsvError> {
     let mut rows = Vec::new();
     let (mut name_lines, mut address_lines) = (HashMap::default(), HashMap::default());
-    let ([.., has_user_column, _], warnings) =
-        read_table(text, &INVENTORY_COLUMNS, |line, [name, address, tags, user, digest]| {
+    let ([_, _, _, has_user_column, ..], warnings) = read_table(
+        text,
+        &INVENTORY_COLUMNS,
+        |line, [name, address, tags, user, digest, via, lan_address]| {
             let name = parse_name(name, validate_name)?;
             insert_unique(&mut name_lines, name.clone(), line)?;
             let address = (!address.is_empty()).then(|| parse_address(address)).transpose()?;
@@ -71,9 +78,12 @@ pub fn read_inventory(text: &str) -> Result<Inventory, CsvError> {
                 identity: Identity { name, tags: parse_tags(tags)?, user },
                 address,
                 export_digest: (!digest.is_empty()).then(|| digest.into()),
+                // Without `via`, a LAN address is only a note about a machine that runs an agent.
+                device: (!via.is_empty()).then(|| parse_device(via, lan_address)).transpose()?,
             });
             Ok(())
-        })?;
+        },
+    )?;
     Ok(Inventory { rows, has_user_column, warnings })
 }
 
@@ -123,6 +133,17 @@ fn parse_address(cell: &str) -> Result<Ipv4Addr, String> {
     cell.strip_suffix("/32").unwrap_or(cell).parse().map_err(|_| {
         format!("invalid address {}: expected an IPv4 address such as 10.10.0.7", quote(cell))
     })
+}
+
+fn parse_device(via: &str, lan_address: &str) -> Result<(SmolStr, Ipv4Addr), String> {
+    if lan_address.is_empty() {
+        return Err(format!(
+            "via {} makes this row a device, which needs a lan_address",
+            quote(via)
+        ));
+    }
+    let via = parse_name(via, if via.contains(':') { validate_tag } else { validate_name })?;
+    Ok((via, parse_address(lan_address)?))
 }
 
 /// Parses a list of tags, whose `tag:` prefixes are optional.

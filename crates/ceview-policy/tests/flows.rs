@@ -34,6 +34,7 @@ fn generate_inventory() -> impl Strategy<Value = Inventory> {
         (subsequence(vec!["tag:a", "tag:b"], 0..=2), select(vec![None, Some("a@x"), Some("b@x")]));
     prop::collection::vec(node, usize::from(FLEET_SIZE)).prop_map(|nodes| {
         let rows = (0..).zip(nodes).map(|(index, (tags, user))| InventoryRow {
+            device: None,
             identity: Identity {
                 name: format!("n{index}").into(),
                 tags: tags.into_iter().map(Into::into).collect(),

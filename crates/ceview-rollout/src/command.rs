@@ -121,6 +121,11 @@ pub enum Report {
     // Rule queue and policy parts:
 
     // Sites and devices:
+    /// From a node with `--gateway`, which enrolls its devices with the token of `token_hash`.
+    Gateway {
+        token_hash: Box<TokenHash>,
+        status: Box<ceview_model::GatewayStatus>,
+    },
 }
 
 impl Report {
@@ -321,6 +326,11 @@ pub enum Action {
     // Rule queue and policy parts:
 
     // Sites and devices:
+    /// `ImportInventory`, with `devices` among its rows.
+    ImportDevices {
+        reservations: Vec<Reservation>,
+        devices: Vec<crate::DeviceRow>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

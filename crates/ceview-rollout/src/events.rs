@@ -29,6 +29,8 @@ pub enum EventKind {
     NodeResynced,
     /// A second instance of the node was refused, or replaced one that may still be running (R28).
     NodeDuplicate,
+    /// A gateway took over a group of devices.
+    GatewayActivated,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,8 +11,10 @@ mod cleanup;
 mod controller_hosts;
 mod cut_off;
 mod deadlines;
+mod devices;
 mod enrollment;
 mod format;
+mod gateways;
 mod instances;
 mod invariants;
 mod new_addresses;
@@ -110,6 +112,8 @@ pub struct Mesh {
     // Rule queue and policy parts:
 
     // Sites and devices:
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) devices: crate::devices::Devices,
 }
 
 impl Mesh {
@@ -167,6 +171,7 @@ impl Mesh {
         self.common.members.advance_recovery(now);
         self.advance_enforcements();
         self.forget_dropped_peerings();
+        self.reconcile_gateways(Default::default(), observer);
         self.reconcile_peerings(observer);
         let retirements = self.rotations.draft_resync_retirements(&self.common);
         self.common.publish_unless_empty(retirements, observer);

@@ -50,6 +50,7 @@ pub enum Notice {
     /// The state now records reports that it dropped until now.
     StateUpgraded,
     ResolverIsNode(std::net::Ipv4Addr),
+    GatewayAssignment(Arc<ceview_model::GatewayAssignment>),
 }
 
 /// Receives notices while an entry is being applied, so that fan-out starts before the remaining

@@ -5,6 +5,7 @@
 mod keys;
 mod old_keys;
 mod progress;
+mod replacement;
 mod resync;
 mod takeover;
 mod waves;

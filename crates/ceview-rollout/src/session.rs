@@ -165,6 +165,9 @@ impl Session {
             Notice::ResolverIsNode(address) => {
                 output.messages.push(ControllerMessage::ResolverIsNode(address))
             }
+            Notice::GatewayAssignment(assignment) => {
+                output.messages.push(ControllerMessage::GatewayAssignment(assignment))
+            }
             Notice::PeeringRefused { target, reason } => {
                 output.messages.push(ControllerMessage::PeeringRefused { target, reason });
             }
@@ -250,6 +253,13 @@ impl Session {
                 endpoints.direct.truncate(Endpoints::MAX_DIRECT_COUNT);
                 endpoints.direct.shrink_to_fit();
                 Some(Report::SetEndpoints(endpoints))
+            }
+            NodeMessage::Gateway(report) => {
+                let token_hash = Box::new(crate::TokenHash::from_secret(&report.token_secret));
+                let mut status = Box::new(report.status);
+                status.heard_groups.truncate(Report::MAX_LIST_LENGTH);
+                status.claimed_groups.truncate(Report::MAX_LIST_LENGTH);
+                Some(Report::Gateway { token_hash, status })
             }
             // Usage is never committed.
             NodeMessage::Usage(_) => None,

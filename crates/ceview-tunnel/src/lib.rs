@@ -36,6 +36,7 @@ pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalRea
 pub use filter::{ConnectionOrigins, OriginLog, OriginWrite};
 pub use handshake::{ComputedHandshakes, HandshakeBatch, HandshakeClass};
 pub use output::{Output, PendingTransmit, StreamCommand, Transmit};
+pub use packet::DeviceMapping;
 pub use shedding::{Backlog, LoadShedder};
 
 /// The overlay's MTU. A tunnel fragments the datagrams that its path may not carry.

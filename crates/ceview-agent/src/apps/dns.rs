@@ -29,7 +29,7 @@ const MAX_PENDING_QUERY_COUNT: usize = 1024;
 const HEADER_LENGTH: usize = 12;
 
 /// Where answers come from.
-pub(super) trait Directory {
+pub(crate) trait Directory {
     async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode>;
     async fn find_name(&self, address: Ipv4Addr) -> Result<SmolStr, ResponseCode>;
 }
@@ -102,7 +102,7 @@ async fn serve_client(mut client: TcpStream, node: NodeHandle) -> io::Result<()>
 }
 
 /// Returns the response to `bytes`, or `None` if they are not a query. It always fits 512 bytes.
-pub(super) async fn build_response(bytes: &[u8], directory: &impl Directory) -> Option<Vec<u8>> {
+pub(crate) async fn build_response(bytes: &[u8], directory: &impl Directory) -> Option<Vec<u8>> {
     // A malformed message counts as its ID and flags alone, which gives a format error.
     let parse_header = || {
         let header = bytes.first_chunk::<HEADER_LENGTH>()?;

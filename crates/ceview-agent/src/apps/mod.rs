@@ -25,6 +25,7 @@ use anyhow::Context;
 pub use arguments::{AppArgs, parse_listen_address};
 use ceview_proto::UdpListener;
 pub use ceview_stack::{Datagram, Stack, TcpListener, TcpStream, UdpSocket};
+pub(crate) use dns::build_response as build_dns_response;
 pub use ping::{PingReply, PingRequest};
 pub use sockets::Sockets;
 pub use target::{DOMAIN, parse_target};

@@ -83,6 +83,7 @@ impl NodeTask {
                 self.node.set_listeners_bound();
                 self.flush_output(turn);
             }
+            Command::SetGatewayReport(report) => self.node.set_gateway_report(*report),
             Command::HandleRouteChange => self.handle_route_change(turn),
             Command::ShutDown => {
                 self.flush_output(turn);

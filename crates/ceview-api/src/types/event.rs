@@ -17,6 +17,8 @@ pub enum EventKind {
     NodeEnrolled,
     NodeCutOff,
     NodeResynced,
+    /// A gateway took over a group of devices.
+    GatewayActivated,
     /// A copy of the node's data directory was refused, or replaced one that may still be running.
     NodeDuplicate,
 }

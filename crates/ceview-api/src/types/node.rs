@@ -45,7 +45,8 @@ pub struct Node {
     pub queued: Option<QueuedIdentity>,
     /// Identifies the tags and the user that the queued rule changes leave, for an inventory row.
     pub export_digest: Option<String>,
-    /// The newest generation that the node has acknowledged.
+    /// The newest generation that the node has acknowledged. For a device, the lowest of the
+    /// gateways that may run it.
     pub generation: u64,
     /// How many generations affect the node and are unacknowledged.
     pub lag: u64,
@@ -60,6 +61,22 @@ pub struct Node {
     pub proxy: Option<String>,
     /// Null unless the node has a tag in `proxy_tags`.
     pub proxy_service: Option<ProxyService>,
+    /// Absent unless the node is a device.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub device: Option<Device>,
+}
+
+/// How a node without an agent is connected.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Device {
+    /// The tag or the node name that selects its gateways.
+    pub via: String,
+    #[schema(value_type = String)]
+    pub lan_address: Ipv4Addr,
+    /// The gateway that carries its traffic. Null if none has claimed it.
+    pub active_gateway: Option<String>,
+    /// The gateways that can take over.
+    pub standby_gateways: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -144,6 +161,14 @@ pub struct InventoryRow {
     /// have changed since. An import ignores it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub export_digest: Option<String>,
+    /// Makes the node a device, whose gateways have this tag (with its `tag:` prefix) or this name.
+    /// It needs `lan_address`. A retag changes neither.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub via: Option<String>,
+    /// The address of the device on the LAN of its gateways.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lan_address: Option<Ipv4Addr>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

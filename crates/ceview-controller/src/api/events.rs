@@ -41,6 +41,7 @@ fn to_event(event: &rollout::Event) -> Event {
         rollout::EventKind::CutOffHeld => (EventKind::CutOffHeld, None, None),
         rollout::EventKind::NodeEnrolled => (EventKind::NodeEnrolled, None, None),
         rollout::EventKind::NodeCutOff => (EventKind::NodeCutOff, None, None),
+        rollout::EventKind::GatewayActivated => (EventKind::GatewayActivated, None, None),
         rollout::EventKind::NodeResynced => (EventKind::NodeResynced, None, None),
         rollout::EventKind::NodeDuplicate => (EventKind::NodeDuplicate, None, None),
     };

@@ -12,6 +12,7 @@ mod controller_addresses;
 mod controller_hosts;
 mod controllers;
 mod convert;
+mod devices;
 mod error;
 mod events;
 mod exports;

@@ -15,6 +15,7 @@ use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
 use super::convert::{get_node_state, merge_identity, qualify_tag, resolve_node, to_identity};
+use super::devices::{describe_device, list_device_rows};
 use super::error::ApiError;
 use super::exports::compute_export_digest;
 use super::extract::{Path, Query};
@@ -62,13 +63,14 @@ fn to_node(
         // A controller of release 0.3.0 refuses a row that has one.
         export_digest: (!mesh.format_version().precedes_version_5())
             .then(|| compute_export_digest(node.to_subject(queued).identity)),
-        generation: node.acked.0,
+        generation: mesh.get_enforced_generation(node).0,
         agent_version: mesh.get_agent_version(node).map(String::from),
         lag: mesh.count_backlog(node.id()) as u64,
         error: get_node_error(mesh, node).map(SmolStr::to_string),
         controller: find_controller(mesh, node).cloned(),
         proxy: get_proxy_id(mesh, node).and_then(|id| Some(mesh.get_node(id)?.name().to_string())),
         proxy_service: session_counts.describe_proxy(mesh, node),
+        device: describe_device(mesh, node),
     }
 }
 
@@ -234,7 +236,7 @@ async fn remove_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonR
     submission.submit_bodiless(Action::Remove(name)).await
 }
 
-/// Reserve names, addresses and tags for nodes that enroll later
+/// Reserve names, addresses and tags for nodes that enroll later, and add devices
 #[utoipa::path(post, path = "/v1/inventory", tag = "nodes", params(WriteQuery), request_body = Inventory,
     responses((status = OK, body = Outcome)))]
 async fn import_inventory(submission: BulkSubmission) -> JsonResult<Outcome> {
@@ -247,8 +249,11 @@ async fn import_inventory(submission: BulkSubmission) -> JsonResult<Outcome> {
         Reservation { identity, address: row.address }
     };
     let prepare = move |mesh: &Mesh| {
-        Ok(Action::ImportInventory(nodes.iter().map(|row| to_reservation(mesh, row)).collect())
-            .into())
+        let reservations = nodes.iter().map(|row| to_reservation(mesh, row)).collect();
+        Ok(match list_device_rows(&nodes)? {
+            devices if devices.is_empty() => Action::ImportInventory(reservations).into(),
+            devices => Action::ImportDevices { reservations, devices }.into(),
+        })
     };
     submission.submit(prepare).await
 }

@@ -27,6 +27,8 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
             &[Nodes]
         }
         Action::ApplyPolicy(_) => &[Policy, Nodes],
+        // It lets a gateway enroll nodes with any tags.
+        Action::ImportDevices { .. } => &[Enroll, Nodes],
         Action::ImportInventory(_)
         | Action::RenameNode { .. }
         | Action::ConfirmDown(_)

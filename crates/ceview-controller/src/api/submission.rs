@@ -409,7 +409,10 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             request.token_hash = Some(self.caller.token_hash);
         }
         // One of these precedes the first address that a new cluster assigns.
-        if matches!(request.action, Action::ImportInventory(_) | Action::CreateToken { .. }) {
+        if matches!(
+            request.action,
+            Action::ImportInventory(_) | Action::ImportDevices { .. } | Action::CreateToken { .. }
+        ) {
             wait_for_hosts(&self.api).await;
         }
         match self.api.replica.propose(Command::Operate(Box::new(request))).await? {

@@ -214,6 +214,7 @@ impl ControlClient {
                 | Message::Redirect { .. }
                 | Message::Detached
                 | Message::Proxies(_)
+                | Message::GatewayAssignment(_)
                 | Message::Current { .. }
                 | Message::Ping,
             ) => {

@@ -98,6 +98,7 @@ impl Node {
             hello.lan_addresses = addresses.iter().map(SocketAddr::ip).collect();
         }
         self.is_proxy_state_sent = false;
+        self.gateway.iter_mut().for_each(|gateway| gateway.is_sent = false);
         message
     }
 
@@ -163,6 +164,9 @@ impl Node {
             ControllerMessage::Proxies(offer) => {
                 self.link.handle_proxy_offer(offer, now.instant);
                 self.proxy_offer = Some(offer.clone());
+            }
+            ControllerMessage::GatewayAssignment(assignment) => {
+                self.gateway.iter_mut().for_each(|it| it.assignment = Some(assignment.clone()))
             }
             ControllerMessage::QueryUsage(query) => {
                 if let Some(data_plane) = &mut self.data_plane {
@@ -243,7 +247,8 @@ impl Node {
         let message = message.or_else(|| {
             Some(NodeMessage::Usage(self.data_plane.as_mut()?.poll_usage_report()?.into()))
         });
-        let message = message.or_else(|| self.poll_proxy_listener());
+        let message =
+            message.or_else(|| self.poll_proxy_listener()).or_else(|| self.poll_gateway_report());
         let needs_confirmation = match message {
             // An application waits for the answer, which a proxy could hold until the next heartbeat.
             Some(NodeMessage::RequestPeering(_)) => self.link.get_proxy().is_some(),

@@ -23,6 +23,8 @@ pub enum CutOffReason {
     Deadline(ChangeId),
     #[display("an operator confirmed that it is down")]
     ConfirmedDown,
+    #[display("it is a device, and its gateway was revoked, cut off or retagged")]
+    NoGateway,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -171,6 +171,9 @@ impl Mesh {
                 let count = self.import_inventory(reservations)?;
                 (None, format!("reserve {} from an inventory", format_quantity(count, "node")))
             }
+            Action::ImportDevices { reservations, devices } => {
+                (None, self.import_devices(reservations, devices, observer)?)
+            }
             Action::CreateToken { hash, token } => {
                 self.create_token(*hash, token)?;
                 (None, format!("create token {} {}", hash.to_id(), describe_scope(&token.scope)))

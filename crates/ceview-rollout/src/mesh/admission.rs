@@ -204,7 +204,9 @@ impl AdmissionRequest {
         };
         // Checking here keeps clients without a valid token from writing to the log.
         let token_hash = TokenHash::from_secret(&request.token_secret);
-        if let Err(refusal) = mesh.authenticate(token_hash, mesh.common.clock.unix_ms()) {
+        if mesh.find_enrolling_device(&request.name, token_hash).is_none()
+            && let Err(refusal) = mesh.authenticate(token_hash, mesh.common.clock.unix_ms())
+        {
             return Admission::Reject(refusal.into());
         }
         let keys = PublicKeys { wireguard: request.wireguard_key, identity: self.proven_keys[0] };

@@ -164,8 +164,15 @@ impl Mesh {
             if !self.rotations.keys().are_unused(&enrollment.keys) {
                 return Err(Refusal::conflict("another node has this WireGuard key"));
             }
-            let node_id = self.claim_name(enrollment, &names, &mut allocators, observer)?;
-            self.activate_node(node_id, enrollment, observer);
+            let node_id = match self.find_enrolling_device(&enrollment.name, enrollment.token_hash)
+            {
+                Some(device_id) => device_id,
+                None => self.claim_name(enrollment, &names, &mut allocators, observer)?,
+            };
+            match self.common.members.is_member(node_id) {
+                true => self.take_over_device(&mut draft, node_id, enrollment.keys, observer),
+                false => self.activate_node(node_id, enrollment, observer),
+            }
             draft.add_to_hash(&self.common.members[node_id].record);
             addresses.extend(self.common.members[node_id].record.addresses.iter());
             Ok(node_id)
@@ -195,6 +202,7 @@ impl Mesh {
                 let identity =
                     Identity { name: name.clone(), tags: tags.clone(), user: user.clone() };
                 let identity = normalize_identity(&identity)?;
+                self.validate_agent_name(name)?;
                 match self.find_node(name) {
                     Ok(node) => {
                         let node_id = validate_claim(node, &identity)?;

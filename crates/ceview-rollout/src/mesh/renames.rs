@@ -31,6 +31,7 @@ impl Mesh {
         if self.find_node(&new_name).is_ok() {
             return Err(Refusal::conflict(format!("a node named {new_name} exists")));
         }
+        [&name, &new_name].into_iter().try_for_each(|it| self.validate_unselected_name(it))?;
         let selected_names = self.list_named_nodes().names;
         if let Some(selected) =
             [&name, &new_name].into_iter().find(|it| selected_names.contains(*it))

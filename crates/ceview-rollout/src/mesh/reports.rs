@@ -34,6 +34,7 @@ impl Mesh {
                 Report::Status(_)
                 | Report::SetEndpoints(_)
                 | Report::Path(_)
+                | Report::Gateway { .. }
                 | Report::ProxyListener(_)
                     if has_moved => {}
                 // Both sessions end: `replica` may only have lagged, and otherwise the node has to
@@ -66,6 +67,9 @@ impl Mesh {
                     self.common.members.set_status(node_id, status.clone())
                 }
                 &Report::Lock(lock_id) => self.common.members.record_lock(node_id, lock_id, now),
+                Report::Gateway { token_hash, status } => {
+                    self.record_gateway_status(node_id, **token_hash, status, observer)
+                }
                 Report::Path(path) => self.common.members.set_path(node_id, *path),
                 Report::ProxyListener(listener) => {
                     self.common.members.set_proxy_listener(node_id, listener.clone())

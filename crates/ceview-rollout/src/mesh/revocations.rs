@@ -80,6 +80,7 @@ impl Mesh {
         self.mark_started(id, generation);
         self.revocations.insert(id, node_id, generation);
         self.prepeering.request(self.now());
+        self.remove_device_or_gateway(node_id, observer);
         id
     }
 

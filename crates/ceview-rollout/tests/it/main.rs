@@ -2,6 +2,7 @@
 
 mod admission;
 mod deadlines;
+mod devices;
 mod enforcement;
 mod enrollment;
 mod fleet;

@@ -1,5 +1,6 @@
 //! The fields of an IPv4 packet that the filter reads.
 
+mod device_mapping;
 mod reject;
 mod translate;
 
@@ -12,6 +13,7 @@ use etherparse::icmpv4::{
 };
 use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
 
+pub use device_mapping::DeviceMapping;
 pub(crate) use reject::{
     build_forward_reset, build_keepalive, build_rejection, write_rejection, write_reset,
 };

@@ -15,7 +15,7 @@ use crate::output::print_result;
 pub enum Arguments {
     /// Reserve names, addresses and tags, which nodes get when they enroll under those names
     Import {
-        /// The columns name, address, tags and user; or - for standard input
+        /// The columns name, address, tags and user, and for devices via and lan_address; or - for standard input
         #[arg(value_name = "CSV")]
         file: PathBuf,
         #[command(flatten)]
@@ -47,6 +47,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
                               user,
                               queued,
                               export_digest,
+                              device,
                               ..
                           }| {
                 // Like `policy get`, so that applying both undoes no queued change.
@@ -57,6 +58,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
                     tags: Some(tags),
                     user,
                     export_digest,
+                    lan_address: device.as_ref().map(|device| device.lan_address),
+                    via: device.map(|device| device.via),
                 }
             };
             let rows: Vec<_> =
@@ -73,5 +76,15 @@ fn format_inventory(rows: &[InventoryRow]) -> String {
             [&row.user, &row.export_digest].map(|it| it.clone().unwrap_or_default());
         [row.name.clone(), address, row.tags.as_deref().unwrap_or_default().join(" "), user, digest]
     };
-    write_table(["name", "address", "tags", "user", "export_digest"], rows.iter().map(to_cells))
+    if rows.iter().all(|row| row.via.is_none()) {
+        let headings = ["name", "address", "tags", "user", "export_digest"];
+        return write_table(headings, rows.iter().map(to_cells));
+    }
+    let to_device_cells = |row: &InventoryRow| {
+        let [name, address, tags, user, digest] = to_cells(row);
+        let lan_address = row.lan_address.map(|address| address.to_string()).unwrap_or_default();
+        [name, address, tags, user, digest, row.via.clone().unwrap_or_default(), lan_address]
+    };
+    let headings = ["name", "address", "tags", "user", "export_digest", "via", "lan_address"];
+    write_table(headings, rows.iter().map(to_device_cells))
 }

@@ -1,5 +1,6 @@
 //! `ceview node`.
 
+mod add;
 mod confirm_down;
 mod revoke;
 
@@ -17,6 +18,8 @@ const SHOWN_PEER_COUNT: usize = 10;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
+    /// Add a device, which needs no agent, or reserve a name for an agent that enrolls later
+    Add(add::Arguments),
     /// List nodes in name order
     List {
         /// Only nodes with this tag
@@ -107,6 +110,7 @@ pub struct TagEdit {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     match arguments {
+        Arguments::Add(arguments) => add::add_node(options, arguments),
         Arguments::List { tag, state, lag, failing, search, proxy } => {
             options.run_with_client(async |client| {
                 let nodes = client
@@ -193,6 +197,8 @@ fn render_detail(detail: &NodeDetail) -> String {
         ("addresses", Some(format_list(&node.addresses))),
         ("tags", Some(format_list(&node.tags))),
         ("user", node.user.clone()),
+        ("device", node.device.as_ref().map(|it| format!("{} via {}", it.lan_address, it.via))),
+        ("gateway", node.device.as_ref().map(add::describe_gateways)),
         ("generation", Some(format!("{}, with {} unacknowledged", node.generation, node.lag))),
         (
             "awaited by",

@@ -49,12 +49,15 @@ pub fn read_inventory_file(path: &Path) -> anyhow::Result<Inventory> {
 
 pub fn read_inventory_rows(path: &Path) -> anyhow::Result<Vec<InventoryRow>> {
     let Inventory { rows, has_user_column, .. } = read_inventory_file(path)?;
-    let to_row = |ceview_policy::InventoryRow { identity, address, export_digest }| InventoryRow {
-        name: identity.name.into(),
-        address,
-        export_digest,
-        tags: Some(identity.tags.into_iter().map(String::from).collect()),
-        user: has_user_column.then(|| identity.user.unwrap_or_default().into()),
-    };
+    let to_row =
+        |ceview_policy::InventoryRow { identity, address, export_digest, device }| InventoryRow {
+            name: identity.name.into(),
+            address,
+            export_digest,
+            tags: Some(identity.tags.into_iter().map(String::from).collect()),
+            user: has_user_column.then(|| identity.user.unwrap_or_default().into()),
+            lan_address: device.as_ref().map(|&(_, address)| address),
+            via: device.map(|(via, _)| via.into()),
+        };
     Ok(rows.into_iter().map(to_row).collect())
 }

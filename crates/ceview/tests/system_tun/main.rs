@@ -4,6 +4,7 @@
 mod app_support;
 mod carriers;
 mod containers;
+mod devices;
 mod host_routes;
 mod interface_limits;
 mod isolation;

@@ -158,6 +158,7 @@ impl TryFrom<MeshV2> for Mesh {
         };
         let keys = KeyTable::from_parts(keys, stored.key_index);
         let mut mesh = Self {
+            devices: Default::default(),
             common,
             deadlines: Default::default(),
             rotations: Rotations::from_parts(keys, stored.rotations),

@@ -1,0 +1,210 @@
+//! The gateway's packet sockets on its LAN.
+//!
+//! The gateway is a router in user space, with an IP address and a MAC address that the kernel does
+//! not own. So it needs no route and no firewall rule, and nothing is forwarded once it has stopped.
+
+use std::io::{self, IoSlice, Read};
+use std::net::Ipv4Addr;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4HeaderSlice};
+use ipnet::Ipv4Net;
+use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_int};
+use nix::sys::socket::{LinkAddr, SockaddrLike};
+use socket2::{Domain, SockFilter, Socket, Type};
+use tun_rs::{DeviceImpl, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN, VirtioNetHdr};
+
+use super::frames::{BEACON_ETHER_TYPE, BEACON_MAC, MacAddress, derive_router_mac};
+
+/// Bounds the time until a thread notices that the gateway has stopped, or that a tick is due.
+const READ_TIMEOUT: Duration = Duration::from_millis(20);
+const SOCKET_BUFFER_SIZE: usize = 4 << 20;
+const MAX_LAN_MTU: usize = 9216;
+const HEADERS_LENGTH: usize = VIRTIO_NET_HDR_LEN + Ethernet2Header::LEN;
+const GSO_ECN_FLAG: u8 = 0x80;
+
+pub(super) struct Lan {
+    pub router_address: Ipv4Addr,
+    pub router_mac: MacAddress,
+    /// That of the interface, from which a standby sends, because `router_mac` is in use elsewhere.
+    pub host_mac: MacAddress,
+    pub network: Ipv4Net,
+    /// ARP and beacons have their own socket, so that no flood of packets delays them.
+    control_socket: Socket,
+    /// IPv4 to `router_mac`, each frame behind an offload header.
+    data_socket: Socket,
+}
+
+impl Lan {
+    /// Opens the interface whose subnet has `router_address`.
+    pub fn open(router_address: Ipv4Addr) -> anyhow::Result<Self> {
+        let (network, link) = find_interface(router_address)?;
+        let router_mac = derive_router_mac(router_address);
+        let load = |size, offset| SockFilter::new((BPF_LD | size | BPF_ABS) as u16, 0, 0, offset);
+        let jump = |value, if_equal, otherwise| {
+            SockFilter::new((BPF_JMP | BPF_JEQ) as u16, if_equal, otherwise, value)
+        };
+        let accept_bytes = |count| SockFilter::new(BPF_RET as u16, 0, 0, count);
+        let vlan_flag = (libc::SKF_AD_OFF + libc::SKF_AD_VLAN_TAG_PRESENT) as u32;
+        let control_filter = [
+            load(BPF_W, vlan_flag),
+            jump(0, 0, 4),
+            load(BPF_H, 12),
+            jump(EtherType::ARP.0.into(), 1, 0),
+            jump(BEACON_ETHER_TYPE.0.into(), 0, 1),
+            accept_bytes(u32::MAX),
+            accept_bytes(0),
+        ];
+        let data_filter = [
+            load(BPF_W, vlan_flag),
+            jump(0, 0, 7),
+            load(BPF_H, 12),
+            jump(EtherType::IPV4.0.into(), 0, 5),
+            load(BPF_H, 0),
+            jump(u16::from_be_bytes([router_mac[0], router_mac[1]]).into(), 0, 3),
+            load(BPF_W, 2),
+            jump(router_address.to_bits(), 0, 1),
+            accept_bytes(u32::MAX),
+            accept_bytes(0),
+        ];
+        let open_sockets = || {
+            let beacons = (libc::PACKET_MR_MULTICAST, BEACON_MAC);
+            let control_socket = open_socket(&link, &control_filter, beacons)?;
+            let data_socket =
+                open_socket(&link, &data_filter, (libc::PACKET_MR_UNICAST, router_mac))?;
+            set_packet_option(&data_socket, libc::PACKET_VNET_HDR, &1)?;
+            io::Result::Ok((control_socket, data_socket))
+        };
+        let (control_socket, data_socket) =
+            open_sockets().context("cannot open a packet socket, which needs CAP_NET_RAW")?;
+        let host_mac = link.addr().context("the interface has no MAC address")?;
+        Ok(Self { router_address, router_mac, host_mac, network, control_socket, data_socket })
+    }
+
+    /// Drops `frame` if the interface is down or its queue is full.
+    pub fn send_control_frame(&self, frame: &[u8]) {
+        let _ = self.control_socket.send_with_flags(frame, libc::MSG_DONTWAIT);
+    }
+
+    /// Drops `packet` if the interface is down, its queue is full or its MTU is smaller.
+    pub fn send_packet(&self, destination: MacAddress, packet: &[u8]) {
+        let (source, ether_type) = (self.router_mac, EtherType::IPV4);
+        let header = Ethernet2Header { source, destination, ether_type }.to_bytes();
+        let parts = [&[0; VIRTIO_NET_HDR_LEN][..], &header, packet].map(IoSlice::new);
+        let _ = self.data_socket.send_vectored_with_flags(&parts, libc::MSG_DONTWAIT);
+    }
+
+    /// Returns `None` after [`READ_TIMEOUT`], and when the interface goes down.
+    pub fn receive_control_frame<'a>(&self, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+        (&self.control_socket).read(buffer).ok().map(|length| &buffer[..length])
+    }
+
+    /// Reads one frame, and returns the IPv4 packets that its sender or the kernel has merged in it,
+    /// each with complete checksums. Returns `None` after [`READ_TIMEOUT`] or for a malformed frame.
+    pub fn receive_packets<'a>(
+        &self,
+        buffers: &'a mut ReceiveBuffers,
+    ) -> Option<impl Iterator<Item = &'a mut [u8]> + use<'a>> {
+        let ReceiveBuffers { frame, packets, lengths } = buffers;
+        let length = (&self.data_socket).read(frame).ok()?;
+        let (headers, packet) = frame[..length].split_at_mut_checked(HEADERS_LENGTH)?;
+        let mut offload = VirtioNetHdr::decode(headers).ok()?;
+        offload.gso_type &= !GSO_ECN_FLAG;
+        offload.csum_start = offload.csum_start.saturating_sub(Ethernet2Header::LEN as u16);
+        if offload.gso_type != 0 {
+            // A network card that merges segments reports no checksum position.
+            let header = Ipv4HeaderSlice::from_slice(packet).ok()?;
+            offload.csum_start = header.slice().len() as u16;
+            offload.csum_offset = if header.protocol() == IpNumber::TCP { 16 } else { 6 };
+        }
+        // The sender chooses the position if it is a virtual machine.
+        packet.get(usize::from(offload.csum_start) + usize::from(offload.csum_offset) + 1)?;
+        let count = DeviceImpl::handle_virtio_read(offload, packet, packets, lengths, 0).ok()?;
+        Some(packets.iter_mut().zip(&lengths[..count]).map(|(bytes, &length)| &mut bytes[..length]))
+    }
+}
+
+pub(super) struct ReceiveBuffers {
+    frame: Vec<u8>,
+    packets: Vec<Vec<u8>>,
+    lengths: [usize; IDEAL_BATCH_SIZE],
+}
+
+impl ReceiveBuffers {
+    pub fn new() -> Self {
+        Self {
+            frame: vec![0; HEADERS_LENGTH + usize::from(u16::MAX)],
+            packets: vec![vec![0; MAX_LAN_MTU]; IDEAL_BATCH_SIZE],
+            lengths: [0; IDEAL_BATCH_SIZE],
+        }
+    }
+}
+
+fn find_interface(router_address: Ipv4Addr) -> anyhow::Result<(Ipv4Net, LinkAddr)> {
+    let entries = Vec::from_iter(nix::ifaddrs::getifaddrs()?);
+    let subnets = entries.iter().filter_map(|entry| {
+        let [address, netmask] = [entry.address?, entry.netmask?];
+        let (address, netmask) = (address.as_sockaddr_in()?.ip(), netmask.as_sockaddr_in()?.ip());
+        Some((Ipv4Net::with_netmask(address, netmask).ok()?, entry.interface_name.as_str()))
+    });
+    if let Some((_, name)) = subnets.clone().find(|(subnet, _)| subnet.addr() == router_address) {
+        bail!("the interface {name} has this address; choose an unused address of its subnet");
+    }
+    let subnets = subnets.filter(|(subnet, _)| subnet.contains(&router_address));
+    let (subnet, label) = subnets
+        .max_by_key(|(subnet, _)| subnet.prefix_len())
+        .context("no interface has a subnet with this address; choose an unused one of the LAN")?;
+    ensure!(
+        ![subnet.network(), subnet.broadcast()].contains(&router_address),
+        "no host of {} can have this address",
+        subnet.trunc()
+    );
+    // A secondary address can have a label such as eth0:1.
+    let name = label.split(':').next().unwrap_or(label);
+    let entries = entries.iter().filter(|entry| entry.interface_name == name);
+    let link = (entries.filter_map(|entry| entry.address?.as_link_addr().copied()))
+        .find(|link| link.hatype() == libc::ARPHRD_ETHER)
+        .with_context(|| format!("the interface {name} is not an Ethernet interface"))?;
+    Ok((subnet.trunc(), link))
+}
+
+/// Opens a socket for the incoming frames of `link` that `filter` accepts, and makes the interface
+/// receive the MAC address in `membership`.
+fn open_socket(
+    link: &LinkAddr,
+    filter: &[SockFilter],
+    (membership_type, mac): (c_int, MacAddress),
+) -> io::Result<Socket> {
+    // With protocol 0, the socket receives nothing until it is bound.
+    let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
+    socket.attach_filter(filter)?;
+    socket.set_read_timeout(Some(READ_TIMEOUT))?;
+    socket.set_recv_buffer_size(SOCKET_BUFFER_SIZE)?;
+    socket.set_send_buffer_size(SOCKET_BUFFER_SIZE)?;
+    set_packet_option(&socket, libc::PACKET_IGNORE_OUTGOING, &1)?;
+    let mut membership = libc::packet_mreq {
+        mr_ifindex: link.ifindex() as c_int,
+        mr_type: membership_type as u16,
+        mr_alen: mac.len() as u16,
+        mr_address: [0; 8],
+    };
+    membership.mr_address[..mac.len()].copy_from_slice(&mac);
+    set_packet_option(&socket, libc::PACKET_ADD_MEMBERSHIP, &membership)?;
+    let address =
+        libc::sockaddr_ll { sll_protocol: (libc::ETH_P_ALL as u16).to_be(), ..*link.as_ref() };
+    // SAFETY: the pointer is that of an initialized `sockaddr_ll`, which has the size of `LinkAddr`.
+    let result =
+        unsafe { libc::bind(socket.as_raw_fd(), (&raw const address).cast(), LinkAddr::size()) };
+    nix::errno::Errno::result(result)?;
+    Ok(socket)
+}
+
+fn set_packet_option<T>(socket: &Socket, name: c_int, value: &T) -> io::Result<()> {
+    let (pointer, size) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
+    // SAFETY: the kernel reads at most `size` bytes from `pointer`, and they belong to `value`.
+    let result =
+        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_PACKET, name, pointer, size) };
+    Ok(nix::errno::Errno::result(result).map(drop)?)
+}

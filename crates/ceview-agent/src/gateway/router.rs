@@ -1,0 +1,136 @@
+//! The two threads that read the LAN. They are not tasks, so that the handshakes of a thousand
+//! starting nodes cannot delay a beacon and cause another takeover.
+
+use std::collections::HashMap;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use etherparse::{ArpEthIpv4Packet, ArpOperation, Ipv4HeaderSlice};
+use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use super::device::Device;
+use super::election::{Election, TICK_INTERVAL};
+use super::frames::{ControlFrame, build_arp_frame, build_beacon_frame};
+use super::lan::{Lan, ReceiveBuffers};
+use crate::log_limit::log_limited;
+
+/// The gateway counts as disconnected this long after its node last said otherwise.
+const CONNECTED_TIMEOUT: Duration = Duration::from_secs(1);
+
+type ThreadMain = fn(&Router, &CancellationToken, &Handle);
+
+pub(super) struct Router {
+    pub lan: Arc<Lan>,
+    pub election: Mutex<Election>,
+    /// The devices whose nodes run here, by LAN address.
+    pub devices: RwLock<HashMap<Ipv4Addr, Arc<Device>>>,
+    /// When the gateway's node was last seen to have a session with a controller.
+    pub connected_at: Mutex<Option<Instant>>,
+}
+
+impl Router {
+    /// Starts the threads, which end with `stop`.
+    pub fn start(lan: Lan, stop: &CancellationToken) -> std::io::Result<Arc<Self>> {
+        let router = Arc::new(Self {
+            lan: Arc::new(lan),
+            election: Mutex::default(),
+            devices: RwLock::default(),
+            connected_at: Mutex::default(),
+        });
+        let threads: [(_, ThreadMain); 2] =
+            [("gateway-control", Self::run_control_loop), ("gateway-data", Self::run_data_loop)];
+        for (name, run) in threads {
+            let (router, stop, runtime) = (router.clone(), stop.clone(), Handle::current());
+            std::thread::Builder::new()
+                .name(name.into())
+                .spawn(move || run(&router, &stop, &runtime))?;
+        }
+        Ok(router)
+    }
+
+    fn get_device(&self, address: Ipv4Addr) -> Option<Arc<Device>> {
+        self.devices.read().get(&address).cloned()
+    }
+
+    fn run_data_loop(&self, stop: &CancellationToken, runtime: &Handle) {
+        let mut buffers = ReceiveBuffers::new();
+        while !stop.is_cancelled() {
+            let Some(packets) = self.lan.receive_packets(&mut buffers) else { continue };
+            // The packets of one frame have the same addresses.
+            let mut packets = packets.peekable();
+            let header = packets.peek().and_then(|first| Ipv4HeaderSlice::from_slice(first).ok());
+            let Some((source, destination)) =
+                header.map(|it| (it.source_addr(), it.destination_addr()))
+            else {
+                continue;
+            };
+            match self.get_device(source) {
+                Some(device) if destination == self.lan.router_address => {
+                    packets.for_each(|packet| _ = device.answer_request(packet, runtime))
+                }
+                Some(device) => device.forward_outbound_packets(packets),
+                None => {}
+            }
+        }
+    }
+
+    fn run_control_loop(&self, stop: &CancellationToken, _: &Handle) {
+        let (mut buffer, mut next_tick_at) = ([0; 512], Instant::now());
+        while !stop.is_cancelled() {
+            match self.lan.receive_control_frame(&mut buffer).and_then(ControlFrame::parse) {
+                Some(ControlFrame::Arp(packet)) => self.handle_arp(&packet),
+                Some(ControlFrame::Beacon { beacon, source }) => {
+                    let mut election = self.election.lock();
+                    election.handle_beacon(&beacon);
+                    if source == self.lan.router_mac && election.is_routing_other_group(&beacon.via)
+                    {
+                        let (address, via) = (self.lan.router_address, beacon.via);
+                        log_limited!(warn, %address, ?via, "another gateway routes other devices at this --gateway address; give the devices of one address the same via");
+                    }
+                }
+                None => {}
+            }
+            let now = Instant::now();
+            if now >= next_tick_at {
+                next_tick_at = (next_tick_at + TICK_INTERVAL).max(now + TICK_INTERVAL / 2);
+                self.handle_tick(now);
+            }
+        }
+    }
+
+    fn handle_tick(&self, now: Instant) {
+        let is_connected = self.connected_at.lock().is_some_and(|it| now < it + CONNECTED_TIMEOUT);
+        let output = self.election.lock().handle_tick(is_connected);
+        // A beacon also tells the switches at which port the router's MAC address is.
+        for beacon in &output.beacons {
+            self.lan.send_control_frame(&build_beacon_frame(self.lan.router_mac, beacon));
+        }
+        // A probe has no sender address, so it changes no ARP cache (RFC 5227).
+        let sender = (self.lan.host_mac, Ipv4Addr::UNSPECIFIED);
+        for address in output.probes {
+            self.lan.send_control_frame(&build_arp_frame(sender, (None, address)));
+        }
+    }
+
+    fn handle_arp(&self, packet: &ArpEthIpv4Packet) {
+        let (sender, router) = (packet.sender_ipv4_addr(), self.lan.router_address);
+        if sender == router && packet.sender_mac != self.lan.router_mac {
+            log_limited!(warn, address = %router, "another host has the --gateway address; choose an unused one");
+        }
+        if let Some(device) = self.get_device(sender) {
+            device.set_mac(packet.sender_mac, Instant::now());
+        }
+        let mut election = self.election.lock();
+        election.handle_arp_sender(sender);
+        if (packet.operation, packet.target_ipv4_addr()) == (ArpOperation::REQUEST, router)
+            && election.is_routing()
+        {
+            let reply =
+                build_arp_frame((self.lan.router_mac, router), (Some(packet.sender_mac), sender));
+            self.lan.send_control_frame(&reply);
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Adds devices, and lets their active gateway enroll them.
+
+use std::collections::BTreeSet;
+
+use ceview_model::{
+    DeviceLink, Generation, IdentityKey, InstanceId, NodeId, Operation, WireguardKey,
+    parse_device_name,
+};
+
+use crate::devices::{Device, DeviceRow, Group};
+use crate::events::format_quantity;
+use crate::generations::Draft;
+use crate::membership::Membership;
+use crate::{CutOffReason, Mesh, Node, Observer, PublicKeys, Refusal, Reservation, TokenHash};
+
+/// Each device takes two file descriptors of its gateway, and one enrollment in a takeover.
+const MAX_GROUP_DEVICE_COUNT: usize = 4096;
+
+impl Mesh {
+    pub fn get_device(&self, node_id: NodeId) -> Option<(&Device, &Group)> {
+        let device = self.devices.devices.get(&node_id)?;
+        Some((device, &self.devices.groups[&device.via]))
+    }
+
+    /// Returns the generation that `node` has acknowledged. For a device, that is the lowest of
+    /// the gateways that may run it.
+    pub fn get_enforced_generation(&self, node: &Node) -> Generation {
+        match self.devices.devices.get(&node.id()) {
+            Some(device) if self.has_replaced_instance(node) => node.acked.min(device.replaced_ack),
+            _ => node.acked,
+        }
+    }
+
+    fn has_replaced_instance(&self, node: &Node) -> bool {
+        node.instances.get_replaced_lease_end(Generation(u64::MAX), self.now()).is_some()
+    }
+
+    /// Imports `reservations`, of which `rows` are devices. Returns the message for the audit log.
+    pub(super) fn import_devices(
+        &mut self,
+        reservations: &[Reservation],
+        rows: &[DeviceRow],
+        observer: &mut dyn Observer,
+    ) -> Result<String, Refusal> {
+        let mut staged = self.clone();
+        let node_count = staged.import_inventory(reservations)?;
+        let mut changed_groups = BTreeSet::new();
+        for row in rows {
+            changed_groups.extend(staged.add_device(row)?.then(|| row.via.clone()));
+        }
+        for via in &changed_groups {
+            staged.validate_via(via)?;
+        }
+        let device_count = staged.devices.devices.len() - self.devices.devices.len();
+        *self = staged;
+        self.reconcile_gateways(changed_groups, observer);
+        let (nodes, devices) =
+            (format_quantity(node_count, "node"), format_quantity(device_count, "device"));
+        Ok(format!("reserve {nodes} from an inventory, and add {devices}"))
+    }
+
+    /// Returns `false` if the device exists.
+    fn add_device(&mut self, row: &DeviceRow) -> Result<bool, Refusal> {
+        let DeviceRow { name, via, link: link @ DeviceLink::Lan(address) } = row;
+        let node = self.find_node(name)?;
+        let help = format!("run `ceview node remove {name}`, and add it again");
+        if let Some((device, _)) = self.get_device(node.id()) {
+            let DeviceLink::Lan(current) = device.link;
+            let message = format!("{name} has lan_address {current} and via {}", device.via);
+            return match (&device.via, current) == (via, *address) {
+                true => Ok(false),
+                false => Err(Refusal::conflict(message).with_help(help)),
+            };
+        }
+        if node.membership != Membership::Reserved {
+            let message = format!("{name} is enrolled or revoked, so it cannot become a device");
+            return Err(Refusal::conflict(message).with_help(help));
+        }
+        if matches!(address.octets()[0], 0 | 127 | 224..) {
+            let message = format!("{name} has lan_address {address}, which no LAN host can have");
+            return Err(Refusal::invalid(message));
+        }
+        if self.devices.groups.contains_key(name) {
+            return Err(Refusal::conflict(format!("{name} is the gateway of other devices")));
+        }
+        if let Some(Group { devices, .. }) = self.devices.groups.get(via) {
+            if let Some(&owner) = devices.get(link) {
+                let owner = self.common.members[owner].name();
+                let message = format!("{name} and {owner} have lan_address {address} via {via}");
+                return Err(Refusal::conflict(message)
+                    .with_help("give the gateways of each LAN a tag of their own"));
+            }
+            if devices.len() == MAX_GROUP_DEVICE_COUNT {
+                let message =
+                    format!("via {via} has the limit of {MAX_GROUP_DEVICE_COUNT} devices");
+                return Err(Refusal::invalid(message));
+            }
+        }
+        self.devices.insert_device(node.id(), via.clone(), *link);
+        Ok(true)
+    }
+
+    fn validate_via(&self, via: &str) -> Result<(), Refusal> {
+        if via.contains(':') {
+            return ceview_policy::validate_tag(via).map_err(Refusal::invalid);
+        }
+        match self.find_node(via) {
+            Ok(node) if self.get_device(node.id()).is_some() => {
+                Err(Refusal::invalid(format!("via names {via}, which is a device itself")))
+            }
+            Ok(node) if node.name() == via => Ok(()),
+            _ => Err(Refusal::invalid(format!("via {via:?} is neither a tag nor a node's name"))
+                .with_help("write a tag with its prefix, such as tag:north-gateway")),
+        }
+    }
+
+    /// Refuses to give a node the `name` by which devices select their gateway, or to take it away.
+    pub(super) fn validate_unselected_name(&self, name: &str) -> Result<(), Refusal> {
+        match self.devices.groups.contains_key(name.to_ascii_lowercase().as_str()) {
+            true => Err(Refusal::conflict(format!("devices have {name} as their via"))
+                .with_help("remove those devices, or reserve the name with `ceview node add`")),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses an enrollment token for `name` if its agent would become a device or get devices
+    /// that were added for a removed node.
+    pub(super) fn validate_agent_name(&self, name: &str) -> Result<(), Refusal> {
+        match self.find_node(name) {
+            Ok(node) if self.get_device(node.id()).is_some() => {
+                Err(Refusal::conflict(format!("{name} is a device, which its gateway enrolls"))
+                    .with_help(format!("use a token from `ceview token create --replace {name}`")))
+            }
+            Ok(_) => Ok(()),
+            Err(_) => self.validate_unselected_name(name),
+        }
+    }
+
+    /// Returns the device that `name` stands for, if `token_hash` is that of its active gateway.
+    pub(super) fn find_enrolling_device(
+        &self,
+        name: &str,
+        token_hash: TokenHash,
+    ) -> Option<NodeId> {
+        let node_id = parse_device_name(name)?;
+        let gateway = self.devices.gateways.get(&self.get_device(node_id)?.1.active_gateway?)?;
+        (gateway.token_hash == token_hash).then_some(node_id)
+    }
+
+    /// Moves the enrolled device `node_id` to a new instance with `keys`. It keeps its peerings.
+    /// Gates count the old instance until its gateway has confirmed its stop (R28).
+    pub(super) fn take_over_device(
+        &mut self,
+        draft: &mut Draft,
+        node_id: NodeId,
+        keys: PublicKeys,
+        observer: &mut dyn Observer,
+    ) {
+        let (node, now) = (&self.common.members[node_id], self.now());
+        let (was_active, enforced) = (node.is_active(), self.get_enforced_generation(node));
+        let device = &mut self.devices.devices[&node_id];
+        device.replaced_ack = enforced;
+        if self.devices.groups[&device.via].unconfirmed_gateways.is_empty() {
+            self.common.members.end_lease(node_id);
+        }
+        self.common.members.replace_instance(node_id, InstanceId::UNKNOWN, now);
+        self.common.members.end_lease(node_id);
+        if was_active {
+            self.deactivate_node(node_id, Membership::CutOff(CutOffReason::NoGateway), observer);
+        } else {
+            draft.edit_record(&self.common.peerings, Operation::SetCutOff(node_id, false));
+        }
+        self.rotations.replace_keys(draft, node_id, keys, &self.common);
+        self.common.members.activate(node_id);
+        self.common.members.restart_grace_period(node_id, now);
+        self.common.record_membership_change(node_id);
+        self.common.start_incarnation(node_id, observer);
+    }
+
+    /// Cuts off the enrolled devices of `via`. Their keys are replaced with ones whose private
+    /// halves do not exist, so that the former gateway cannot resync them.
+    pub(super) fn cut_off_devices(&mut self, via: &str, observer: &mut dyn Observer) {
+        let members = &self.common.members;
+        let devices = self.devices.groups[via].devices.values().copied();
+        let node_ids = Vec::from_iter(devices.filter(|&id| members.is_member(id)));
+        let active = Vec::from_iter(node_ids.iter().copied().filter(|&id| members[id].is_active()));
+        self.cut_off_nodes(&active, CutOffReason::NoGateway, observer);
+        let mut draft = Draft::default();
+        for node_id in node_ids {
+            // A node that offered these keys first would make two nodes share them.
+            let mut candidates = (0..).map(|attempt| self.derive_unusable_keys(node_id, attempt));
+            let keys = candidates.find(|keys| self.rotations.keys().are_unused(keys));
+            let keys = keys.expect("the candidates never end");
+            self.rotations.replace_keys(&mut draft, node_id, keys, &self.common);
+        }
+        self.common.publish_unless_empty(draft, observer);
+    }
+
+    fn derive_unusable_keys(&self, node_id: NodeId, attempt: u64) -> PublicKeys {
+        let input = [node_id.0.into(), self.head().generation.0, attempt].map(u64::to_le_bytes);
+        let digest = blake3::derive_key("ceview device without a gateway", input.as_flattened());
+        PublicKeys { wireguard: WireguardKey(digest), identity: IdentityKey(digest) }
+    }
+}

@@ -1,0 +1,168 @@
+//! Decides which gateway is active for each group of devices, and tells the gateways.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ceview_model::{GatewayStatus, NodeId};
+use smol_str::SmolStr;
+
+use crate::devices::Gateway;
+use crate::{EventKind, Mesh, Notice, Observer, TokenHash};
+
+impl Mesh {
+    /// Registers `node_id` as a gateway. Its `status` counts only for its current assignment, so a
+    /// late claim cannot undo a later takeover.
+    pub(super) fn record_gateway_status(
+        &mut self,
+        node_id: NodeId,
+        token_hash: TokenHash,
+        status: &GatewayStatus,
+        observer: &mut dyn Observer,
+    ) {
+        if self.devices.devices.contains_key(&node_id) {
+            return;
+        }
+        let Some(gateway) = self.devices.gateways.get_mut(&node_id) else {
+            let selectors = self.list_selectors(node_id);
+            self.devices.gateways.insert(node_id, Gateway { token_hash, revision: 0, selectors });
+            return self.revise_assignment(node_id, observer);
+        };
+        gateway.token_hash = token_hash;
+        if status.revision != gateway.revision {
+            return self.send_assignment(node_id, observer);
+        }
+        let selectors = gateway.selectors.clone();
+        let get_selector = |&index: &u32| selectors.get(index as usize);
+        self.confirm_gateway_stops(|gateway_id| gateway_id == node_id);
+        for via in status.heard_groups.iter().filter_map(get_selector) {
+            let group = &mut self.devices.groups[via];
+            if group.active_gateway.is_some_and(|active| active != node_id) {
+                group.standby_gateways.insert(node_id);
+            }
+        }
+        let mut changed_groups = BTreeSet::new();
+        for via in status.claimed_groups.iter().filter_map(get_selector) {
+            let group = &self.devices.groups[via];
+            if group.standby_gateways.contains(&node_id)
+                || group.active_gateway.is_none() && group.standby_gateways.is_empty()
+            {
+                self.set_active_gateway(via, Some(node_id));
+                let predicate = format!("is now the active gateway of the devices via {via}");
+                self.log_node_event(EventKind::GatewayActivated, node_id, &predicate);
+                changed_groups.insert(via.clone());
+            }
+        }
+        self.revise_assignments(&changed_groups, BTreeSet::new(), observer);
+    }
+
+    /// Follows the revocation or removal of `node_id`, which may be a device or a gateway.
+    pub(super) fn remove_device_or_gateway(
+        &mut self,
+        node_id: NodeId,
+        observer: &mut dyn Observer,
+    ) {
+        let via = self.devices.remove_device(node_id);
+        if via.is_some() || self.devices.gateways.contains_key(&node_id) {
+            self.reconcile_gateways(BTreeSet::from_iter(via), observer);
+        }
+    }
+
+    /// Takes each group from the gateways that its `via` no longer selects, or that are cut off or
+    /// revoked. Then sends each assignment that has changed, or that has one of `changed_groups`.
+    pub(super) fn reconcile_gateways(
+        &mut self,
+        mut changed_groups: BTreeSet<SmolStr>,
+        observer: &mut dyn Observer,
+    ) {
+        let mut reselected = BTreeSet::new();
+        for (&node_id, gateway) in &self.devices.gateways.clone() {
+            let selectors = self.list_selectors(node_id);
+            for via in gateway.selectors.iter().filter(|via| !selectors.contains(via)) {
+                let Some(group) = self.devices.groups.get(via) else { continue };
+                if group.active_gateway == Some(node_id) {
+                    self.set_active_gateway(via, None);
+                    self.cut_off_devices(via, observer);
+                    changed_groups.insert(via.clone());
+                }
+                self.devices.groups[via].standby_gateways.remove(&node_id);
+            }
+            if !self.common.members.is_member(node_id) {
+                self.devices.gateways.remove(&node_id);
+            } else if selectors != gateway.selectors {
+                self.devices.gateways[&node_id].selectors = selectors;
+                reselected.insert(node_id);
+            }
+        }
+        self.revise_assignments(&changed_groups, reselected, observer);
+        // A gateway stops its devices before it releases its lease.
+        let is_stopped = |id: &NodeId| self.get_node(*id).is_none_or(|it| it.lease.is_released);
+        let unconfirmed = self.devices.groups.values().flat_map(|it| &it.unconfirmed_gateways);
+        let stopped = BTreeSet::from_iter(unconfirmed.copied().filter(is_stopped));
+        self.confirm_gateway_stops(|gateway_id| stopped.contains(&gateway_id));
+    }
+
+    /// Lists the `via` of each group that `node_id` may be a gateway of.
+    fn list_selectors(&self, node_id: NodeId) -> Vec<SmolStr> {
+        let node = self.get_node(node_id).filter(|node| node.is_active());
+        let selectors =
+            node.iter().flat_map(|it| it.record.identity.tags.iter().chain([it.name()]));
+        selectors.filter(|via| self.devices.groups.contains_key(*via)).cloned().collect()
+    }
+
+    fn set_active_gateway(&mut self, via: &SmolStr, gateway_id: Option<NodeId>) {
+        let term = self.devices.allocate_revision(self.common.clock.unix_ms());
+        let group = &mut self.devices.groups[via];
+        let previous = std::mem::replace(&mut group.active_gateway, gateway_id);
+        group.term = term;
+        group.unconfirmed_gateways.extend(previous);
+        group.standby_gateways.extend(previous);
+        group.standby_gateways.retain(|&standby| Some(standby) != gateway_id);
+    }
+
+    /// Records that the gateways for which `is_stopped` holds run no node of a group that they have
+    /// lost. Gates stop counting a device's earlier instances once all of its gateways have done so.
+    fn confirm_gateway_stops(&mut self, is_stopped: impl Fn(NodeId) -> bool) {
+        for (via, group) in &self.devices.groups.clone() {
+            if !group.unconfirmed_gateways.iter().any(|&id| is_stopped(id)) {
+                continue;
+            }
+            let unconfirmed = &mut self.devices.groups[via].unconfirmed_gateways;
+            unconfirmed.retain(|&id| !is_stopped(id));
+            for &node_id in group.devices.values().filter(|_| unconfirmed.is_empty()) {
+                self.common.members.end_earlier_instances(node_id);
+                if group.active_gateway.is_none() {
+                    self.common.members.end_lease(node_id);
+                }
+            }
+        }
+    }
+
+    /// Revises the assignments of `gateway_ids`, and of each gateway of `changed_groups`.
+    fn revise_assignments(
+        &mut self,
+        changed_groups: &BTreeSet<SmolStr>,
+        mut gateway_ids: BTreeSet<NodeId>,
+        observer: &mut dyn Observer,
+    ) {
+        for (&node_id, gateway) in
+            self.devices.gateways.iter().take_while(|_| !changed_groups.is_empty())
+        {
+            let is_changed = gateway.selectors.iter().any(|via| changed_groups.contains(via));
+            gateway_ids.extend(is_changed.then_some(node_id));
+        }
+        gateway_ids.into_iter().for_each(|node_id| self.revise_assignment(node_id, observer));
+    }
+
+    fn revise_assignment(&mut self, node_id: NodeId, observer: &mut dyn Observer) {
+        let revision = self.devices.allocate_revision(self.common.clock.unix_ms());
+        self.devices.gateways[&node_id].revision = revision;
+        self.send_assignment(node_id, observer);
+    }
+
+    fn send_assignment(&self, node_id: NodeId, observer: &mut dyn Observer) {
+        if observer.is_watching(node_id) {
+            let assignment = Arc::new(self.devices.build_assignment(node_id));
+            observer.notify(node_id, Notice::GatewayAssignment(assignment));
+        }
+    }
+}

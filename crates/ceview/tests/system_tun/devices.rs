@@ -1,0 +1,366 @@
+//! LAN hosts without an agent, behind gateways (`docs/devices.md`).
+
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::app_support::{
+    IO_TIMEOUT, MAX_GAP, assert_streams_survive, get_address, run_all_changes,
+};
+use crate::nat_support::{Namespace, run_script};
+use crate::support::{Agent, exchange_echo, wait_until};
+use crate::tun_support::{Host, Testbed};
+use crate::{serve_echo, wait_for_echo};
+
+const ROUTER_ADDRESS: &str = "192.168.1.2";
+const PRINTER_ADDRESS: &str = "192.168.1.40";
+
+/// The LAN 192.168.0.0/21 behind a NAT. Every site has that prefix.
+struct Site {
+    router: Namespace,
+    gateway_tag: String,
+}
+
+struct Gateway {
+    agent: Agent,
+    namespace: Namespace,
+}
+
+impl Site {
+    fn create(name: &str, number: u8) -> Self {
+        let router = Namespace::create();
+        run_script(&format!(
+            "ip link add name {name} up type veth peer name wan netns {}
+             ip address add 203.0.{number}.1/24 dev {name}",
+            router.get_path()
+        ));
+        let script = format!(
+            "ip link add name lan up type bridge
+             ip address add 192.168.1.1/21 dev lan
+             ip address add 203.0.{number}.2/24 dev wan; ip link set wan up
+             ip route add default via 203.0.{number}.1
+             echo 1 > /proc/sys/net/ipv4/ip_forward
+             nft 'add table ip site
+                  add chain ip site output {{ type nat hook postrouting priority 100; }}
+                  add rule ip site output oifname wan masquerade'"
+        );
+        router.run(|| run_script(&script));
+        Self { router, gateway_tag: format!("tag:{name}-gateway") }
+    }
+
+    fn add_host(&self, address: &str) -> Namespace {
+        let (host, port) = (Namespace::create(), address.replace("192.168.", "port"));
+        let script = format!(
+            "ip link add name {port} up master lan type veth peer name eth0 netns {}",
+            host.get_path()
+        );
+        self.router.run(|| run_script(&script));
+        let script = format!(
+            "ip address add {address}/21 dev eth0; ip link set eth0 up
+             ip route add default via 192.168.1.1"
+        );
+        host.run(|| run_script(&script));
+        host
+    }
+
+    /// Adds a host with echo servers on TCP and UDP port 7, and routes for both ranges of the tests.
+    fn add_device_host(&self, address: &str) -> Namespace {
+        let host = self.add_host(address);
+        let script = format!(
+            "ip route add 10.10.0.0/16 via {ROUTER_ADDRESS}; ip route add 100.64.0.0/10 via {ROUTER_ADDRESS}"
+        );
+        host.run(|| run_script(&script));
+        serve_echo(&host);
+        serve_udp_echo(&host);
+        host
+    }
+
+    fn add_printer(&self, testbed: &Testbed, name: &str) -> Namespace {
+        let via = &self.gateway_tag;
+        testbed.run_json(&format!(
+            "node add {name} --tag printer --via {via} --lan-address {PRINTER_ADDRESS}"
+        ));
+        self.add_device_host(PRINTER_ADDRESS)
+    }
+
+    fn add_gateway(&self, testbed: &Testbed, name: &str, address: &str) -> Gateway {
+        let (namespace, token) =
+            (self.add_host(address), testbed.cluster.create_token(&self.gateway_tag));
+        let options = ["--listen", "0.0.0.0:0", "--token", &token, "--gateway", ROUTER_ADDRESS];
+        let agent = namespace.run(|| testbed.cluster.spawn_agent(name, &options));
+        agent.wait_until_forwarding();
+        Gateway { agent, namespace }
+    }
+
+    /// Starts `first`, which becomes active for `device`, and then the standby `second`.
+    fn add_gateway_pair(&self, testbed: &Testbed, device: &str) -> [Gateway; 2] {
+        let first = self.add_gateway(testbed, "first", "192.168.1.11");
+        wait_for_gateways(testbed, device, "first", &[]);
+        let second = self.add_gateway(testbed, "second", "192.168.1.12");
+        wait_for_gateways(testbed, device, "first", &["second"]);
+        [first, second]
+    }
+}
+
+impl Gateway {
+    /// Loses power: no reset and no ICMP error tells anyone.
+    fn power_off(&mut self) {
+        self.namespace.run(|| run_script("ip link set eth0 down"));
+        self.agent.kill();
+    }
+
+    fn power_on(&mut self) {
+        self.namespace.run(|| {
+            run_script("ip link set eth0 up; ip route replace default via 192.168.1.1");
+            self.agent.restart();
+        });
+    }
+}
+
+fn serve_udp_echo(namespace: &Namespace) {
+    let socket = namespace.run(|| UdpSocket::bind("0.0.0.0:7")).unwrap();
+    std::thread::spawn(move || {
+        let mut buffer = [0; 4096];
+        while let Ok((length, client)) = socket.recv_from(&mut buffer) {
+            let _ = socket.send_to(&buffer[..length], client);
+        }
+    });
+}
+
+#[track_caller]
+fn wait_for_gateways(testbed: &Testbed, device: &str, active: &str, standbys: &[&str]) {
+    wait_until(
+        || testbed.cluster.get_node(device),
+        |node| {
+            node["state"] == "live"
+                && node["device"]["active_gateway"] == active
+                && node["device"]["standby_gateways"] == json!(standbys)
+        },
+    );
+}
+
+fn start_server(testbed: &mut Testbed) -> Host {
+    let server = testbed.add_host("server", "server");
+    serve_echo(&server.namespace);
+    serve_udp_echo(&server.namespace);
+    server
+}
+
+fn build_policy(services: &[&str]) -> String {
+    let ends = ["tag:server", "tag:printer"];
+    json!({"grants": [{"src": ends, "dst": ends, "ip": services}]}).to_string()
+}
+
+fn get_echo_address(testbed: &Testbed, name: &str) -> SocketAddr {
+    (get_address(&testbed.cluster, name), 7).into()
+}
+
+fn connect_udp(namespace: &Namespace, address: SocketAddr) -> UdpSocket {
+    let socket = namespace.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+    socket.connect(address).unwrap();
+    socket.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+    socket
+}
+
+/// Exchanges a datagram that needs fragments on the LAN and in the mesh.
+#[track_caller]
+fn exchange_datagram(socket: &UdpSocket) {
+    let (sent, mut received) = (rand::random::<[u8; 3000]>(), [0; 3000]);
+    socket.send(&sent).unwrap();
+    assert_eq!((socket.recv(&mut received).unwrap(), received), (sent.len(), sent));
+}
+
+fn run_tool(namespace: &Namespace, command_line: &str) -> String {
+    let output = namespace.run(|| Command::new("sh").args(["-c", command_line]).output()).unwrap();
+    assert!(output.status.success(), "{command_line}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn ping(namespace: &Namespace, address: Ipv4Addr) {
+    run_tool(namespace, &format!("ping -c 1 -w 10 -s 1472 {address}"));
+}
+
+/// Returns when each of `addresses` has accepted a connection. An attempt is repeated after 100 ms,
+/// because the kernel would wait a second for a lost SYN.
+fn wait_for_new_connections(namespace: &Namespace, addresses: &[SocketAddr]) {
+    let connect = async |address: &SocketAddr| {
+        let mut attempts = FuturesUnordered::new();
+        let mut interval = tokio::time::interval(Duration::from_millis(100));
+        loop {
+            tokio::select! {
+                _ = interval.tick() => {
+                    attempts.push(timeout(MAX_GAP / 4, tokio::net::TcpStream::connect(*address)))
+                }
+                Some(result) = attempts.next() => if matches!(result, Ok(Ok(_))) {
+                    return;
+                },
+            }
+        }
+    };
+    ceview_proto::raise_open_file_limit();
+    namespace.run(|| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let connect_all =
+            async { timeout(IO_TIMEOUT, join_all(addresses.iter().map(connect))).await };
+        runtime.block_on(connect_all).unwrap();
+    })
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, ping and dig"]
+fn printers_of_two_sites_with_one_prefix_keep_their_flows_through_every_change() {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    testbed.cluster.apply_policy(&build_policy(&["*"]), "complete");
+    let (north, south) = (Site::create("north", 101), Site::create("south", 102));
+    let printer = north.add_printer(&testbed, "north-printer");
+    let other_printer = south.add_printer(&testbed, "south-printer");
+    let _gateways = [(&north, "north"), (&south, "south")].map(|(site, name)| {
+        let gateway = site.add_gateway(&testbed, name, "192.168.1.11");
+        wait_for_gateways(&testbed, &format!("{name}-printer"), name, &[]);
+        gateway
+    });
+    let pairs = [
+        (&server.namespace, "north-printer"),
+        (&printer, "server"),
+        (&other_printer, "north-printer"),
+    ];
+    let open_flows = || {
+        pairs.map(|(client, name)| {
+            let address = get_echo_address(&testbed, name);
+            let stream = wait_for_echo(client, &address.to_string());
+            let socket = connect_udp(client, address);
+            exchange_datagram(&socket);
+            let own_address = get_address(&testbed.cluster, name);
+            ping(client, own_address);
+            let is_device = !std::ptr::eq(client, &server.namespace);
+            let resolver = if is_device { ROUTER_ADDRESS } else { "127.0.0.1" };
+            let answer = run_tool(client, &format!("dig +short @{resolver} {name}"));
+            assert_eq!(answer.trim(), own_address.to_string());
+            (stream, socket)
+        })
+    };
+    let flows = open_flows();
+    ping(&printer, ROUTER_ADDRESS.parse().unwrap());
+    testbed.cluster.run_ok(&["settings", "set", "drain=1s"]);
+    assert_streams_survive(&flows.each_ref().map(|(stream, _)| stream), || {
+        run_all_changes(&testbed.cluster, &build_policy(&["tcp:7", "udp:7", "icmp:*"]))
+    });
+    flows.iter().for_each(|(_, socket)| exchange_datagram(socket));
+    let flows = open_flows();
+
+    testbed.cluster.apply_policy(&build_policy(&["udp:7"]), "complete");
+    for ((stream, socket), (client, name)) in flows.iter().zip(pairs) {
+        assert_eq!(exchange_echo(stream).unwrap_err().kind(), ErrorKind::ConnectionReset, "{name}");
+        let address = get_echo_address(&testbed, name);
+        let error = client.run(|| TcpStream::connect_timeout(&address, IO_TIMEOUT)).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::ConnectionRefused, "{name}");
+        exchange_datagram(socket);
+    }
+    testbed.cluster.submit_change(&["node", "revoke", "north-printer"], "complete");
+    let (_, socket) = &flows[0];
+    let error = socket.send(b"revoked").and_then(|_| socket.recv(&mut [0; 16])).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::HostUnreachable);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_standby_takes_over_within_two_seconds_and_a_returned_gateway_holds_no_change() {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    let site = Site::create("north", 101);
+    let printer = site.add_printer(&testbed, "printer");
+    let mut gateways = site.add_gateway_pair(&testbed, "printer");
+    let names = ["first", "second"];
+    for (active, standby) in [(0, 1), (1, 0)] {
+        let [printer_address, server_address] =
+            ["printer", "server"].map(|name| get_echo_address(&testbed, name));
+        let stream = wait_for_echo(&server.namespace, &printer_address.to_string());
+        let acknowledged = testbed.cluster.get_node("printer")["generation"].as_u64();
+        let started_at = Instant::now();
+        gateways[active].power_off();
+        wait_for_new_connections(&server.namespace, &[printer_address]);
+        wait_for_new_connections(&printer, &[server_address]);
+        println!("failover: {:.1?}", started_at.elapsed());
+        assert!(started_at.elapsed() < MAX_GAP, "elapsed={:?}", started_at.elapsed());
+        exchange_echo(&stream).unwrap();
+
+        // The failed gateway has a lease, and may only be cut off from the controllers.
+        let policy = build_policy(&["tcp:7", &format!("udp:{}", 7 + active)]);
+        let change = testbed.cluster.apply_policy(&policy, "complete");
+        let generation = change["generation"].as_u64().unwrap();
+        let printer_generation = || testbed.cluster.get_node("printer")["generation"].as_u64();
+        assert!((acknowledged..Some(generation)).contains(&printer_generation()));
+        testbed.cluster.submit_change(&["key", "rotate", "--node", "printer"], "complete");
+        gateways[active].power_on();
+        wait_for_gateways(&testbed, "printer", names[standby], &[names[active]]);
+        wait_until(printer_generation, |&it| it >= Some(generation));
+        assert!(testbed.cluster.get_node("printer")["earlier_lease_expires_unix_ms"].is_null());
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_restarted_gateway_resumes_and_a_revoked_one_loses_its_devices() {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    let site = Site::create("north", 101);
+    let _printer = site.add_printer(&testbed, "printer");
+    let mut first = site.add_gateway(&testbed, "first", "192.168.1.11");
+    wait_for_gateways(&testbed, "printer", "first", &[]);
+    let (address, before) =
+        (get_echo_address(&testbed, "printer"), testbed.cluster.get_node("printer"));
+    wait_for_new_connections(&server.namespace, &[address]);
+    first.power_off();
+    first.power_on();
+    wait_for_new_connections(&server.namespace, &[address]);
+    assert_eq!(testbed.cluster.get_node("printer")["public_keys"], before["public_keys"]);
+
+    testbed.cluster.submit_change(&["node", "revoke", "first"], "complete");
+    assert_eq!(testbed.cluster.get_node("printer")["state"], "cut_off");
+    let connect = || server.namespace.run(|| TcpStream::connect_timeout(&address, MAX_GAP));
+    wait_until(connect, Result::is_err).unwrap_err();
+    let _second = site.add_gateway(&testbed, "second", "192.168.1.12");
+    wait_for_gateways(&testbed, "printer", "second", &[]);
+    wait_for_new_connections(&server.namespace, &[address]);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_gateway_carries_a_thousand_devices_and_its_standby_takes_them_over() {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    let site = Site::create("north", 101);
+    let host = site.add_device_host(PRINTER_ADDRESS);
+    host.run(|| run_script("ip route add local 192.168.4.0/22 dev lo"));
+    let get_addresses = |index: u32| {
+        [Ipv4Addr::new(10, 10, 4, 0), Ipv4Addr::new(192, 168, 4, 0)]
+            .map(|first| Ipv4Addr::from_bits(first.to_bits() + index))
+    };
+    let rows = (1..=1000).map(|index| {
+        let [address, lan_address] = get_addresses(index);
+        format!("door-{index},{address},printer,{},{lan_address}\n", site.gateway_tag)
+    });
+    let path = testbed.cluster.get_path("inventory.csv");
+    let text = "name,address,tags,via,lan_address\n".to_owned() + &String::from_iter(rows);
+    std::fs::write(&path, text).unwrap();
+    testbed.cluster.run_ok(&["inventory", "import", path.to_str().unwrap()]);
+    let [mut first, _second] = site.add_gateway_pair(&testbed, "door-1000");
+    let targets = Vec::from_iter((1..=1000).map(|index| (get_addresses(index)[0], 7).into()));
+    wait_for_new_connections(&server.namespace, &targets);
+    let started_at = Instant::now();
+    first.power_off();
+    wait_for_new_connections(&server.namespace, &targets);
+    println!("failover of 1,000 devices: {:.1?}", started_at.elapsed());
+
+    std::fs::write(&path, testbed.cluster.run_ok(&["inventory", "export"])).unwrap();
+    assert!(std::fs::read_to_string(&path).unwrap().contains("tag:north-gateway,192.168.4.1\n"));
+    testbed.cluster.run_ok(&["inventory", "import", path.to_str().unwrap()]);
+}

@@ -1,0 +1,47 @@
+# Devices: hosts without an agent
+
+## Problem
+
+Printers, cameras and dock doors cannot run an agent. The only way to reach one was a second agent with `--expose`, which cost a process and
+18 MB for each device, had no standby, and kept the mapping in flags. A device has to be a node for rules, DNS and all three transitions, at sites
+that share one LAN prefix, with failover in 2 s, 1,000 devices on a gateway, and a fleet of 500,000.
+
+## Who is the node
+
+| option | promises | failover | cost |
+|---|---|---|---|
+| A. The gateway's own node stands for its devices | The filter, the peerings, the open-flow search and each gate assume one subject for each tunnel and each acknowledgement. All would need a second case, and a new proof | Peers choose among gateways, so every agent needs the new release first | Least: one session for each site |
+| B. Each gateway runs a node for each device, and both are peers at once | Gates work as they are. Addresses, names, retags and renumbers have to fan out to twin rows | No controller needed, but peers must route one address to two nodes, which 0.4.0 cannot | Twice the nodes and peerings |
+| C. Two gateways share one node's keys and disk | A private key leaves its node, and the standby is an exact copy, so each failover holds removals for a lease (R33) | Fast | One node |
+| D. One active gateway runs an ordinary node for each device. A standby enrolls it again with new keys, as a new instance (R28) | Unchanged. The old gateway is an earlier instance, which the gates already count | Needs a controller. Peers of 0.4.0 see only a `SetKeys` | One node: 500,000 devices cost what 500,000 agents do |
+
+D was built. A to C were rejected on paper and have no measurements. D touches no gate, filter or handshake, and "the generation is the lowest of
+the leased gateways" is the existing rule for earlier instances. Its price is that an isolated site cannot fail over. B is the way to remove that,
+once no agent of 0.4.0 is left.
+
+A first version of D used `token create --replace` for the takeover. That gives the device a new node ID, drops its peerings, and saves one
+revocation for each device: 1,000 changes for one failover. `take_over_device` keeps the ID and the peerings, so open connections also survive.
+
+A stock WireGuard client fits as a second `DeviceLink`: the node and the takeover stay, and only the last hop in `gateway/device.rs` differs.
+
+## Who is active
+
+The controllers decide, so two gateways never both hold valid keys. The LAN only detects the failure, because a controller needs 10 s for that.
+
+- A claim counts only for the gateway's current assignment revision, so a late one cannot undo a later takeover.
+- Only a gateway that has heard an active one may take over. Otherwise a `via` that selects two sites would send one site's traffic to the other's
+  192.168.1.40, and the two would take over from each other for ever.
+- A standby claims only after a device has answered its ARP probe. Otherwise a gateway whose LAN cable is out, and whose uplink is another one,
+  would take the group back.
+- A gateway that is revoked keeps its devices' private keys, and a node that is only cut off can resync. So those keys are replaced by hashes, for which
+  nobody has a private key. That needs no check in the admission.
+
+## The last hop
+
+| option | why not |
+|---|---|
+| A TUN device, `ip_forward`, routes and nftables | It shares the routing tables with `--tun`, and a host that forwards sends the packets out in clear text once the agent has stopped |
+| Masquerading behind the gateway's address | It needs no route on the device, but hides the peer's address, and lets no device open a connection |
+
+The gateway is a router in user space on two packet sockets, with a MAC address that moves with the router address, as in VRRP. The kernel
+ignores those frames, so nothing is forwarded without the agent.
