@@ -48,3 +48,5 @@ rules alone pass that sequence too, so P2 holds for the packets. Blocking it wou
 
 Sockets do not tell either: in each pair of cases, both programs can use one bound, unconnected socket. Only the payload's meaning
 differs. In every case the datagrams that pass are those that the remaining rule would admit as replies.
+
+**Settled** by the [stored connection-tracking table](../connection-tracking.md), which also lists what remains.

@@ -48,3 +48,5 @@ After a pause of over 3 min, a datagram from the former server is a late reply o
 from a port below 32,768 to the same port above that which had opened the flow, it counts as a reply, as for a subscription. Otherwise it opens
 a flow. `datagram_flow_from_a_low_port_to_its_former_client_ends_with_its_rule` is expected to fail, and
 `paused_subscription_keeps_its_stream_when_only_its_own_rule_remains` sends the same packets. [The opposite decision](flow-direction-is-guessed.md) swaps their results.
+
+**Settled** by the [stored connection-tracking table](../connection-tracking.md), which also lists what remains.

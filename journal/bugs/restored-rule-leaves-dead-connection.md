@@ -36,3 +36,5 @@ sequence number. It now carries the application's last window, and leaves the en
 even later gets no answer, because the client's filter drops a segment without a flow. So does a client, if the server's firewall drops it.
 `a_server_probes_a_client_that_has_forgotten_the_reset` is expected to fail. A reset for every such segment would end live connections
 whose entry was evicted. Passing those that the flow log knows was not tried.
+
+**Settled** by the [stored connection-tracking table](../connection-tracking.md), which also lists what remains.

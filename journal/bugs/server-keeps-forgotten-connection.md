@@ -1,6 +1,6 @@
 # A server keeps a connection that its client has forgotten
 
-**Found by** a model tester. Release 0.3.0 has it too. **Open.** No fix was tried, for lack of time to test one.
+**Found by** a model tester. Release 0.3.0 has it too.
 
 **Symptom.** Under a one-way rule, a `--tun` server returned from a cut-off of 700 s, or from a stop of 140 s in which its client had aborted. Its accepted
 connections got no reset. Nor did a server that wrote after its userspace client's agent had been killed and restarted.
@@ -15,3 +15,5 @@ for its own direction, and is dropped without an answer. The tests had symmetric
 | keep a revoked TCP entry for its remaining 24 h | covers the cut-off and a [restored rule](restored-rule-leaves-dead-connection.md) only. It prolongs peerings, and eviction must take such entries first |
 
 **Test.** `a_server_is_reset_after_a_long_cut_off` is expected to fail.
+
+**Settled** by the [stored connection-tracking table](../connection-tracking.md), which also lists what remains.

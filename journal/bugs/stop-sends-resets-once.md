@@ -19,3 +19,5 @@ retransmission reaches the next process. `stack_opens_no_connection_after_it_has
 **Still open.** A `--tun` application that only reads stays connected if both resets are lost, as when the link cannot carry them all in 0.8 s, or if the
 agent crashes. Plain TCP does the same. A complete fix would have the peers probe their connections after the restart. It was not tried, because a
 peer cannot tell a restart from a session's renewal without a new message. `an_idle_connection_is_probed_after_its_peers_restart` is expected to fail.
+
+**Settled** by the [stored connection-tracking table](../connection-tracking.md), which also lists what remains.

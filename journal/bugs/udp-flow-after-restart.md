@@ -18,3 +18,5 @@
 - A flow between equal ports has no record either, as a model tester found (`unrecorded_subscription_continues_between_equal_ports`). No fix was tried.
 - The fix caused a smaller bug, which two model testers found. An expired flow's record stays open until the next sweep, for up to 60 s. If both agents
   restart then, its replies pass again while its rule exists (`recently_expired_flow_stays_closed_after_a_restart`). A sweep at the stop was not tried.
+
+**Settled** by the [stored connection-tracking table](../connection-tracking.md), which also lists what remains.

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use ceview_node::{ClockReading, Millis, Now};
+use ceview_tunnel::FlowClock;
 use nix::time::{ClockId, clock_gettime};
 
 /// A random ID stands in for an unreadable one, which treats each restart as a reboot.
@@ -22,4 +23,13 @@ pub fn read_clocks() -> ClockReading {
     // The wall clock is read first, so that a delay between the two readings shortens a lease.
     let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     ClockReading { boot_id: *BOOT_ID, boot_ms: read_now().boot_ms, unix_ms }
+}
+
+/// `Instant` reads `CLOCK_MONOTONIC`, so one pair of readings holds for the life of the process.
+pub fn get_flow_clock() -> FlowClock {
+    static CLOCK: LazyLock<FlowClock> = LazyLock::new(|| {
+        let time = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has CLOCK_MONOTONIC");
+        FlowClock { boot_id: *BOOT_ID, instant: Instant::now(), monotonic_time: time.into() }
+    });
+    *CLOCK
 }

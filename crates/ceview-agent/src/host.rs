@@ -5,7 +5,7 @@ use std::fs::{File, TryLockError};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use ceview_model::MembershipStamp;
 use ceview_model::control::ClusterInfo;
@@ -20,11 +20,11 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
 use crate::budget::CryptoBudget;
-use crate::clock::{read_clocks, read_now};
+use crate::clock::{get_flow_clock, read_clocks, read_now};
 use crate::control::Dialer;
+use crate::flow_file::FlowFile;
 use crate::host_state::HostState;
 use crate::instance::{compute_instance_id, compute_lock_id};
-use crate::origin_file::OriginFile;
 use crate::scheduler::Scheduler;
 use crate::store::{Mutation, Store, flatten_reply};
 use crate::task::NodeTask;
@@ -118,10 +118,10 @@ impl Host {
         if token.is_none() && stored.header.keys.is_empty() {
             return Err(AgentError::MissingToken { name });
         }
-        let origin_file = (config.platform.stores_flow_origins())
-            .then(|| Box::new(OriginFile::new(self.data_directory(), &name)));
-        let (stored_origins, origins_age) = match origin_file.as_ref().map(|file| file.read_log()) {
-            Some(read) => read.await.unwrap_or_default(),
+        let flow_file = (config.platform.stores_flows())
+            .then(|| Box::new(FlowFile::new(self.data_directory(), &name)));
+        let stored_flows = match flow_file.as_ref().map(|file| file.read_flows()) {
+            Some(read) => read.await,
             None => Default::default(),
         };
         let socket = config.platform.bind_udp(config.listen, stored.header.listen_port).map_err(
@@ -150,17 +150,11 @@ impl Host {
             fallback_controllers,
             seed: rand::random(),
         };
-        let state_timestamp = client.get_handshake_unix_ms();
         let mut node = Node::new(client, link, Entropy::System, read_now(), read_clocks().unix_ms);
-        if let Some(origins) = node.get_origins_mut() {
-            origins.log.state_timestamp = state_timestamp;
-            origins.load_log(&stored_origins);
-            let unix_time = Duration::from_millis(read_clocks().unix_ms);
-            origins.log.set_stored_age(origins_age, read_now().instant, unix_time);
-        }
+        node.restore_flows(&stored_flows, config.awaits_interface, get_flow_clock(), read_now());
         let task = Box::new(NodeTask::new(
             node,
-            origin_file,
+            flow_file,
             self.0.clone(),
             config,
             socket,

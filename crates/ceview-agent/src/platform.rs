@@ -52,8 +52,8 @@ pub trait Platform: Send + Sync {
     /// Returns the future that the node polls in order to run `write`.
     fn schedule_write(&self, write: DiskWrite) -> DiskWrite;
 
-    /// Returns whether the node keeps a file with the directions of its flows.
-    fn stores_flow_origins(&self) -> bool {
+    /// Returns whether the node keeps a file with its connection-tracking table.
+    fn stores_flows(&self) -> bool {
         true
     }
 }

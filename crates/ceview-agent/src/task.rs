@@ -36,9 +36,9 @@ use crate::apps::Interface;
 use crate::clock::{read_clocks, read_now};
 use crate::command::Command;
 use crate::control::ControlSockets;
+use crate::flow_file::FlowFile;
 use crate::hooks::NodeEvent;
 use crate::host_state::HostState;
-use crate::origin_file::OriginFile;
 use crate::platform::{DatagramSocket, DiskWrite};
 use crate::scheduler::{Events, Slot, Task};
 use crate::store::{Mutation, WriteResult, flatten_reply};
@@ -112,7 +112,7 @@ pub struct NodeTask {
     /// When `timer` fires, or `None` if it has fired.
     timer_deadline: Option<Instant>,
     write: Option<DiskWrite>,
-    origin_file: Option<Box<OriginFile>>,
+    flow_file: Option<Box<FlowFile>>,
     syn_captures: Vec<crate::doctor::SynCapture>,
     lookups: Vec<Lookup>,
     started_at: Instant,
@@ -133,7 +133,7 @@ pub struct NodeTask {
 impl NodeTask {
     pub fn new(
         node: Node,
-        origin_file: Option<Box<OriginFile>>,
+        flow_file: Option<Box<FlowFile>>,
         host: Arc<HostState>,
         config: NodeConfig,
         socket: Box<dyn DatagramSocket>,
@@ -160,7 +160,7 @@ impl NodeTask {
             timer: Box::pin(tokio::time::sleep_until(now.into())),
             timer_deadline: Some(now),
             write: None,
-            origin_file,
+            flow_file,
             syn_captures: Vec::new(),
             lookups: Vec::new(),
             started_at: now,
@@ -240,19 +240,17 @@ impl NodeTask {
             self.send_messages(turn.now);
         }
         self.schedule_crypto();
-        let state_timestamp = self.node.client().get_handshake_unix_ms();
-        if let Some((file, origins)) = self.origin_file.as_mut().zip(self.node.get_origins_mut()) {
-            origins.log.state_timestamp = state_timestamp;
-            file.poll_writes(
-                &mut self.wakers.get_context(Source::Store),
-                &mut origins.log,
-                turn.now.instant,
-            );
+        if let Some(file) = &mut self.flow_file {
+            let context = &mut self.wakers.get_context(Source::Store);
+            file.poll_writes(context, &mut self.node, turn.now, turn.output);
+            if !turn.output.is_empty() {
+                self.flush_output(turn);
+            }
         }
         if let Some(deadline) = self.shutdown_deadline {
             let is_complete = self.node.client().is_shutdown_complete()
                 && self.write.is_none()
-                && self.origin_file.as_ref().is_none_or(|file| !file.is_writing());
+                && self.flow_file.as_ref().is_none_or(|file| !file.is_writing());
             if is_complete || deadline <= turn.now.instant {
                 self.exit = Some(Ok(()));
             }

@@ -3,6 +3,7 @@
 mod addresses;
 mod control;
 mod deferral;
+mod flows;
 mod gateway;
 mod idle;
 
@@ -498,8 +499,6 @@ impl Node {
             self.run_unchecked(now, output, |plane, context| {
                 plane.set_forwarding(context, is_forwarding);
                 if has_restarted {
-                    plane.get_origins_mut().record_restart(now.instant);
-                    plane.inherit_connections(context);
                     plane.reconnect_peers(context.view);
                 }
             });

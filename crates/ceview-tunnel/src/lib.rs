@@ -33,7 +33,7 @@ pub use context::{Config, Context};
 pub use data_plane::{DataPlane, DatagramBatch, DecryptedBatch, OldFlowScan};
 pub use entropy::Entropy;
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};
-pub use filter::{ConnectionOrigins, OriginLog, OriginWrite};
+pub use filter::{FlowClock, FlowWrite, HostConnections, StoredFlows};
 pub use handshake::{ComputedHandshakes, HandshakeBatch, HandshakeClass};
 pub use output::{Output, PendingTransmit, StreamCommand, Transmit};
 pub use packet::DeviceMapping;

@@ -55,3 +55,21 @@ fn every_tunnel_message_has_a_sample_that_decodes_to_the_same_value() {
     }
     assert_eq!(decode(&[samples.len() as u8]), None, "a variant has no sample");
 }
+
+#[test]
+fn every_flow_message_has_a_sample_that_decodes_to_the_same_value() {
+    use crate::data_plane::flow_messages::FlowMessage;
+
+    let decode = |bytes: &[u8]| FlowMessage::decode(&[&[2], bytes, &[0; 32]].concat());
+    let ticket = crate::filter::Ticket { key: 300, lifetime_s: 5, contents: vec![8, 9] };
+    let samples: [(&[u8], _); _] = [
+        (&[0], FlowMessage::RestartNotice),
+        (&[1, 172, 2], FlowMessage::RestartAck { ticket_count: 300 }),
+        (&[2, 172, 2, 5, 2, 8, 9], FlowMessage::Ticket(ticket)),
+        (&[3, 2, 8, 9], FlowMessage::ReturnedTicket(vec![8, 9])),
+    ];
+    for (bytes, expected) in &samples {
+        assert_eq!(decode(bytes).as_ref(), Some(expected));
+    }
+    assert_eq!(decode(&[samples.len() as u8]), None, "a variant has no sample");
+}

@@ -187,21 +187,3 @@ fn restarted_service_gets_the_first_datagram() {
     client.socket.send(b"first").unwrap();
     wait_until(|| service.recv(&mut [0; 8]).unwrap(), |&length| length == b"first".len());
 }
-
-#[test]
-fn only_a_clean_shutdown_marks_the_flow_log_as_complete() {
-    let mut mesh = Mesh::start();
-    let path = mesh.client.data_directory.join("client.flows");
-    let read_mark = || std::fs::read(&path).ok().map(|bytes| bytes[1]);
-    assert_eq!(wait_until(read_mark, Option::is_some), Some(0));
-    send_signal(mesh.client.get_pid(), Signal::TERM);
-    mesh.client.wait_for_exit();
-    assert_eq!(read_mark(), Some(1));
-    mesh.client.restart();
-    wait_until(read_mark, |&mark| mark == Some(0));
-    mesh.client.wait_until_forwarding();
-    // A run that had not accepted the mark could not renew it in its first 3 min.
-    send_signal(mesh.client.get_pid(), Signal::TERM);
-    mesh.client.wait_for_exit();
-    assert_eq!(read_mark(), Some(1));
-}

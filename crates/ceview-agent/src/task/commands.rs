@@ -89,9 +89,7 @@ impl NodeTask {
                 self.flush_output(turn);
                 self.flush_send_queues();
                 self.node.shut_down();
-                if let Some(origins) = self.node.get_origins_mut() {
-                    origins.log.close();
-                }
+                self.node.request_flow_snapshot();
                 self.shutdown_deadline.get_or_insert(turn.now.instant + SHUTDOWN_TIMEOUT);
             }
             Command::Crash => self.exit = Some(Ok(())),

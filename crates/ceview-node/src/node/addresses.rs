@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use ceview_model::control::{PeerTarget, PeeringRefusal};
 use ceview_model::{FlowSummary, InterfaceReport, ViewChange};
-use ceview_tunnel::{ConnectionOrigins, DataPlane, OldFlowScan, Output};
+use ceview_tunnel::{OldFlowScan, Output};
 use smol_str::SmolStr;
 
 use super::Node;
@@ -57,16 +57,15 @@ impl Node {
     }
 
     /// Ends those of `flows` whose address has a new owner, and moves them to the result.
-    pub fn remove_ambiguous_flows(&mut self, flows: &mut Vec<FlowSummary>) -> Vec<FlowSummary> {
+    pub fn remove_ambiguous_flows(
+        &mut self,
+        flows: &mut Vec<FlowSummary>,
+        now: Instant,
+    ) -> Vec<FlowSummary> {
         let (Some(data_plane), Some(view)) = (&mut self.data_plane, self.client.view()) else {
             return Vec::new();
         };
-        data_plane.remove_ambiguous_flows(view, flows)
-    }
-
-    /// See [`DataPlane::get_origins_mut`]. Returns `None` until the node has a view.
-    pub fn get_origins_mut(&mut self) -> Option<&mut ConnectionOrigins> {
-        self.data_plane.as_mut().map(DataPlane::get_origins_mut)
+        data_plane.remove_ambiguous_flows(view, flows, now)
     }
 
     /// Returns whether `address` is retired at this node's generation. A later renumber can return

@@ -76,6 +76,7 @@ impl DataPlane {
     /// Offers each peer a new session after a restart. Otherwise each of them would lose a packet
     /// before it learned that its session is gone. Call it once the node forwards.
     pub fn reconnect_peers(&mut self, view: &NodeView) {
+        self.flow_exchange.announce_restart(view);
         self.shared.handshakes.reconnects = view.peers.keys().copied().collect();
     }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use ceview_model::{NodeId, TCP};
 use ceview_wireguard::{Message, SessionIndex, TransportHeader};
 
+use super::flow_messages::FlowMessage;
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{Denial, Direction, FilterContext};
 use crate::fragment::Fragment;
@@ -34,7 +35,7 @@ fn resolve_conflicts(
 ) -> Result<(), Denial> {
     let others = former_owners.iter().filter(|&&owner| owner != context.peer.id);
     let uses = others.take_while(|_| context.can_open_inbound(packet)).filter_map(|owner| {
-        peers.get_mut(owner)?.filter.resolve_conflict(context.now, events, packet)
+        peers.get_mut(owner)?.filter.tracker.resolve_conflict(context.now, events, packet)
     });
     match uses.max() {
         Some(_) if packet.protocol == TCP => Err(Denial::InvalidAddress),
@@ -182,17 +183,17 @@ impl DataPlane {
         length: usize,
         expires_at: Instant,
     ) -> Result<(), DropReason> {
+        if let Some(message) = FlowMessage::decode(&context.output.get_staged_packet()[..length]) {
+            self.handle_flow_message(context, peer_id, message);
+            return Ok(());
+        }
         let (view, now, output) = (context.view, context.now, &mut *context.output);
         let peer = view.peers.get(&peer_id).ok_or(DropReason::UnknownSession)?;
         let packet = Packet::parse(&output.get_staged_packet()[..length])
             .ok_or(DropReason::MalformedPacket)?;
-        let filter_context = FilterContext {
-            view,
-            peer: &peer.record,
-            rule_version: &self.rule_version,
-            origins: &self.origins,
-            now,
-        };
+        let untracked = &self.flow_store.untracked;
+        let filter_context =
+            FilterContext::new(view, &peer.record, &self.rule_version, untracked, now);
         let conflict = self.former_owners.get(&packet.source).map_or(Ok(()), |owners| {
             resolve_conflicts(&mut self.peers, owners, &filter_context, &mut output.events, &packet)
         });
@@ -201,12 +202,11 @@ impl DataPlane {
         let verdict = conflict.and_then(|()| {
             state.filter.check_packet(&filter_context, output, Direction::Inbound, &packet)
         });
-        state.filter.update_origin_log(&mut self.origins.log, peer_id, now);
         let (addresses, remote_port) = match verdict {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),
             Err(Denial::Consumed) => return Ok(()),
-            Err(denial @ (Denial::InvalidAddress | Denial::ConnectionReset)) => {
+            Err(denial @ (Denial::InvalidAddress | Denial::ConnectionGone)) => {
                 // The peer may continue a flow that this node has lost or reset.
                 let bytes = output.get_staged_packet();
                 let rejection = build_rejection(&packet, bytes, RefusalReason::AddressRetired);

@@ -4,12 +4,14 @@
 mod compromised;
 mod decryption;
 mod ended_flows;
+pub(crate) mod flow_messages;
 mod handshakes;
 mod inbound;
 mod old_flows;
 mod outbound;
 mod refresh;
 mod retired_keys;
+mod stored_flows;
 mod suspension;
 mod timers;
 mod usage;
@@ -25,7 +27,7 @@ use smallvec::SmallVec;
 
 use crate::confirmations::ConfirmationBatch;
 use crate::directory::Directory;
-use crate::filter::{ConnectionOrigins, Filter, RuleVersion};
+use crate::filter::{Filter, FlowStore, RuleVersion};
 use crate::idle::IdleTracker;
 use crate::packet_queue::{PacketQueue, QueueBudget};
 use crate::peering::PeeringRequests;
@@ -35,8 +37,10 @@ use crate::tunnel::{LocalChange, Tunnel, TunnelContext, get_replaced_key};
 use crate::{Config, Context, Counters, HashMap, PeerStatus, PrivateKey};
 pub use decryption::{DatagramBatch, DecryptedBatch};
 use ended_flows::EndedFlows;
+use flow_messages::{FlowExchange, PeerExchange};
 pub use old_flows::OldFlowScan;
 use refresh::RefreshSweep;
+use stored_flows::InheritedFlows;
 use suspension::Suspensions;
 use timers::RevocationSweep;
 use usage::{UsageArchive, UsageQueries};
@@ -62,7 +66,12 @@ pub struct DataPlane {
     /// The peers that had flows when they lost each address (R16).
     former_owners: HashMap<Ipv4Addr, SmallVec<[NodeId; 2]>>,
     ended_flows: EndedFlows,
-    origins: ConnectionOrigins,
+    flow_store: FlowStore,
+    flow_exchange: FlowExchange,
+    /// The applications' sockets are a kernel's, and outlive the process.
+    has_host_sockets: bool,
+    /// `None` once the node has forwarded.
+    inherited: Option<Box<InheritedFlows>>,
     peerings: PeeringRequests,
     suspensions: Suspensions,
     usage: UsageArchive,
@@ -84,10 +93,9 @@ pub struct DataPlane {
 struct PeerState {
     tunnel: Tunnel,
     filter: Filter,
+    exchange: Option<Box<PeerExchange>>,
     /// Packets from local applications that wait for a session.
     outbound: PacketQueue,
-    /// Resets for connections without a filter entry, which wait for a session.
-    resets: PacketQueue,
     /// Inbound fragments that overtook their first fragment.
     orphan_fragments: PacketQueue,
     /// This peer's keys in `DataPlane::former_owners`.
@@ -103,8 +111,8 @@ impl PeerState {
         Box::new(Self {
             tunnel: Tunnel::default(),
             filter: Filter::new(shared.hasher.clone()),
+            exchange: None,
             outbound: PacketQueue::default(),
-            resets: PacketQueue::default(),
             orphan_fragments: PacketQueue::default(),
             former_addresses: Vec::new(),
             is_on_old_local_key: false,
@@ -119,7 +127,10 @@ impl DataPlane {
         let shared = SharedState::new(&config, now);
         let mut data_plane = Self {
             ended_flows: EndedFlows::new(shared.hasher.clone()),
-            origins: ConnectionOrigins::new(shared.hasher.clone()),
+            flow_store: FlowStore::default(),
+            flow_exchange: FlowExchange::default(),
+            has_host_sockets: false,
+            inherited: Some(Box::default()),
             shared,
             directory: Directory::default(),
             peers: HashMap::default(),
@@ -165,7 +176,13 @@ impl DataPlane {
     pub fn set_forwarding(&mut self, context: &mut Context<'_>, is_forwarding: bool) {
         if std::mem::replace(&mut self.is_forwarding, is_forwarding) != is_forwarding {
             match is_forwarding {
-                true => self.release_early_initiations(context),
+                true => {
+                    self.adopt_inherited_flows(context);
+                    if self.has_host_sockets && !self.peers.is_empty() {
+                        self.revocation_sweep.schedule_probes(context.now);
+                    }
+                    self.release_early_initiations(context);
+                }
                 false => self.announce_local_change(LocalChange::ForwardingStopped),
             }
             self.sweep_tunnels(context);
@@ -305,15 +322,10 @@ impl DataPlane {
         self.directory.forget_retired_address(address);
     }
 
-    /// A driver whose connections can outlive the data plane fills this before it forwards.
-    pub fn get_origins_mut(&mut self) -> &mut ConnectionOrigins {
-        &mut self.origins
-    }
-
     /// Returns `None` for a peer without a session.
     pub fn get_peer_status(&self, peer_id: NodeId, now: Instant) -> Option<PeerStatus> {
         let state = self.peers.get(&peer_id)?;
-        state.tunnel.get_status(now, state.filter.count_flows())
+        state.tunnel.get_status(now, state.filter.tracker.count_flows())
     }
 
     /// Returns the number of peers with a session. Takes time in proportion to that number.

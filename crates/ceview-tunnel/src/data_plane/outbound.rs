@@ -17,7 +17,7 @@ use ceview_model::control::PeeringRefusal;
 
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{AddressPair, Denial, Direction, FilterContext, FlowMatch};
-use crate::packet::{Packet, Payload, build_forward_reset, write_rejection};
+use crate::packet::{Packet, write_rejection};
 use crate::packet_queue::{PacketQueue, QUEUE_TIMEOUT, QueueBudget};
 use crate::tunnel::TunnelContext;
 use crate::{DropReason, RefusalReason};
@@ -88,25 +88,7 @@ impl DataPlane {
             Err(Failure::Refused(reason)) => {
                 self.shared.counters.count_drop(reason.into());
                 write_rejection(context.output, &packet, bytes, reason);
-                if reason == RefusalReason::AddressRetired {
-                    self.reset_remote_end(context, &packet);
-                }
             }
-        }
-    }
-
-    /// Resets the peer's end of the connection of `packet`, if a restart has lost its entry and with
-    /// it the owner of its retired addresses. Any other peer drops the reset for those addresses.
-    fn reset_remote_end(&mut self, context: &mut Context<'_>, packet: &Packet) {
-        let (Payload::Segment(segment), Some(reset)) =
-            (&packet.payload, build_forward_reset(packet))
-        else {
-            return;
-        };
-        for peer_id in self.origins.list_former_peers(context.view, segment) {
-            let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(&self.shared));
-            state.resets.push(&self.queue_budget, &reset, context.now + QUEUE_TIMEOUT);
-            self.poll_peer(context, peer_id);
         }
     }
 
@@ -119,7 +101,7 @@ impl DataPlane {
     ) -> Result<(), Failure> {
         let is_owned = || self.directory.find_by_address(packet.destination).is_some();
         if let Some(peer) = self.suspensions.find_peer(context.now, packet, is_owned) {
-            peer.filter.postpone_expiry(context.now, packet);
+            peer.filter.tracker.postpone_expiry(context.now, packet);
             if !peer.is_requested_by_name {
                 self.peerings.request(context, peer.request_address);
             }
@@ -143,7 +125,8 @@ impl DataPlane {
         if !self.can_forward(context.view)
             && let Some(state) = peer_id.and_then(|peer_id| self.peers.get_mut(&peer_id))
         {
-            state.filter.postpone_expiry(context.now, packet);
+            state.filter.tracker.postpone_expiry(context.now, packet);
+            peer_id.into_iter().for_each(|peer_id| self.store_flow_changes(context, peer_id));
         }
         if self.is_flow_ended(context.now, peer_id, packet) {
             return Err(Failure::Refused(RefusalReason::AddressRetired));
@@ -167,7 +150,9 @@ impl DataPlane {
     /// Returns whether `packet` continues a flow with a former peer, and none with `peer_id`.
     fn is_flow_ended(&mut self, now: Instant, peer_id: Option<NodeId>, packet: &Packet) -> bool {
         self.ended_flows.renew_flow(now, packet).is_some_and(|former| Some(former) != peer_id)
-            && peer_id.and_then(|id| self.peers.get(&id)?.filter.match_flow(now, packet)).is_none()
+            && peer_id
+                .and_then(|id| self.peers.get(&id)?.filter.tracker.match_flow(now, packet))
+                .is_none()
     }
 
     /// An existing flow keeps its peer even if its address now belongs to another node, or to this one.
@@ -175,7 +160,10 @@ impl DataPlane {
         let former_owners = self.former_owners.get(&packet.destination)?;
         let owner = self.directory.find_by_address(packet.destination);
         let matches = former_owners.iter().copied().chain(owner).filter_map(|peer_id| {
-            Some((self.peers.get(&peer_id)?.filter.match_flow(context.now, packet)?, peer_id))
+            Some((
+                self.peers.get(&peer_id)?.filter.tracker.match_flow(context.now, packet)?,
+                peer_id,
+            ))
         });
         let ((quality, _), peer_id) = matches.max_by_key(|&(rank, _)| rank)?;
         let is_owned = owner.is_some() || context.view.local.addresses.contains(packet.destination);
@@ -217,29 +205,24 @@ impl DataPlane {
             view.peers.get(&peer_id).ok_or(Failure::Refused(RefusalReason::DeniedByPolicy))?;
         if peer.record.is_cut_off {
             if let Some(state) = self.peers.get_mut(&peer_id) {
-                state.filter.postpone_expiry(now, packet);
+                state.filter.tracker.postpone_expiry(now, packet);
             }
             return Err(Failure::Refused(RefusalReason::PeerCutOff));
         }
         let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(shared));
         if state.tunnel.is_refused(context) {
-            state.filter.postpone_expiry(now, packet);
+            state.filter.tracker.postpone_expiry(now, packet);
             return Err(Failure::Refused(RefusalReason::LocalCutOff));
         }
-        let filter_context = FilterContext {
-            view,
-            peer: &peer.record,
-            rule_version: &self.rule_version,
-            origins: &self.origins,
-            now,
-        };
+        let untracked = &self.flow_store.untracked;
+        let filter_context =
+            FilterContext::new(view, &peer.record, &self.rule_version, untracked, now);
         let verdict =
             state.filter.check_packet(&filter_context, context.output, Direction::Outbound, packet);
-        state.filter.update_origin_log(&mut self.origins.log, peer_id, now);
         let (AddressPair { local: source, remote: destination }, remote_port) = match verdict {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),
-            Err(Denial::Consumed | Denial::ConnectionReset) => return Ok(()),
+            Err(Denial::Consumed | Denial::ConnectionGone) => return Ok(()),
             Err(Denial::OrphanFragment) => {
                 return Err(Failure::Dropped(DropReason::OrphanFragment));
             }

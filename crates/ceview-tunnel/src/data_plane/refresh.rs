@@ -35,6 +35,13 @@ impl DataPlane {
         }
     }
 
+    /// Polls every active peer, over several calls.
+    pub(super) fn poll_all_peers(&mut self, context: &mut Context<'_>) {
+        self.refresh_sweep.remaining = self.peers.keys().copied().collect();
+        self.sweep_tunnels(context);
+        self.poll_relays(context);
+    }
+
     /// Polls the next batch of tunnels, and schedules the rest.
     pub(super) fn sweep_tunnels(&mut self, context: &mut Context<'_>) {
         for _ in 0..MAX_PEERS_PER_BATCH {

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 use super::view_change::is_another_node;
 use super::{Context, DataPlane, PeerState};
-use crate::filter::{Filter, FlowMatch};
+use crate::filter::{ConnectionTracker, Filter, FlowEnds, FlowMatch};
 use crate::packet::Packet;
 use crate::packet_queue::PacketQueue;
 use crate::{DropReason, Event, HashMap};
@@ -56,12 +56,19 @@ impl Suspensions {
         self.deadlines.front().map(|&(deadline, _)| deadline)
     }
 
-    pub fn iter_filters(&self) -> impl Iterator<Item = (NodeId, &Filter)> {
-        self.peers.iter().map(|(&peer_id, peer)| (peer_id, &peer.filter))
+    pub fn iter_trackers(&self) -> impl Iterator<Item = (NodeId, &ConnectionTracker)> {
+        self.peers.iter().map(|(&peer_id, peer)| (peer_id, &peer.filter.tracker))
     }
 
-    pub fn get_filter(&self, peer_id: NodeId) -> Option<&Filter> {
-        self.peers.get(&peer_id).map(|peer| &peer.filter)
+    pub fn get_tracker(&self, peer_id: NodeId) -> Option<&ConnectionTracker> {
+        self.peers.get(&peer_id).map(|peer| &peer.filter.tracker)
+    }
+
+    /// See [`ConnectionTracker::confirm_connection`].
+    pub fn confirm_connection(&mut self, ends: FlowEnds) -> bool {
+        self.by_address.get(ends.1.ip()).into_iter().flatten().any(|peer_id| {
+            self.peers.get_mut(peer_id).is_some_and(|it| it.filter.tracker.confirm_connection(ends))
+        })
     }
 
     /// Returns the peer that the outbound `packet` waits for, if its flow is suspended. `is_owned`
@@ -73,8 +80,8 @@ impl Suspensions {
         is_owned: impl Fn() -> bool,
     ) -> Option<&mut SuspendedPeer> {
         let owners = self.by_address.get(&packet.destination)?.iter();
-        let matches =
-            owners.filter_map(|id| Some((self.peers[id].filter.match_flow(now, packet)?, *id)));
+        let matches = owners
+            .filter_map(|id| Some((self.peers[id].filter.tracker.match_flow(now, packet)?, *id)));
         let ((quality, _), peer_id) = matches.max()?;
         self.peers.get_mut(&peer_id).filter(|_| quality > FlowMatch::Ambiguous || !is_owned())
     }
@@ -144,7 +151,7 @@ impl DataPlane {
             // A datagram flow that expired here would not tell its application.
             let next_deadline = now + SUSPENSION_TIMEOUT;
             if peer.is_extended
-                && peer.filter.iter_open_flows(peer_id, next_deadline).next().is_some()
+                && peer.filter.tracker.iter_open_flows(peer_id, next_deadline).next().is_some()
             {
                 (peer.deadline, peer.is_requested_by_name) = (next_deadline, false);
                 self.suspensions.deadlines.push_back((next_deadline, peer_id));
@@ -159,7 +166,7 @@ impl DataPlane {
         let Some(mut peer) = self.suspensions.take_peer(peer_id) else { return };
         let former_addresses = &peer.addresses[..peer.former_count];
         self.ended_flows.end_flows(context, peer_id, &peer.filter, former_addresses);
-        peer.filter.close(&mut self.origins.log, peer_id, context.now);
+        peer.filter.tracker.close(&mut self.flow_store, peer_id, context.now);
         let drop_count = peer.outbound.take_packets().len();
         self.shared.counters.count_drops(DropReason::NoSession, drop_count);
     }
@@ -174,12 +181,12 @@ impl DataPlane {
     pub(super) fn suspend_flows(&mut self, context: &mut Context<'_>, record: &NodeRecord) {
         let (view, request_address) = (context.view, record.addresses.target());
         let Some(state) = self.peers.get_mut(&record.id) else { return };
-        if state.filter.count_flows() == 0
+        if state.filter.tracker.count_flows() == 0
             || !view.rules.relates(view.local.as_subject(), record.as_subject())
         {
             return;
         }
-        self.usage.record_filter(record.id, &state.filter, context.now);
+        self.usage.record_flows(record.id, &state.filter.tracker, context.now);
         let filter = std::mem::replace(&mut state.filter, Filter::new(self.shared.hasher.clone()));
         let former_addresses =
             state.former_addresses.iter().filter(|&&it| !record.addresses.contains(it));

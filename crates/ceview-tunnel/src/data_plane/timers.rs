@@ -25,6 +25,8 @@ pub(super) struct RevocationSweep {
     due_at: Option<Instant>,
     remaining: Vec<NodeId>,
     is_pass_needed: bool,
+    /// The peers may have reset any connection, because this node did not forward.
+    probes_all: bool,
     /// The edits that the sweep has yet to act on. If two concern one connection, the peer may have
     /// reset its end between them.
     rule_edits: Vec<EditedServices>,
@@ -51,6 +53,11 @@ impl RevocationSweep {
             + ends.iter().filter_map(|id| self.identity_edit_counts.get(id)).sum::<usize>()
     }
 
+    pub fn schedule_probes(&mut self, now: Instant) {
+        self.probes_all = true;
+        self.schedule(now);
+    }
+
     pub fn schedule(&mut self, now: Instant) {
         self.is_pass_needed = true;
         self.due_at.get_or_insert(now + REVOCATION_SWEEP_DELAY);
@@ -58,10 +65,12 @@ impl RevocationSweep {
 }
 
 impl PeerState {
-    /// Returns whether the last packet made a timer due earlier than `deadline`.
+    /// Returns whether the last packet has changed a flow's record, or made a timer due earlier than
+    /// `deadline`.
     pub(super) fn needs_poll(&self) -> bool {
-        let timeouts = [self.filter.poll_timeout(), self.orphan_fragments.poll_timeout()];
+        let timeouts = [self.filter.tracker.poll_timeout(), self.orphan_fragments.poll_timeout()];
         self.tunnel.needs_poll()
+            || self.filter.tracker.has_changes()
             || self
                 .deadline
                 .is_none_or(|deadline| timeouts.iter().flatten().any(|&at| at < deadline))
@@ -78,7 +87,7 @@ impl DataPlane {
             self.peerings.poll_timeout(),
             self.suspensions.poll_timeout(),
             self.idle.poll_timeout(),
-            self.origins.log.poll_timeout(),
+            self.inherited.as_ref().and_then(|inherited| inherited.due_at),
             self.confirmations.poll_timeout(),
             self.revocation_sweep.due_at,
             self.refresh_sweep.due_at,
@@ -99,8 +108,9 @@ impl DataPlane {
         self.sweep_tunnels(context);
         self.sweep_revocations(context);
         self.scan_usage(now);
-        self.origins.log.expire_inherited_flows(now);
-        self.rotate_origin_log(now);
+        if self.inherited.as_ref().is_some_and(|inherited| inherited.due_at.is_some()) {
+            self.adopt_inherited_flows(context);
+        }
         self.reset_expired_suspensions(context);
         let Self { shared, peerings, .. } = self;
         let counters = &mut shared.counters;
@@ -142,24 +152,19 @@ impl DataPlane {
         let Some(peer) = view.peers.get(&peer_id) else {
             return self.reset_peer(context, peer_id);
         };
-        let shared = &mut self.shared;
         if !can_forward {
-            state.tunnel.close(shared);
+            state.tunnel.close(&mut self.shared);
         }
-        for reset in state.resets.take_packets() {
-            let tunnel_context = &mut TunnelContext { node: context, shared, peer };
-            if can_forward
-                && !peer.record.is_cut_off
-                && now < reset.expires_at
-                && !state.tunnel.send_packet(tunnel_context, &reset.bytes)
-            {
-                state.resets.push(&self.queue_budget, &reset.bytes, reset.expires_at);
-            }
-        }
+        state.filter.tracker.remove_expired(now);
         let mut deadline = Deadline::new(now);
+        self.store_flow_changes(context, peer_id);
+        if can_forward && !peer.record.is_cut_off {
+            self.poll_flow_messages(context, peer_id, &mut deadline);
+        }
+        let (Some(state), shared) = (self.peers.get_mut(&peer_id), &mut self.shared) else {
+            return;
+        };
         state.tunnel.poll(&mut TunnelContext { node: context, shared, peer }, &mut deadline);
-        state.filter.remove_expired(now);
-        state.filter.update_origin_log(&mut self.origins.log, peer_id, now);
         let counters = &mut shared.counters;
         counters.count_drops(DropReason::NoSession, state.outbound.remove_expired(now));
         counters
@@ -171,7 +176,7 @@ impl DataPlane {
             || !can_forward;
         let released = is_wait_over.then(|| state.outbound.take_packets());
         let keepalives = state.filter.poll_keepalives(&mut deadline);
-        deadline.record(state.filter.poll_timeout());
+        deadline.record(state.filter.tracker.poll_timeout());
         deadline.record(state.outbound.poll_timeout());
         deadline.record(state.orphan_fragments.poll_timeout());
 
@@ -235,8 +240,8 @@ impl DataPlane {
         self.set_deadline(peer_id, None);
         self.track_old_keys(context, peer_id);
         let Some(state) = self.peers.remove(&peer_id) else { return };
-        self.usage.record_filter(peer_id, &state.filter, context.now);
-        state.filter.close(&mut self.origins.log, peer_id, context.now);
+        self.usage.record_flows(peer_id, &state.filter.tracker, context.now);
+        state.filter.tracker.close(&mut self.flow_store, peer_id, context.now);
         for address in &state.former_addresses {
             if let Some(mut owners) = self.former_owners.remove(address) {
                 owners.retain(|owner| *owner != peer_id);
@@ -245,16 +250,6 @@ impl DataPlane {
         }
         if context.view.peers.contains_key(&peer_id) {
             self.idle.record_use(peer_id, context.now);
-        }
-    }
-
-    fn rotate_origin_log(&mut self, now: Instant) {
-        let log = &mut self.origins.log;
-        if log.needs_rotation() {
-            let active = self.peers.iter().map(|(&peer_id, state)| (peer_id, &state.filter));
-            let filters = Vec::from_iter(active.chain(self.suspensions.iter_filters()));
-            log.start_generation(filters.iter().map(|(_, filter)| filter.count_flows()).sum());
-            filters.into_iter().for_each(|(peer_id, it)| it.record_origins(log, peer_id, now));
         }
     }
 
@@ -271,11 +266,13 @@ impl DataPlane {
         for peer_id in sweep.remaining.split_off(batch_start) {
             if let Some((state, peer)) = self.peers.get_mut(&peer_id).zip(view.peers.get(&peer_id))
             {
-                let (peer, rule_version) = (&peer.record, &self.rule_version);
+                let untracked = &self.flow_store.untracked;
                 let filter_context =
-                    FilterContext { view, peer, rule_version, origins: &self.origins, now };
+                    FilterContext::new(view, &peer.record, &self.rule_version, untracked, now);
                 state.filter.reset_revoked(&filter_context, context.output);
-                let may_be_reset = |port| sweep.count_edits([view.local.id, peer_id], port) > 1;
+                let may_be_reset = |port| {
+                    sweep.probes_all || sweep.count_edits([view.local.id, peer_id], port) > 1
+                };
                 if state.filter.start_keepalives(now, may_be_reset) {
                     probed_peers.push(peer_id);
                 }

@@ -8,7 +8,7 @@ use ceview_model::{NodeId, ServiceUse, UsageQuery, UsageReport};
 
 use super::DataPlane;
 use crate::HashMap;
-use crate::filter::{Filter, ServiceHistory, ServiceKey};
+use crate::filter::{ConnectionTracker, ServiceHistory, ServiceKey};
 
 /// A call visits no further peer after this many flows, so a hub forwards packets in between.
 pub(super) const MAX_ENTRIES_PER_CALL: usize = 4096;
@@ -24,15 +24,15 @@ impl UsageArchive {
         Self { started_at: now, peers: HashMap::default() }
     }
 
-    pub fn record_filter(&mut self, peer_id: NodeId, filter: &Filter, now: Instant) {
-        if filter.iter_uses(now).next().is_none() {
+    pub fn record_flows(&mut self, peer_id: NodeId, tracker: &ConnectionTracker, now: Instant) {
+        if tracker.iter_uses(now).next().is_none() {
             return;
         }
         // Pruning only before the table would grow amortizes the scan.
         if self.peers.len() == self.peers.capacity() && !self.peers.contains_key(&peer_id) {
             self.peers.retain(|_, it| it.iter().any(|(_, at)| at + UsageQuery::MAX_AGE > now));
         }
-        filter.archive_flows(self.peers.entry(peer_id).or_default());
+        tracker.archive_flows(self.peers.entry(peer_id).or_default());
     }
 
     /// Moves the uses of the peers that `is_kept` rejects to [`ServiceUse::UNKNOWN_PEER`].
@@ -143,7 +143,7 @@ impl DataPlane {
         }
         let pass = queries.pass.get_or_insert_with(|| {
             // A peer's filter can move between the three tables during the pass.
-            let suspended = suspensions.iter_filters().map(|(peer_id, _)| peer_id);
+            let suspended = suspensions.iter_trackers().map(|(peer_id, _)| peer_id);
             let mut remaining: Vec<_> =
                 peers.keys().chain(archive.peers.keys()).copied().chain(suspended).collect();
             remaining.sort_unstable_by_key(|&peer_id| Reverse(peer_id));
@@ -157,14 +157,17 @@ impl DataPlane {
         let (mut entry_count, mut open_counts) =
             (0, HashMap::with_hasher(self.shared.hasher.clone()));
         while let Some(peer_id) = pass.remaining.pop_if(|_| entry_count < MAX_ENTRIES_PER_CALL) {
-            let filters =
-                [peers.get(&peer_id).map(|it| &it.filter), suspensions.get_filter(peer_id)];
-            let (filters, history) = (filters.into_iter().flatten(), archive.peers.get(&peer_id));
-            let forgotten_until = (filters.clone().filter_map(Filter::get_forgotten_until))
-                .chain(history.and_then(|it| it.forgotten_until));
+            let trackers = [
+                peers.get(&peer_id).map(|it| &it.filter.tracker),
+                suspensions.get_tracker(peer_id),
+            ];
+            let (trackers, history) = (trackers.into_iter().flatten(), archive.peers.get(&peer_id));
+            let forgotten_until =
+                (trackers.clone().filter_map(ConnectionTracker::get_forgotten_until))
+                    .chain(history.and_then(|it| it.forgotten_until));
             pass.complete_from = forgotten_until.fold(pass.complete_from, Instant::max);
             let archived = history.into_iter().flat_map(ServiceHistory::iter);
-            let entries = (filters.flat_map(|filter| filter.iter_uses(now)))
+            let entries = (trackers.flat_map(|it| it.iter_uses(now)))
                 .chain(archived.map(|(key, used_at)| (key, used_at, false)));
             entry_count += pass.record_peer(peer_id, entries, &mut open_counts, now);
         }

@@ -1,5 +1,7 @@
 //! Follows a change of the view, in time proportional to the records that it touched.
 
+use std::net::Ipv4Addr;
+
 use ceview_model::{EditedServices, NodeId, NodeRecord, ViewChange};
 
 use super::{Context, DataPlane};
@@ -99,6 +101,7 @@ impl DataPlane {
         }
         // A restored cluster gives the IDs of lost nodes to others.
         if change.has_new_epoch {
+            self.flow_store.request_snapshot();
             self.usage.retain_peers(|id| {
                 match (change.previous_records.get(&id), view.get_record(id)) {
                     (Some(Some(previous)), Some(current)) => !is_another_node(previous, current),
@@ -163,13 +166,18 @@ impl DataPlane {
     /// Keeps routing the addresses that an active peer has lost, for the flows that use them (R16).
     fn keep_retired_addresses(&mut self, previous: &NodeRecord, current: &NodeRecord) {
         for address in previous.addresses.iter() {
-            if !current.addresses.contains(address)
-                && let Some(state) = self.peers.get_mut(&current.id)
-                && !state.former_addresses.contains(&address)
-            {
-                state.former_addresses.push(address);
-                self.former_owners.entry(address).or_default().push(current.id);
+            if !current.addresses.contains(address) {
+                self.add_former_owner(address, current.id);
             }
+        }
+    }
+
+    pub(super) fn add_former_owner(&mut self, address: Ipv4Addr, peer_id: NodeId) {
+        if let Some(state) = self.peers.get_mut(&peer_id)
+            && !state.former_addresses.contains(&address)
+        {
+            state.former_addresses.push(address);
+            self.former_owners.entry(address).or_default().push(peer_id);
         }
     }
 

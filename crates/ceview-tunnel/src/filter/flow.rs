@@ -4,61 +4,60 @@ use std::net::SocketAddrV4;
 use std::time::{Duration, Instant};
 
 use ceview_model::{ICMP, TCP};
+use serde::{Deserialize, Serialize};
 
-use super::origins::is_server_port;
-use super::{AddressPair, Direction, FilterContext, FlowAddresses, ServiceKey};
-use crate::packet::{Port, SegmentKind, TcpFields, build_keepalive, write_reset};
+use super::policy::Verdict;
+use super::tcp::{self, LocalSocket, TcpState};
+use super::{AddressPair, Direction, FlowAddresses, ServiceKey};
+use crate::packet::{Port, SegmentKind, build_keepalive, write_reset};
 use crate::{Event, FlowRefusal, Output, RefusalReason};
 
-const TCP_ESTABLISHED_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
-/// Both ends have sent a FIN, and data can still be missing. Linux retransmits for about 16 min.
-const TCP_CLOSING_TIMEOUT: Duration = Duration::from_secs(20 * 60);
-/// For a connection that has seen only one direction, a reset, or the acknowledgements of both FINs.
-const TCP_TRANSITORY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A closed connection needs its addresses for this long, to answer a retransmitted FIN.
 const TCP_CLOSE_GRACE: Duration = Duration::from_secs(3);
 /// A more recent packet does the work of a keepalive.
 const MIN_KEEPALIVE_IDLE_TIME: Duration = Duration::from_millis(200);
+/// A socket answers a segment within this time, which covers a delayed acknowledgement.
+const LOCAL_ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A revoked entry stays, so that its packets are not taken for those of another flow.
-const REVOKED_TIMEOUT: Duration = Duration::from_secs(600);
+pub(super) const REVOKED_TIMEOUT: Duration = Duration::from_secs(600);
 pub(crate) const DATAGRAM_TIMEOUT: Duration = Duration::from_secs(180);
 const ICMP_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The local and the remote end of a flow, as its application sees them.
+pub(crate) type FlowEnds = (SocketAddrV4, SocketAddrV4);
+
 /// With the peer and both addresses, this identifies a flow (R16).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct FlowPorts {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct FlowPorts {
     pub protocol: u8,
     pub local_port: Port,
     pub remote_port: Port,
 }
 
 impl FlowPorts {
-    pub fn to_service_key(self, origin: Direction) -> ServiceKey {
-        let port = self.get_service_port(origin);
-        ServiceKey { is_inbound: origin == Direction::Inbound, protocol: self.protocol, port }
+    pub fn to_service_key(self, initiator: Direction) -> ServiceKey {
+        let port = self.get_service_port(initiator);
+        ServiceKey { is_inbound: initiator == Direction::Inbound, protocol: self.protocol, port }
     }
 
-    /// Returns the local and the remote end.
-    pub fn to_ends(self, addresses: AddressPair) -> (SocketAddrV4, SocketAddrV4) {
+    pub fn to_ends(self, addresses: AddressPair) -> FlowEnds {
         (
             SocketAddrV4::new(addresses.local, self.local_port as u16),
             SocketAddrV4::new(addresses.remote, self.remote_port as u16),
         )
     }
 
-    /// Returns whether the ports suggest that a packet in `direction` comes from the server.
-    pub fn is_from_server(self, direction: Direction) -> bool {
-        is_server_port(self.get_service_port(direction.reverse()), self.get_service_port(direction))
+    /// The inverse of [`Self::to_ends`].
+    pub fn split_ends(protocol: u8, (local, remote): FlowEnds) -> (Self, AddressPair) {
+        (
+            Self { protocol, local_port: local.port().into(), remote_port: remote.port().into() },
+            AddressPair { local: *local.ip(), remote: *remote.ip() },
+        )
     }
 
-    /// Returns whether a later packet's verdict can depend on which end opened the flow.
-    pub fn needs_origin(self) -> bool {
-        self.protocol == TCP || self.protocol != ICMP && self.local_port != self.remote_port
-    }
-
-    /// Returns the port by which rules select this flow if it was opened in direction `origin`.
-    pub fn get_service_port(self, origin: Direction) -> u16 {
-        match origin {
+    /// Returns the port by which rules select this flow if it was opened in direction `initiator`.
+    pub fn get_service_port(self, initiator: Direction) -> u16 {
+        match initiator {
             _ if self.protocol == ICMP => 0,
             Direction::Outbound => self.remote_port as u16,
             Direction::Inbound => self.local_port as u16,
@@ -66,168 +65,99 @@ impl FlowPorts {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Verdict {
-    Allowed,
-    Revoked { is_reported: bool },
-}
-
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Flow {
     pub addresses: FlowAddresses,
     pub expires_at: Instant,
     /// When the last packet passed.
     pub used_at: Instant,
-    pub origin: Direction,
+    /// The expiry in the flow's last stored record, or `None` if no record describes the flow.
+    pub recorded_until: Option<Instant>,
+    /// The direction of the packet that opened the flow. The rules are evaluated for it.
+    pub initiator: Direction,
     /// The application has sent to the remote address after the peer lost it.
     pub has_outlived_address: bool,
     /// The application's last packet came from another address than the one in use.
     pub is_bound: bool,
-    /// The flow was opened against `origin`, and revoked. Its datagrams are no replies.
+    /// The flow was opened against `initiator`, and revoked. Its datagrams are no replies.
     pub is_reversed: bool,
-    verdict: Verdict,
-    /// The version under which `verdict` was computed.
-    rule_version: u64,
-    tcp: TcpState,
-}
-
-#[derive(Debug, Default)]
-struct TcpState {
-    /// Tells a retransmitted SYN from a new connection on the same ports.
-    initial_sequence: Option<u32>,
-    /// The last sequence number that the local application sent, and the next that it expects.
-    local_numbers: Option<(u32, u32)>,
-    local_window: u16,
-    /// The peer may have reset its end, and has sent nothing since.
-    needs_keepalive: bool,
-    local_reset: Option<LocalReset>,
-    /// Both indexed by `Direction`.
-    has_segment: [bool; 2],
-    fins: [FinState; 2],
-    is_reset: bool,
-}
-
-/// The filter has reset the application, which has sent only resets since, and the rule has returned.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum LocalReset {
-    Sent,
-    /// A later segment has also passed, which an application that ignored the reset would answer.
-    Probed,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum FinState {
-    #[default]
-    Unsent,
-    /// `end` is the number that acknowledges the FIN.
-    Sent {
-        end: u32,
-    },
-    Acknowledged,
+    pub verdict: Verdict,
+    /// The version under which `verdict` was computed, or 0 if that was in an earlier run.
+    pub rule_version: u64,
+    pub tcp: TcpState,
 }
 
 impl Flow {
-    /// Creates the entry for a flow that the rules of `context` allow in direction `origin`.
-    pub fn new(context: &FilterContext<'_>, origin: Direction, addresses: FlowAddresses) -> Self {
+    /// Creates an entry that has seen no packet, and whose first packet evaluates the rules.
+    pub fn new(now: Instant, initiator: Direction, addresses: FlowAddresses) -> Self {
         Self {
             addresses,
-            expires_at: context.now,
-            used_at: context.now,
-            origin,
+            expires_at: now,
+            used_at: now,
+            recorded_until: None,
+            initiator,
             has_outlived_address: false,
             is_bound: false,
             is_reversed: false,
             verdict: Verdict::Allowed,
-            rule_version: context.rule_version.get_number(),
+            rule_version: 0,
             tcp: TcpState::default(),
         }
     }
 
     /// Returns the direction in which the flow was opened, even if it has been reversed since.
-    pub fn get_first_origin(&self) -> Direction {
-        if self.is_reversed { self.origin.reverse() } else { self.origin }
+    pub fn get_first_initiator(&self) -> Direction {
+        if self.is_reversed { self.initiator.reverse() } else { self.initiator }
     }
 
     /// Returns whether the flow can still carry data.
     pub fn is_open(&self, now: Instant) -> bool {
         let margin = match self.tcp.is_closed() {
-            true => TCP_TRANSITORY_TIMEOUT - TCP_CLOSE_GRACE,
+            true => tcp::TRANSITORY_TIMEOUT - TCP_CLOSE_GRACE,
             false => Duration::ZERO,
         };
-        self.verdict == Verdict::Allowed && self.expires_at > now + margin
+        self.verdict == Verdict::Allowed
+            && self.tcp.local_socket == LocalSocket::Present
+            && self.expires_at > now + margin
+    }
+
+    /// Returns whether this is a TCP connection that neither end nor the filter is known to have ended.
+    pub fn may_be_connected(&self) -> bool {
+        self.tcp.is_established() && self.verdict == Verdict::Allowed
     }
 
     /// Returns false for a segment on this flow's ports that opens another flow.
     pub fn contains(&self, direction: Direction, kind: &SegmentKind) -> bool {
         match kind {
             SegmentKind::Tcp(tcp) if tcp.is_opening() => {
-                direction == self.origin && self.tcp.initial_sequence == Some(tcp.sequence)
+                direction == self.initiator && self.tcp.initial_sequence == Some(tcp.sequence)
             }
-            SegmentKind::IcmpRequest => direction == self.origin,
+            SegmentKind::IcmpRequest => direction == self.initiator,
             _ => true,
         }
     }
 
-    /// Returns whether the current rules allow the flow in its original direction (R7).
-    pub fn revalidate(&mut self, context: &FilterContext<'_>, ports: FlowPorts) -> bool {
-        let (version, port) = (context.rule_version, ports.get_service_port(self.origin));
-        let previous = std::mem::replace(&mut self.rule_version, version.get_number());
-        if !version.is_verdict_current(previous, ports.protocol, port) {
-            if context.allows(self.origin, ports) {
-                // Allowing the flow again does not undo the reset that its application got.
-                if ports.protocol == TCP && self.verdict == (Verdict::Revoked { is_reported: true })
-                {
-                    (self.tcp.is_reset, self.tcp.local_reset) = (true, Some(LocalReset::Sent));
-                    let closed_until = context.now + TCP_TRANSITORY_TIMEOUT - TCP_CLOSE_GRACE;
-                    self.expires_at = self.expires_at.min(closed_until);
-                }
-                self.verdict = Verdict::Allowed;
-            } else if self.verdict == Verdict::Allowed {
-                self.verdict = Verdict::Revoked { is_reported: false };
-                self.expires_at = self.expires_at.min(context.now + REVOKED_TIMEOUT);
-            }
-        }
-        self.verdict == Verdict::Allowed
-    }
-
-    /// Returns whether a datagram in `direction` passes. Both ends can send on one pair of ports,
-    /// each under its own rule, so a revoked flow goes on in a direction that is still allowed.
-    pub fn admit_datagram(
-        &mut self,
-        context: &FilterContext<'_>,
-        ports: FlowPorts,
-        direction: Direction,
-    ) -> bool {
-        if self.revalidate(context, ports) && (direction == self.origin || !self.is_reversed) {
-            return true;
-        }
-        let is_allowed = direction != self.origin && context.allows(direction, ports);
-        if is_allowed {
-            // Which end sent first is chance if the ports are equal.
-            self.is_reversed = !self.is_reversed && ports.local_port != ports.remote_port;
-            (self.origin, self.verdict) = (direction, Verdict::Allowed);
-        }
-        is_allowed
-    }
-
-    /// Returns whether the entry has only the peer's word that its TCP connection exists.
-    pub fn is_unconfirmed(&self) -> bool {
-        self.tcp.initial_sequence.is_none()
-            && self.tcp.has_segment[Direction::Inbound as usize]
-            && !self.tcp.has_segment[Direction::Outbound as usize]
-    }
-
-    /// Corrects the direction in which the flow was opened, and revokes it if no rule allows that.
-    pub fn set_origin(&mut self, context: &FilterContext<'_>, ports: FlowPorts, origin: Direction) {
-        self.origin = origin;
-        if !context.allows(origin, ports) {
-            self.verdict = Verdict::Revoked { is_reported: false };
+    /// Returns whether a crash would lose something that a new record would keep. A record never
+    /// outlasts its flow, and is renewed when it lacks a third of the flow's remaining time.
+    pub fn needs_record(&self, protocol: u8, now: Instant) -> bool {
+        match protocol {
+            ICMP => false,
+            TCP if !self.tcp.is_established() => self.recorded_until > Some(self.expires_at),
+            _ => self.recorded_until.is_none_or(|until| {
+                until < self.expires_at && self.expires_at - until > (self.expires_at - now) / 3
+            }),
         }
     }
 
     /// Keeps a datagram flow whose application sends, although the node passes nothing.
     pub fn postpone_expiry(&mut self, now: Instant) {
         self.expires_at = self.expires_at.max(now + DATAGRAM_TIMEOUT);
+    }
+
+    /// Records that the filter has reset the application, and that the rule has returned since.
+    pub fn record_local_reset(&mut self, now: Instant) {
+        (self.tcp.is_reset, self.tcp.local_socket) = (true, LocalSocket::Absent);
+        self.expires_at = self.expires_at.min(now + tcp::TRANSITORY_TIMEOUT - TCP_CLOSE_GRACE);
     }
 
     /// Returns whether a reset has ended the connection, and it no longer holds its addresses.
@@ -241,10 +171,9 @@ impl Flow {
     }
 
     /// Returns whether the filter answers an inbound segment with a reset. A stateful firewall drops
-    /// the segments that follow the filter's reset, so the kernel may never do so.
-    pub fn is_reset_confirmed(&self, now: Instant) -> bool {
-        self.tcp.local_reset == Some(LocalReset::Probed)
-            && now >= self.used_at + MIN_KEEPALIVE_IDLE_TIME
+    /// the segments of a connection that has ended, so the kernel may never do so.
+    pub fn is_socket_gone(&self, now: Instant) -> bool {
+        self.tcp.local_socket == LocalSocket::Probed && now >= self.used_at + LOCAL_ANSWER_TIMEOUT
     }
 
     /// Records a segment, whether or not it passed.
@@ -267,23 +196,9 @@ impl Flow {
         }
     }
 
-    /// Marks a revocation as known to the local application. Returns whether it was unknown.
-    pub fn take_unreported_revocation(&mut self) -> bool {
-        let is_unreported = self.verdict == Verdict::Revoked { is_reported: false };
-        if is_unreported {
-            self.verdict = Verdict::Revoked { is_reported: true };
-        }
-        is_unreported
-    }
-
     pub fn to_refusal(&self, ports: FlowPorts, reason: RefusalReason) -> FlowRefusal {
         let (local, remote) = ports.to_ends(self.addresses.application);
         FlowRefusal { protocol: ports.protocol, local, remote, reason }
-    }
-
-    /// Makes the flow need keepalives until the peer's next segment.
-    pub fn request_keepalives(&mut self) {
-        self.tcp.needs_keepalive = true;
     }
 
     /// Returns whether the application waits for data on a TCP connection that the peer may have reset.
@@ -291,7 +206,7 @@ impl Flow {
         self.tcp.needs_keepalive
             && self.is_open(now)
             && !self.tcp.is_reset
-            && self.tcp.fins[Direction::Inbound as usize] == FinState::Unsent
+            && !self.tcp.has_received_fin()
             // A SYN acknowledges nothing.
             && self.tcp.local_numbers.is_some_and(|(_, expected)| expected != 0)
     }
@@ -314,60 +229,5 @@ impl Flow {
             write_reset(output, &refusal, expected, sent);
         }
         output.events.push(Event::FlowRefused(refusal));
-    }
-}
-
-impl TcpState {
-    /// Returns whether the outbound `segment` is a result of [`Flow::build_keepalive`].
-    fn is_pending_keepalive(&self, segment: &TcpFields) -> bool {
-        self.needs_keepalive
-            && !self.is_reset
-            && !segment.is_reset
-            && segment.sequence_length == 0
-            && self.local_numbers.is_some_and(|(sent, expected)| {
-                (segment.sequence, segment.acknowledgment) == (sent.wrapping_sub(1), Some(expected))
-            })
-    }
-
-    /// Returns the timeout of the entry after `segment`.
-    fn observe(&mut self, direction: Direction, segment: &TcpFields) -> Duration {
-        if segment.is_opening() {
-            self.initial_sequence = Some(segment.sequence);
-        }
-        self.has_segment[direction as usize] = true;
-        if direction == Direction::Inbound {
-            self.needs_keepalive = false;
-            self.local_reset = self.local_reset.and(Some(LocalReset::Probed));
-        }
-        let end = segment.sequence.wrapping_add(segment.sequence_length);
-        if segment.is_fin && self.fins[direction as usize] != FinState::Acknowledged {
-            self.fins[direction as usize] = FinState::Sent { end };
-        }
-        let reverse_fin = &mut self.fins[direction.reverse() as usize];
-        if segment.acknowledgment.is_some_and(|end| *reverse_fin == FinState::Sent { end }) {
-            *reverse_fin = FinState::Acknowledged;
-        }
-        if segment.is_reset {
-            self.is_reset = true;
-        } else if direction == Direction::Outbound {
-            // The application ignores a reset with a wrong sequence number, and then sends on.
-            (self.is_reset, self.local_reset, self.local_window) = (false, None, segment.window);
-            self.local_numbers = Some((end, segment.acknowledgment.unwrap_or(0)));
-        }
-        // The local application vouches for a connection whose entry was lost in a restart.
-        let is_resumed = self.initial_sequence.is_none()
-            && self.has_segment[Direction::Outbound as usize]
-            && self.fins == [FinState::Unsent; 2];
-        if self.is_closed() || !(self.has_segment == [true; 2] || is_resumed) {
-            TCP_TRANSITORY_TIMEOUT
-        } else if self.fins.contains(&FinState::Unsent) {
-            TCP_ESTABLISHED_TIMEOUT
-        } else {
-            TCP_CLOSING_TIMEOUT
-        }
-    }
-
-    fn is_closed(&self) -> bool {
-        self.is_reset || self.fins == [FinState::Acknowledged; 2]
     }
 }

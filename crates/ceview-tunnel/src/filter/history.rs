@@ -28,7 +28,7 @@ impl ServiceHistory {
     }
 
     pub(super) fn record_flow(&mut self, ports: FlowPorts, flow: &Flow) {
-        self.record_use(ports.to_service_key(flow.origin), flow.used_at);
+        self.record_use(ports.to_service_key(flow.initiator), flow.used_at);
     }
 
     pub fn merge_history(&mut self, other: &Self) {

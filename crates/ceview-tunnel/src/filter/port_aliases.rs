@@ -50,6 +50,14 @@ impl PortAliases {
         Some(ports)
     }
 
+    /// Gives the connection on `ports` the alias that it had in an earlier run.
+    pub fn restore_alias(&mut self, wire: AddressPair, ports: FlowPorts, wire_remote_port: Port) {
+        let wire_ports = FlowPorts { remote_port: wire_remote_port, ..ports };
+        if self.0.len() < MAX_ALIAS_COUNT && self.find_ports(wire, wire_ports).is_none() {
+            self.0.push(PortAlias { wire, wire_ports, ports });
+        }
+    }
+
     /// Forgets the aliases whose connections have left `flows`.
     pub fn remove_unused(&mut self, flows: &FlowTable) {
         self.0.retain(|it| flows.get(it.ports).iter().any(|flow| flow.addresses.wire == it.wire));

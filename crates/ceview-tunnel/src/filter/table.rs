@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use ceview_model::TCP;
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
@@ -17,15 +16,50 @@ const SWEEP_INTERVAL_RANGE: (Duration, Duration) =
 /// Bounds a lookup. The addresses that two nodes have over three renumbers make this many pairs.
 const MAX_FLOWS_PER_PORTS: usize = 16;
 
+/// What the node's flow store has yet to learn about one entry.
+pub(super) enum FlowChange {
+    Updated(Flow),
+    /// The entry has left the table before its record expired.
+    Removed(Flow),
+    /// The entry of an established TCP connection has expired or was evicted.
+    Untracked(Flow),
+}
+
+/// What remains of the flows that have left a table.
+#[derive(Default)]
+struct FormerFlows {
+    history: Option<Box<ServiceHistory>>,
+    changes: Vec<(FlowPorts, FlowChange)>,
+}
+
+impl FormerFlows {
+    /// Removes those of `flows` that `is_kept` rejects, and records them.
+    fn retain_flows(
+        &mut self,
+        flows: &mut SmallVec<[Flow; 1]>,
+        ports: FlowPorts,
+        now: Instant,
+        mut is_kept: impl FnMut(&mut Flow) -> bool,
+    ) {
+        flows.retain(|flow| {
+            let is_kept = is_kept(flow);
+            if !is_kept {
+                self.history.get_or_insert_default().record_flow(ports, flow);
+                if flow.recorded_until > Some(now) {
+                    self.changes.push((ports, FlowChange::Removed(flow.clone())));
+                }
+            }
+            is_kept
+        });
+    }
+}
+
 pub(super) struct FlowTable {
     /// Each list has the newest flow first, and is never empty.
     flows: HashMap<FlowPorts, SmallVec<[Flow; 1]>>,
     flow_count: usize,
     next_sweep_at: Option<Instant>,
-    /// The flows that have left the table.
-    history: Option<Box<ServiceHistory>>,
-    /// The ports whose last datagram flow has left the table, until [`Self::take_ended_ports`].
-    ended_ports: Vec<FlowPorts>,
+    former: FormerFlows,
 }
 
 impl FlowTable {
@@ -34,13 +68,12 @@ impl FlowTable {
             flows: HashMap::with_hasher(hasher),
             flow_count: 0,
             next_sweep_at: None,
-            history: None,
-            ended_ports: Vec::new(),
+            former: FormerFlows::default(),
         }
     }
 
     pub fn history(&self) -> Option<&ServiceHistory> {
-        self.history.as_deref()
+        self.former.history.as_deref()
     }
 
     pub fn len(&self) -> usize {
@@ -60,6 +93,11 @@ impl FlowTable {
         self.flows.iter().flat_map(|(&ports, flows)| flows.iter().map(move |flow| (ports, flow)))
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (FlowPorts, &mut Flow)> {
+        let lists = self.flows.iter_mut();
+        lists.flat_map(|(&ports, flows)| flows.iter_mut().map(move |flow| (ports, flow)))
+    }
+
     /// Adds `flow` in place of those on `ports` that satisfy `is_replaced`. A table that has
     /// `max_flow_count` entries evicts some first.
     pub fn insert(
@@ -71,12 +109,12 @@ impl FlowTable {
         now: Instant,
     ) {
         if self.flow_count >= max_flow_count {
-            self.evict_flows();
+            self.evict_flows(now);
         }
         let flows = self.flows.entry(ports).or_default();
         self.flow_count -= flows.len();
         let mut kept_count = 0;
-        retain_flows(flows, ports, &mut self.history, |other| {
+        self.former.retain_flows(flows, ports, now, |other| {
             let is_kept = other.expires_at > now && !is_replaced(other);
             kept_count += usize::from(is_kept);
             is_kept && kept_count < MAX_FLOWS_PER_PORTS
@@ -86,20 +124,44 @@ impl FlowTable {
         self.next_sweep_at.get_or_insert(now + SWEEP_INTERVAL_RANGE.0);
     }
 
-    pub fn retain(&mut self, mut is_kept: impl FnMut(FlowPorts, &mut Flow) -> bool) {
+    pub fn retain(&mut self, now: Instant, mut is_kept: impl FnMut(FlowPorts, &Flow) -> bool) {
         self.flow_count = 0;
         self.flows.retain(|&ports, flows| {
-            retain_flows(flows, ports, &mut self.history, |flow| is_kept(ports, flow));
+            self.former.retain_flows(flows, ports, now, |flow| is_kept(ports, flow));
             self.flow_count += flows.len();
-            if flows.is_empty() && ports.protocol != TCP && ports.needs_origin() {
-                self.ended_ports.push(ports);
-            }
             !flows.is_empty()
         });
     }
 
-    pub fn take_ended_ports(&mut self) -> Vec<FlowPorts> {
-        std::mem::take(&mut self.ended_ports)
+    /// Like [`Self::retain`], for entries whose applications are not told.
+    fn forget_flows(&mut self, now: Instant, mut is_kept: impl FnMut(&Flow) -> bool) {
+        let mut untracked = Vec::new();
+        self.retain(now, |ports, flow| {
+            let is_kept = is_kept(flow);
+            if !is_kept && flow.may_be_connected() {
+                untracked.push((ports, FlowChange::Untracked(flow.clone())));
+            }
+            is_kept
+        });
+        self.former.changes.append(&mut untracked);
+    }
+
+    /// Queues a record of the flow at `index` on `ports`, if it needs one.
+    pub fn update_record(&mut self, ports: FlowPorts, index: usize, now: Instant) {
+        let flow = &mut self.get_mut(ports)[index];
+        if flow.needs_record(ports.protocol, now) {
+            flow.recorded_until = Some(flow.expires_at);
+            let change = FlowChange::Updated(flow.clone());
+            self.former.changes.push((ports, change));
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.former.changes.is_empty()
+    }
+
+    pub fn take_changes(&mut self) -> Vec<(FlowPorts, FlowChange)> {
+        std::mem::take(&mut self.former.changes)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -110,7 +172,7 @@ impl FlowTable {
         if self.next_sweep_at.is_none_or(|next_sweep_at| next_sweep_at > now) {
             return;
         }
-        self.retain(|_, flow| flow.expires_at > now);
+        self.forget_flows(now, |flow| flow.expires_at > now);
         self.flows.shrink_to(2 * self.flows.len());
         let (min_interval, max_interval) = SWEEP_INTERVAL_RANGE;
         let first_expiry = self.iter().map(|(_, flow)| flow.expires_at).min();
@@ -120,28 +182,12 @@ impl FlowTable {
 
     /// Removes the eighth of the entries that would expire first, which amortizes the scan.
     /// Established TCP connections have the longest timeout, so they go last.
-    fn evict_flows(&mut self) {
+    fn evict_flows(&mut self, now: Instant) {
         let mut expiries: Vec<_> = self.iter().map(|(_, flow)| flow.expires_at).collect();
         let (evicted, &mut threshold, _) = expiries.select_nth_unstable(self.flow_count / 8);
         let mut ties = evicted.iter().filter(|&&expires_at| expires_at == threshold);
-        self.retain(|_, flow| {
+        self.forget_flows(now, |flow| {
             flow.expires_at > threshold || flow.expires_at == threshold && ties.next().is_none()
         });
     }
-}
-
-/// Removes those of `flows` that `is_kept` rejects, and records them in `history`.
-fn retain_flows(
-    flows: &mut SmallVec<[Flow; 1]>,
-    ports: FlowPorts,
-    history: &mut Option<Box<ServiceHistory>>,
-    mut is_kept: impl FnMut(&mut Flow) -> bool,
-) {
-    flows.retain(|flow| {
-        let is_kept = is_kept(flow);
-        if !is_kept {
-            history.get_or_insert_default().record_flow(ports, flow);
-        }
-        is_kept
-    });
 }

@@ -1,4 +1,4 @@
-//! Decides which addresses a flow has, and every case in which one is rewritten (R14, R16).
+//! The translation stage: which addresses a flow has, and when one is rewritten (R14, R16).
 //!
 //! A flow has one pair of addresses in the tunnel. A receiver shows the peer's address as it was
 //! sent, or drops the packet. The application's pair differs only in these cases:
@@ -13,17 +13,20 @@
 use std::net::Ipv4Addr;
 
 use ceview_model::Addresses;
+use serde::{Deserialize, Serialize};
 
-use super::Direction;
+use super::flow::{Flow, FlowPorts};
+use super::{Denial, Direction, Filter, FilterContext};
+use crate::packet::Packet;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct AddressPair {
     pub local: Ipv4Addr,
     pub remote: Ipv4Addr,
 }
 
 /// A flow keeps its addresses after they are retired. The two pairs are usually equal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct FlowAddresses {
     /// What the local application sends and receives.
     pub application: AddressPair,
@@ -34,8 +37,8 @@ pub(crate) struct FlowAddresses {
 impl FlowAddresses {
     /// Corrects the addresses that an outbound segment selected for a connection whose entry was lost.
     /// An accepted one has the pair that its client dialed.
-    pub(super) fn with_origin(self, origin: Direction) -> Self {
-        match origin {
+    pub(super) fn with_initiator(self, initiator: Direction) -> Self {
+        match initiator {
             Direction::Inbound => Self { wire: self.application, ..self },
             Direction::Outbound => self,
         }
@@ -86,15 +89,15 @@ impl TunnelAddresses {
     }
 
     /// Returns whether an outbound datagram with `input` continues the `flow` on its ports, which
-    /// was opened in direction `origin` with another local address.
+    /// was opened in direction `initiator` with another local address.
     pub fn continues_flow(
         self,
         flow: FlowAddresses,
-        origin: Direction,
+        initiator: Direction,
         input: AddressPair,
     ) -> bool {
         flow.application.remote == input.remote
-            && (origin == Direction::Inbound
+            && (initiator == Direction::Inbound
                 || !self.are_valid(input)
                 || self.select_wire_pair(input) == flow.wire)
     }
@@ -104,6 +107,14 @@ impl TunnelAddresses {
     pub fn select_after_refusal(self, flow: FlowAddresses) -> Option<AddressPair> {
         let active = AddressPair { local: self.own.active(), remote: self.peer.active() };
         (!self.are_valid(flow.wire)).then(|| self.select_wire_pair(active))
+    }
+
+    /// Iterates over the addresses that a flow opened in direction `initiator` can have in the tunnel.
+    pub fn iter_wire_pairs(self, initiator: Direction) -> impl Iterator<Item = AddressPair> {
+        let to_pairs =
+            move |local| self.peer.iter().map(move |remote| AddressPair { local, remote });
+        (self.own.iter().flat_map(to_pairs))
+            .filter(move |&it| initiator == Direction::Inbound || self.select_wire_pair(it) == it)
     }
 
     pub fn are_valid(self, pair: AddressPair) -> bool {
@@ -122,5 +133,74 @@ impl TunnelAddresses {
             true => AddressPair { local: self.own.original(), ..input },
             false => input,
         }
+    }
+}
+
+impl Filter {
+    /// Returns the addresses of the flow that a packet with `input` opens.
+    pub(super) fn select_addresses(
+        &self,
+        context: &FilterContext<'_>,
+        direction: Direction,
+        ports: FlowPorts,
+        input: AddressPair,
+    ) -> Result<FlowAddresses, Denial> {
+        let is_taken = |pair| {
+            let mut others =
+                self.tracker.iter_connections(context.now, ports).map(|flow| flow.addresses);
+            others.any(|it| it.get_output(direction) == pair && it.get_input(direction) != input)
+        };
+        let addresses = match direction {
+            Direction::Outbound => context.get_addresses().select_outbound(input, is_taken),
+            Direction::Inbound => (context.get_addresses().select_inbound(input))
+                .filter(|it| it.application == input || !is_taken(it.application)),
+        };
+        addresses.ok_or(Denial::InvalidAddress)
+    }
+
+    /// Returns the ports with which the application sees the inbound TCP `packet`.
+    pub(super) fn select_inbound_ports(
+        &mut self,
+        context: &FilterContext<'_>,
+        ports: FlowPorts,
+        packet: &Packet,
+    ) -> Result<FlowPorts, Denial> {
+        let (wire, is_opening) = (Direction::Inbound.get_addresses(packet), packet.can_open_flow());
+        if is_opening {
+            self.tracker.aliases.remove_unused(&self.tracker.flows);
+        }
+        if let Some(ports) = self.tracker.aliases.find_ports(wire, ports) {
+            return Ok(ports);
+        }
+        let has_collision = |new: FlowAddresses| {
+            let mut others =
+                self.tracker.iter_connections(context.now, ports).map(|flow| flow.addresses);
+            others.any(|other| other.application == new.application && other != new)
+        };
+        let is_taken = self.tracker.aliases.find_wire_ports(wire, ports).is_some()
+            || is_opening
+                && context.get_addresses().select_inbound(wire).is_some_and(has_collision);
+        match is_taken {
+            false => Ok(ports),
+            true if !context.can_open_inbound(packet) => Err(Denial::NotAllowed),
+            true => self
+                .tracker
+                .aliases
+                .insert_alias(&self.tracker.flows, wire, ports)
+                .ok_or(Denial::InvalidAddress),
+        }
+    }
+
+    /// Returns whether the outbound datagram with `input` continues `flow` from another local address.
+    pub(super) fn has_changed_source(
+        &self,
+        context: &FilterContext<'_>,
+        flow: &Flow,
+        input: AddressPair,
+    ) -> bool {
+        let mut flows = self.tracker.flows.iter();
+        context.get_addresses().continues_flow(flow.addresses, flow.initiator, input)
+            && (context.local.addresses.contains(input.local)
+                || flows.any(|(_, other)| other.addresses.application.local == input.local))
     }
 }

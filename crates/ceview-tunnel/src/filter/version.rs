@@ -3,11 +3,17 @@
 use ceview_model::{EditedServices, TCP};
 
 /// Changes whenever an input of a verdict does, so that a rule swap takes constant time.
-#[derive(Default)]
 pub(crate) struct RuleVersion {
+    /// Starts above 1, so that no verdict of version 0 is current.
     number: u64,
     /// The services on which verdicts can differ from those of the previous version.
     edited: EditedServices,
+}
+
+impl Default for RuleVersion {
+    fn default() -> Self {
+        Self { number: 2, edited: EditedServices::default() }
+    }
 }
 
 impl RuleVersion {

@@ -14,9 +14,7 @@ use etherparse::icmpv4::{
 use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
 
 pub use device_mapping::DeviceMapping;
-pub(crate) use reject::{
-    build_forward_reset, build_keepalive, build_rejection, write_rejection, write_reset,
-};
+pub(crate) use reject::{build_keepalive, build_rejection, write_rejection, write_reset};
 
 use crate::MAX_PACKET_SIZE;
 

@@ -65,20 +65,6 @@ pub(crate) fn write_reset(
     output.append_packet(&build_reset(flow, sequence, acknowledgment));
 }
 
-/// Returns a reset from the sender of the TCP `packet` to its receiver. A SYN and a reset get none.
-pub(crate) fn build_forward_reset(packet: &Packet) -> Option<Vec<u8>> {
-    let Payload::Segment(segment) = packet.payload else { return None };
-    let SegmentKind::Tcp(tcp) = segment.kind else { return None };
-    let flow = FlowRefusal {
-        protocol: TCP,
-        local: SocketAddrV4::new(packet.destination, segment.destination_port as u16),
-        remote: SocketAddrV4::new(packet.source, segment.source_port as u16),
-        reason: RefusalReason::AddressRetired,
-    };
-    let acknowledgment = tcp.acknowledgment.filter(|_| !tcp.is_reset)?;
-    Some(build_reset(&flow, tcp.sequence, acknowledgment))
-}
-
 /// Returns a keepalive from `local`, whose next sequence number is `sequence`.
 /// A remote end that has closed answers it with a reset.
 pub(crate) fn build_keepalive(

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 /// treats it as a keepalive.
 const FORMAT_VERSION: u8 = 0x01;
 
+/// The first byte of a message between the two connection trackers, which is handled like a packet.
+pub(crate) const FLOW_MESSAGE_PREFIX: u8 = 0x02;
+
 pub(super) const MAX_MESSAGE_SIZE: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +63,7 @@ impl TunnelMessage {
     }
 }
 
+/// Also returns true for a message of the connection trackers.
 pub(super) fn is_ip_packet(plaintext: &[u8]) -> bool {
-    plaintext.first().is_some_and(|first_byte| first_byte >> 4 != 0)
+    plaintext.first().is_some_and(|&byte| byte >> 4 != 0 || byte == FLOW_MESSAGE_PREFIX)
 }

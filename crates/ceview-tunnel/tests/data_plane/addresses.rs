@@ -222,7 +222,7 @@ fn connection_on_retired_addresses_is_reset_when_its_peer_has_restarted() {
     let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
     open_connection(&mut network);
     renumber(&mut network, 0..3);
-    network.restart(1);
+    network.restart_without_flows(1);
     network[0].inbox.clear();
     assert!(network.transfer(0, 1, &build_client_segment()).is_empty());
     assert!(network.transfer(0, 1, &build_client_segment()).is_empty());

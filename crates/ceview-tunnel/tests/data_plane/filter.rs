@@ -1,10 +1,9 @@
 //! The stateful filter (R7).
 
-use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use ceview_model::{ICMP, Identity, NodeId, Operation, Rule, RuleSet, Selector, TCP, UDP};
-use ceview_tunnel::{DropReason, OriginWrite, RefusalReason};
+use ceview_tunnel::{DropReason, RefusalReason};
 use etherparse::icmpv4::DestUnreachableHeader;
 use etherparse::{IcmpEchoHeader, Icmpv4Type, TcpHeaderSlice};
 use rand::rngs::StdRng;
@@ -17,7 +16,7 @@ use crate::support::packets::{
 use crate::support::{Network, build_rule, get_old_address, millis, seconds};
 
 const GRE: u8 = 47;
-const BOTH: &[usize] = &[0, 1];
+pub const BOTH: &[usize] = &[0, 1];
 
 pub fn get_client() -> Socket {
     (get_old_address(0), 40_000)
@@ -32,7 +31,7 @@ pub fn assert_passes(network: &mut Network, sender: usize, packet: &[u8]) {
 }
 
 /// Asserts that the sender's filter and the receiver's each block `packet` on their own.
-fn assert_blocked_at_both_ends(network: &mut Network, sender: usize, packet: &[u8]) {
+pub fn assert_blocked_at_both_ends(network: &mut Network, sender: usize, packet: &[u8]) {
     let receiver = 1 - sender;
     for ignores_rules in [false, true] {
         network[sender].ignores_rules = ignores_rules;
@@ -187,433 +186,6 @@ fn revoked_datagrams_do_not_pass_as_replies_to_their_server() {
 }
 
 #[test]
-fn datagram_flow_keeps_its_direction_when_its_server_sends_first_after_its_entry_was_lost() {
-    let rules = [build_rule(0, 1, UDP, Some(22)), build_rule(1, 0, UDP, None)];
-    let request = build_udp(get_client(), get_server(), b"request");
-    let reply = build_udp(get_server(), get_client(), b"reply");
-    for case in 0..6 {
-        let kept_rule = case & 1;
-        let mut network = create_network(&rules);
-        assert_passes(&mut network, 0, &request);
-        match case >> 1 {
-            0 => BOTH.iter().for_each(|&index| network.restart(index)),
-            1 => BOTH.iter().for_each(|&index| network.restart_without_origins(index)),
-            _ => network.run_for(seconds(400)),
-        }
-        assert_passes(&mut network, 1, &reply);
-        network.set_rules(BOTH, &rules[kept_rule..=kept_rule]);
-        assert_eq!(network.transfer(0, 1, &request).contains(&request), kept_rule == 0);
-        assert!(network.transfer(1, 0, &reply).contains(&reply), "case={case}");
-    }
-}
-
-#[test]
-fn replies_under_a_one_way_rule_continue_after_a_short_restart() {
-    let request = build_udp(get_client(), get_server(), b"subscribe");
-    let reply = build_udp(get_server(), get_client(), b"stream");
-    for restarted in [&[0][..], &[1], BOTH] {
-        // The seconds before and during the stop, and whether the rule stays.
-        for (case, expected) in [
-            ((0, 5, true), true),
-            ((0, 5, false), false),
-            ((250, 5, true), false),
-            ((0, 250, true), false),
-        ] {
-            let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
-            assert_passes(&mut network, 0, &request);
-            network.run_for(seconds(case.0));
-            for &index in restarted {
-                network.restart_after_stop(index, seconds(case.1));
-                network.call(index, |data_plane, context| data_plane.reconnect_peers(context.view));
-            }
-            if !case.2 {
-                network.set_rules(BOTH, &[]);
-            }
-            network.run_for(seconds(5));
-            let has_reply = network.transfer(1, 0, &reply).contains(&reply);
-            assert_eq!(has_reply, expected, "restarted={restarted:?} case={case:?}");
-        }
-    }
-}
-
-/// A known issue: without a record, the reply equals a datagram that no rule allows.
-#[test]
-#[should_panic(expected = "the stream has ended")]
-fn unrecorded_subscription_continues_after_a_restart() {
-    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
-    assert_passes(&mut network, 0, &build_udp(get_client(), get_server(), b"subscribe"));
-    network.restart_without_origins(0);
-    network.run_for(seconds(5));
-    let reply = build_udp(get_server(), get_client(), b"stream");
-    assert!(network.transfer(1, 0, &reply).contains(&reply), "the stream has ended");
-}
-
-/// Returns whether a reply to `client_port` passes after `idle_s` of silence and a restart of both nodes.
-fn does_reply_pass_after_restart(client_port: u16, idle_s: u64) -> bool {
-    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
-    let client = (get_client().0, client_port);
-    // An earlier flow determines when the table is swept.
-    assert_passes(&mut network, 0, &build_udp((client.0, 50_000), get_server(), b"other"));
-    network.run_for(seconds(10));
-    assert_passes(&mut network, 0, &build_udp(client, get_server(), b"subscribe"));
-    network.run_for(seconds(idle_s));
-    BOTH.iter().for_each(|&index| network.restart(index));
-    network.run_for(seconds(5));
-    let reply = build_udp(get_server(), client, b"stream");
-    network.transfer(1, 0, &reply).contains(&reply)
-}
-
-/// A known issue: the record of an expired flow stays open until the next sweep.
-#[test]
-#[should_panic(expected = "the restart has reopened the flow")]
-fn recently_expired_flow_stays_closed_after_a_restart() {
-    assert!(!does_reply_pass_after_restart(40_000, 250));
-    assert!(!does_reply_pass_after_restart(40_000, 200), "the restart has reopened the flow");
-}
-
-/// A known issue: a flow between equal ports has no record.
-#[test]
-#[should_panic(expected = "the stream has ended")]
-fn unrecorded_subscription_continues_between_equal_ports() {
-    assert!(does_reply_pass_after_restart(40_000, 0));
-    assert!(does_reply_pass_after_restart(get_server().1, 0), "the stream has ended");
-}
-
-/// Opens enough short UDP flows from node 1 to fill both generations of each origin log.
-fn evict_origin_records(network: &mut Network) {
-    for round in 0..8 {
-        network.run_for(seconds(400));
-        for port in 2000..22_000 {
-            let (source, destination) = ((get_server().0, port), (get_client().0, 1000 + round));
-            network.send(1, &build_udp(source, destination, b""));
-            network.run_for(millis(u64::from(port < 2100)));
-        }
-        network.run_for(seconds(1));
-        network[0].inbox.clear();
-    }
-}
-
-#[test]
-fn datagram_flow_keeps_its_direction_whatever_its_ports_and_whichever_end_resumes_it() {
-    for ports in [[5060, 47_808], [5060, 7000], [40_000, 50_000]] {
-        for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
-            for restarted in [&[0][..], &[1], BOTH] {
-                let resume_at_server = |network: &mut Network| {
-                    let (client, server) = ((get_client().0, ports[0]), (get_server().0, ports[1]));
-                    assert_passes(network, 0, &build_udp(client, server, b"request"));
-                    network.run_for(seconds(170));
-                    // The second start has only what the first one stored again.
-                    restarted.repeat(2).into_iter().for_each(|index| network.restart(index));
-                    network.run_for(seconds(5));
-                    assert_passes(network, 1, &build_udp(server, client, b"reply"));
-                };
-                let actual = narrow_datagram_flow(ports, kept_source, resume_at_server);
-                assert_eq!(actual, expected, "ports={ports:?} restarted={restarted:?}");
-            }
-        }
-    }
-}
-
-#[test]
-fn datagram_flow_follows_its_first_sender_after_a_reverse_flow_on_its_ports_has_expired() {
-    // Each case lists its pauses in seconds, with a restart of both nodes between them.
-    let schedules = [&[185][..], &[250], &[250, 0], &[0, 185], &[0, 185, 0]];
-    for ports in [[5070, 5060], [47_808, 5060], [40_000, 50_000]] {
-        for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
-            for pauses in schedules {
-                let run_reverse_flow = |network: &mut Network| {
-                    let ends = [(get_server().0, ports[1]), (get_client().0, ports[0])];
-                    assert_passes(network, 1, &build_udp(ends[0], ends[1], b"earlier flow"));
-                    for (index, &pause) in pauses.iter().enumerate() {
-                        BOTH.iter().filter(|_| index > 0).for_each(|&it| network.restart(it));
-                        network.run_for(seconds(pause));
-                    }
-                };
-                let actual = narrow_datagram_flow(ports, kept_source, run_reverse_flow);
-                assert_eq!(actual, expected, "ports={ports:?} pauses={pauses:?}");
-            }
-        }
-    }
-}
-
-#[test]
-fn flow_that_expired_before_its_rule_blocks_no_reply_after_a_restart() {
-    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
-    let datagram = build_udp(get_client(), get_server(), b"request, and later a reply");
-    assert_passes(&mut network, 0, &datagram);
-    network.run_for(seconds(250));
-    network.set_rules(BOTH, &[build_rule(1, 0, UDP, None)]);
-    network.restart(0);
-    assert_passes(&mut network, 1, &build_udp(get_server(), get_client(), b"request"));
-    assert_passes(&mut network, 0, &datagram);
-}
-
-#[test]
-fn flow_from_before_a_long_stop_blocks_no_reply() {
-    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
-    let datagram = build_udp(get_client(), get_server(), b"request, and later a reply");
-    assert_passes(&mut network, 0, &datagram);
-    network.restart(0);
-    // The node that has started forwards only 250 s later.
-    network.call(0, |data_plane, context| data_plane.set_forwarding(context, false));
-    network.run_for(seconds(170));
-    let now = network.now;
-    network[0].data_plane.get_origins_mut().record_restart(now + seconds(80));
-    network.run_for(seconds(80));
-    network.call(0, |data_plane, context| data_plane.set_forwarding(context, true));
-    network.set_rules(BOTH, &[build_rule(1, 0, UDP, None)]);
-    assert_passes(&mut network, 1, &build_udp(get_server(), get_client(), b"request"));
-    assert_passes(&mut network, 0, &datagram);
-}
-
-#[test]
-fn second_start_does_not_shorten_the_pause_of_a_flow() {
-    for (stop_duration, is_reply_expected) in [(seconds(3600), true), (seconds(10), false)] {
-        let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
-        let datagram = build_udp(get_client(), get_server(), b"request, and later a reply");
-        assert_passes(&mut network, 0, &datagram);
-        for &index in BOTH {
-            network.restart_after_stop(index, stop_duration);
-            network.restart(index);
-        }
-        network.set_rules(BOTH, &[build_rule(1, 0, UDP, None)]);
-        network.transfer(1, 0, &build_udp(get_server(), get_client(), b"request"));
-        let has_reply = network.transfer(0, 1, &datagram).contains(&datagram);
-        assert_eq!(has_reply, is_reply_expected, "stop_duration={stop_duration:?}");
-    }
-}
-
-/// A steady flow renews the log's time only once in `OriginLog::TOUCH_INTERVAL`.
-#[test]
-fn revoked_flow_of_a_crashed_run_outlasts_the_last_write_of_its_log() {
-    for (log_age, is_reply_expected) in [(seconds(230), false), (seconds(250), true)] {
-        let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
-        let datagram = build_udp(get_client(), get_server(), b"request, and later a reply");
-        assert_passes(&mut network, 0, &datagram);
-        let (now, log) = (network.now, &mut network[0].data_plane.get_origins_mut().log);
-        assert!(log.has_datagram_flows);
-        let Some(OriginWrite::Replace(stored)) = log.take_write() else { panic!("no first write") };
-        BOTH.iter().for_each(|&index| network.restart_without_origins(index));
-        let origins = network[0].data_plane.get_origins_mut();
-        origins.load_log(&stored);
-        origins.log.set_stored_age(log_age, now, seconds(1_800_000_000));
-        network.set_rules(BOTH, &[build_rule(1, 0, UDP, None)]);
-        network.transfer(1, 0, &build_udp(get_server(), get_client(), b"request"));
-        let has_reply = network.transfer(0, 1, &datagram).contains(&datagram);
-        assert_eq!(has_reply, is_reply_expected, "log_age={log_age:?}");
-    }
-}
-
-#[test]
-fn ports_still_decide_after_a_second_start_that_follows_one_without_a_log() {
-    for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
-        let resume_at_server = |network: &mut Network| {
-            BOTH.iter().for_each(|&index| network.restart_without_origins(index));
-            BOTH.iter().for_each(|&index| network.restart(index));
-            assert_passes(network, 1, &build_udp(get_server(), get_client(), b"reply"));
-        };
-        assert_eq!(narrow_datagram_flow([40_000, 22], kept_source, resume_at_server), expected);
-
-        let complete_logs = |network: &mut Network| {
-            BOTH.iter().for_each(|&index| network.restart_without_origins(index));
-            network.run_for(seconds(185));
-            BOTH.iter().for_each(|&index| network.restart(index));
-        };
-        assert_eq!(narrow_datagram_flow([5060, 47_808], kept_source, complete_logs), expected);
-    }
-}
-
-#[test]
-fn ports_decide_for_a_flow_whose_record_a_crash_has_lost() {
-    check_flow_that_is_newer_than_the_stored_log(false);
-}
-
-#[test]
-fn ports_decide_for_a_flow_of_a_run_that_left_an_earlier_log_in_place() {
-    check_flow_that_is_newer_than_the_stored_log(true);
-}
-
-fn check_flow_that_is_newer_than_the_stored_log(is_closed: bool) {
-    for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
-        let resume_at_server = |network: &mut Network| {
-            if is_closed {
-                network[1].data_plane.get_origins_mut().log.close();
-            }
-            let write = network[1].data_plane.get_origins_mut().log.take_write();
-            let Some(OriginWrite::Replace(stored)) = write else { panic!("write={write:?}") };
-            assert_passes(network, 0, &build_udp(get_client(), get_server(), b"request"));
-            network.restart_without_origins(1);
-            network[1].data_plane.get_origins_mut().log.state_timestamp = is_closed.into();
-            network[1].data_plane.get_origins_mut().load_log(&stored);
-            assert_passes(network, 1, &build_udp(get_server(), get_client(), b"reply"));
-        };
-        assert_eq!(narrow_datagram_flow([40_000, 22], kept_source, resume_at_server), expected);
-    }
-}
-
-#[test]
-fn datagram_flow_from_a_low_port_follows_its_first_sender_on_a_node_that_has_evicted_records() {
-    for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
-        let use_service = |network: &mut Network| {
-            evict_origin_records(network);
-            let request = build_udp((get_server().0, 33_000), (get_client().0, 999), b"request");
-            network[0].inbox.clear();
-            assert_passes(network, 1, &request);
-            network.run_for(seconds(400));
-        };
-        assert_eq!(narrow_datagram_flow([999, 47_808], kept_source, use_service), expected);
-    }
-}
-
-/// The filters see the same packets when a server resumes its stream after a pause.
-#[test]
-#[should_panic(expected = "a request passes without its rule")]
-fn datagram_flow_from_a_low_port_to_its_former_client_ends_with_its_rule() {
-    let run_reverse_flow = |network: &mut Network| {
-        let request = build_udp((get_server().0, 47_808), (get_client().0, 5060), b"request");
-        assert_passes(network, 1, &request);
-        network.run_for(seconds(400));
-    };
-    let [has_request, _] = narrow_datagram_flow([5060, 47_808], 1, run_reverse_flow);
-    assert!(!has_request, "a request passes without its rule");
-}
-
-/// The filters see the same packets as in the previous test, so at most one of the two can pass.
-#[test]
-fn paused_subscription_keeps_its_stream_when_only_its_own_rule_remains() {
-    let subscribe = |network: &mut Network| {
-        let request = build_udp((get_server().0, 47_808), (get_client().0, 5060), b"request");
-        assert_passes(network, 1, &request);
-        network.run_for(seconds(400));
-    };
-    let [has_notification, has_renewal] = narrow_datagram_flow([5060, 47_808], 1, subscribe);
-    assert!(has_notification && has_renewal);
-}
-
-#[test]
-fn revoked_datagram_flow_stays_revoked_after_restarts_until_it_pauses() {
-    let rules = [build_rule(0, 1, UDP, Some(22)), build_rule(1, 0, UDP, None)];
-    let request = build_udp(get_client(), get_server(), b"request");
-    let reply = build_udp(get_server(), get_client(), b"reply");
-    let mut network = create_network(&rules);
-    assert_passes(&mut network, 0, &request);
-    network.set_rules(BOTH, &rules[1..]);
-    for _ in 0..2 {
-        BOTH.iter().for_each(|&index| network.restart(index));
-        network[0].inbox.clear();
-        assert_passes(&mut network, 1, &reply);
-        assert_blocked_at_both_ends(&mut network, 0, &request);
-    }
-    network.run_for(seconds(400));
-    network[0].inbox.clear();
-    assert_passes(&mut network, 1, &reply);
-    assert_passes(&mut network, 0, &request);
-}
-
-#[test]
-fn stored_origin_log_is_bounded_and_survives_a_truncated_append() {
-    let mut network = create_network(&[build_rule(0, 1, UDP, None), build_rule(1, 0, UDP, None)]);
-    let take_write = |it: &mut Network| it[0].data_plane.get_origins_mut().log.take_write();
-    let Some(OriginWrite::Replace(mut stored)) = take_write(&mut network) else { panic!() };
-    let (client, server) = ((get_client().0, 5060), (get_server().0, 7000));
-    assert_passes(&mut network, 1, &build_udp(server, client, b""));
-    let Some(OriginWrite::Append(record)) = take_write(&mut network) else { panic!() };
-    assert_eq!(record, [1, UDP, 0xc4, 0x27, 0xd8, 0x36, 1, 1, 1], "the stored format has changed");
-    assert_passes(&mut network, 1, &build_udp(server, client, b""));
-    assert!(take_write(&mut network).is_none());
-
-    stored.extend(record.iter().chain(&record[..3]));
-    network.restart_without_origins(0);
-    network[0].data_plane.get_origins_mut().load_log(&stored);
-    let Some(OriginWrite::Replace(reloaded)) = take_write(&mut network) else { panic!() };
-    // The truncated record is gone, and both inherited ones have gained a stop time of one byte.
-    assert_eq!(reloaded.len(), stored.len() - 3 + 2);
-
-    evict_origin_records(&mut network);
-    let Some(OriginWrite::Replace(rotated)) = take_write(&mut network) else { panic!() };
-    assert!(!rotated.windows(6).any(|key| key == &record[..6]));
-}
-
-/// Opens a UDP flow from node 0 after `prepare`, and then keeps only the rule for flows from
-/// `kept_source`. Returns whether a request and a reply then pass.
-fn narrow_datagram_flow(
-    [client_port, server_port]: [u16; 2],
-    kept_source: usize,
-    prepare: impl FnOnce(&mut Network),
-) -> [bool; 2] {
-    let rules = [build_rule(0, 1, UDP, None), build_rule(1, 0, UDP, None)];
-    let (client, server) = ((get_client().0, client_port), (get_server().0, server_port));
-    let packets = [build_udp(client, server, b"request"), build_udp(server, client, b"reply")];
-    let exchange_packets = |network: &mut Network| {
-        [0, 1].map(|sender| {
-            network.transfer(sender, 1 - sender, &packets[sender]).contains(&packets[sender])
-        })
-    };
-    let mut network = create_network(&rules);
-    prepare(&mut network);
-    assert_eq!(exchange_packets(&mut network), [true; 2]);
-    network.set_rules(BOTH, &rules[kept_source..=kept_source]);
-    exchange_packets(&mut network);
-    exchange_packets(&mut network)
-}
-
-#[test]
-fn datagram_flow_from_a_low_port_follows_the_rule_of_its_first_sender() {
-    for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
-        for uptime in [0, 185] {
-            let prepare = |network: &mut Network| network.run_for(seconds(uptime));
-            let actual = narrow_datagram_flow([5060, 47_808], kept_source, prepare);
-            assert_eq!(actual, expected, "kept_source={kept_source} uptime={uptime}");
-        }
-        let serve_other_client = |network: &mut Network| {
-            let request = build_udp((get_server().0, 40_000), (get_client().0, 5060), b"request");
-            assert_passes(network, 1, &request);
-            network.run_for(seconds(400));
-        };
-        assert_eq!(narrow_datagram_flow([5060, 47_808], kept_source, serve_other_client), expected);
-    }
-}
-
-#[test]
-#[should_panic(expected = "a request passes without its rule")]
-fn datagram_flow_between_equal_ports_ends_with_its_rule() {
-    let [has_request, _] = narrow_datagram_flow([123, 123], 1, |_| {});
-    assert!(!has_request, "a request passes without its rule");
-}
-
-/// The filters see the same packets as in the previous test, so at most one of the two can pass.
-#[test]
-fn symmetric_peer_keeps_its_answers_when_only_its_own_rule_remains() {
-    let [has_answer, has_query] = narrow_datagram_flow([123, 123], 1, |_| {});
-    assert!(has_query && has_answer);
-}
-
-#[test]
-#[should_panic(expected = "a request passes without its rule")]
-fn unrecorded_datagram_flow_from_a_low_port_ends_with_its_rule() {
-    let upgrade_both =
-        |network: &mut Network| BOTH.iter().for_each(|&it| network.restart_without_origins(it));
-    let [has_request, _] = narrow_datagram_flow([5060, 47_808], 1, upgrade_both);
-    assert!(!has_request, "a request passes without its rule");
-}
-
-#[test]
-fn datagram_flow_from_a_low_port_ends_with_its_rule_after_both_nodes_restart() {
-    let restart_both =
-        |network: &mut Network| BOTH.iter().for_each(|&index| network.restart(index));
-    let [has_request, _] = narrow_datagram_flow([5060, 47_808], 1, restart_both);
-    assert!(!has_request, "a request passes without its rule");
-}
-
-#[test]
-fn datagram_flow_from_a_low_port_keeps_its_replies_after_a_restart() {
-    let [has_request, has_reply] =
-        narrow_datagram_flow([5060, 47_808], 0, |network| network.restart(0));
-    assert!(has_request);
-    assert!(has_reply, "the reply to an allowed request is blocked");
-}
-
-#[test]
 fn idle_revoked_connection_is_reset_at_both_ends_and_others_are_not() {
     let kept_rule = build_rule(0, 1, TCP, Some(443));
     let mut network = create_network(&[build_rule(0, 1, TCP, Some(22)), kept_rule.clone()]);
@@ -760,9 +332,7 @@ fn an_application_that_ignored_its_reset_keeps_the_connection_under_a_restored_r
     }
 }
 
-/// An open bug: `journal/bugs/restored-rule-leaves-dead-connection.md`.
 #[test]
-#[should_panic(expected = "no keepalive reaches the client's kernel")]
 fn a_server_probes_a_client_that_has_forgotten_the_reset() {
     let rules = [build_rule(0, 1, TCP, Some(22))];
     let mut network = create_network(&rules);
@@ -771,17 +341,15 @@ fn a_server_probes_a_client_that_has_forgotten_the_reset() {
         network.set_rules(&[0], rules);
         network.run_for(seconds(130));
     }
-    network[0].inbox.clear();
+    BOTH.iter().for_each(|&index| network[index].inbox.clear());
     network.set_rules(&[1], &[]);
     network.set_rules(&[1], &rules);
     network.run_for(seconds(10));
-    let has_packet = BOTH.iter().any(|&index| !network[index].inbox.is_empty());
-    assert!(has_packet, "no keepalive reaches the client's kernel");
+    assert!(network[0].inbox.is_empty());
+    assert_eq!(parse_reset(&network[1].take_packets()[0]), Some((101, 500)));
 }
 
-/// An open bug: `journal/bugs/server-keeps-forgotten-connection.md`.
 #[test]
-#[should_panic(expected = "nothing answers the server's probe")]
 fn a_server_is_reset_after_a_long_cut_off() {
     let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
     for (duration, message) in
@@ -795,26 +363,15 @@ fn a_server_is_reset_after_a_long_cut_off() {
         network.run_for(seconds(duration.into()));
         network[1].is_reachable = true;
         network.apply(0, vec![Operation::SetCutOff(NodeId(1), false)]);
-        network[0].inbox.clear();
+        BOTH.iter().for_each(|&index| network[index].inbox.clear());
         // The agent's rounds of probes.
         for interval in [2, 12, 10] {
             network.send(1, &build_tcp(get_server(), client, "", 501, Some(101)));
             network.run_for(seconds(interval));
         }
-        assert!(BOTH.iter().any(|&index| !network[index].inbox.is_empty()), "{message}");
+        let resets = Vec::from_iter(network[1].take_packets().iter().map(|it| parse_reset(it)));
+        assert_eq!(resets.first(), Some(&Some((101, 501))), "{message}");
     }
-}
-
-/// An open bug: `journal/bugs/stop-sends-resets-once.md`.
-#[test]
-#[should_panic(expected = "no segment makes the restarted node reset the connection")]
-fn an_idle_connection_is_probed_after_its_peers_restart() {
-    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
-    open_connection(&mut network);
-    network.restart(1);
-    network.run_for(seconds(600));
-    let has_packet = BOTH.iter().any(|&index| !network[index].inbox.is_empty());
-    assert!(has_packet, "no segment makes the restarted node reset the connection");
 }
 
 #[test]
@@ -907,88 +464,6 @@ fn reordered_fragments_are_all_delivered() {
     received.sort();
     fragments.sort();
     assert!(received == fragments);
-}
-
-#[test]
-fn unanswered_segment_restores_a_lost_entry_as_established() {
-    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
-    open_connection(&mut network);
-    network.restart(0);
-    assert_passes(&mut network, 0, &build_client_segment());
-    network.run_for(seconds(600));
-    assert_passes(&mut network, 1, &build_server_segment());
-}
-
-#[test]
-fn connection_survives_the_loss_of_either_entry() {
-    for restarted in [0, 1] {
-        let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
-        open_connection(&mut network);
-        network.restart(restarted);
-        let segments = [build_client_segment(), build_server_segment()];
-        assert_passes(&mut network, restarted, &segments[restarted]);
-        assert_passes(&mut network, 1 - restarted, &segments[1 - restarted]);
-    }
-}
-
-#[test]
-fn resumed_connection_follows_the_rule_for_the_direction_in_which_it_was_opened() {
-    let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
-    let segments = [build_client_segment(), build_server_segment()];
-    for case in 0..16 {
-        let [restarted, first_sender, kept_rule] = [case & 1, case >> 1 & 1, case >> 2 & 1];
-        let restart = [Network::restart, Network::restart_without_origins][case >> 3];
-        let mut network = create_network(&rules);
-        open_connection(&mut network);
-        restart(&mut network, restarted);
-        // The first segment to the restarted node only renews the session.
-        network.transfer(first_sender, 1 - first_sender, &segments[first_sender]);
-        for sender in [first_sender, 1 - first_sender] {
-            assert_passes(&mut network, sender, &segments[sender]);
-        }
-        network.set_rules(&[restarted], &rules[kept_rule..=kept_rule]);
-        for _ in 0..2 {
-            let received = network.transfer(restarted, 1 - restarted, &segments[restarted]);
-            assert_eq!(received.contains(&segments[restarted]), kept_rule == 0, "case={case}");
-            restart(&mut network, restarted);
-        }
-    }
-}
-
-#[test]
-fn connection_without_a_listener_resumes_in_the_direction_that_is_allowed() {
-    for (client_port, restarted) in [(40_000, 1), (20_000, 0)] {
-        let mut network = create_network(&[build_rule(0, 1, TCP, None)]);
-        let ends = [(get_client().0, client_port), (get_server().0, 50_000)];
-        assert_passes(&mut network, 0, &build_tcp(ends[0], ends[1], "S", 100, None));
-        network.restart_without_origins(restarted);
-        network[restarted].data_plane.get_origins_mut().listening_ports = Some([].into());
-        let segment = build_tcp(ends[restarted], ends[1 - restarted], "", 101, Some(101));
-        assert_passes(&mut network, restarted, &segment);
-    }
-}
-
-#[test]
-fn untracked_connection_without_a_listener_ends_with_its_rule_after_a_restart() {
-    let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
-    let mut network = create_network(&rules);
-    // As in active FTP, the connection goes from a low port to a listener that accepts only once.
-    let (client, server) = ((get_client().0, 20), (get_server().0, 50_000));
-    assert_passes(&mut network, 0, &build_tcp(client, server, "S", 100, None));
-    assert_passes(&mut network, 1, &build_tcp(server, client, "S", 500, Some(101)));
-    network.set_rules(BOTH, &[&rules[..], &[build_rule(1, 0, UDP, None)]].concat());
-    evict_origin_records(&mut network);
-    network.restart(1);
-    let origins = network[1].data_plane.get_origins_mut();
-    origins.listening_ports = Some([].into());
-    let ends = [server, client].map(|(address, port)| SocketAddrV4::new(address, port));
-    origins.inherited.insert(ends.into(), None);
-    let segment = build_tcp(client, server, "", 101, Some(501));
-    assert_passes(&mut network, 1, &build_tcp(server, client, "", 501, Some(101)));
-    assert_passes(&mut network, 0, &segment);
-    network.set_rules(&[1], &rules[1..]);
-    let received = network.transfer(0, 1, &segment);
-    assert!(!received.contains(&segment), "the connection outlives its rule");
 }
 
 #[test]

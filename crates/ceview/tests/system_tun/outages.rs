@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::app_support::{IO_TIMEOUT, connect_tcp, connect_udp, read_array};
@@ -37,6 +38,15 @@ fn start_subscriptions() -> (Testbed, Host, Host, [Subscription; 2]) {
     let subscriptions = [&client.namespace, &container].map(subscribe);
     // The container's socket keeps its namespace alive.
     (testbed, client, server, subscriptions)
+}
+
+/// Waits until the flow file of `host` has `encoded_port`, and returns its path.
+fn wait_for_flow_record<const N: usize>(host: &Host, encoded_port: [u8; N]) -> PathBuf {
+    let entries = std::fs::read_dir(&host.agent.data_directory).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.extension().is_some_and(|it| it == "flows")).unwrap();
+    wait_until(|| std::fs::read(&path).unwrap(), |it| it.windows(N).any(|it| it == encoded_port));
+    path
 }
 
 #[track_caller]
@@ -83,10 +93,7 @@ fn an_accepted_connection_keeps_its_direction_after_a_restart() {
         let stream = client.namespace.run(|| connect_tcp(([10, 10, 0, 2], 65000)));
         let mut accepted = listener.accept().unwrap().0;
         let _listener = (evidence == "listener").then_some(listener);
-        let path = server.agent.data_directory.join("server.flows");
-        let encoded_port = [0xe8, 0xfb, 0x03];
-        let read_log = || std::fs::read(&path).unwrap_or_default();
-        wait_until(read_log, |log| log.windows(3).any(|it| it == encoded_port));
+        let path = wait_for_flow_record(&server, [0xe8, 0xfb, 0x03]);
         server.agent.kill();
         if evidence != "file" {
             std::fs::remove_file(path).unwrap();
@@ -103,11 +110,17 @@ fn an_accepted_connection_keeps_its_direction_after_a_restart() {
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
-fn a_connection_on_retired_addresses_fails_after_a_restart() {
-    let (testbed, mut client, _server, subscriptions) = start_subscriptions();
+fn a_connection_on_retired_addresses_survives_a_restart_of_either_end() {
+    let (testbed, mut client, mut server, mut subscriptions) = start_subscriptions();
     testbed.run_json("renumber 100.64.0.0/10 --wait complete");
-    client.namespace.run(|| client.agent.restart());
-    assert_failed(&subscriptions);
+    for host in [&mut client, &mut server] {
+        host.namespace.run(|| host.agent.restart());
+        for (stream, server_stream) in &mut subscriptions {
+            server_stream.write_all(b"1").unwrap();
+            assert_eq!(read_array(stream).unwrap(), *b"1");
+        }
+    }
+    drop(subscriptions);
     wait_until(|| client.run_script("ip address show ceview0"), |it| !it.contains(" 10.10.0.1 "));
 }
 
@@ -152,8 +165,7 @@ fn does_udp_flow_survive(is_connected: bool) -> bool {
         result.and_then(|_| receiver.recv(&mut [0; 1]))
     };
     deliver_datagram().unwrap();
-    // A crash loses the newest records of the origin log.
-    std::thread::sleep(PROBE_DURATION);
+    wait_for_flow_record(&client, [0xd8, 0x36]);
     client.namespace.run(|| client.agent.restart());
     client.agent.wait_until_forwarding();
     testbed.run_json("renumber 100.64.0.0/10 --wait complete");
@@ -166,17 +178,15 @@ fn a_connected_udp_socket_survives_a_restart_and_a_renumber() {
     assert!(does_udp_flow_survive(true));
 }
 
-/// A known issue: neither the socket nor the origin log has the flow's addresses.
 #[test]
 #[ignore = "needs root and iproute2"]
-#[should_panic(expected = "the flow has lost its address")]
 fn an_unconnected_udp_socket_survives_a_restart_and_a_renumber() {
     assert!(does_udp_flow_survive(false), "the flow has lost its address");
 }
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
-fn a_restart_resets_the_other_end_of_a_connection_on_retired_addresses() {
+fn a_restart_without_records_resets_both_ends_of_a_connection_on_retired_addresses() {
     for is_range_released in [false, true] {
         let (testbed, _client, mut server, subscriptions) = start_subscriptions();
         testbed.run_json("renumber 100.64.0.0/10 --wait complete");
@@ -184,6 +194,8 @@ fn a_restart_resets_the_other_end_of_a_connection_on_retired_addresses() {
             testbed.run_json("range release 10.10.0.0/16");
         }
         std::thread::sleep(PROBE_DURATION);
+        server.agent.kill();
+        std::fs::remove_file(server.agent.data_directory.join("server.flows")).unwrap();
         server.namespace.run(|| server.agent.restart());
         assert_failed(&subscriptions);
         assert_failed(&subscriptions.map(|(stream, accepted)| (accepted, stream)));
@@ -249,6 +261,9 @@ fn datagrams_of_a_container_leave_a_deleted_source_address() {
     };
     wait_for_source("10.10.0.1");
     testbed.run_json("renumber --node client=10.10.9.1 --wait complete");
+    // Without its record, the flow no longer holds the old address.
+    client.agent.kill();
+    std::fs::remove_file(client.agent.data_directory.join("client.flows")).unwrap();
     client.namespace.run(|| client.agent.restart());
     wait_for_source("10.10.9.1");
 }

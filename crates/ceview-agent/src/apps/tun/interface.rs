@@ -12,7 +12,7 @@ use anyhow::Context;
 use ceview_model::control::PeerTarget;
 use ceview_model::{Binding, Dependency, DependencyKind, FlowSummary, InterfaceReport, TCP};
 use ceview_node::Node;
-use ceview_tunnel::{ConnectionOrigins, OldFlowScan};
+use ceview_tunnel::{HostConnections, OldFlowScan};
 use ipnet::Ipv4Net;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -31,9 +31,7 @@ use super::plan::Configuration;
 use super::resolvers::{MeshResolvers, ResolverContext, list_resolvers};
 use super::routing::{Routing, RoutingState, get_table};
 use super::rules::set_rules;
-use super::sockets::{
-    abort_connections, list_bindings, list_open_connections, list_udp_connections,
-};
+use super::sockets::{abort_connections, list_bindings, list_open_connections};
 use super::sysctl::is_forwarding_from;
 use crate::log_limit::log_limited;
 
@@ -145,8 +143,10 @@ impl Interface {
         let routes_result = self.update_routes(node);
         let bindings = list_bindings().inspect_err(|_| self.installed = None);
         let bindings = bindings.context("cannot list sockets with sock_diag")?;
-        if let Some(origins) = node.get_origins_mut() {
-            self.update_origins(origins, &bindings).context("cannot list the TCP connections")?;
+        if !self.has_listed_connections {
+            let host = self.list_host_connections(&bindings);
+            node.declare_connections(host.context("cannot list the TCP connections")?, now);
+            self.has_listed_connections = true;
         }
         routes_result?;
         let dependencies = self.dependencies.iter().copied().collect();
@@ -159,7 +159,7 @@ impl Interface {
     /// Follows the view of `node`, in which only peerings have changed since the last update.
     pub fn update_routes(&mut self, node: &mut Node) -> anyhow::Result<()> {
         // A node that was cut off can learn from a new peer's record that an address has moved.
-        let ambiguous_flows = node.remove_ambiguous_flows(&mut self.old_flows);
+        let ambiguous_flows = node.remove_ambiguous_flows(&mut self.old_flows, Instant::now());
         if !ambiguous_flows.is_empty() {
             tracing::warn!(flows = ?ambiguous_flows, "aborting flows whose address has a new owner");
             let pairs = BTreeSet::from_iter(ambiguous_flows.iter().map(|it| (it.local, it.remote)));
@@ -257,29 +257,21 @@ impl Interface {
         Ok(())
     }
 
-    /// Tells the filter which end opened the connections that it has no entry for.
-    fn update_origins(
-        &mut self,
-        origins: &mut ConnectionOrigins,
+    /// Lists the TCP connections through the interface, including those of containers.
+    fn list_host_connections(
+        &self,
         bindings: &BTreeSet<Binding>,
-    ) -> std::io::Result<()> {
+    ) -> std::io::Result<HostConnections> {
         let listeners =
             bindings.iter().filter(|it| it.listener.protocol == TCP && !it.address.is_loopback());
-        origins.listening_ports = Some(listeners.map(|it| it.listener.port).collect());
-        if !self.has_listed_connections {
-            let addresses = self.routing.read_state()?.installed.addresses;
-            let sockets = list_open_connections()?.into_iter().map(|it| (it, None));
-            let tracked = list_connection_origins().map(|(it, is_inbound)| (it, Some(is_inbound)));
-            let own = sockets.chain(tracked).filter(|(it, _)| addresses.contains(it.local.ip()));
-            origins
-                .inherited
-                .extend(own.map(|(it, is_inbound)| ((it.local, it.remote), is_inbound)));
-            let udp =
-                list_udp_connections()?.into_iter().filter(|it| addresses.contains(it.local.ip()));
-            origins.inherited_udp_sockets = udp.map(|it| (it.local, it.remote)).collect();
-            self.has_listed_connections = true;
-        }
-        Ok(())
+        let addresses = self.routing.read_state()?.installed.addresses;
+        let sockets = list_open_connections()?.into_iter().map(|it| (it, None));
+        let tracked = list_connection_origins().map(|(it, is_inbound)| (it, Some(is_inbound)));
+        let own = sockets.chain(tracked).filter(|(it, _)| addresses.contains(it.local.ip()));
+        Ok(HostConnections {
+            connections: own.map(|(it, is_inbound)| ((it.local, it.remote), is_inbound)).collect(),
+            listening_ports: listeners.map(|it| it.listener.port).collect(),
+        })
     }
 
     /// Also restores the routing rules, and notices a change of the firewall.

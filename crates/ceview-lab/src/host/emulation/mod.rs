@@ -64,7 +64,7 @@ impl EmulatedPlatform {
 
 impl Platform for EmulatedPlatform {
     /// The file is no part of a disk image, so it would survive the emulated loss of a disk.
-    fn stores_flow_origins(&self) -> bool {
+    fn stores_flows(&self) -> bool {
         false
     }
 

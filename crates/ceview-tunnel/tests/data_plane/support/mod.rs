@@ -16,7 +16,10 @@ use ceview_model::{
     Service, UDP,
 };
 use ceview_tunnel::relay::{Hop, RelayDirectory, RelayServer, Underlay};
-use ceview_tunnel::{Context, DataPlane, Entropy, Event, Output, PrivateKey, StreamCommand};
+use ceview_tunnel::{
+    Context, DataPlane, Entropy, Event, FlowClock, FlowWrite, Output, PrivateKey, StoredFlows,
+    StreamCommand,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -199,42 +202,75 @@ impl Network {
         Self::new_star(seed, 2)
     }
 
-    /// Replaces the node's data plane, which loses its sessions and flows.
+    /// Stops the node cleanly and starts it again. It loses its sessions, and restores its flows.
     pub fn restart(&mut self, index: usize) {
         self.restart_after_stop(index, Duration::ZERO);
     }
 
-    /// Like [`Self::restart`], with a log of flow origins that was written `stop_duration` ago.
+    /// Like [`Self::restart`], with a monotonic clock that has advanced by `stop_duration` meanwhile.
     pub fn restart_after_stop(&mut self, index: usize, stop_duration: Duration) {
-        self[index].data_plane.get_origins_mut().log.close();
-        let write = self[index].data_plane.get_origins_mut().log.take_write();
-        let Some(ceview_tunnel::OriginWrite::Replace(bytes)) = write else {
-            panic!("the first write={write:?} does not replace the log")
+        self[index].data_plane.request_flow_snapshot();
+        self.write_flows(index);
+        self[index].clock_offset += stop_duration;
+        self.restart_after_crash(index);
+    }
+
+    /// Restarts a node with what it had stored at its last [`Self::write_flows`].
+    pub fn restart_after_crash(&mut self, index: usize) {
+        let stored = StoredFlows { bytes: self[index].flow_file.clone(), ..Default::default() };
+        self.restart_with_flows(index, &stored);
+    }
+
+    /// Restarts a node whose last run has stored no flows.
+    pub fn restart_without_flows(&mut self, index: usize) {
+        self.restart_with_flows(index, &StoredFlows::default());
+    }
+
+    pub fn restart_with_flows(&mut self, index: usize, stored: &StoredFlows) {
+        self.create_data_plane(index);
+        let clock = self.get_flow_clock(index);
+        self.call(index, |data_plane, context| data_plane.restore_flows(context, stored, clock));
+        if let Some(host) = self[index].host_connections.clone() {
+            self.nodes[index].data_plane.declare_connections(host, self.now);
+        }
+        self.call(index, |data_plane, context| data_plane.set_forwarding(context, true));
+    }
+
+    /// Brings the node's `flow_file` up to date. Returns the number of bytes that it wrote.
+    pub fn write_flows(&mut self, index: usize) -> usize {
+        let (clock, node) = (self.get_flow_clock(index), &mut self.nodes[index]);
+        let bytes = match node.data_plane.take_flow_write(&node.view, clock, self.now) {
+            Some(FlowWrite::Replace(bytes)) => {
+                node.flow_file.clear();
+                bytes
+            }
+            Some(FlowWrite::Append(bytes)) => bytes,
+            None => Vec::new(),
         };
-        self.restart_without_origins(index);
-        self[index].data_plane.get_origins_mut().load_log(&bytes);
-        let (now, unix_time) = (self.now, self.get_unix_time());
-        self[index].data_plane.get_origins_mut().log.set_stored_age(stop_duration, now, unix_time);
+        node.flow_file.extend(&bytes);
+        bytes.len()
+    }
+
+    pub fn get_flow_clock(&self, index: usize) -> FlowClock {
+        let Node { boot_id, clock_offset, .. } = self[index];
+        FlowClock { boot_id, instant: self.started_at, monotonic_time: clock_offset }
     }
 
     fn get_unix_time(&self) -> Duration {
         seconds(1_800_000_000) + (self.now - self.started_at)
     }
 
-    /// Restarts a node whose last run stored no flow origins, as in an upgrade from release 0.3.0.
-    pub fn restart_without_origins(&mut self, index: usize) {
-        self.start_node(index);
-        self[index].data_plane.get_origins_mut().load_log(&[]);
-        self.nodes[index].data_plane.get_origins_mut().record_restart(self.now);
+    fn start_node(&mut self, index: usize) {
+        self.create_data_plane(index);
+        self.call(index, |data_plane, context| data_plane.set_forwarding(context, true));
     }
 
-    fn start_node(&mut self, index: usize) {
+    fn create_data_plane(&mut self, index: usize) {
         let unix_time = self.get_unix_time();
         let config =
             ceview_tunnel::Config { entropy: Entropy::Seeded(self.rng.random()), unix_time };
         self[index].data_plane = DataPlane::new(config, &self[index].view, self.now);
         self.install_keys(index);
-        self.call(index, |data_plane, context| data_plane.set_forwarding(context, true));
     }
 
     /// Runs `action` on a node's data plane, and handles its output.

@@ -10,7 +10,8 @@ use ceview_model::{
     NodeView, Operation, Update, ViewChange,
 };
 use ceview_tunnel::{
-    Config, DataPlane, DropReason, Entropy, Event, PeerStatus, PrivateKey, RefusalReason,
+    Config, DataPlane, DropReason, Entropy, Event, HostConnections, PeerStatus, PrivateKey,
+    RefusalReason,
 };
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -53,6 +54,12 @@ pub struct Node {
     /// The TLS connections that the node has opened.
     pub dial_count: usize,
     pub busy_until: Instant,
+    pub flow_file: Vec<u8>,
+    pub boot_id: u128,
+    /// The reading of the node's monotonic clock at the start of the test.
+    pub clock_offset: Duration,
+    /// What the node's kernel reports at a restart, or `None` for a node with a userspace stack.
+    pub host_connections: Option<HostConnections>,
 }
 
 impl Node {
@@ -97,6 +104,10 @@ impl Node {
             wire_byte_count: 0,
             dial_count: 0,
             busy_until: now,
+            flow_file: Vec::new(),
+            boot_id: 1,
+            clock_offset: Duration::from_secs(1000),
+            host_connections: None,
         }
     }
 

@@ -1,0 +1,52 @@
+//! What the driver does to keep a node's flows across restarts.
+
+use std::time::Instant;
+
+use ceview_tunnel::{DataPlane, FlowClock, FlowWrite, HostConnections, Output, StoredFlows};
+
+use super::Node;
+use crate::suspend::Now;
+
+impl Node {
+    /// See [`DataPlane::restore_flows`]. Call it right after [`Self::new`]. If the node
+    /// `has_interface`, [`Self::declare_connections`] has to follow.
+    pub fn restore_flows(
+        &mut self,
+        stored: &StoredFlows,
+        has_interface: bool,
+        clock: FlowClock,
+        now: Now,
+    ) {
+        // A node that does not forward yet has no output.
+        self.run_unchecked(now, &mut Output::default(), |plane, context| {
+            plane.restore_flows(context, stored, clock);
+            if has_interface {
+                plane.expect_connections();
+            }
+        });
+    }
+
+    /// See [`DataPlane::declare_connections`]. Does nothing until the node has a view.
+    pub fn declare_connections(&mut self, host: HostConnections, now: Instant) {
+        if let Some(plane) = &mut self.data_plane {
+            plane.declare_connections(host, now);
+        }
+    }
+
+    /// See [`DataPlane::take_flow_write`].
+    pub fn take_flow_write(&mut self, clock: FlowClock, now: Instant) -> Option<FlowWrite> {
+        self.data_plane.as_mut()?.take_flow_write(self.client.view()?, clock, now)
+    }
+
+    /// See [`DataPlane::set_flows_stored`].
+    pub fn set_flows_stored(&mut self, is_stored: bool, now: Now, output: &mut Output) {
+        self.run_data_plane(now, output, |plane, context| {
+            plane.set_flows_stored(context, is_stored)
+        });
+    }
+
+    /// See [`DataPlane::request_flow_snapshot`].
+    pub fn request_flow_snapshot(&mut self) {
+        self.data_plane.iter_mut().for_each(DataPlane::request_flow_snapshot);
+    }
+}

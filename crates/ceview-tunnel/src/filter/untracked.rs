@@ -1,0 +1,83 @@
+//! The machine's TCP connections that have no entry, and their initiators.
+//!
+//! With the tracker's entries these are all connections that can exist, so the filter can answer the
+//! segment of any other with a reset.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddrV4;
+
+use ceview_model::{NodeId, TCP};
+
+use super::Direction;
+use super::flow::{FlowEnds, FlowPorts};
+use crate::HashMap;
+
+/// At least this many of the newest connections are kept, and at most twice as many.
+const GENERATION_SIZE: usize = 65_536;
+
+/// What the machine's kernel knows about the TCP connections that are older than the data plane.
+#[derive(Clone, Debug, Default)]
+pub struct HostConnections {
+    /// The local and the remote end of each connection, and whether the remote end opened it, if the
+    /// kernel has tracked the handshake.
+    pub connections: BTreeMap<(SocketAddrV4, SocketAddrV4), Option<bool>>,
+    pub listening_ports: BTreeSet<u16>,
+}
+
+#[derive(Default)]
+pub(crate) struct UntrackedConnections {
+    /// The driver has yet to declare the connections that are older than the data plane.
+    pub is_incomplete: bool,
+    current: BTreeMap<FlowEnds, Direction>,
+    previous: BTreeMap<FlowEnds, Direction>,
+    /// The open and closed connections that a run of release 0.4.0 has recorded.
+    pub(super) previous_release: HashMap<(NodeId, FlowPorts), Direction>,
+}
+
+impl UntrackedConnections {
+    pub(super) fn insert(&mut self, ends: FlowEnds, initiator: Direction) {
+        if self.current.len() >= GENERATION_SIZE {
+            self.previous = std::mem::take(&mut self.current);
+        }
+        self.current.insert(ends, initiator);
+    }
+
+    pub(super) fn remove(&mut self, ends: FlowEnds) {
+        self.current.remove(&ends);
+        self.previous.remove(&ends);
+    }
+
+    /// Iterates over the older generation first.
+    pub(super) fn iter(&self) -> impl Iterator<Item = (FlowEnds, Direction)> {
+        self.previous.iter().chain(&self.current).map(|(&ends, &initiator)| (ends, initiator))
+    }
+
+    pub(super) fn find_initiator(&self, ends: FlowEnds) -> Option<Direction> {
+        self.current.get(&ends).or_else(|| self.previous.get(&ends)).copied()
+    }
+
+    pub(super) fn find_previous_initiator(
+        &self,
+        peer_id: NodeId,
+        ports: FlowPorts,
+    ) -> Option<Direction> {
+        self.previous_release.get(&(peer_id, ports)).copied()
+    }
+
+    /// Returns the initiator of the connection of `host` between `ends`, which has no entry. `peer_id`
+    /// has its remote address. Without any record, a connection is inbound if its port has a listener.
+    pub fn find_host_initiator(
+        &self,
+        host: &HostConnections,
+        peer_id: Option<NodeId>,
+        ends: FlowEnds,
+    ) -> Direction {
+        let to_initiator =
+            |is_inbound| if is_inbound { Direction::Inbound } else { Direction::Outbound };
+        let (ports, _) = FlowPorts::split_ends(TCP, ends);
+        (host.connections.get(&ends).copied().flatten().map(to_initiator))
+            .or_else(|| self.find_initiator(ends))
+            .or_else(|| self.find_previous_initiator(peer_id?, ports))
+            .unwrap_or_else(|| to_initiator(host.listening_ports.contains(&ends.0.port())))
+    }
+}

@@ -1,0 +1,157 @@
+//! What a restarted node and its peers tell each other: probes of dead connections, and tickets.
+
+use ceview_model::{TCP, UDP};
+use ceview_tunnel::DropReason;
+
+use crate::filter::{
+    BOTH, assert_passes, build_client_segment, create_network, get_client, get_server,
+    open_connection,
+};
+use crate::initiators::{declare_socket, does_pass, reconnect};
+use crate::support::packets::{build_udp, parse_reset};
+use crate::support::{Network, build_rule, seconds};
+
+fn has_reset(network: &mut Network, index: usize) -> bool {
+    network[index].take_packets().iter().any(|packet| parse_reset(packet).is_some())
+}
+
+#[test]
+fn an_idle_connection_is_probed_after_its_peers_restart() {
+    for case in 0..8 {
+        let (restarted, has_records, has_socket) = (case & 1, case & 2 != 0, case & 4 != 0);
+        let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+        open_connection(&mut network);
+        network.run_for(seconds(600));
+        if has_socket {
+            declare_socket(&mut network, restarted, [get_client(), get_server()], restarted == 1);
+        }
+        [Network::restart_without_flows, Network::restart][usize::from(has_records)](
+            &mut network,
+            restarted,
+        );
+        reconnect(&mut network, restarted);
+        network.run_for(seconds(2));
+        assert!(!has_socket || !network[restarted].inbox.is_empty(), "case={case}");
+        assert_eq!(has_reset(&mut network, 1 - restarted), !has_socket, "case={case}");
+    }
+}
+
+#[test]
+fn dead_connection_is_reset_although_its_peer_was_unreachable_at_the_restart() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    network[0].is_reachable = false;
+    network.restart(1);
+    reconnect(&mut network, 1);
+    network.run_for(seconds(3600));
+    network[0].is_reachable = true;
+    network.run_for(seconds(610));
+    assert!(has_reset(&mut network, 0));
+}
+
+#[test]
+fn dead_connection_is_reset_on_a_lossy_link() {
+    for seed in 0..20 {
+        let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+        open_connection(&mut network);
+        (network.loss_rate, network.rng) = (0.2, rand::SeedableRng::seed_from_u64(seed));
+        network.restart(1);
+        reconnect(&mut network, 1);
+        network.run_for(seconds(600));
+        assert!(has_reset(&mut network, 0), "seed={seed}");
+    }
+}
+
+#[test]
+fn restart_without_connections_leaves_no_traffic_behind() {
+    for is_reachable in [true, false] {
+        let mut network = create_network(&[]);
+        network[0].is_reachable = is_reachable;
+        network.restart(1);
+        reconnect(&mut network, 1);
+        network.run_for(seconds(15));
+        assert_eq!(network.capture_datagrams(|it| it.run_for(seconds(3600))), []);
+        assert_eq!(network[0].get_drop_count(DropReason::MalformedPacket), 0);
+    }
+}
+
+/// Makes the writes of the node `index` fail from now on.
+fn fail_disk(network: &mut Network, index: usize) {
+    network.write_flows(index);
+    network[index].flow_file.clear();
+    network.call(index, |data_plane, context| data_plane.set_flows_stored(context, false));
+}
+
+#[test]
+fn unrecorded_subscription_continues_after_a_restart() {
+    let request = build_udp(get_client(), get_server(), b"subscribe");
+    let reply = build_udp(get_server(), get_client(), b"stream");
+    for case in 0..8 {
+        let (restarted, fails_first, is_long) = (case & 1, case & 2 != 0, case & 4 != 0);
+        let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+        network.run_for(seconds(400));
+        if fails_first {
+            fail_disk(&mut network, restarted);
+        }
+        assert_passes(&mut network, 0, &request);
+        fail_disk(&mut network, restarted);
+        for _ in 0..if is_long { 20 } else { 1 } {
+            assert_passes(&mut network, 1, &reply);
+            network.run_for(seconds(50));
+        }
+        for _ in 0..2 {
+            network.run_for(seconds(1));
+            network.restart_after_crash(restarted);
+            reconnect(&mut network, restarted);
+            assert!(does_pass(&mut network, 1, &reply), "case={case}");
+        }
+    }
+}
+
+#[test]
+fn ticket_counts_only_for_its_issuer_in_its_boot_until_its_expiry() {
+    type Edit = fn(&mut Network);
+    let edits: [(Edit, bool); 4] = [
+        (|_| {}, true),
+        (|it| it[0].boot_id += 1, false),
+        (|it| it[0].clock_offset += seconds(181), false),
+        (|it| it[0].view.head.epoch += 1, false),
+    ];
+    for (index, (edit, expected)) in edits.into_iter().enumerate() {
+        let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+        fail_disk(&mut network, 0);
+        assert_passes(&mut network, 0, &build_udp(get_client(), get_server(), b"subscribe"));
+        edit(&mut network);
+        network.restart_after_crash(0);
+        reconnect(&mut network, 0);
+        let reply = build_udp(get_server(), get_client(), b"stream");
+        assert_eq!(does_pass(&mut network, 1, &reply), expected, "index={index}");
+    }
+}
+
+#[test]
+fn ticket_corrects_the_initiator_of_a_connection_whose_listener_has_closed() {
+    let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
+    for kept_source in [0, 1] {
+        let mut network = create_network(&rules);
+        fail_disk(&mut network, 1);
+        open_connection(&mut network);
+        declare_socket(&mut network, 1, [get_client(), get_server()], false);
+        network.restart_after_crash(1);
+        reconnect(&mut network, 1);
+        network.set_rules(&[1], &rules[kept_source..=kept_source]);
+        assert_eq!(does_pass(&mut network, 0, &build_client_segment()), kept_source == 0);
+    }
+}
+
+#[test]
+fn node_with_a_working_disk_sends_no_tickets() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    for &index in BOTH {
+        fail_disk(&mut network, index);
+        network.call(index, |data_plane, context| data_plane.set_flows_stored(context, true));
+    }
+    network.run_for(seconds(5));
+    let request = build_udp(get_client(), get_server(), b"request");
+    assert_eq!(network.capture_datagrams(|it| assert_passes(it, 0, &request)).len(), 1);
+}
