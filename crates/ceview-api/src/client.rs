@@ -278,6 +278,11 @@ impl Client {
         self.get("/v1/overview", &()).await
     }
 
+    /// Answers from one controller's own counters, so the client should be configured with only one.
+    pub async fn get_performance(&self) -> Result<crate::Performance, ClientError> {
+        self.get("/v1/performance", &()).await
+    }
+
     pub async fn get_settings(&self) -> Result<Settings, ClientError> {
         self.get("/v1/settings", &()).await
     }

@@ -8,7 +8,7 @@ use derive_more::Display;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::{Policy, Protocol, Timestamp};
+use crate::{Cost, Policy, Protocol, Timestamp};
 
 /// Numbers the nodes of a run from 0, without gaps. Unrelated to the product's node IDs.
 pub type NodeIndex = u32;
@@ -23,14 +23,27 @@ pub type FaultId = u64;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
     /// The source is about to send a probe, or to write a chunk to a stream. Not recorded for replies.
-    Sent { flow: FlowIndex },
+    Sent {
+        flow: FlowIndex,
+    },
     /// A probe or chunk reached the application. `sent_at` comes from the payload: the sender's
     /// clock just before it handed over this packet. A reply carries the time of the reply.
-    Delivered { flow: FlowIndex, is_reply: bool, sent_at: Timestamp },
+    Delivered {
+        flow: FlowIndex,
+        is_reply: bool,
+        sent_at: Timestamp,
+    },
     /// Recorded by the process that hosts `node`, in the order of occurrence.
-    Node { node: NodeIndex, event: NodeEvent },
+    Node {
+        node: NodeIndex,
+        event: NodeEvent,
+    },
     /// An API reply that has just arrived gave this generation and state for `node`.
-    Reported { node: NodeIndex, generation: u64, state: NodeState },
+    Reported {
+        node: NodeIndex,
+        generation: u64,
+        state: NodeState,
+    },
 
     /// Exactly one per history.
     Run(Box<RunDeclaration>),
@@ -39,58 +52,156 @@ pub enum Event {
     /// The flow has to deliver from this event, or from `Steady` if that is later.
     DeclareFlow(Box<FlowDeclaration>),
     /// The source stops sending on purpose before `Draining`.
-    FlowStopped { flow: FlowIndex },
+    FlowStopped {
+        flow: FlowIndex,
+    },
     /// An open TCP connection was reset or timed out. A failure to connect is not recorded.
-    StreamReset { flow: FlowIndex },
+    StreamReset {
+        flow: FlowIndex,
+    },
     /// A payload differs from what was sent, or reached another node than the destination.
-    Corrupted { flow: FlowIndex },
+    Corrupted {
+        flow: FlowIndex,
+    },
     /// Warm-up is over. Gaps and change latencies count from here; P2 holds at all times.
     Steady,
     /// Senders are about to stop. Gaps count until here.
     Draining,
 
     /// Recorded just before the first attempt is sent. Every change needs one, also in warm-up.
-    Requested { request: RequestId, action: Box<Action> },
+    Requested {
+        request: RequestId,
+        action: Box<Action>,
+    },
     /// A definite answer. A request with an unknown outcome is retried until it has one.
-    Replied { request: RequestId, outcome: Outcome },
+    Replied {
+        request: RequestId,
+        outcome: Outcome,
+    },
     /// A linearizable read, sent at `read_started_at`, has just returned `changes`.
     /// `is_full_list` says that they are all the changes. A run ends with a full list.
-    Observed { read_started_at: Timestamp, changes: Vec<ObservedChange>, is_full_list: bool },
+    Observed {
+        read_started_at: Timestamp,
+        changes: Vec<ObservedChange>,
+        is_full_list: bool,
+    },
 
     /// Recorded before the fault takes effect. `nodes` is empty for the controller kinds.
-    FaultStarted { fault: FaultId, kind: FaultKind, nodes: Vec<NodeIndex> },
+    FaultStarted {
+        fault: FaultId,
+        kind: FaultKind,
+        nodes: Vec<NodeIndex>,
+    },
     /// Recorded after the fault is undone. A fault without this event lasts to the end.
-    FaultEnded { fault: FaultId },
+    FaultEnded {
+        fault: FaultId,
+    },
 
     /// The resident memory of one controller process.
-    ControllerMemory { rss_bytes: u64 },
+    ControllerMemory {
+        rss_bytes: u64,
+    },
     /// Any other figure. The report keeps the maximum for each `name`.
-    Measurement { name: String, value: f64 },
+    Measurement {
+        name: String,
+        value: f64,
+    },
     /// Written by [`crate::HistoryWriter::close`]. A file without it has lost its tail.
     Closed,
 
     /// The random loss of the link of `node` dropped a datagram to or from `peer`, which is `None`
     /// if a relay or a NAT hides it. A drop by a partition, an MTU or a full queue is not recorded.
-    DatagramLost { node: NodeIndex, peer: Option<NodeIndex> },
+    DatagramLost {
+        node: NodeIndex,
+        peer: Option<NodeIndex>,
+    },
     /// The mesh's settings, as the API gives them at the start and after each change of them.
     Timing(Box<MeshTiming>),
     /// `request` would have been sent at the time of this event, had the cluster not held it up.
-    Due { request: RequestId },
+    Due {
+        request: RequestId,
+    },
     /// The change of `request` may wait until an `ApproveRetire` or an `Abort`.
-    NeedsApproval { request: RequestId },
+    NeedsApproval {
+        request: RequestId,
+    },
     /// A read of an `enforced` rule change has just returned the sources and
     /// destinations between which traffic that it removed can still pass (R9), or `None` if they
     /// exceed one page.
-    OpenFlows { change: ChangeId, pairs: Option<Vec<[NodeIndex; 2]>> },
+    OpenFlows {
+        change: ChangeId,
+        pairs: Option<Vec<[NodeIndex; 2]>>,
+    },
     /// Every controller is down, and a backup is about to replace them. At most one in a history.
-    Restored { last_kept_change: ChangeId },
+    Restored {
+        last_kept_change: ChangeId,
+    },
     /// The renumber of `request` may switch a node only after an `Advanced` that names it.
-    Staged { request: RequestId },
+    Staged {
+        request: RequestId,
+    },
     /// The API says that the live ones of `nodes` have switched, as requested at `requested_at`.
-    Advanced { change: ChangeId, requested_at: Timestamp, nodes: Box<[NodeIndex]> },
+    Advanced {
+        change: ChangeId,
+        requested_at: Timestamp,
+        nodes: Box<[NodeIndex]>,
+    },
     /// The last full list omits this many rotations, which the cluster started for nodes that
     /// resynced with a superseded key.
-    ResyncRotations { count: u64 },
+    ResyncRotations {
+        count: u64,
+    },
+    /// A controller passed `stage` of `change` at the time of this event.
+    Stage {
+        change: ChangeId,
+        stage: Box<str>,
+    },
+    Cost(Box<Cost>),
+    /// `effect` occurred on `node_count` control-only nodes, on the last one at the time of this event
+    /// and on the first at most 1 ms earlier. Their last fault ended `live_for` ago, if they had one.
+    ControlOnlyApplied {
+        effect: ControlOnlyEffect,
+        live_for: Option<Duration>,
+        node_count: u64,
+    },
+    /// Recorded once by each process with control-only nodes, at its end.
+    ControlOnlySummary(Box<ControlOnlySummary>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ControlOnlyEffect {
+    /// The node applied a generation that edits its rules.
+    Rules { generation: u64 },
+    /// The node's own active key changed.
+    KeySwitch,
+    /// The node's own active address changed.
+    AddressSwitch,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlOnlySummary {
+    pub node_count: u64,
+    /// The nodes that never had a fault.
+    pub undisturbed_count: u64,
+    /// The nodes without a fault or a session at the end.
+    pub disconnected_count: u64,
+    /// Updates that did not start at the node's head or went back, and snapshots without a resync.
+    pub disorder_count: u64,
+    /// Acknowledgements of a generation that the node had not applied.
+    pub early_ack_count: u64,
+    /// The lowest generation of a node that never had a fault.
+    pub min_generation: Option<u64>,
+}
+
+impl ControlOnlySummary {
+    pub fn add(&mut self, other: &Self) {
+        self.node_count += other.node_count;
+        self.undisturbed_count += other.undisturbed_count;
+        self.disconnected_count += other.disconnected_count;
+        self.disorder_count += other.disorder_count;
+        self.early_ack_count += other.early_ack_count;
+        self.min_generation = self.min_generation.into_iter().chain(other.min_generation).min();
+    }
 }
 
 /// The settings that bound how long a change can take.

@@ -8,6 +8,7 @@
 mod addresses;
 mod changes;
 mod checks;
+mod costs;
 mod event;
 mod faults;
 mod file;
@@ -22,9 +23,10 @@ mod time;
 mod versions;
 
 pub use checks::check_history;
+pub use costs::{Cost, StageSpan};
 pub use event::*;
 pub use file::{HistoryReader, HistoryWriter};
 pub use history::{Clocks, History, HistoryError};
 pub use policy::{Grant, Policy, Protocol, Selector, Service};
-pub use report::{ChangeReport, GapOrigin, Promise, Report, Violation};
+pub use report::{ChangeReport, ControlOnlyLatency, GapOrigin, Promise, Report, Violation};
 pub use time::Timestamp;

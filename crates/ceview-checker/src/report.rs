@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChangeId, ChangeKind, ChangeState};
+use crate::{ChangeId, ChangeKind, ChangeState, Cost, StageSpan};
 
 const MAX_EXAMPLE_COUNT: u64 = 10;
 const MAX_PRINTED_CHANGE_COUNT: usize = 30;
+const PRINTED_STAGES: [&str; 6] =
+    ["received", "parsed", "proposed", "committed", "applied", "released"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
@@ -83,6 +85,21 @@ pub struct ChangeReport {
     pub queued_ms: f64,
     pub enforced_ms: Option<f64>,
     pub complete_ms: Option<f64>,
+    /// By the name that the controllers give the stage.
+    #[serde(default)]
+    pub stages: BTreeMap<String, StageSpan>,
+    /// The other figures of nodes are those of full agents.
+    #[serde(default)]
+    pub control_only: Option<ControlOnlyLatency>,
+}
+
+/// Over the control-only nodes that were live at the request and applied the change.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ControlOnlyLatency {
+    pub audience_count: u64,
+    pub node_p50_ms: f64,
+    pub node_p99_ms: f64,
+    pub node_max_ms: f64,
 }
 
 /// Which flow had a gap, and when.
@@ -102,7 +119,10 @@ pub struct Report {
     pub seed: u64,
     pub duration_ms: f64,
     pub clock_error_ms: f64,
+    /// Full agents.
     pub node_count: u64,
+    #[serde(default)]
+    pub control_only_node_count: u64,
     /// Node pairs with a delivery after warm-up.
     pub tunnel_count: u64,
     pub fault_count: u64,
@@ -132,6 +152,8 @@ pub struct Report {
     /// The changes that were requested after warm-up.
     pub changes: Vec<ChangeReport>,
     pub overdue_change_count: u64,
+    #[serde(default)]
+    pub costs: Vec<Cost>,
     pub measurements: BTreeMap<String, f64>,
     pub violation_count: u64,
     pub violation_counts: BTreeMap<Promise, u64>,
@@ -173,6 +195,41 @@ impl Report {
         Ok(())
     }
 
+    /// Prints the time of the last controller for each stage.
+    fn write_stages(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "change")?;
+        for name in PRINTED_STAGES.iter().chain(&["node p99", "acks in log", "answered"]) {
+            write!(formatter, " {name:>11}")?;
+        }
+        for change in self.changes.iter().take(MAX_PRINTED_CHANGE_COUNT) {
+            let get_time = |stage: &str| change.stages.get(stage).map(|span| span.last_ms);
+            let acks_ms = change.stages.get("acks_committed").map(|span| span.first_ms);
+            let later_times = [change.node_p99_ms, acks_ms, change.enforced_ms];
+            write!(formatter, "\n{:>6}", change.id)?;
+            for time_ms in PRINTED_STAGES.map(get_time).into_iter().chain(later_times) {
+                write!(formatter, " {:>11}", format_millis(time_ms))?;
+            }
+        }
+        writeln!(formatter, "\n")
+    }
+
+    fn write_costs(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{}", Cost::HEADER)?;
+        self.costs
+            .iter()
+            .take(MAX_PRINTED_CHANGE_COUNT)
+            .try_for_each(|it| writeln!(formatter, "{it}"))?;
+        let sizes =
+            [("controller", "controller"), ("agent", "agent"), ("control-only", "control_only")]
+                .into_iter()
+                .filter_map(|(label, prefix)| {
+                    let byte_count =
+                        self.measurements.get(&format!("{prefix}.memory_bytes_per_node"))?;
+                    Some(format!("{label} {:.1} KB", byte_count / 1e3))
+                });
+        writeln!(formatter, "peak memory for each node: {}\n", Vec::from_iter(sizes).join(", "))
+    }
+
     fn write_changes(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
@@ -191,6 +248,12 @@ impl Report {
                 write!(formatter, " {:>10}", format_millis(time))?;
             }
             writeln!(formatter)?;
+            if let Some(latency) = change.control_only {
+                let count = latency.audience_count;
+                let [p99, max] =
+                    [latency.node_p99_ms, latency.node_max_ms].map(Some).map(format_millis);
+                writeln!(formatter, "        control-only {count:>9} {p99:>10} {max:>10}")?;
+            }
         }
         if self.overdue_change_count > 0 {
             writeln!(
@@ -215,6 +278,9 @@ impl fmt::Display for Report {
             formatter,
             "{name}: {node_count} nodes, {tunnel_count} tunnels, {fault_count} faults"
         )?;
+        if let count @ 1.. = self.control_only_node_count {
+            writeln!(formatter, "and {count} control-only nodes, without a data plane or a disk")?;
+        }
         writeln!(formatter, "probes: {sent_count} sent, {delivered_count} delivered with replies")?;
         let (sent, delivered) = (self.forbidden_sent_count, self.forbidden_delivered_count);
         writeln!(formatter, "forbidden probes: {sent} sent, {delivered} delivered")?;
@@ -242,6 +308,10 @@ impl fmt::Display for Report {
         writeln!(formatter)?;
         self.write_changes(formatter)?;
         writeln!(formatter)?;
+        if !self.costs.is_empty() {
+            self.write_stages(formatter)?;
+            self.write_costs(formatter)?;
+        }
         for (promise, summary) in Promise::SUMMARIES {
             let label = format!("{promise:?}");
             match self.violation_counts.get(&promise) {

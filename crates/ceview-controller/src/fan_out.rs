@@ -6,6 +6,13 @@ use ceview_session::FanOut;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::performance::PerformanceRecorder;
+
+/// If set, sessions from loopback addresses are paced too. It is off by default, because loopback has
+/// no queue to overflow and pacing only delays. The lab sets it when it emulates an interface
+/// (`journal/control-only-nodes.md`).
+const PACE_LOOPBACK_VARIABLE: &str = "CEVIEW_PACE_LOOPBACK";
+
 pub(crate) struct SharedFanOut {
     fan_out: Mutex<FanOut>,
     /// Signals that mailboxes have started to wait.
@@ -14,7 +21,9 @@ pub(crate) struct SharedFanOut {
 
 impl Default for SharedFanOut {
     fn default() -> Self {
-        Self { fan_out: FanOut::new(Instant::now()).into(), backlog: Notify::new() }
+        let mut fan_out = FanOut::new(Instant::now());
+        fan_out.set_paces_loopback(std::env::var_os(PACE_LOOPBACK_VARIABLE).is_some());
+        Self { fan_out: fan_out.into(), backlog: Notify::new() }
     }
 }
 
@@ -30,19 +39,22 @@ impl SharedFanOut {
     }
 
     /// Never returns.
-    pub async fn run_timer(&self) {
+    pub async fn run_timer(&self, performance: &PerformanceRecorder) {
         loop {
             self.backlog.notified().await;
-            while self.release_mailboxes() {
+            while self.release_mailboxes(performance) {
                 tokio::time::sleep(FanOut::INTERVAL).await;
             }
         }
     }
 
     /// Returns whether others still wait.
-    pub fn release_mailboxes(&self) -> bool {
+    fn release_mailboxes(&self, performance: &PerformanceRecorder) -> bool {
         let mut fan_out = self.fan_out.lock();
         fan_out.release_mailboxes(Instant::now());
+        if !fan_out.has_rule_backlog() {
+            performance.record_release();
+        }
         fan_out.has_backlog()
     }
 }

@@ -11,6 +11,7 @@ mod handshake_limit;
 mod heap;
 mod live_count;
 mod nodes;
+mod performance;
 mod precedence;
 mod process;
 pub mod provision;

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::fan_out::SharedFanOut;
 use crate::live_count::LiveCount;
+use crate::performance::PerformanceRecorder;
 use crate::precedence::Precedence;
 use crate::usage_queries::{UsageQueries, UsageRequest, UsageResponse};
 
@@ -70,6 +71,7 @@ pub struct SharedState {
     last_event_sequence: watch::Sender<u64>,
     pub(crate) usage_queries: UsageQueries,
     pub(crate) fan_out: SharedFanOut,
+    pub(crate) performance: PerformanceRecorder,
     pub(crate) precedence: Precedence,
     /// Signals that a step of a transition waits for the next entry.
     pub(crate) unfinished_step: Notify,
@@ -83,6 +85,7 @@ impl SharedState {
     ///
     /// An entry that touches every peering takes about 20 ms at 40,000 nodes, and a retag of all 100 ms.
     pub fn apply(&self, entry: &Entry) -> Reply {
+        let committed_at = std::time::SystemTime::now();
         let mut mesh = self.mesh.write();
         let reply = mesh.apply(
             entry,
@@ -93,7 +96,13 @@ impl SharedState {
             self.precedence.record_outcome(request.idempotency_key, is_outdated);
         }
         let has_unfinished_step = mesh.has_unfinished_step();
-        self.fan_out.edit(|fan_out| fan_out.finish_entry(has_unfinished_step));
+        self.performance.record_changes(committed_at, &reply, &mesh);
+        self.fan_out.edit(|fan_out| {
+            fan_out.finish_entry(has_unfinished_step);
+            if !fan_out.has_rule_backlog() {
+                self.performance.record_release();
+            }
+        });
         if has_unfinished_step {
             self.unfinished_step.notify_one();
         }

@@ -12,6 +12,7 @@ mod fault_window;
 mod host;
 mod machine;
 mod network;
+mod packet_budget;
 pub mod plan;
 mod process;
 mod rpc;

@@ -1,12 +1,14 @@
 //! The underlay address of every controller and node of a run.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::plan::{MAX_CONTROLLER_COUNT, NodeLocations, Placement, Plan};
+use crate::scenario::RegionOffset;
 
 /// With up to 5,000 nodes on an address, every port stays below 16384.
 pub const DEFAULT_BASE_PORT: u16 = 11_000;
@@ -25,6 +27,7 @@ pub struct Network {
     pub base_port: u16,
     /// Unused on a single machine.
     node_locations: Arc<NodeLocations>,
+    regions: Vec<RegionOffset>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +43,8 @@ pub struct ControllerAddresses {
 impl Network {
     pub fn new(plan: &Plan, machine_addresses: Vec<Ipv4Addr>, base_port: u16) -> Self {
         let node_locations = plan.fleet.locations.clone();
-        Self { placement: plan.placement, machine_addresses, base_port, node_locations }
+        let regions = plan.scenario.regions.clone();
+        Self { placement: plan.placement, machine_addresses, base_port, node_locations, regions }
     }
 
     /// Picks an unused loopback /24, so that parallel labs can all use the same ports. The
@@ -54,6 +58,7 @@ impl Network {
                 machine_addresses: vec![first],
                 base_port: DEFAULT_BASE_PORT,
                 node_locations: Arc::default(),
+                regions: Vec::new(),
             };
             let reservation = TcpListener::bind((first, DEFAULT_BASE_PORT - 1))?;
             for controller in 0..controller_count {
@@ -73,10 +78,34 @@ impl Network {
     }
 
     pub fn is_controller_address(&self, address: SocketAddr) -> bool {
+        self.find_controller(address).is_some()
+    }
+
+    /// Returns the controller that serves nodes at `address`.
+    pub fn find_controller(&self, address: SocketAddr) -> Option<usize> {
         let offset = usize::from(address.port().wrapping_sub(self.base_port));
-        let controller = offset / PORTS_PER_CONTROLLER;
-        controller < self.placement.controller_count
-            && self.get_controller_addresses(controller).nodes == address
+        Some(offset / PORTS_PER_CONTROLLER).filter(|&controller| {
+            controller < self.placement.controller_count
+                && self.get_controller_addresses(controller).nodes == address
+        })
+    }
+
+    /// The controllers take the regions in turn.
+    pub fn get_controller_region(&self, controller: usize) -> usize {
+        controller % self.regions.len().max(1)
+    }
+
+    /// Returns the one-way delay between `region` and `controller`.
+    pub fn get_controller_delay(&self, region: usize, controller: usize) -> Duration {
+        let get_offset = |region: usize| self.regions.get(region).map_or(Duration::ZERO, |it| it.0);
+        get_offset(region).abs_diff(get_offset(self.get_controller_region(controller))) / 2
+    }
+
+    /// Returns a loopback source address for a process of control-only nodes, so that the processes
+    /// do not share ephemeral ports.
+    pub fn get_control_only_address(&self, process: usize) -> Option<IpAddr> {
+        let address = self.get_address(0, 254 - process % 128);
+        (self.placement.machine_count == 1 && address.is_loopback()).then_some(address.into())
     }
 
     /// Returns whether each controller has a kernel to itself. Loopback addresses share one.
@@ -129,7 +158,7 @@ impl Network {
 /// Prepares a connection between the coordinator and a machine. Keepalives end it some minutes
 /// after the other end has vanished, which is longer than any partition in a run.
 pub fn configure_lab_link(stream: &tokio::net::TcpStream) -> std::io::Result<()> {
-    let interval = std::time::Duration::from_secs(30);
+    let interval = Duration::from_secs(30);
     let keepalive =
         socket2::TcpKeepalive::new().with_time(interval).with_interval(interval).with_retries(30);
     socket2::SockRef::from(stream).set_tcp_keepalive(&keepalive)?;

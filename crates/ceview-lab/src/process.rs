@@ -12,6 +12,8 @@ use rustix::thread::CpuSet;
 use tokio::process::Child;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::host::messages::ProcessUsage;
+
 /// An executable and its arguments.
 pub type Argv = Vec<OsString>;
 
@@ -119,6 +121,15 @@ pub fn read_peak_memory(pid: u32) -> Option<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
     Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
+}
+
+/// Returns what this process has used so far.
+pub fn read_own_usage() -> ProcessUsage {
+    let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    ProcessUsage {
+        cpu_time_us: std::time::Duration::try_from(cpu_time).unwrap_or_default().as_micros() as u64,
+        peak_memory_bytes: read_peak_memory(std::process::id()).unwrap_or(0),
+    }
 }
 
 fn convert_pid(pid: u32) -> Result<Pid> {

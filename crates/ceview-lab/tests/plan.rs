@@ -63,9 +63,52 @@ fn every_freight_variant_expands_at_small_scales() {
     let names = Vec::from_iter(names.filter(|name| name.starts_with("freight")));
     assert!(names.len() >= 7);
     for (name, scale) in names.iter().flat_map(|name| [(name, 0.005), (name, 0.1)]) {
-        let plan = expand_file(name, PlanOptions { machine_count: 20, ..scale_by(scale) });
+        // A packet budget needs one machine.
+        let machine_count = if name.starts_with("freight-control") { 1 } else { 20 };
+        let plan = expand_file(name, PlanOptions { machine_count, ..scale_by(scale) });
         assert!(plan.flows.iter().all(|flow| flow.source != flow.destination), "name={name}");
     }
+}
+
+#[test]
+fn large_scenarios_have_their_defined_sizes() {
+    let test_cases = [
+        ("freight-500000.toml", (500_000, 0), 2500, 22_700),
+        ("freight-control-500000.toml", (2000, 498_000), 2500, 22_700),
+        ("freight-control-250000.toml", (2000, 248_000), 1250, 11_450),
+        ("freight-control-100000.toml", (2000, 98_000), 500, 4700),
+        ("freight-control-40000.toml", (2000, 38_000), 200, 2000),
+        ("small-sites-300000.toml", (300_000, 0), 20_000, 50_000),
+        ("small-sites-control-300000.toml", (2001, 297_999), 20_000, 50_000),
+    ];
+    for (name, node_counts, site_count, grant_count) in test_cases {
+        let plan = expand_file(name, PlanOptions::default());
+        let summary = plan.summarize();
+        assert_eq!((summary.node_count, summary.control_only_node_count), node_counts, "{name}");
+        assert_eq!((summary.site_count, summary.grant_count), (site_count, grant_count), "{name}");
+        assert_eq!(BTreeSet::from_iter(&plan.policy_tests).len(), 100, "{name}");
+        let away_counts = plan.iter_fleets().map(|fleet| fleet.get_members("away").len());
+        assert_eq!(away_counts.sum::<usize>(), plan.count_nodes() / 20, "{name}");
+    }
+}
+
+#[test]
+fn control_only_node_shares_a_connection_only_behind_a_proxy_of_its_own_site() {
+    let plan = expand_file("small-sites-control-300000.toml", scale_by(0.1));
+    let control_only = plan.control_only.as_ref().unwrap();
+    let (fleet, mut nodes) = (&control_only.fleet, Vec::new());
+    for group in control_only.processes.iter().flatten() {
+        let first = fleet.get_node(group.nodes[0]);
+        let is_served = first.site.is_some_and(|site| site < fleet.site_count.div_ceil(10));
+        assert_eq!((group.has_proxy, first.tags == ["tag:proxy"]), (is_served, is_served));
+        assert!(group.has_proxy || group.nodes.len() == 1);
+        assert!(group.nodes.iter().all(|&node| fleet.get_node(node).site == first.site));
+        nodes.extend(group.nodes.iter().copied());
+    }
+    nodes.sort_unstable();
+    assert_eq!(nodes, Vec::from_iter(0..fleet.nodes.len() as u32));
+    let first_server = fleet.get_node(fleet.get_members("server")[0]);
+    assert!(first_server.tags.contains(&format!("tag:server-{}", plan.fleet.site_count)));
 }
 
 #[test]
@@ -126,6 +169,11 @@ fn invalid_scenarios_name_the_cause() {
         ("timeout = '31d'", "over the limit of 30 days"),
         ("timeout = '500000000000y'", "exceeds a million years"),
         ("scale = 1e9", "over 1000000 nodes"),
+        ("control_only.scale = 0", "scale=0 is not a positive number"),
+        ("control_only.scale = 1\ncheck_impact = true", "control_only excludes"),
+        ("controller_packets_per_second = 0", "nonzero"),
+        ("regions = ['0ms', '31d']", "over the limit of 30 days"),
+        ("policy_tests = 1", "policy_tests needs a rule"),
         ("sets.x = { from = 'b' }", "\"b\" is not a node"),
         ("sets.x = { from = 'a', count = 9 }", "only 4 nodes match"),
         ("sets = { x.from = 'y', y.from = 'x' }", "refers to itself"),

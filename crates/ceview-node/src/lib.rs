@@ -20,7 +20,7 @@ pub use key_ring::{KeyPair, SecretKeys};
 pub use lease::{ClockReading, StoredLease};
 pub use link::{
     ConnectionInfo, DialFailure, DialRequest, DialTarget, HeartbeatSettings, LinkAction,
-    LinkConfig, LinkExit,
+    LinkConfig, LinkExit, Transfer,
 };
 pub use node::Node;
 pub use persistence::{Checkpoint, Header, LogRecord, StoredNode, Write};

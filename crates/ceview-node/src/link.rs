@@ -24,7 +24,7 @@ pub(crate) use self::liveness::MessageKind;
 use self::liveness::{Liveness, PROXY_TIMEOUT};
 use self::proxies::ProxySelector;
 use self::selector::ControllerSelector;
-use self::transfer::Transfer;
+pub use self::transfer::Transfer;
 use crate::ControlClient;
 
 const MIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -71,6 +71,7 @@ pub struct FanOut {
     is_step_unfinished: bool,
     holds_until: Option<Instant>,
     has_report_backlog: bool,
+    paces_loopback: bool,
 }
 
 impl FanOut {
@@ -84,11 +85,22 @@ impl FanOut {
             is_step_unfinished: false,
             holds_until: None,
             has_report_backlog: false,
+            paces_loopback: false,
         }
     }
 
     pub fn has_backlog(&self) -> bool {
         self.queues.iter().any(|queue| !queue.order.is_empty())
+    }
+
+    /// Returns whether a mailbox with a rule change waits.
+    pub fn has_rule_backlog(&self) -> bool {
+        !self.queues[Priority::RuleChange as usize].order.is_empty()
+    }
+
+    /// Sets whether sessions from loopback addresses count against the window. By default they do not.
+    pub fn set_paces_loopback(&mut self, paces_loopback: bool) {
+        self.paces_loopback = paces_loopback;
     }
 
     /// Never waits for a node, so a stuck one delays no other.
@@ -126,7 +138,7 @@ impl FanOut {
             while queue_length < window
                 && let Some(mailbox) = queue.pop_mailbox()
             {
-                mailbox.release(|packet_count| {
+                mailbox.release(self.paces_loopback, |packet_count| {
                     queue_length += packet_count;
                     self.pacer.record_sent(packet_count, now)
                 });

@@ -121,7 +121,7 @@ impl Mailbox {
 
     /// Wakes the connection, unless it has taken its notices meanwhile. `record_sent` gets the
     /// number of packets that they will take.
-    pub(crate) fn release(&self, record_sent: impl FnOnce(f64) -> ReceiptId) {
+    pub(crate) fn release(&self, paces_loopback: bool, record_sent: impl FnOnce(f64) -> ReceiptId) {
         let mut inner = self.inner.lock();
         let Pacing::Waiting(priority) = inner.pacing else { return };
         let packet_count = (MESSAGE_BYTES + inner.byte_count) as f64 / SEGMENT_BYTES;
@@ -131,7 +131,7 @@ impl Mailbox {
             priority == Priority::Transition && inner.notices.iter().any(is_key_request);
         let shares_packets = self.proxy_id.is_some() && !awaits_offer;
         let packet_count = if shares_packets { packet_count } else { packet_count.ceil() };
-        let receipt_id = (self.is_paced && inner.byte_count > 0)
+        let receipt_id = ((self.is_paced || paces_loopback) && inner.byte_count > 0)
             .then(|| record_sent(packet_count.min(MAX_BURST_PACKET_COUNT)));
         inner.pacing = Pacing::Released(receipt_id);
         wake_connection(inner);

@@ -62,6 +62,107 @@ faults = [{ name = "crash", kind = "kill", controllers = "all", at = "rotate.don
     assert!(tcp >= 3.0 && (total - tcp - udp).abs() < 1e-9, "{report}");
 }
 
+/// 44 full agents and 880 control-only nodes, in sites with proxies and as direct gateways.
+const MIXED_MESH: &str = r#"
+timeout = "50s"
+control_only.scale = 20
+policy_tests = 5
+sites.count = 1
+settings.proxy_tags = ["tag:server"]
+groups = [
+  { name = "server", count = 2, per_site = true, tags = ["tag:server", "tag:server-{site}"] },
+  { name = "scanner", count = 40, per_site = true, tags = ["tag:scanner", "tag:scanner-{site}"] },
+  { name = "gateway", count = 2 },
+]
+sets.away = { from = "gateway", count = 1 }
+rules = [
+  { name = "scan", per_site = true, src = "tag:scanner-{site}", dst = "tag:server-{site}", ip = "udp:7000" },
+  { name = "report", src = "tag:gateway", dst = "tag:server", ip = "udp:7100" },
+  { name = "legacy", src = "*", dst = "tag:server", ip = "udp:7500" },
+]
+flows = [
+  { name = "scan", from = "scanner", to = "server", same_site = true, fanout = 2, port = 7000, interval = "200ms" },
+  { name = "report", from = "gateway", to = "server", port = 7100, interval = "200ms" },
+  { name = "hostile", over = "scan", count = 2, port = 23, interval = "200ms", skip_egress_check = true },
+]
+"#;
+
+fn get_number(value: &Value) -> f64 {
+    value.as_f64().unwrap_or_else(|| panic!("{value} is not a number"))
+}
+
+/// A design that logs or sends more for each node fails here. Lower a limit when a design improves.
+#[test]
+fn counts_for_each_node_stay_within_their_limits() {
+    let timeline = r#"
+warmup = "4s"
+changes = [
+  { name = "rule", pause = "300ms", wait = "complete", action.policy.toggle = "legacy" },
+  { name = "rotate", pause = "300ms", wait = "complete", action.rotate_keys = {} },
+  { name = "renumber", pause = "300ms", action.renumber.range = "100.64.0.0/10" },
+]"#;
+    let report = ScenarioRun::new(&format!("{MIXED_MESH}{timeline}")).run_expecting(0);
+    let fields = ["log_bytes_per_node", "packets_per_node", "entry_count"];
+    // Heartbeats and the controllers' batches add this much in each second.
+    let limits_per_second = [3.0, 0.55, 50.0];
+    let test_cases = [
+        ("enrollment", [250.0, 3.8, 300.0]),
+        ("first contact", [66.0, 2.0, 70.0]),
+        ("warm-up", [5.0, 0.4, 0.0]),
+        ("rule", [8.0, 0.4, 25.0]),
+        ("rotate", [122.0, 1.8, 90.0]),
+        ("renumber", [15.0, 0.8, 35.0]),
+    ];
+    for (name, base_limits) in test_cases {
+        let cost = report["costs"].as_array().unwrap().iter().find(|cost| cost["name"] == name);
+        let cost = cost.unwrap_or_else(|| panic!("{name} is not in {}", report["costs"]));
+        for ((field, base_limit), rate) in fields.iter().zip(base_limits).zip(limits_per_second) {
+            let limit = base_limit + rate * get_number(&cost["duration_ms"]) / 1e3;
+            let value = get_number(&cost[field]);
+            assert!(value > 0.0 && value <= limit, "{name}: {field}={value}, limit={limit}");
+        }
+    }
+}
+
+#[test]
+fn regions_delay_the_commit_and_control_only_nodes_return_from_a_partition() {
+    let timeline = r#"
+regions = ["100ms", "0ms", "200ms"]
+changes = [{ name = "rule", at = "away.done", action.policy.toggle = "legacy" }]
+faults = [{ name = "outage", kind = "partition", nodes = "away", until = "rule.done" }]
+expectations = [
+  { name = "away", nodes = "away", state = "offline", within = "30s" },
+  { name = "back", at = "outage.done", nodes = "away", state = "live", within = "20s" },
+]"#;
+    let report = ScenarioRun::new(&format!("{MIXED_MESH}{timeline}")).run_expecting(0);
+    assert_eq!(
+        (&report["node_count"], &report["control_only_node_count"]),
+        (&44.into(), &880.into())
+    );
+    let change = &report["changes"][0];
+    assert_eq!(change["control_only"]["audience_count"], 860, "{change}");
+    let stages =
+        ["received", "parsed", "proposed", "committed", "applied", "released", "acks_committed"];
+    let times_ms = stages.map(|stage| get_number(&change["stages"][stage]["first_ms"]));
+    assert!(times_ms.is_sorted() && times_ms[6] <= get_number(&change["enforced_ms"]), "{change}");
+    // A commit takes a round trip to another region, and the acknowledgements take one more.
+    assert!(times_ms[3] - times_ms[2] >= 99.0 && times_ms[6] - times_ms[3] >= 99.0, "{change}");
+}
+
+#[test]
+fn packet_budget_limits_what_a_controller_sends() {
+    let timeline = r#"
+controllers = 1
+controller_packets_per_second = 500
+control_only.scale = 10
+changes = [{ name = "rule", action.policy.toggle = "legacy" }]"#;
+    let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(0);
+    // Each of the 120 control-only nodes has a connection of its own, and so a packet.
+    let latency = &report["changes"][0]["control_only"];
+    assert_eq!(latency["audience_count"], 120);
+    assert!(get_number(&latency["node_max_ms"]) >= 120.0 / 500.0 * 1e3, "{latency}");
+}
+
 #[test]
 fn documented_example_passes() {
     let page = include_str!("../../../docs/lab.md");

@@ -181,6 +181,15 @@ fn is_controller_failing_over(history: &History, time: Timestamp) -> bool {
     })
 }
 
+/// Returns how long after `enforced` a live node may apply `change`. An overdue change, or one during
+/// a failover, claims nothing about some live nodes, but they still have to apply it.
+pub(super) fn get_enforcement_extension(history: &History, change: &Change) -> Duration {
+    let enforced_at = change.find_time_of(ChangeState::Enforced);
+    let is_extended =
+        change.is_overdue || enforced_at.is_some_and(|at| is_controller_failing_over(history, at));
+    history.run.recovery_timeout * u32::from(is_extended)
+}
+
 /// Checks the API's claim of `enforced`, and that no node switches before its stage.
 fn check_enforcement(
     context: &Context,
@@ -190,10 +199,7 @@ fn check_enforcement(
 ) {
     let history = context.history;
     let enforced_at = change.find_time_of(ChangeState::Enforced);
-    // Such a change claims nothing about some live nodes, but they still have to apply it.
-    let is_extended =
-        change.is_overdue || enforced_at.is_some_and(|at| is_controller_failing_over(history, at));
-    let extension = history.run.recovery_timeout * u32::from(is_extended);
+    let extension = get_enforcement_extension(history, change);
     for &index in audience {
         let node = history.get_node(index);
         let effect_at = find_effect_time(context, index, change);

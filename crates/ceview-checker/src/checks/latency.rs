@@ -3,6 +3,7 @@
 //! A verdict gives a node time to recover from a fault, and a figure does not: a node counts unless
 //! it has a fault of its own when the change is requested.
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -10,7 +11,9 @@ use super::Context;
 use crate::changes::Change;
 use crate::node::Credential;
 use crate::report::to_millis;
-use crate::{ChangeKind, ChangeReport, ChangeState, FaultKind, NodeIndex, Timestamp};
+use crate::{
+    ChangeKind, ChangeReport, ChangeState, Event, FaultKind, NodeIndex, StageSpan, Timestamp,
+};
 
 pub(super) fn to_address(value: u64) -> Ipv4Addr {
     Ipv4Addr::from_bits(value as u32)
@@ -67,7 +70,23 @@ pub(super) fn measure_change(
         queued_ms: get_elapsed_ms(change.get_last_time_before(ChangeState::Running)),
         enforced_ms: change.find_time_of(ChangeState::Enforced).map(get_elapsed_ms),
         complete_ms: change.find_time_of(ChangeState::Complete).map(get_elapsed_ms),
+        stages: measure_stages(context, change),
+        control_only: None,
     }
+}
+
+fn measure_stages(context: &Context, change: &Change) -> BTreeMap<String, StageSpan> {
+    let mut spans = BTreeMap::new();
+    for (time, event) in &context.history.events {
+        if let Event::Stage { change: id, stage } = event
+            && *id == change.id
+        {
+            let time_ms = to_millis(time.since(change.due_at));
+            let span = StageSpan { first_ms: time_ms, last_ms: time_ms };
+            spans.entry(stage.to_string()).or_insert(span).last_ms = time_ms;
+        }
+    }
+    spans
 }
 
 /// Returns the sorted latencies of the live nodes. The wait of a node that never got the change while

@@ -3,7 +3,7 @@
 use foldhash::HashSet;
 
 use crate::report::{Findings, Promise, to_millis};
-use crate::{ChangeKind, Event, History, Report};
+use crate::{ChangeKind, Cost, Event, History, Report};
 
 pub(super) fn check_load(history: &History, findings: &mut Findings, report: &mut Report) {
     count_load(history, report);
@@ -48,6 +48,10 @@ fn count_load(history: &History, report: &mut Report) {
             }
             Event::Measurement { ref name, value } => {
                 (report.measurements.entry(name.clone()).or_insert(value), value)
+            }
+            Event::Cost(ref cost) => {
+                report.costs.push(Cost::clone(cost));
+                continue;
             }
             _ => continue,
         };

@@ -3,6 +3,7 @@
 mod backlog;
 mod completion;
 mod continuity;
+mod control_only;
 mod cut_off;
 mod generations;
 mod isolation;
@@ -88,6 +89,7 @@ pub fn check_history(history: &History) -> Report {
     retirement::check_retirements(&context, &mut findings);
     cut_off::check_cut_offs(&context, &mut findings);
     completion::check_completion(&context, &mut findings, &mut report);
+    control_only::check_control_only(&context, &mut findings, &mut report);
     progress::check_progress(&context, &mut findings);
     load::check_load(history, &mut findings, &mut report);
 

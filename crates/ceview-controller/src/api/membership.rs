@@ -56,6 +56,7 @@ fn parse_stamp(header: &HeaderValue) -> Result<MembershipStamp, ApiError> {
 
 fn needs_majority(request: &Request) -> bool {
     let stale = Query::<StatusQuery>::try_from_uri(request.uri()).ok().and_then(|it| it.stale);
-    let is_local = matches!(request.uri().path(), "/v1/controllers" | "/metrics");
+    let is_local =
+        matches!(request.uri().path(), "/v1/controllers" | "/v1/performance" | "/metrics");
     request.method() != Method::GET || !stale.unwrap_or(is_local)
 }

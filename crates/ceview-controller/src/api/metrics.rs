@@ -2,12 +2,14 @@
 
 use std::sync::atomic::AtomicU64;
 
+use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use ceview_api::controllers::ReplicaStatus;
-use ceview_api::{Change, ChangeKind, ChangeState, NodeState};
+use ceview_api::{Change, ChangeKind, ChangeState, NodeState, Performance};
 use ceview_rollout::Mesh;
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -27,7 +29,14 @@ const CHANGE_KINDS: [ChangeKind; 4] =
     [ChangeKind::Policy, ChangeKind::Renumber, ChangeKind::KeyRotation, ChangeKind::Revocation];
 
 pub fn build_routes() -> Routes {
-    Routes::new().routes(routes!(get_metrics))
+    Routes::new().routes(routes!(get_metrics)).routes(routes!(get_performance))
+}
+
+/// Get what this controller has spent since it started, and the stages of its newest changes
+#[utoipa::path(get, path = "/v1/performance", tag = "monitoring",
+    responses((status = OK, body = Performance)))]
+async fn get_performance(_: Caller, State(api): State<Api>) -> Json<Performance> {
+    Json(api.state.performance.read_performance())
 }
 
 /// Get this controller's metrics, also while it has no majority
@@ -48,6 +57,17 @@ async fn get_metrics(_: Caller, State(api): State<Api>) -> Result<impl IntoRespo
         ),
     ] {
         add_gauge(&mut registry, name, help, counter.get_count());
+    }
+    let performance = api.state.performance.read_performance();
+    for (name, help, value) in [
+        ("applied_bytes", "Bytes of the applied log entries", performance.log_byte_count as f64),
+        (
+            "apply_seconds",
+            "Time spent applying log entries",
+            performance.apply_time_us as f64 / 1e6,
+        ),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
     }
     registry.register("api_requests", "API requests", api.metrics.counts.clone());
     registry.register(

@@ -10,7 +10,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use ceview_api::{
     FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER, MAX_BODY_BYTES, MAX_BULK_BODY_BYTES,
-    MAX_READ_ONLY_BODY_BYTES, Outcome, Preview, ProblemCode, WriteQuery,
+    MAX_READ_ONLY_BODY_BYTES, Outcome, Preview, ProblemCode, Stage, WriteQuery,
 };
 use ceview_model::ChangeId;
 use ceview_rollout::{
@@ -31,6 +31,7 @@ use super::impact::{check_impact, measure_impact};
 use super::preview::{check_opened_pairs, preview_request};
 use super::reader::Reader;
 use super::scan_permits::ScanKind;
+use crate::performance::RequestStages;
 
 /// How often a write is prepared again because a concurrent one changed what it was based on.
 const MAX_ATTEMPT_COUNT: usize = 64;
@@ -117,12 +118,15 @@ pub struct Submission<const MAX_BYTES: usize = MAX_BODY_BYTES> {
     body: RequestBody,
     /// A revocation takes no time to prepare, and must not wait for the requests that it is to stop.
     is_revocation: bool,
+    stages: RequestStages,
 }
 
 impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
     type Rejection = ApiError;
 
     async fn from_request(request: axum::extract::Request, api: &Api) -> Result<Self, ApiError> {
+        let stages = RequestStages::default();
+        stages.record_stage(Stage::Received);
         let (mut parts, body) = request.into_parts();
         let caller = Caller::from_request_parts(&mut parts, api).await?;
         let Query::<WriteQuery>(query) = Query::from_request_parts(&mut parts, api).await?;
@@ -145,6 +149,7 @@ impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
             is_final_attempt,
             query,
             body,
+            stages,
             is_revocation: false,
         })
     }
@@ -398,7 +403,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             };
             Prepared { event_sequence, basis, result, identical_id }
         });
-        Ok(task.await?)
+        Ok(task.await.inspect(|_| self.stages.record_stage(Stage::Parsed))?)
     }
 
     async fn propose(
@@ -415,7 +420,10 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         ) {
             wait_for_hosts(&self.api).await;
         }
-        match self.api.replica.propose(Command::Operate(Box::new(request))).await? {
+        self.stages.record_stage(Stage::Proposed);
+        let reply = self.api.replica.propose(Command::Operate(Box::new(request))).await?;
+        self.api.state.performance.record_request(&self.stages, &reply);
+        match reply {
             Reply::Operated(outcome) => {
                 if outcome.is_err() {
                     self.caller.revalidate(&self.api.read_state())?;

@@ -103,7 +103,7 @@ pub(crate) async fn serve(
     tasks.spawn(commit_loop);
     tasks.spawn(admit_loop);
     let state = server.state.clone();
-    tasks.spawn(async move { state.fan_out.run_timer().await });
+    tasks.spawn(async move { state.fan_out.run_timer(&state.performance).await });
     tasks.spawn(survey_nodes(server.clone()));
     tasks.spawn(send_check_requests(server.clone(), check_requests));
     tasks.spawn(accept_connections(listener, server));

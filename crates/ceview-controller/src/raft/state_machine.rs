@@ -206,6 +206,7 @@ impl StateMachine {
                     max_request_index = entry.log_id.index;
                 }
                 let reply = self.0.state.apply(&Entry { stamp: *stamp, command: decoded });
+                self.0.state.performance.record_entry(command.len(), start.elapsed());
                 tracing::debug!(
                     index = entry.log_id.index,
                     bytes = command.len(),

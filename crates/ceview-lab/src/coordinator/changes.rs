@@ -49,6 +49,7 @@ impl Coordinator {
             if matches!(item.action, Action::RotateKeys { .. }) && item.refused.is_none() {
                 self.measure_first_rotation(&item.name).await;
             }
+            let reading = self.start_change_cost(item).await;
             if index == 0 {
                 self.print(&format!("{}: starting", item.name));
                 self.events.emit(format!("{}.start", item.name));
@@ -84,6 +85,9 @@ impl Coordinator {
                         .wait_for(|state| *state >= expected_state)
                         .await?;
                 }
+            }
+            if let Some(reading) = reading {
+                self.finish_change_cost(item.name.clone(), reading);
             }
         }
         Ok(())

@@ -229,6 +229,8 @@ impl Coordinator {
                 };
                 match inspection {
                     Ok(Some(rss_bytes)) => {
+                        let per_node = rss_bytes as f64 / self.plan.count_nodes() as f64;
+                        self.record_measurement("controller.memory_bytes_per_node", per_node);
                         self.history.record(Event::ControllerMemory { rss_bytes })
                     }
                     Err(cause) => {

@@ -89,7 +89,7 @@ impl Coordinator {
             return Ok(());
         };
         for (protocol, count) in [("", tcp + udp), ("tcp_", tcp), ("udp_", udp)] {
-            let per_node = count as f64 / self.plan.fleet.nodes.len() as f64;
+            let per_node = count as f64 / self.plan.count_nodes() as f64;
             self.record_measurement(format!("rotation_{protocol}packets_per_node"), per_node);
         }
         Ok(())

@@ -64,11 +64,21 @@ impl Coordinator {
         if let Some(selection) = &expectation.nodes {
             let stopped_names = self.list_stopped_nodes().await?;
             let paths = self.list_paths(expectation).await?;
-            let nodes = self.list_nodes().await?;
+            let (nodes, unlisted_state) = match self.plan.control_only {
+                Some(_) => (self.list_inactive_nodes().await?, "live"),
+                None => (self.list_nodes().await?, "unknown"),
+            };
             let states: HashMap<_, _> =
                 nodes.iter().map(|node| (node.name.as_str(), node.state)).collect();
+            let get_state =
+                |name: &str| states.get(name).map_or(unlisted_state.into(), ToString::to_string);
+            if let Some(mismatch) =
+                self.find_control_only_mismatch(selection, expectation, get_state)
+            {
+                return Ok(Some(mismatch));
+            }
             return self.find_node_mismatch(selection, |name| {
-                let state = states.get(name).map_or("unknown".into(), ToString::to_string);
+                let state = get_state(name);
                 if state == "live" && stopped_names.contains(name) {
                     return Some("is still listed as live, but does not forward".into());
                 }
@@ -85,6 +95,21 @@ impl Coordinator {
             Err(ClientError::Unreachable(_)) => Ok(None),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Compares only the states that control-only nodes can be expected to have: `live` and `offline`.
+    fn find_control_only_mismatch(
+        &self,
+        selection: &[String],
+        expectation: &Expectation,
+        get_state: impl Fn(&str) -> String,
+    ) -> Mismatch {
+        let is_comparable = expectation.state.iter().all(|it| it == "live" || it == "offline");
+        let fleet = self.plan.control_only.as_ref().filter(|_| is_comparable)?;
+        let names = fleet.select(selection).into_iter().map(|node| fleet.get_name(node));
+        let mut mismatches = names.filter(|name| !expectation.state.contains(&get_state(name)));
+        let name = mismatches.next()?;
+        Some(format!("{name} is {} ({} more nodes differ)", get_state(&name), mismatches.count()))
     }
 
     /// Returns whether each connected node is `proxied` or `direct`, if `expectation` asks.

@@ -192,8 +192,12 @@ impl Coordinator {
 
     async fn call_fault_machines(&self, fault: usize, request: &MachineRequest) -> Result<()> {
         let nodes = self.plan.select_fault_nodes(fault)?.into_iter();
-        let machines =
-            BTreeSet::from_iter(nodes.map(|node| self.plan.fleet.locations.get_machine(node)));
+        let machines = match self.plan.control_only {
+            Some(_) => self.machines.node_machines.clone(),
+            None => {
+                BTreeSet::from_iter(nodes.map(|node| self.plan.fleet.locations.get_machine(node)))
+            }
+        };
         self.machines
             .call_each(machines.into_iter().map(|machine| (machine, request)).collect())
             .await

@@ -5,6 +5,7 @@ mod changes;
 mod clocks;
 mod controller_faults;
 mod controller_load;
+mod costs;
 mod events;
 mod expectations;
 mod faults;
@@ -56,6 +57,8 @@ pub struct Coordinator {
     started_at: Instant,
     /// Set once controller 0 is initialized.
     operator: OnceLock<(Config, Client)>,
+    /// By controller: a client that asks only that one.
+    controller_clients: OnceLock<Vec<Option<Client>>>,
     /// What each machine has been asked in the set-up, to repeat if it restarts.
     setup_requests: Mutex<BTreeMap<usize, Vec<MachineRequest>>>,
     /// By node. Set when traffic starts.
@@ -96,6 +99,7 @@ impl Coordinator {
             started_at: Instant::now(),
             initial_addresses: OnceLock::new(),
             operator: OnceLock::new(),
+            controller_clients: OnceLock::new(),
             setup_requests: Mutex::default(),
             events: events::Events::default(),
             mesh: operations::IntendedMesh::new(&plan).into(),
@@ -127,17 +131,24 @@ impl Coordinator {
         let first_offsets = self
             .limit_phase("measuring the clocks", clocks::measure_offsets(&self.machines))
             .await?;
-        let addresses = self.limit_phase("enrolling the nodes", self.enroll_nodes()).await?;
+        let tokens = self.limit_phase("creating the tokens", self.prepare_enrollment()).await?;
+        let reading = self.read_counters().await;
+        let addresses = self.limit_phase("enrolling the nodes", self.enroll_nodes(tokens)).await?;
         self.limit_phase("moving the nodes to proxies", self.wait_for_proxies()).await?;
+        let reading = self.record_cost("enrollment", &reading).await;
         self.limit_phase("applying the first policy", self.apply_first_policy()).await?;
+        let reading = self.record_cost("first policy", &reading).await;
         let awaited_flows =
             self.limit_phase("starting the traffic", self.start_traffic(&addresses)).await?;
+        let reading = self.record_cost("first contact", &reading).await;
         self.spawn_background(self.clone().resume_restarted_machines());
         self.spawn_background(self.clone().sample_nodes());
         self.spawn_background(self.clone().sample_queue());
         self.count_control_bytes().await?;
         self.history.record(Event::Steady);
         let steady_at = Instant::now();
+        tokio::time::sleep(self.plan.scenario.warmup).await;
+        let reading = self.record_cost("warm-up", &reading).await;
         self.wait_for_start().await;
         self.start_load_sampling().await;
         let idle = (self.count_control_bytes().await?, steady_at.elapsed());
@@ -148,7 +159,7 @@ impl Coordinator {
         self.history.record(Event::Draining);
         self.declare_run(&awaited_flows, steady_at.elapsed())?;
         self.record_control_bytes(idle, self.count_control_bytes().await?);
-        self.limit_phase("ending the traffic", self.end_traffic()).await?;
+        self.limit_phase("ending the traffic", self.end_traffic(&reading)).await?;
         self.record_open_measurements(pending);
         let last_offsets = self
             .limit_phase("measuring the clocks", clocks::measure_offsets(&self.machines))
@@ -170,7 +181,6 @@ impl Coordinator {
     }
 
     async fn wait_for_start(&self) {
-        tokio::time::sleep(self.plan.scenario.warmup).await;
         let Some(start_at) = self.options.start_at else { return };
         match start_at.duration_since(std::time::SystemTime::now()) {
             Ok(delay) => {
@@ -202,9 +212,11 @@ impl Coordinator {
         Ok(self.limit_phase("counting control bytes", tally).await?.control_byte_counts)
     }
 
-    async fn end_traffic(&self) -> Result<()> {
+    /// `start` is the reading at the start of the timeline.
+    async fn end_traffic(&self, start: &costs::Reading) -> Result<()> {
         self.machines.call_hosts(&MachineRequest::StopTraffic).await?;
         tokio::time::sleep(DRAIN_DURATION).await;
+        self.record_final_counters(&self.record_cost("timeline", start).await);
         self.background_tasks.lock().abort_all();
         if let Err(error) = self.observe_final_state().await {
             self.add_failure(format!("cannot read the final state: {error:#}"));

@@ -10,6 +10,7 @@ use ceview_checker::{self as checker, Event, ObservedChange, Timestamp};
 use rand::seq::IndexedRandom;
 
 use super::Coordinator;
+use crate::plan::CONTROL_ONLY_PREFIX;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Listing a larger fleet this often would disturb the measurements, so it is sampled.
@@ -66,6 +67,9 @@ impl Coordinator {
         let pairs = detail
             .open_flows
             .iter()
+            .filter(|flow| {
+                !self.is_control_only(&flow.source) && !self.is_control_only(&flow.destination)
+            })
             .map(|flow| Ok([find_node(&flow.source)?, find_node(&flow.destination)?]));
         let is_whole = detail.open_flows.len() as u64 == detail.open_flow_count;
         self.history.record(Event::OpenFlows {
@@ -81,12 +85,28 @@ impl Coordinator {
         Ok(nodes)
     }
 
+    /// Lists the nodes that are not live. A list of all would take seconds at the size of a run
+    /// with control-only nodes.
+    pub(super) async fn list_inactive_nodes(&self) -> Result<Vec<Node>> {
+        let mut nodes = Vec::new();
+        for state in [NodeState::Offline, NodeState::CutOff, NodeState::Revoked] {
+            let filter = NodeFilter { state: Some(state), ..NodeFilter::default() };
+            nodes.extend(self.get_client().list_nodes(&filter).await?);
+        }
+        nodes.iter().try_for_each(|node| self.record_node(node))?;
+        Ok(nodes)
+    }
+
+    fn is_control_only(&self, name: &str) -> bool {
+        self.plan.control_only.is_some() && name.starts_with(CONTROL_ONLY_PREFIX)
+    }
+
     pub(super) async fn sample_nodes(self: Arc<Self>) -> Result<()> {
         let nodes = &self.plan.fleet.nodes;
         let mut rng = crate::plan::create_rng(self.plan.seed, "samples");
         loop {
             tokio::time::sleep(SAMPLE_INTERVAL).await;
-            if nodes.len() <= MAX_LISTED_NODE_COUNT {
+            if self.plan.count_nodes() <= MAX_LISTED_NODE_COUNT {
                 self.list_nodes().await?;
                 continue;
             }
@@ -123,11 +143,15 @@ impl Coordinator {
         let count = changes.extract_if(.., is_after_resync).count() as u64;
         self.history.record(Event::ResyncRotations { count });
         self.record_changes(started_at, &changes, true);
-        self.list_nodes().await.map(drop)
+        let listed_at = tokio::time::Instant::now();
+        self.list_nodes().await?;
+        self.record_time_since("node_list_ms", listed_at);
+        Ok(())
     }
 
     fn record_node(&self, node: &Node) -> Result<()> {
         let state = match node.state {
+            _ if self.is_control_only(&node.name) => return Ok(()),
             NodeState::Live => checker::NodeState::Live,
             NodeState::Offline => checker::NodeState::Offline,
             NodeState::CutOff => checker::NodeState::CutOff,

@@ -41,7 +41,11 @@ impl IntendedMesh {
         Self {
             policy_id: 0,
             grant_flags: plan.rules.initial_flags.clone(),
-            declared_tags: node_tags.iter().flatten().cloned().collect(),
+            declared_tags: plan
+                .iter_fleets()
+                .flat_map(|fleet| &fleet.nodes)
+                .flat_map(|node| node.tags.iter().cloned())
+                .collect(),
             node_tags: Arc::new(node_tags),
             renumbers: Vec::new(),
             is_overlapping: false,
@@ -99,7 +103,7 @@ impl IntendedMesh {
         let (is_overlapping, deadline) =
             (edit.overlap.unwrap_or(self.is_overlapping), edit.deadline);
         // An identical text would save no change, and the checker expects one for each request.
-        let text = render_policy(&policy, &self.declared_tags)
+        let text = render_policy(&policy, &self.declared_tags, &plan.policy_tests)
             + &format!("\n// Follows change {}.\n", self.policy_id);
         let request = PolicyRequest {
             text,

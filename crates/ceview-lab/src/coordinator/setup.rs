@@ -23,6 +23,9 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_TOKEN_COUNT: usize = 16;
 
+/// By the tags that each gives.
+type Tokens = BTreeMap<Vec<String>, String>;
+
 impl Coordinator {
     pub(super) async fn start_controllers(&self) -> Result<()> {
         let placement = self.plan.placement;
@@ -73,16 +76,20 @@ impl Coordinator {
         self.operate_controller(index, ControllerOperation::Start).await.map(drop)
     }
 
-    /// Applies the settings, enrolls the nodes and returns their addresses.
-    pub(super) async fn enroll_nodes(&self) -> Result<Vec<Ipv4Addr>> {
-        let (client, nodes) = (self.get_client(), &self.plan.fleet.nodes);
+    /// Applies the settings, and creates the tokens.
+    pub(super) async fn prepare_enrollment(&self) -> Result<Tokens> {
         if !self.plan.scenario.settings.is_empty() {
             self.submit_action(&Action::Settings(self.plan.scenario.settings.clone()), 0, None)
                 .await?;
         }
         self.observe_settings(&mut *self.mesh.lock().await).await?;
         self.create_operator_clients().await?;
-        let tokens = self.create_tokens().await?;
+        self.create_tokens().await
+    }
+
+    /// Enrolls the nodes, and returns the addresses of the full agents.
+    pub(super) async fn enroll_nodes(&self, tokens: Tokens) -> Result<Vec<Ipv4Addr>> {
+        let (client, nodes) = (self.get_client(), &self.plan.fleet.nodes);
         let mut tokens_by_machine = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (index, node) in nodes.iter().enumerate() {
             let needed = tokens_by_machine
@@ -92,7 +99,10 @@ impl Coordinator {
                 needed.insert(node.tags.clone(), tokens[&node.tags].clone());
             }
         }
-        let started_at = Instant::now();
+        if self.plan.control_only.is_some() {
+            tokens_by_machine.values_mut().for_each(|needed| needed.clone_from(&tokens));
+        }
+        let (started_at, node_count) = (Instant::now(), self.plan.count_nodes());
         let requests = tokens_by_machine
             .into_iter()
             .map(|(machine, tokens)| (machine, MachineRequest::Enroll(tokens)));
@@ -108,11 +118,11 @@ impl Coordinator {
             result = self.send_setup_requests(requests.collect()) => result?,
             result = print_progress => return result,
         };
-        while count_live().await? < nodes.len() as u64 {
+        while count_live().await? < node_count as u64 {
             tokio::time::sleep(POLL_INTERVAL / 5).await;
         }
         self.record_time_since("enrollment_ms", started_at);
-        self.print(&format!("{} nodes enrolled in {:.2?}", nodes.len(), started_at.elapsed()));
+        self.print(&format!("{node_count} nodes enrolled in {:.2?}", started_at.elapsed()));
         tally.addresses.sort_unstable();
         Ok(tally.addresses.into_iter().map(|(_, address)| address).collect())
     }
@@ -128,7 +138,7 @@ impl Coordinator {
     }
 
     /// Creates one reusable token for each distinct set of tags.
-    async fn create_tokens(&self) -> Result<BTreeMap<Vec<String>, String>> {
+    async fn create_tokens(&self) -> Result<Tokens> {
         let create_token = async |tags: Vec<String>| {
             let scope = TokenScope::Enroll {
                 tags: tags.clone(),
@@ -139,7 +149,9 @@ impl Coordinator {
             };
             anyhow::Ok((tags, self.get_client().create_token(scope, None).await?.token))
         };
-        let tag_sets = BTreeSet::from_iter(self.plan.fleet.nodes.iter().map(|node| &node.tags));
+        let tag_sets = BTreeSet::from_iter(
+            self.plan.iter_fleets().flat_map(|fleet| &fleet.nodes).map(|node| &node.tags),
+        );
         let requests = Vec::from_iter(tag_sets.into_iter().cloned().map(create_token));
         futures::stream::iter(requests)
             .buffer_unordered(MAX_CONCURRENT_TOKEN_COUNT)

@@ -1,7 +1,9 @@
 //! What a machine asks of its host processes.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
+use std::ops::AddAssign;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -15,6 +17,9 @@ use crate::scenario::{Direction, Disk, Link, Links, ProxyBehavior};
 pub enum HostRequest {
     /// Starts the nodes, and returns their addresses once all of them forward.
     Start(HostSetup),
+    /// Takes the place of `Start` in a process of control-only nodes.
+    StartControlOnly(ControlOnlySetup),
+    /// Control-only nodes request their peerings.
     StartTraffic(Vec<OutgoingFlow>),
     /// Counts the awaited flows that have had no reply, and lists the open measurements.
     CountPending,
@@ -25,6 +30,7 @@ pub enum HostRequest {
     ListProxies,
     /// Returns the packets from controllers since the previous such request.
     CountReceivedPackets,
+    ReadUsage,
     /// Copies the nodes' disks for a later restart by `fault`.
     CopyDisks {
         fault: usize,
@@ -74,12 +80,60 @@ pub struct Tally {
     pub unmoved_nodes: Vec<u32>,
     pub connection_count: u64,
     pub packet_counts: PacketCounts,
+    pub usage: Usage,
+}
+
+/// Counts from the start of the hosts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub traffic: ControlTraffic,
+    pub agents: ProcessUsage,
+    pub control_only: ProcessUsage,
+    /// This and the next two are the sums of those of the control-only nodes.
+    pub message_count: u64,
+    pub late_answer_count: u64,
+    pub lost_session_count: u64,
+}
+
+/// What has arrived from controllers over TCP.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ControlTraffic {
+    pub segment_count: u64,
+    pub byte_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ProcessUsage {
+    pub cpu_time_us: u64,
+    pub peak_memory_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PacketCounts {
     pub tcp: u64,
     pub udp: u64,
+}
+
+impl AddAssign for Usage {
+    fn add_assign(&mut self, other: Self) {
+        self.traffic += other.traffic;
+        for (sum, usage) in
+            [(&mut self.agents, other.agents), (&mut self.control_only, other.control_only)]
+        {
+            sum.cpu_time_us += usage.cpu_time_us;
+            sum.peak_memory_bytes += usage.peak_memory_bytes;
+        }
+        self.message_count += other.message_count;
+        self.late_answer_count += other.late_answer_count;
+        self.lost_session_count += other.lost_session_count;
+    }
+}
+
+impl AddAssign for ControlTraffic {
+    fn add_assign(&mut self, other: Self) {
+        self.segment_count += other.segment_count;
+        self.byte_count += other.byte_count;
+    }
 }
 
 impl std::iter::Sum for Tally {
@@ -97,17 +151,55 @@ impl std::iter::Sum for Tally {
             sum.connection_count += tally.connection_count;
             sum.packet_counts.tcp += tally.packet_counts.tcp;
             sum.packet_counts.udp += tally.packet_counts.udp;
+            sum.usage += tally.usage;
             sum
         })
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HostSetup {
-    pub data_directory: PathBuf,
+pub struct UnderlaySetup {
     pub history_path: PathBuf,
     pub clock_name: String,
     pub network: Network,
+    /// The arguments of [`crate::packet_budget::PacketBudget::open`].
+    pub packet_budget: Option<(PathBuf, NonZeroU32)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ControlOnlySetup {
+    pub underlay: UnderlaySetup,
+    pub source_address: Option<IpAddr>,
+    /// This and `trust_anchors` are those of an enrollment token.
+    pub controllers: Vec<String>,
+    pub trust_anchors: Vec<Vec<u8>>,
+    pub confirm_delay: Duration,
+    pub contact_interval: Duration,
+    pub groups: Vec<ConnectionGroupSetup>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConnectionGroupSetup {
+    /// That of the first node.
+    pub uplink: Uplink,
+    pub has_proxy: bool,
+    pub nodes: Vec<ControlOnlyNodeSetup>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ControlOnlyNodeSetup {
+    pub index: u32,
+    pub name: String,
+    pub token_secret: [u8; 32],
+    pub lan_address: SocketAddr,
+    pub is_metered: bool,
+    pub peer_names: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostSetup {
+    pub underlay: UnderlaySetup,
+    pub data_directory: PathBuf,
     pub seed: u64,
     /// An earlier process has declared these nodes and their flows in the history.
     pub is_resumed: bool,

@@ -1,6 +1,7 @@
 //! A host process: embeds the agent, runs a share of the nodes with their traffic, and writes one
 //! history file. It takes requests on stdin, and exits when that closes.
 
+mod control_only;
 mod datagram_flow;
 mod datagrams;
 mod emulation;
@@ -20,25 +21,43 @@ use ceview_agent::Host;
 use ceview_checker::{Event, HistoryWriter, Timestamp};
 use futures::future::try_join_all;
 
+use control_only::ControlOnlyHost;
 use emulation::Underlay;
 use faults::FaultInjector;
 use messages::{HostRequest, HostSetup, OutgoingFlow, Tally};
 use node::LabNode;
 use recorder::Stopwatch;
 
+/// A process gets one kind of node.
+#[derive(Default)]
+struct HostState {
+    agents: OnceLock<HostProcess>,
+    control_only: OnceLock<ControlOnlyHost>,
+}
+
 pub async fn serve_host() -> Result<()> {
-    let state = Arc::new(OnceLock::<HostProcess>::new());
-    crate::rpc::serve(tokio::io::stdin(), tokio::io::stdout(), state, async |state, request| {
-        match request {
-            HostRequest::Start(setup) => {
+    let state = Arc::<HostState>::default();
+    crate::rpc::serve(
+        tokio::io::stdin(),
+        tokio::io::stdout(),
+        state,
+        async |state, request| match (request, state.control_only.get()) {
+            (HostRequest::Start(setup), _) => {
                 let (host, process) = HostProcess::create(setup)?;
-                state.get_or_init(|| process).enroll_nodes(&host).await
+                state.agents.get_or_init(|| process).enroll_nodes(&host).await
             }
-            request => {
-                state.get().context("the host has not been started")?.handle_request(request).await
+            (HostRequest::StartControlOnly(setup), _) => {
+                let host = ControlOnlyHost::start(setup)?;
+                state.control_only.get_or_init(|| host).wait_until_enrolled().await
             }
-        }
-    })
+            (request, Some(host)) => host.handle_request(request),
+            (HostRequest::ReadUsage, None) if state.agents.get().is_none() => Ok(Tally::default()),
+            (request, None) => {
+                let process = state.agents.get().context("the host has not been started")?;
+                process.handle_request(request).await
+            }
+        },
+    )
     .await
 }
 
@@ -54,15 +73,8 @@ struct HostProcess {
 
 impl HostProcess {
     fn create(setup: HostSetup) -> Result<(Host, Self)> {
-        let history = HistoryWriter::create(&setup.history_path, &setup.clock_name)
-            .with_context(|| format!("cannot create {}", setup.history_path.display()))?;
-        let host = Host::open(&setup.data_directory)?;
-        let underlay = Arc::new(Underlay {
-            network: setup.network,
-            history: history.clone(),
-            blocked_controllers: Default::default(),
-            controller_packets: Default::default(),
-        });
+        let underlay = Underlay::create(setup.underlay)?;
+        let (history, host) = (underlay.history.clone(), Host::open(&setup.data_directory)?);
         let is_traffic_stopped = Arc::<AtomicBool>::default();
         let create_node =
             |setup| Arc::new(LabNode::new(setup, underlay.clone(), is_traffic_stopped.clone()));
@@ -89,7 +101,7 @@ impl HostProcess {
     async fn handle_request(&self, request: HostRequest) -> Result<Tally> {
         let mut tally = Tally::default();
         match request {
-            HostRequest::Start(_) => {}
+            HostRequest::Start(_) | HostRequest::StartControlOnly(_) => {}
             HostRequest::StartTraffic(flows) => self.start_traffic(flows)?,
             HostRequest::CountPending => {
                 let counts = self.nodes.values().map(|node| node.count_unanswered_flows() as u64);
@@ -112,6 +124,11 @@ impl HostProcess {
             HostRequest::CountReceivedPackets => {
                 self.nodes.values().for_each(|node| node.platform.link.count_open_connections());
                 tally.packet_counts = std::mem::take(&mut self.underlay.controller_packets.lock());
+            }
+            HostRequest::ReadUsage => {
+                self.nodes.values().for_each(|node| node.platform.link.count_open_connections());
+                tally.usage.traffic = *self.underlay.control_traffic.lock();
+                tally.usage.agents = crate::process::read_own_usage();
             }
             HostRequest::CopyDisks { fault, nodes } => {
                 self.faults.copy_disks(fault, &self.select_nodes(&nodes)).await?

@@ -157,6 +157,9 @@ impl Controllers {
     async fn spawn(&self, index: usize) -> Result<Child> {
         let mut command = process::build_child_command(&self.launcher.build_run_argv(index)?);
         command.stdout(Stdio::null()).stderr(Stdio::piped());
+        if self.plan.scenario.controller_packets_per_second.is_some() {
+            command.env("CEVIEW_PACE_LOOPBACK", "1");
+        }
         let machine = self.plan.placement.locate_controller(index);
         if let Some(cores) = CoreAssignment::compute(&self.plan, machine)? {
             process::confine_to_cores(&mut command, &cores.by_controller[&index]);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use rustix::process::Signal;
 use tokio::process::Child;
@@ -18,7 +18,7 @@ use super::cores::CoreAssignment;
 use super::messages::FlowStart;
 use super::{Machine, get_clock_name};
 use crate::host::messages::{
-    Effect, HostRequest, HostSetup, Impairment, NodeSetup, OutgoingFlow, Tally,
+    Effect, HostRequest, HostSetup, Impairment, NodeSetup, OutgoingFlow, Tally, UnderlaySetup,
 };
 use crate::network::Network;
 use crate::plan::{Plan, partition_nodes};
@@ -39,6 +39,8 @@ pub struct Hosts {
     processes: Vec<HostProcess>,
     /// The index in `processes` of each node of this machine.
     host_by_node: HashMap<u32, usize>,
+    /// For each index in `processes` that runs control-only nodes: its index in their plan.
+    control_only_processes: BTreeMap<usize, usize>,
 }
 
 struct HostProcess {
@@ -58,6 +60,9 @@ impl Hosts {
         let host_by_node = assign_hosts(&plan, options.index, nodes_per_process)?;
         let node_count = host_by_node.len();
         let host_count = host_by_node.values().max().map_or(0, |last| last + 1);
+        let control_only_processes = BTreeMap::from_iter(
+            (host_count..).zip(list_control_only_processes(&plan, options.index)),
+        );
         let cores = CoreAssignment::compute(&plan, options.index)?.map(|cores| cores.host_cores);
         let core_count = std::thread::available_parallelism()?
             .get()
@@ -66,7 +71,10 @@ impl Hosts {
             let log_path = options.get_log_directory().join(format!("host-{index}.log"));
             let mut command = process::build_child_command(&process::build_argv(["lab", "host"])?);
             command.env("MIMALLOC_ALLOW_THP", "2");
-            if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
+            if index >= host_count {
+                // The nodes of an uplink would contend for its lock.
+                command.env(THREAD_COUNT_VARIABLE, "1");
+            } else if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
                 let thread_count = core_count
                     .div_ceil(host_count)
                     .max(MIN_THREAD_COUNT)
@@ -89,10 +97,10 @@ impl Hosts {
             })
         };
         let mut processes = Vec::new();
-        for index in 0..host_count {
+        for index in 0..host_count + control_only_processes.len() {
             processes.push(spawn_host(index).await?);
         }
-        Ok(Self { plan, processes, host_by_node })
+        Ok(Self { plan, processes, host_by_node, control_only_processes })
     }
 
     pub async fn enroll(
@@ -134,7 +142,23 @@ impl Hosts {
             self.split_by_host((0..plan.fleet.nodes.len() as u32).map(|index| (index, index)));
         let degradations = plan.list_degradations()?;
         let run_id: u32 = rand::random();
+        let build_underlay = |host| UnderlaySetup {
+            history_path: options.get_history_directory().join(format!("host-{host}-{run_id:08x}")),
+            clock_name: get_clock_name(options.index),
+            network: network.clone(),
+            packet_budget: machine.get_packet_budget(),
+        };
+        let mut control_only_setups = HashMap::new();
+        for (&host, &process) in &self.control_only_processes {
+            ensure!(!options.is_resumed, "control-only nodes have no disk to resume from");
+            let setup =
+                super::control_only::build_setup(plan, process, build_underlay(host), tokens);
+            control_only_setups.insert(host, setup?);
+        }
         self.call_each(|host| {
+            if let Some(setup) = control_only_setups.remove(&host) {
+                return HostRequest::StartControlOnly(setup);
+            }
             let mut nodes =
                 Vec::from_iter(std::mem::take(&mut nodes[host]).into_iter().map(build_setup));
             for (members, link) in &degradations {
@@ -144,11 +168,7 @@ impl Hosts {
             }
             HostRequest::Start(HostSetup {
                 data_directory: options.data_directory.join(format!("host-{host}")),
-                history_path: options
-                    .get_history_directory()
-                    .join(format!("host-{host}-{run_id:08x}")),
-                clock_name: get_clock_name(options.index),
-                network: network.clone(),
+                underlay: build_underlay(host),
                 seed: plan.seed,
                 is_resumed: options.is_resumed,
                 nodes,
@@ -194,6 +214,11 @@ impl Hosts {
             Some(proxies) => self.split_by_host(proxies.into_iter().map(|node| (node, node))),
             None => self.split_fault_nodes(fault)?,
         };
+        if let Some(fleet) = &self.plan.control_only {
+            // Each process ignores the nodes of the others.
+            let selected = Vec::from_iter(fleet.select_fault_nodes(self.plan.get_fault(fault)?));
+            self.control_only_processes.keys().for_each(|&host| nodes[host] = selected.clone());
+        }
         let effect = self.build_effect(network, fault)?;
         self.call_each(|host| HostRequest::StartFault {
             occurrence,
@@ -299,6 +324,15 @@ impl Hosts {
         }
         groups
     }
+}
+
+/// The machines that have full agents take the processes of control-only nodes in turn.
+fn list_control_only_processes(plan: &Plan, machine: usize) -> Vec<usize> {
+    let process_count = plan.control_only.as_ref().map_or(0, |fleet| fleet.processes.len());
+    let machines = (0..plan.placement.machine_count)
+        .filter(|&machine| !plan.fleet.locations.get_nodes(machine).is_empty());
+    let assignments = (0..process_count).zip(machines.cycle());
+    assignments.filter_map(|(process, other)| (other == machine).then_some(process)).collect()
 }
 
 /// Returns the host of each node of `machine`. Nodes share a host only if the same faults pause them.

@@ -31,6 +31,7 @@ pub enum MachineRequest {
     CountSessions,
     ListProxies,
     CountReceivedPackets,
+    ReadUsage,
     /// Counts the connections to the node listeners of this machine's controllers.
     CountConnections,
     /// Counts what this machine's kernel has sent since the previous such request.

@@ -1,6 +1,7 @@
 //! One machine's part of a run: its controllers and host processes. The coordinator says when each
 //! thing happens, and the machine's own plan says what it is.
 
+mod control_only;
 mod controllers;
 mod cores;
 mod hosts;
@@ -10,6 +11,7 @@ mod proxy;
 
 use std::io::{Read, Seek, SeekFrom};
 use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -24,6 +26,7 @@ use tokio::task::JoinSet;
 use crate::controller_launcher::ControllerLauncher;
 use crate::host::messages::{HostRequest, PacketCounts, Tally};
 use crate::network::Network;
+use crate::packet_budget::PacketBudget;
 use crate::plan::Plan;
 use crate::scenario::FaultKind;
 use controllers::Controllers;
@@ -195,6 +198,7 @@ impl Machine {
             MachineRequest::CountSessions => HostRequest::CountSessions,
             MachineRequest::ListProxies => HostRequest::ListProxies,
             MachineRequest::CountReceivedPackets => HostRequest::CountReceivedPackets,
+            MachineRequest::ReadUsage => HostRequest::ReadUsage,
             MachineRequest::StopTraffic => HostRequest::StopTraffic,
             MachineRequest::Finish => HostRequest::Finish,
             request => anyhow::bail!("{request:?} is not for the hosts"),
@@ -211,7 +215,7 @@ impl Machine {
         let launcher = ControllerLauncher {
             directory: self.options.data_directory.clone(),
             listen_address: self.options.listen_address,
-            has_peer_proxies: self.plan.scenario.has_controller_partitions(),
+            has_peer_proxies: self.plan.scenario.needs_peer_proxies(),
             network,
         };
         let controllers = Controllers::new(
@@ -221,6 +225,8 @@ impl Machine {
             self.options.get_log_directory(),
         );
         let launcher = &controllers.launcher;
+        let budget = self.get_packet_budget().map(|(path, rate)| PacketBudget::open(&path, rate));
+        let budget = budget.transpose()?.map(Arc::new);
         for &index in controllers.processes.keys().filter(|_| launcher.has_peer_proxies) {
             let addresses = launcher.network.get_controller_addresses(index);
             let listener = TcpListener::bind(launcher.to_listen_address(addresses.peers)).await;
@@ -233,12 +239,19 @@ impl Machine {
                 index,
                 launcher.network.clone(),
                 partitions,
+                budget.clone(),
             ));
         }
         let hosts = Hosts::spawn(self).await?;
         self.hosts.get_or_init(|| hosts);
         self.controllers.get_or_init(|| controllers);
         Ok(())
+    }
+
+    /// Returns the arguments of [`PacketBudget::open`], if the scenario has a budget.
+    fn get_packet_budget(&self) -> Option<(PathBuf, NonZeroU32)> {
+        let rate = self.plan.scenario.controller_packets_per_second?;
+        Some((self.options.data_directory.join("packet-budget"), rate))
     }
 
     fn count_sent_packets(&self) -> Result<Tally> {

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Expander, Node, NodeLocations};
+use super::{Expander, MAX_SITE_COUNT, Node, NodeLocations};
 use crate::scenario::{Group, NodeSet};
 
-/// Leaves room for ten times the largest supplied scenario.
+/// Twice the largest supplied scenario.
 const MAX_NODE_COUNT: usize = 1_000_000;
 
 /// The nodes of a run. Everything else names a node by its index here.
@@ -22,8 +22,11 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub(super) fn expand(expander: &Expander, site_count: usize) -> Result<Self> {
+    pub(super) fn expand(expander: &Expander) -> Result<Self> {
         let scenario = expander.scenario;
+        let site_count =
+            expander.scale_count(scenario.sites.count, scenario.sites.min_count).max(1);
+        ensure!(site_count <= MAX_SITE_COUNT, "there are over {MAX_SITE_COUNT} sites");
         let mut fleet = Self { site_count, ..Self::default() };
         for (group_index, group) in scenario.groups.iter().enumerate() {
             let result = fleet.add_group(expander, group_index, group);
@@ -65,12 +68,23 @@ impl Fleet {
         })
     }
 
+    /// Returns the sorted members of the group or set `name`, which are none for another name.
+    pub fn get_members(&self, name: &str) -> &[u32] {
+        self.members.get(name).map_or(&[], Vec::as_slice)
+    }
+
     pub fn get_node(&self, index: u32) -> &Node {
         &self.nodes[index as usize]
     }
 
     fn add_group(&mut self, expander: &Expander, group_index: usize, group: &Group) -> Result<()> {
-        let minimum = if group.per_site { self.site_count } else { 0 };
+        ensure!(
+            group.site_fraction.is_none_or(|it| group.per_site && it > 0.0 && it <= 1.0),
+            "site_fraction needs per_site, and a value above 0 and at most 1"
+        );
+        let site_count =
+            (self.site_count as f64 * group.site_fraction.unwrap_or(1.0)).ceil() as usize;
+        let minimum = if group.per_site { site_count } else { 0 };
         let scaled_count = expander.scale_count(group.count, group.min_count.max(minimum));
         let count = if group.scale { scaled_count } else { group.count };
         let first = self.nodes.len();
@@ -79,13 +93,16 @@ impl Fleet {
         ensure!(group.shards > 0, "shards must be at least 1");
         let sites = group
             .per_site
-            .then(|| distribute_over_sites(count, self.site_count, expander.scenario.sites.skew));
+            .then(|| distribute_over_sites(count, site_count, expander.scenario.sites.skew));
         let templates = group.tags.clone().unwrap_or_else(|| vec![format!("tag:{}", group.name)]);
         for index in 0..count {
             let site = sites.as_ref().map(|sites| sites[index]);
             let mut tags = BTreeSet::new();
             for template in &templates {
-                let values = [("{site}", site), ("{shard}", Some(index % group.shards))];
+                let values = [
+                    ("{site}", site.map(|site| expander.first_site + site)),
+                    ("{shard}", Some(index % group.shards)),
+                ];
                 tags.insert(super::fill_template(template, &values)?);
             }
             let name = format!("{}-{index}", group.name);

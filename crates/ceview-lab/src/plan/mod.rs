@@ -1,11 +1,13 @@
 //! Expands a scenario into nodes, grants and flows. The result depends only on the scenario, the
 //! seed, the scale and the machine count, so every machine of a run derives the same plan.
 
+mod control_only;
 mod fleet;
 mod flows;
 mod lan_address;
 mod node;
 mod placement;
+mod policy_tests;
 mod rules;
 mod summary;
 mod timeline;
@@ -17,6 +19,7 @@ use anyhow::{Context, Result, ensure};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 
+pub use control_only::{CONTROL_ONLY_PREFIX, ControlOnlyFleet};
 pub use fleet::Fleet;
 pub use flows::Flow;
 pub use lan_address::Scope;
@@ -53,17 +56,21 @@ pub struct Plan {
     pub seed: u64,
     pub scale: f64,
     pub placement: Placement,
+    /// The full agents.
     pub fleet: Fleet,
+    pub control_only: Option<ControlOnlyFleet>,
     /// By node.
     pub uplinks: Vec<Uplink>,
     pub rules: RuleCatalog,
+    /// The lines of the `tests` of every policy.
+    pub policy_tests: Vec<String>,
     pub flows: Vec<Flow>,
 }
 
 impl Plan {
     pub fn expand(scenario: Scenario, options: PlanOptions) -> Result<Self> {
-        let PlanOptions { seed, scale, machine_count } = options;
-        let (seed, scale) = (seed.unwrap_or(scenario.seed), scale * scenario.scale);
+        let PlanOptions { seed, scale: scale_option, machine_count } = options;
+        let (seed, scale) = (seed.unwrap_or(scenario.seed), scale_option * scenario.scale);
         let controller_count = scenario.controllers.saturating_add(scenario.non_voters);
         ensure!(scale > 0.0 && scale.is_finite(), "scale={scale} is not a positive number");
         ensure!(machine_count > 0, "the machine count must be at least 1");
@@ -78,20 +85,42 @@ impl Plan {
             "the sites' skew is not between 0 and 4"
         );
         let placement = Placement { machine_count, controller_count };
-        let expander = Expander { scenario: &scenario, seed, scale, placement };
-        let site_count = expander.scale_count(scenario.sites.count, scenario.sites.min_count);
-        ensure!(site_count <= MAX_SITE_COUNT, "there are over {MAX_SITE_COUNT} sites");
-        let fleet = Fleet::expand(&expander, site_count.max(1))?;
-        let rules = RuleCatalog::expand(&scenario.rules, &fleet)?;
+        let expander = Expander { scenario: &scenario, seed, scale, placement, first_site: 0 };
+        let fleet = Fleet::expand(&expander)?;
+        let control_only = scenario.control_only.map(|options| {
+            let (scale, first_site) = (scale_option * options.scale, fleet.site_count);
+            ensure!(scale > 0.0 && scale.is_finite(), "scale={scale} is not a positive number");
+            ControlOnlyFleet::expand(&Expander { scale, first_site, ..expander })
+        });
+        let control_only = control_only.transpose().context("in control_only")?;
+        let site_count =
+            fleet.site_count + control_only.as_ref().map_or(0, |it| it.fleet.site_count);
+        let rules = RuleCatalog::expand(&scenario.rules, &fleet, site_count)?;
         let flows = flows::expand_flows(&expander, &fleet)?;
         let has_shared_addresses = (2..controller_count).contains(&machine_count);
         ensure!(
-            !has_shared_addresses || !scenario.has_controller_partitions(),
-            "a partition of controllers needs one machine, or at least {controller_count}"
+            !has_shared_addresses || !scenario.needs_peer_proxies(),
+            "regions or a partition of controllers needs one machine, or at least {controller_count}"
+        );
+        ensure!(
+            machine_count == 1 || scenario.controller_packets_per_second.is_none(),
+            "controller_packets_per_second needs one machine"
         );
         timeline::validate(&scenario, &fleet, &rules)?;
-        let uplinks = uplinks::expand_uplinks(&scenario, &fleet)?;
-        Ok(Self { scenario, seed, scale, placement, fleet, uplinks, rules, flows })
+        let uplinks = uplinks::expand_uplinks(&expander, &fleet)?;
+        let policy_tests = policy_tests::render_tests(&scenario, &rules)?;
+        Ok(Self {
+            scenario,
+            seed,
+            scale,
+            placement,
+            fleet,
+            control_only,
+            uplinks,
+            rules,
+            policy_tests,
+            flows,
+        })
     }
 
     /// Scales `scenario` to exactly `node_count` nodes. Its last group takes up the rounding.
@@ -110,6 +139,16 @@ impl Plan {
         let last_group = &mut scenario.groups[last_index];
         (last_group.count, last_group.scale) = (node_count - other_count, false);
         Self::expand(scenario, options)
+    }
+
+    /// Counts the full agents and the control-only nodes.
+    pub fn count_nodes(&self) -> usize {
+        self.iter_fleets().map(|fleet| fleet.nodes.len()).sum()
+    }
+
+    /// Iterates over the full agents' fleet and that of the control-only nodes.
+    pub fn iter_fleets(&self) -> impl Iterator<Item = &Fleet> {
+        std::iter::once(&self.fleet).chain(self.control_only.as_ref().map(|it| &it.fleet))
     }
 
     pub fn get_group(&self, node: u32) -> &Group {
@@ -169,6 +208,8 @@ struct Expander<'a> {
     seed: u64,
     scale: f64,
     placement: Placement,
+    /// The number in tags and addresses of the first site.
+    first_site: usize,
 }
 
 impl Expander<'_> {

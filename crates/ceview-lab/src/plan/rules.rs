@@ -23,10 +23,14 @@ pub struct RuleCatalog {
 }
 
 impl RuleCatalog {
-    pub(super) fn expand(templates: &[RuleTemplate], fleet: &Fleet) -> Result<Self> {
+    pub(super) fn expand(
+        templates: &[RuleTemplate],
+        fleet: &Fleet,
+        site_count: usize,
+    ) -> Result<Self> {
         let mut catalog = Self::default();
         for template in templates {
-            let result = catalog.add_rule(template, fleet);
+            let result = catalog.add_rule(template, fleet, site_count);
             result.with_context(|| format!("in rule {:?}", template.name))?;
         }
         Ok(catalog)
@@ -50,8 +54,12 @@ impl RuleCatalog {
         Policy { grants: enabled.map(|(grant, _)| grant.clone()).collect() }
     }
 
-    fn add_rule(&mut self, template: &RuleTemplate, fleet: &Fleet) -> Result<()> {
-        let site_count = fleet.site_count;
+    fn add_rule(
+        &mut self,
+        template: &RuleTemplate,
+        fleet: &Fleet,
+        site_count: usize,
+    ) -> Result<()> {
         let instance_count = if template.per_site { site_count } else { template.repeat };
         let total = template.repeat.saturating_mul(if template.per_site { site_count } else { 1 });
         ensure!(total > 0, "repeat must be at least 1");
@@ -122,7 +130,7 @@ fn parse_service(text: &str, port_offset: usize) -> Result<Service> {
 }
 
 /// Renders `policy` as HuJSON with one grant on each line. `node_tags` are declared as well.
-pub fn render_policy(policy: &Policy, node_tags: &BTreeSet<String>) -> String {
+pub fn render_policy(policy: &Policy, node_tags: &BTreeSet<String>, tests: &[String]) -> String {
     let mut tags: BTreeSet<_> = node_tags.iter().collect();
     let mut text = String::from("{\n  \"grants\": [\n");
     for grant in &policy.grants {
@@ -135,6 +143,10 @@ pub fn render_policy(policy: &Policy, node_tags: &BTreeSet<String>) -> String {
         let services = Vec::from_iter(grant.services.iter().map(render_service));
         let (sources, destinations) = (render(&grant.sources), render(&grant.destinations));
         text += &format!("    {},\n", json!({"src": sources, "dst": destinations, "ip": services}));
+    }
+    if !tests.is_empty() {
+        text += "  ],\n  \"tests\": [\n";
+        text.extend(tests.iter().map(|test| format!("    {test},\n")));
     }
     text += "  ],\n  \"tagOwners\": {\n";
     text.extend(tags.iter().map(|tag| format!("    {}: [],\n", json!(tag))));

@@ -10,7 +10,11 @@ use super::{Flow, Plan};
 #[derive(Debug, Serialize)]
 pub struct Summary {
     pub controller_count: usize,
+    /// Full agents. The flows and pairs are theirs.
     pub node_count: usize,
+    pub control_only_node_count: usize,
+    /// The peerings that the control-only nodes request.
+    pub control_only_pair_count: usize,
     pub site_count: usize,
     /// In the first policy.
     pub grant_count: usize,
@@ -30,7 +34,14 @@ impl Plan {
         Summary {
             controller_count: self.placement.controller_count,
             node_count: self.fleet.nodes.len(),
-            site_count: self.fleet.site_count,
+            control_only_node_count: self.count_nodes() - self.fleet.nodes.len(),
+            control_only_pair_count: self
+                .control_only
+                .iter()
+                .flat_map(|it| &it.destinations)
+                .map(Vec::len)
+                .sum(),
+            site_count: self.iter_fleets().map(|fleet| fleet.site_count).sum(),
             grant_count: self.rules.initial_flags.iter().filter(|&&is_enabled| is_enabled).count(),
             flow_count: self.flows.len(),
             pair_count: pairs.len(),
@@ -62,6 +73,11 @@ impl fmt::Display for Summary {
             formatter,
             "{controller_count} controllers, {node_count} nodes, {site_count} sites, {grant_count} grants"
         )?;
+        if let (count @ 1.., pair_count) =
+            (self.control_only_node_count, self.control_only_pair_count)
+        {
+            writeln!(formatter, "and {count} control-only nodes with {pair_count} pairs")?;
+        }
         writeln!(
             formatter,
             "{flow_count} flows between {pair_count} pairs, {hub_pair_count} at the busiest node"

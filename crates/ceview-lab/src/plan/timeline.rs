@@ -54,6 +54,8 @@ fn validate_durations(scenario: &Scenario) -> Result<()> {
     let Scenario { warmup, cooldown, timeout, recovery_timeout, .. } = *scenario;
     let mut durations = vec![warmup, cooldown, timeout, recovery_timeout];
     durations.extend(scenario.iter_triggers().map(|trigger| trigger.delay));
+    durations.extend(scenario.regions.iter().map(|offset| offset.0));
+    durations.extend(scenario.control_only.map(|options| options.confirm_delay));
     durations.extend(scenario.flows.iter().map(|flow| flow.interval));
     durations.extend(scenario.changes.iter().map(|change| change.pause));
     durations.extend(scenario.expectations.iter().filter_map(|expectation| expectation.within));

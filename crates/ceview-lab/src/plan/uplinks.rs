@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{Fleet, Scope};
+use super::{Expander, Fleet, Scope};
 use crate::scenario::{Group, Link, NatKind, Scenario};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,6 +16,8 @@ pub struct Uplink {
     pub nat: Option<NatKind>,
     pub lan: Option<Arc<Lan>>,
     pub scope: Scope,
+    /// An index into the scenario's `regions`, or 0 without any.
+    pub region: usize,
     /// The initial settings give the node a proxy that it can reach.
     pub has_proxy: bool,
 }
@@ -36,17 +38,19 @@ impl Lan {
 }
 
 /// Returns the uplink of each node.
-pub(super) fn expand_uplinks(scenario: &Scenario, fleet: &Fleet) -> Result<Vec<Uplink>> {
+pub(super) fn expand_uplinks(expander: &Expander, fleet: &Fleet) -> Result<Vec<Uplink>> {
+    let Expander { scenario, first_site, .. } = *expander;
     let lans = list_lans(fleet, scenario.sites.lan);
-    let mut uplinks = Vec::from_iter(fleet.nodes.iter().map(|node| Uplink {
+    let mut uplinks = Vec::from_iter(fleet.nodes.iter().enumerate().map(|(index, node)| Uplink {
         link: scenario.groups[node.group_index].link,
         nat: None,
         lan: node.site.map(|site| lans[site].clone()),
         scope: match node.site {
-            Some(site) => Scope::Site(site as u32),
+            Some(site) => Scope::Site((first_site + site) as u32),
             None if scenario.groups[node.group_index].public => Scope::Public,
             None => Scope::Carrier,
         },
+        region: node.site.unwrap_or(index) % scenario.regions.len().max(1),
         has_proxy: false,
     }));
     mark_proxied_nodes(scenario, fleet, &mut uplinks)?;

@@ -34,6 +34,13 @@ pub struct Scenario {
     pub non_voters: usize,
     /// Confines each controller to this many cores.
     pub controller_cores: Option<NonZeroUsize>,
+    /// The round trip between two regions is the difference of their entries.
+    pub regions: Vec<RegionOffset>,
+    /// What the network interface of each controller can send.
+    pub controller_packets_per_second: Option<NonZeroU32>,
+    pub control_only: Option<ControlOnly>,
+    /// The number of tests in every policy.
+    pub policy_tests: usize,
     pub nodes_per_process: usize,
     /// Traffic time before the `start` event, after every allowed flow has answered.
     #[serde(with = "ceview_api::duration")]
@@ -72,6 +79,10 @@ impl Default for Scenario {
             controllers: 3,
             non_voters: 0,
             controller_cores: None,
+            regions: Vec::new(),
+            controller_packets_per_second: None,
+            control_only: None,
+            policy_tests: 0,
             nodes_per_process: 5000,
             warmup: Duration::from_millis(500),
             cooldown: Duration::from_millis(500),
@@ -112,6 +123,13 @@ impl Scenario {
             .any(|fault| fault.kind == FaultKind::Partition && fault.controllers.is_some())
     }
 
+    /// Returns whether the lab has to see the traffic between the controllers.
+    pub fn needs_peer_proxies(&self) -> bool {
+        self.has_controller_partitions()
+            || !self.regions.is_empty()
+            || self.controller_packets_per_second.is_some()
+    }
+
     /// Returns whether `settings` make a node with `tags` a proxy.
     pub fn has_proxy_tag(settings: &Settings, tags: &[String]) -> bool {
         let proxy_tags = settings.get("proxy_tags").and_then(serde_json::Value::as_array);
@@ -135,6 +153,25 @@ impl Scenario {
         let expectations = self.expectations.iter().map(|expectation| &expectation.at);
         self.changes.iter().flat_map(|change| &change.at).chain(faults).chain(expectations)
     }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct RegionOffset(#[serde(with = "ceview_api::duration")] pub Duration);
+
+/// Adds nodes that speak the control protocol, and have no data plane or disk.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ControlOnly {
+    /// Takes the place of [`Scenario::scale`] for these nodes.
+    pub scale: f64,
+    /// The time from a key switch until a node confirms it, which stands for the handshakes.
+    #[serde(default = "get_default_confirm_delay", with = "ceview_api::duration")]
+    pub confirm_delay: Duration,
+}
+
+fn get_default_confirm_delay() -> Duration {
+    Duration::from_millis(200)
 }
 
 /// One value, or an array of them.
@@ -200,6 +237,8 @@ pub struct Group {
     /// Spreads the nodes over the sites.
     #[serde(default)]
     pub per_site: bool,
+    /// With `per_site`: only this share of the sites, the largest ones, get such nodes.
+    pub site_fraction: Option<f64>,
     /// `{shard}` is the node's index modulo this.
     #[serde(default = "get_one")]
     pub shards: usize,

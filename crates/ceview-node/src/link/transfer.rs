@@ -8,7 +8,7 @@ use ceview_model::control::{Chunk, ChunkId, ControllerMessage, Hello};
 use crate::ClientError;
 
 #[derive(Default)]
-pub(crate) struct Transfer {
+pub struct Transfer {
     /// The chunks of the incomplete message on the current connection.
     received: Vec<Arc<Vec<u8>>>,
     received_byte_count: usize,

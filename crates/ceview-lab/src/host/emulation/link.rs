@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use ceview_checker::{Event, HistoryWriter};
 use parking_lot::{Mutex, RwLock};
 
-use crate::host::messages::{Impairment, PacketCounts};
+use crate::host::messages::{ControlTraffic, Impairment, PacketCounts, UnderlaySetup};
 use crate::network::Network;
+use crate::packet_budget::PacketBudget;
 use crate::plan::{Lan, Scope, Uplink};
 use crate::scenario::{Direction, Link, Protocol, ProxyBehavior};
 
@@ -34,6 +36,25 @@ pub struct Underlay {
     pub blocked_controllers: RwLock<Vec<(SocketAddr, Direction)>>,
     /// What the real sockets have received from controllers, before any emulated loss.
     pub controller_packets: Mutex<PacketCounts>,
+    /// Unlike `controller_packets`, this is never reset.
+    pub control_traffic: Mutex<ControlTraffic>,
+    packet_budget: Option<PacketBudget>,
+}
+
+impl Underlay {
+    pub fn create(setup: UnderlaySetup) -> anyhow::Result<Arc<Self>> {
+        let history = HistoryWriter::create(&setup.history_path, &setup.clock_name)
+            .with_context(|| format!("cannot create {}", setup.history_path.display()))?;
+        let packet_budget = setup.packet_budget.map(|(path, rate)| PacketBudget::open(&path, rate));
+        Ok(Arc::new(Self {
+            network: setup.network,
+            history,
+            blocked_controllers: RwLock::default(),
+            controller_packets: Mutex::default(),
+            control_traffic: Mutex::default(),
+            packet_budget: packet_budget.transpose()?,
+        }))
+    }
 }
 
 /// A connection that crosses the uplink.
@@ -173,8 +194,22 @@ impl EmulatedLink {
         if let Some(lan) = self.find_lan(path) {
             conditions = lan.link;
         }
+        conditions.delay += self.get_regional_delay(path.remote);
         is_blocked |= conditions.block_udp && !is_control;
         (!is_blocked).then_some(conditions)
+    }
+
+    /// Returns the one-way delay to the region of the controller at `remote`, if that is one.
+    pub(super) fn get_regional_delay(&self, remote: SocketAddr) -> Duration {
+        let network = &self.underlay.network;
+        let controller = network.find_controller(remote);
+        controller.map_or(Duration::ZERO, |it| network.get_controller_delay(self.uplink.region, it))
+    }
+
+    /// Returns the budget that packets on `path` count against, and the controller that sends them.
+    pub(super) fn find_packet_budget(&self, path: Path) -> Option<(&PacketBudget, usize)> {
+        let budget = self.underlay.packet_budget.as_ref().filter(|_| path.is_inbound)?;
+        Some((budget, self.underlay.network.find_controller(path.remote)?))
     }
 
     /// Returns when a datagram with a payload of `size` bytes arrives, or `None` if it is lost.
@@ -223,7 +258,8 @@ impl EmulatedLink {
         self.drained_at.lock()[usize::from(path.is_inbound)]
     }
 
-    /// Queues `size` bytes behind the rate limit, and returns when the last of them has passed it.
+    /// Queues a packet of `size` bytes behind the budget and the rate limit, and returns when it has
+    /// passed them.
     fn serialize_packet(
         &self,
         conditions: &Link,
@@ -231,6 +267,8 @@ impl EmulatedLink {
         size: usize,
         now: Instant,
     ) -> Instant {
+        let budget = self.find_packet_budget(path);
+        let now = now + budget.map_or(Duration::ZERO, |(it, sender)| it.queue_packets(sender, 1));
         let Some(rate_kbit_s) = conditions.rate_kbit_s else { return now };
         let duration = Duration::from_micros(size as u64 * 8000 / u64::from(rate_kbit_s.get()));
         let drained_at = &mut self.drained_at.lock()[usize::from(path.is_inbound)];

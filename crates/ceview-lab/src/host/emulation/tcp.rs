@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::delay_queue::{DelayQueue, Timer};
 use super::link::{CountedConnection, EmulatedLink, Path, get_max_segment_size};
+use crate::host::messages::ControlTraffic;
 use crate::scenario::{Link, Protocol};
 
 const SYN_INTERVAL: Duration = Duration::from_secs(1);
@@ -92,8 +93,14 @@ impl CountedConnection for Shared {
         };
         let previous = std::mem::replace(&mut *counted, total);
         if underlay.network.is_controller_address(self.remote) {
-            underlay.controller_packets.lock().tcp +=
-                total.received_segment_count.saturating_sub(previous.received_segment_count);
+            let traffic = ControlTraffic {
+                segment_count: total
+                    .received_segment_count
+                    .saturating_sub(previous.received_segment_count),
+                byte_count: total.received_byte_count.saturating_sub(previous.received_byte_count),
+            };
+            underlay.controller_packets.lock().tcp += traffic.segment_count;
+            *underlay.control_traffic.lock() += traffic;
         }
         if self.is_relay.get() != Some(&true) {
             let count = total.count_metered_bytes().saturating_sub(previous.count_metered_bytes());
@@ -252,7 +259,9 @@ impl AsyncRead for EmulatedStream {
             this.timer.wake_at(now + PARTITION_POLL_INTERVAL, context);
             return Poll::Pending;
         };
-        if this.inbound.is_empty() && (conditions == Link::default() || this.has_inbound_ended) {
+        let is_transparent = conditions == Link::default()
+            && this.shared.link.find_packet_budget(this.shared.get_path(true)).is_none();
+        if this.inbound.is_empty() && (is_transparent || this.has_inbound_ended) {
             let previous_length = buffer.filled().len();
             let result = ready!(this.shared.stream.lock().as_mut().poll_read(context, buffer));
             this.received_byte_count += (buffer.filled().len() - previous_length) as u64;
@@ -325,6 +334,8 @@ impl ByteStream for EmulatedStream {
         Ok(StreamStatistics {
             receive_idle_time: self.received_at.elapsed(),
             received_byte_count: self.received_byte_count,
+            min_round_trip_time: statistics.min_round_trip_time
+                + 2 * self.shared.link.get_regional_delay(self.shared.remote),
             ..statistics
         })
     }

@@ -4,11 +4,11 @@ use std::net::UdpSocket;
 use std::time::Instant;
 
 use ceview_agent::platform::{ReceiveBuffer, Transmit};
-use ceview_checker::HistoryWriter;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
 use crate::host::messages::Impairment;
+use crate::host::messages::UnderlaySetup;
 use crate::network::Network;
 use crate::plan::{Lan, Uplink};
 use crate::scenario::{Direction, Link, Links, NatKind, ProxyBehavior};
@@ -22,10 +22,9 @@ impl Testbed {
     fn new() -> Self {
         let (network, reservation) = Network::reserve_loopback(1).unwrap();
         let directory = tempfile::tempdir().unwrap();
-        let history = HistoryWriter::create(&directory.path().join("history"), "test").unwrap();
-        let (blocked_controllers, controller_packets) = Default::default();
-        let underlay = Underlay { network, history, blocked_controllers, controller_packets };
-        Self { underlay: Arc::new(underlay), _resources: (reservation, directory) }
+        let (history_path, clock_name) = (directory.path().join("history"), "test".into());
+        let setup = UnderlaySetup { history_path, clock_name, network, packet_budget: None };
+        Self { underlay: Underlay::create(setup).unwrap(), _resources: (reservation, directory) }
     }
 
     fn create_platform(&self, node: u32, uplink: Uplink) -> EmulatedPlatform {

@@ -1,0 +1,125 @@
+//! The TCP connection of one connection group: a proxy's uplink, or a direct session.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ceview_agent::platform::{ByteStream, Platform, SegmentSize};
+use ceview_proto::IdentityKeyPair;
+use ceview_proxy::{Role, Uplink};
+use rand::seq::IteratorRandom;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::Shared;
+use crate::host::emulation::{EmulatedLink, EmulatedPlatform};
+
+/// That of a proxy's active uplink.
+const PING_INTERVAL: Duration = Duration::from_millis(150);
+pub const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this many failures in a row, any region will do.
+const MAX_NEARBY_ATTEMPT_COUNT: u32 = 3;
+
+/// An open uplink and its controller.
+pub type ActiveUplink = Option<(Uplink, SocketAddr)>;
+
+pub struct Connections {
+    pub shared: Arc<Shared>,
+    platform: EmulatedPlatform,
+    region: usize,
+    /// `None` for a node with a direct session.
+    pub proxy: Option<Box<ProxyState>>,
+}
+
+#[derive(Default)]
+pub struct ProxyState {
+    /// The seed of the proxy's identity key, once it is enrolled.
+    pub identity_seed: watch::Sender<Option<[u8; 32]>>,
+    pub uplink: watch::Sender<ActiveUplink>,
+}
+
+/// Returns a delay that doubles with `failure_count`, up to 4 s.
+pub fn sample_backoff(failure_count: u32) -> Duration {
+    Duration::from_millis(250 << failure_count.min(4)).mul_f64(rand::random_range(0.5..1.0))
+}
+
+impl Connections {
+    pub fn start(shared: Arc<Shared>, uplink: crate::plan::Uplink, has_proxy: bool) -> Arc<Self> {
+        let region = uplink.region;
+        let link = EmulatedLink::new(u32::MAX, uplink, shared.underlay.clone());
+        let (platform, proxy) = (EmulatedPlatform::new(link.into()), has_proxy.then(Box::default));
+        let connections = Arc::new(Self { shared, platform, region, proxy });
+        if has_proxy {
+            tokio::spawn(connections.clone().maintain_uplink());
+        }
+        connections
+    }
+
+    pub fn count_traffic(&self) {
+        self.platform.link.count_open_connections();
+    }
+
+    /// Connects to a random one of the nearest controllers.
+    pub async fn dial_controller(
+        &self,
+        failure_count: u32,
+    ) -> Result<(Box<dyn ByteStream>, SocketAddr)> {
+        let network = &self.shared.underlay.network;
+        let controllers = 0..network.placement.controller_count;
+        let get_delay = |&controller: &usize| network.get_controller_delay(self.region, controller);
+        let min_delay = controllers.clone().map(|it| get_delay(&it)).min();
+        let is_candidate = |it: &usize| {
+            failure_count >= MAX_NEARBY_ATTEMPT_COUNT || Some(get_delay(it)) == min_delay
+        };
+        let controller = controllers.filter(is_candidate).choose(&mut rand::rng());
+        let remote = network.get_controller_addresses(controller.context("no controller")?).nodes;
+        let stream =
+            self.platform.connect_tcp(self.shared.source_address, remote, SegmentSize::Full);
+        Ok((stream.await?, remote))
+    }
+
+    async fn maintain_uplink(self: Arc<Self>) {
+        let Some(proxy) = &self.proxy else { return };
+        let mut failure_count = 0;
+        loop {
+            let Err(error) = self.run_uplink(proxy, &mut failure_count).await;
+            tracing::debug!(%error, "a control-only proxy has no uplink");
+            proxy.uplink.send_if_modified(|uplink| uplink.take().is_some());
+            sleep(sample_backoff(failure_count)).await;
+            failure_count += 1;
+        }
+    }
+
+    async fn run_uplink(&self, proxy: &ProxyState, failure_count: &mut u32) -> Result<Infallible> {
+        let seed = *proxy.identity_seed.subscribe().wait_for(Option::is_some).await?;
+        let identity = IdentityKeyPair::from_seed(seed.unwrap_or_default());
+        let dial = async {
+            let (socket, remote) = self.dial_controller(*failure_count).await?;
+            anyhow::Ok((self.shared.connector.connect_as_proxy(socket, &identity).await?, remote))
+        };
+        let (socket, remote) = timeout(DIAL_TIMEOUT, dial).await??;
+        let uplink = Uplink::new(Role::Proxy);
+        let opened_at = uplink.get_remote_status().last_received_at;
+        let send_pings = async {
+            loop {
+                uplink.send_ping(PING_INTERVAL);
+                sleep(PING_INTERVAL).await;
+                let received_at = uplink.get_remote_status().last_received_at;
+                ensure!(received_at.elapsed() < SILENCE_TIMEOUT, "controller={remote} is silent");
+                // The first pong shows that the controller has accepted the proxy's key.
+                if received_at > opened_at && proxy.uplink.borrow().is_none() {
+                    proxy.uplink.send_replace(Some((uplink.clone(), remote)));
+                    *failure_count = 0;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            error = uplink.run(socket, || true) => Err(error.into()),
+            result = send_pings => result,
+        }
+    }
+}
