@@ -128,7 +128,7 @@ pub fn run_controller(
         check_requests,
         state.clone(),
     ));
-    let node_task = node_runtime.spawn(crate::nodes::serve(
+    let node_task = node_runtime.spawn(replica.clone().run_after_migration(crate::nodes::serve(
         node_listener,
         credentials.build_node_acceptor(),
         relay_listener,
@@ -136,9 +136,13 @@ pub fn run_controller(
         state.clone(),
         replica.clone(),
         addresses.node_address,
-    ));
-    let api_task =
-        api_runtime.spawn(crate::api::serve(api_listener, api_tls, state, replica.clone()));
+    )));
+    let api_task = api_runtime.spawn(replica.clone().run_after_migration(crate::api::serve(
+        api_listener,
+        api_tls,
+        state,
+        replica.clone(),
+    )));
     let restart = raft_runtime.block_on(async {
         let result = tokio::select! {
             () = termination => Ok(None),

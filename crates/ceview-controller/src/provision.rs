@@ -45,7 +45,10 @@ impl SavedState {
 
     pub fn decode(backup: &[u8]) -> Result<Self> {
         let (cluster, mesh) = match decode_snapshot(backup) {
-            Err(error) if needs_migration(&error) => migrate_snapshot(backup, [])?,
+            Err(error) if needs_migration(&error) => {
+                let (cluster, mesh) = migrate_snapshot(backup, [])?;
+                (cluster, mesh.into_current())
+            }
             decoded => decoded?,
         };
         Ok(Self { cluster, mesh })

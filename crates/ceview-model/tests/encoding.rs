@@ -95,7 +95,7 @@ fn new_variant_is_reported_to_the_reader_and_to_a_version_1_writer() {
     assert_eq!(whole, Err(Error::UnknownMessage { name, index }));
     let written = ceview_model::encoding::encode_for_previous_release(
         &PeerTarget::Added,
-        ceview_model::encoding::PreviousRelease::V0_2,
+        ceview_model::encoding::PreviousRelease::V0_4,
     );
     assert_eq!(written, Err(Error::UnknownVariant { name, index }));
 }

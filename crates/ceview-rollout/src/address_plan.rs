@@ -8,8 +8,6 @@ use std::net::Ipv4Addr;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::FormatVersion;
-
 /// A one-to-one map from old addresses to new ones. The two sets are disjoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AddressPlan {
@@ -89,16 +87,12 @@ impl AddressPlan {
     }
 
     /// Returns [`Self::translate_exactly`] with a cache of its results.
-    pub(crate) fn build_exact_translator(
-        &self,
-        version: FormatVersion,
-    ) -> impl FnMut(Ipv4Net) -> Result<Ipv4Net, String> {
+    pub(crate) fn build_exact_translator(&self) -> impl FnMut(Ipv4Net) -> Result<Ipv4Net, String> {
         let mut results = foldhash::HashMap::default();
-        let translate = move |network| match version.is_migrating() {
-            true => self.translate_for_planned_nodes(network),
-            false => self.translate_exactly(network),
-        };
-        move |network| results.entry(network).or_insert_with(|| translate(network)).clone()
+
+        move |network| {
+            results.entry(network).or_insert_with(|| self.translate_exactly(network)).clone()
+        }
     }
 
     /// Translates a literal of a policy that was written before the renumber, and verifies that

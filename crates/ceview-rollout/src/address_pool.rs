@@ -16,7 +16,7 @@ pub(crate) use self::allocator::AddressAllocator;
 use crate::address_plan::overlaps;
 use crate::invariant::ensure;
 use crate::membership::Members;
-use crate::{AddressPlan, ClusterTime, FormatVersion, InvariantError, Refusal};
+use crate::{AddressPlan, ClusterTime, InvariantError, Refusal};
 
 /// This many finished plans are retained whatever their size.
 const MIN_RETIRED_PLAN_COUNT: usize = 16;
@@ -219,21 +219,15 @@ impl AddressPool {
     }
 
     /// Forgets the oldest plans that exceed the limits, up to the first that `is_needed` accepts.
-    pub fn trim_retired_plans(
-        &mut self,
-        version: FormatVersion,
-        is_needed: impl Fn(&AddressPlan) -> bool,
-    ) {
+    pub fn trim_retired_plans(&mut self, is_needed: impl Fn(&AddressPlan) -> bool) {
         let get_cost = |plan: &AddressPlan| plan.iter_moves().len().max(MIN_PLAN_COST);
         let mut total_cost: usize = self.iter_retired_plans().map(|(_, plan)| get_cost(plan)).sum();
         while self.retired_plans.len() > MIN_RETIRED_PLAN_COUNT {
             let (_, oldest) = &self.retired_plans[0];
-            if !version.precedes_version_5()
-                && (total_cost <= MAX_RETIRED_MOVE_COUNT || is_needed(oldest))
-            {
+            if total_cost <= MAX_RETIRED_MOVE_COUNT || is_needed(oldest) {
                 return;
             }
-            if !version.precedes_version_5() && oldest.is_within_range() {
+            if oldest.is_within_range() {
                 let addresses = oldest.iter_moves().map(|(old, _)| old.to_bits());
                 Arc::make_mut(&mut self.retired_addresses).extend(addresses);
             }

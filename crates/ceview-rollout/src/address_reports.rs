@@ -7,7 +7,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use ceview_model::{
-    AddressReport, Dependency, DependencyKind, Generation, InterfaceReport, Listener, NodeId,
+    AddressReport, Dependency, DependencyKind, Generation, InterfaceReport, NodeId,
 };
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,6 @@ pub use self::collisions::Collision;
 pub(crate) use self::held_addresses::HeldAddress;
 use crate::ClusterTime;
 use crate::address_pool::AddressPool;
-use crate::common::Common;
 
 /// A node with a kernel interface always has a report. The others have one only during a renumber.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,10 +38,6 @@ impl AddressReports {
 
     pub fn get_interface(&self, node_id: NodeId) -> Option<&InterfaceReport> {
         self.get(node_id)?.0.interface.as_ref()
-    }
-
-    pub fn get_listeners(&self, node_id: NodeId) -> &[Listener] {
-        self.get_interface(node_id).map_or(&[], |interface| &interface.listeners)
     }
 
     /// Iterates over the reports of the nodes that have a kernel interface.
@@ -88,24 +83,11 @@ impl AddressReports {
         self.unconfirmed.contains(node_id.0)
     }
 
-    /// Version 4 stored only the latest retirement, which is an upper bound for the earlier ones.
-    pub fn upgrade_to_version_5(&mut self, pool: &AddressPool) {
-        self.earlier_retirements =
-            pool.iter_retired_plans().skip(1).map(|_| self.retired_at).collect();
-    }
-
     /// Keeps only the reports of kernel interfaces, which can hold the addresses that `generation`
     /// retires.
-    pub fn record_retirement(
-        &mut self,
-        generation: Generation,
-        pool: &AddressPool,
-        common: &Common,
-    ) {
-        if !common.version.precedes_version_5() {
-            self.earlier_retirements.insert(0, self.retired_at);
-            self.earlier_retirements.truncate(pool.iter_retired_plans().count() - 1);
-        }
+    pub fn record_retirement(&mut self, generation: Generation, pool: &AddressPool) {
+        self.earlier_retirements.insert(0, self.retired_at);
+        self.earlier_retirements.truncate(pool.iter_retired_plans().count() - 1);
         let kept = self.reports.iter().filter(|(_, (report, _))| report.interface.is_some());
         self.reports = kept.map(|(&node_id, entry)| (node_id, entry.clone())).collect();
         self.unconfirmed &= RoaringBitmap::from_iter(self.reports.keys().map(|node_id| node_id.0));

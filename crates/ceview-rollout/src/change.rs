@@ -90,10 +90,6 @@ impl Change {
 
 /// The change IDs that each recovery epoch reserves.
 const CHANGES_PER_EPOCH: u64 = 100_000;
-/// Before state version 5, a restore assumes that the history which it loses had this many changes,
-/// and one more in each interval.
-const LOST_CHANGE_BURST_COUNT: u64 = 100_000;
-const LOST_CHANGE_INTERVAL_MS: u64 = 100;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ChangeLog {
@@ -135,14 +131,6 @@ impl ChangeLog {
         let (first_id, ChangeId(next_id)) = (epoch * CHANGES_PER_EPOCH + 1, self.get_next_id());
         self.min_next_id =
             ChangeId(if first_id > next_id { first_id } else { next_id + CHANGES_PER_EPOCH });
-    }
-
-    /// Does that before state version 5, for a restore at `unix_ms`. The mesh existed at `first_unix_ms`.
-    pub fn skip_lost_ids(&mut self, first_unix_ms: u64, unix_ms: u64) {
-        let newest_unix_ms = self.iter().next_back().map_or(first_unix_ms, |it| it.saved_unix_ms);
-        let elapsed_ms = unix_ms.saturating_sub(newest_unix_ms);
-        let lost_count = LOST_CHANGE_BURST_COUNT + elapsed_ms / LOST_CHANGE_INTERVAL_MS;
-        self.min_next_id = ChangeId(self.get_next_id().0 + lost_count);
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Change> {

@@ -297,8 +297,7 @@ pub enum Action {
         name: SmolStr,
         new_name: SmolStr,
     },
-    /// Makes the state version 4. Every controller must support that version, because an earlier
-    /// release stops at this entry.
+    /// Has no effect. `ceview-migration` applies it to a state of version 3.
     UpgradeToVersion4,
     /// Takes the selected nodes of a renumber back to their old addresses, where they wait for
     /// `Advance` (R26). Selecting one node also overrides its listeners (R25).
@@ -308,7 +307,7 @@ pub enum Action {
     },
     /// Lets nodes route a retired range to their other networks again (R27).
     ReleaseRange(Ipv4Net),
-    /// Makes the state version 5, from version 3 or 4. Every controller must support that version.
+    /// Has no effect. `ceview-migration` applies it to a state of version 3 or 4.
     UpgradeToVersion5,
     /// `ConfirmDown` for each name, or for none if one is refused.
     ConfirmAllDown(Vec<SmolStr>),

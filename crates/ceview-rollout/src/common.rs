@@ -40,7 +40,6 @@ impl Common {
                 observer.notify(*node_id, Notice::LeaseTerms(terms));
             }
             if let Operation::SetKeys(node_id, keys) = operation
-                && !self.version.omits_old_keys()
                 && !self.members[*node_id].record.keys.iter().all(|key| keys.contains(key))
             {
                 self.members.record_dropped_key(*node_id, self.generations.get_next_generation());
@@ -65,7 +64,6 @@ impl Common {
     pub fn is_peering_in_use(&self, first: NodeId, second: NodeId) -> bool {
         self.peerings.get(first).get(&second).is_some_and(|peering| {
             !peering.is_dropped
-                || self.version.precedes_version_5()
                 || !self.peerings.is_only_suspected(first, second, &self.members, self.now())
         })
     }
@@ -83,8 +81,7 @@ impl Common {
         let is_overdue =
             |emitted_at| self.now() >= deadline.max(emitted_at + self.settings.step_timeout);
         self.is_enforced(generation)
-            || !self.version.is_migrating()
-                && self.generations.get_emitted_at(generation).is_some_and(is_overdue)
+            || self.generations.get_emitted_at(generation).is_some_and(is_overdue)
     }
 
     pub fn insert_node(&mut self, node: Node) {
@@ -102,9 +99,7 @@ impl Common {
 
     /// Records that the next generation enrolls or removes `node_id`.
     pub fn record_membership_change(&mut self, node_id: NodeId) {
-        if !self.version.accepts_stale_enrollments() {
-            self.members.set_membership_generation(node_id, self.generations.get_next_generation());
-        }
+        self.members.set_membership_generation(node_id, self.generations.get_next_generation());
     }
 
     /// Requires `node_id` to load a snapshot of the next generation or a later one. Its backlog

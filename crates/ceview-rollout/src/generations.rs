@@ -110,10 +110,6 @@ pub(crate) struct GenerationLog {
 }
 
 impl GenerationLog {
-    pub fn from_parts(history: History, backlogs: NodeMap<Backlog>) -> Self {
-        Self { history, backlogs }
-    }
-
     /// Iterates over the generations that affect `node` and that it has not acknowledged.
     pub fn iter_unacked(&self, node: &Node) -> impl Iterator<Item = Generation> {
         let backlog = &self.backlogs[node.id()];

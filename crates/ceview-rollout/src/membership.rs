@@ -61,27 +61,6 @@ pub(crate) struct Members {
 }
 
 impl Members {
-    pub fn from_parts(
-        nodes: NodeMap<Node>,
-        replicas: Replicas,
-        endpoints_version: u64,
-        by_name: imbl::OrdMap<SmolStr, NodeId>,
-        reachable: RoaringBitmap,
-    ) -> Self {
-        let by_tag = TagIndex::new(nodes.values().map(|node| &node.record));
-        let active = nodes.values().filter(|it| it.is_active()).map(|it| it.id().0).collect();
-        Self {
-            nodes,
-            replicas,
-            endpoints_version,
-            by_name,
-            by_tag,
-            active,
-            reachable,
-            ..Self::default()
-        }
-    }
-
     /// Returns `None` also for a removed node that has been deleted.
     pub fn get(&self, node_id: NodeId) -> Option<&Node> {
         self.nodes.get(node_id)

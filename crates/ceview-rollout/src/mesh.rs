@@ -35,7 +35,6 @@ mod sessions;
 mod sweep;
 mod tokens;
 mod upgrade;
-mod version_2;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -49,7 +48,6 @@ pub use self::controller_hosts::HostAddresses;
 pub use self::enrollment::validate_tag_count;
 pub use self::format::{DecodeError, FormatVersion};
 pub use self::policy_history::PolicySnapshot;
-pub(crate) use self::rotations::AUTOMATIC_ACTOR;
 use crate::address_pool::AddressPool;
 use crate::address_reports::AddressReports;
 use crate::change::{ChangeLog, Deadlines, Enforcements};
@@ -121,12 +119,8 @@ impl Mesh {
     pub fn apply(&mut self, entry: &Entry, observer: &mut impl Observer) -> Reply {
         self.common.clock.advance(entry.stamp);
         let now = self.now();
-        if !self.common.version.is_migrating() {
-            self.common.members.expire_reachable(now);
-        }
-        if !self.common.version.ignores_blocked_failover() {
-            self.common.members.track_failovers(&entry.command, now);
-        }
+        self.common.members.expire_reachable(now);
+        self.common.members.track_failovers(&entry.command, now);
         let reply = match &entry.command {
             Command::Tick => Reply::Applied,
             Command::Reports { replica, sequence, reports } => {
@@ -158,12 +152,7 @@ impl Mesh {
             return false;
         }
         self.next_timer_check_at = now + Command::TICK_INTERVAL;
-        self.common.members.expire_replicas(
-            now,
-            self.settings().replica_timeout,
-            self.common.version,
-            observer,
-        );
+        self.common.members.expire_replicas(now, self.settings().replica_timeout, observer);
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_INTERVAL;
             self.run_sweep(observer);

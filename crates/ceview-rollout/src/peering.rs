@@ -16,7 +16,7 @@ use crate::generations::Draft;
 use crate::invariant::ensure;
 use crate::membership::Members;
 use crate::node_map::NodeMap;
-use crate::{ClusterTime, FormatVersion, Gate, InvariantError, Node};
+use crate::{ClusterTime, Gate, InvariantError, Node};
 
 /// One end's half of a peering.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -49,10 +49,6 @@ fn sort_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
 }
 
 impl Peerings {
-    pub fn from_parts(by_node: NodeMap<NodePeerings>, dropped: DroppedPeerings) -> Self {
-        Self { by_node, dropped, former: FormerPeerings::default() }
-    }
-
     /// Returns the peerings of `node_id`, including the dropped ones that still count in gates.
     pub fn get(&self, node_id: NodeId) -> &NodePeerings {
         &self.by_node[node_id]
@@ -203,20 +199,14 @@ impl Peerings {
 
     /// Forgets the dropped peerings that neither end can be using, and returns them. It keeps those
     /// between two nodes that can run a lost history (R9).
-    pub fn forget_unused(
-        &mut self,
-        members: &Members,
-        version: FormatVersion,
-        now: ClusterTime,
-    ) -> Vec<(NodeId, NodeId)> {
+    pub fn forget_unused(&mut self, members: &Members, now: ClusterTime) -> Vec<(NodeId, NodeId)> {
         let is_unused = |pair: &(NodeId, NodeId)| {
             let (ends, generation) = ([pair.0, pair.1], self.dropped[pair]);
             let is_lagging = |ends: &[NodeId]| members.may_all_enforce_older(ends, generation, now);
-            let is_counted = ends.iter().any(|&end| members[end].is_member())
-                || !Gate::RevokedEnds.is_open(version.precedes_version_5());
+            let is_counted =
+                ends.iter().any(|&end| members[end].is_member()) || !Gate::RevokedEnds.is_removed();
             let is_used = is_counted && is_dropped_peering_used(ends, members, is_lagging)
-                || !version.precedes_version_5()
-                    && ends.iter().all(|end| members.recovery().awaited().contains(end.0));
+                || ends.iter().all(|end| members.recovery().awaited().contains(end.0));
             Gate::DroppedPeering.is_open(!is_used)
         };
         let unused: Vec<_> = self.dropped.keys().copied().filter(is_unused).collect();
@@ -225,9 +215,7 @@ impl Peerings {
             for (node_id, peer) in [(first, second), (second, first)] {
                 Arc::make_mut(&mut self.by_node[node_id]).remove(&peer);
             }
-            if !version.precedes_version_5()
-                && [first, second].iter().all(|&it| members.is_member(it))
-            {
+            if [first, second].iter().all(|&it| members.is_member(it)) {
                 self.former.insert_pair((first, second), now);
             }
         }

@@ -115,11 +115,6 @@ impl PolicyStore {
         (self.current, self.holder_index) = (policy, Arc::default());
     }
 
-    /// Makes the queued changes wait for earlier ones, whatever the settings say.
-    pub fn mark_queue_serial(&mut self) {
-        self.queue.iter_mut().for_each(|queued| queued.is_serial = true);
-    }
-
     pub fn queue(&self) -> &VecDeque<QueuedRuleChange> {
         &self.queue
     }

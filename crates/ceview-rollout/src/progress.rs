@@ -6,7 +6,7 @@ use ceview_model::{ChangeId, NodeId, Service};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterTime, FormatVersion};
+use crate::ClusterTime;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
@@ -78,8 +78,8 @@ impl PendingResponse {
     }
 
     /// Marks the response to a step that gates no safety, so that no node is cut off for it.
-    pub(crate) fn exempt_from_deadline(self, version: FormatVersion) -> Self {
-        Self { late_since: self.late_since.filter(|_| version.is_migrating()), ..self }
+    pub(crate) fn exempt_from_deadline(self) -> Self {
+        Self { late_since: None, ..self }
     }
 }
 

@@ -19,7 +19,6 @@ use self::old_addresses::OldAddressUses;
 pub use self::old_addresses::{OldAddressEntry, OldAddressKind, UnreportedReason};
 use self::services::BoundServices;
 use crate::address_pool::AddressPool;
-use crate::address_reports::AddressReports;
 use crate::change::Enforcements;
 use crate::clock::WaveTimer;
 use crate::common::Common;
@@ -171,7 +170,7 @@ impl Renumber {
             self.unswitched.contains(node_id.0)
                 && common.members[node_id].record.addresses.retiring().is_some()
         };
-        if !common.version.precedes_version_5() && node_ids.iter().any(uses_old_address) {
+        if node_ids.iter().any(uses_old_address) {
             self.waves.push(generation);
         }
     }
@@ -193,12 +192,6 @@ impl Renumber {
         self.drain_ends_at = self.drain_ends_at.map(|ends_at| ends_at + current - previous);
     }
 
-    /// Also restarts a drain, because version 4 kept neither its start nor a later setting.
-    pub fn upgrade_to_version_5(&mut self, common: &Common) {
-        self.may_have_widened_rules = true;
-        self.drain_ends_at = self.drain_ends_at.map(|_| common.now() + common.settings.drain);
-    }
-
     /// Adds the move of a new node.
     pub fn add_move(&mut self, old: Ipv4Addr, new: Ipv4Addr) {
         Arc::make_mut(&mut self.plan).insert(old, new);
@@ -206,11 +199,8 @@ impl Renumber {
 
     /// Gives `successor`, which is about to be added, the stage and the services of the node that
     /// it replaces (R25, R26).
-    pub fn transfer_holds(&mut self, replaced: NodeId, successor: NodeId, common: &Common) {
-        if !common.version.precedes_version_5()
-            && self.retire.is_none()
-            && self.participants.contains(replaced.0)
-        {
+    pub fn transfer_holds(&mut self, replaced: NodeId, successor: NodeId) {
+        if self.retire.is_none() && self.participants.contains(replaced.0) {
             self.participants.insert(successor.0);
             self.holds.transfer_holds(replaced, successor);
             self.services.transfer_services(replaced, successor);
@@ -227,11 +217,11 @@ impl Renumber {
         if self.retire.is_some() || matches!(addresses, Addresses::Single(_)) {
             return addresses;
         }
-        let ignores_holds = common.version.precedes_version_5() && self.drain_ends_at.is_some();
-        if self.participants.insert(node_id.0) && !ignores_holds {
+
+        if self.participants.insert(node_id.0) {
             self.holds.add_node(node_id, common);
         }
-        let is_held = !ignores_holds && self.holds.is_held(node_id);
+        let is_held = self.holds.is_held(node_id);
         self.users.insert(node_id.0);
         match addresses {
             // Without this, a steady stream of enrollments would restart the drain forever.
@@ -296,16 +286,8 @@ impl Renumber {
     }
 
     /// Lists the services of `node_id` that listen only on the address that is going away.
-    pub fn list_listeners(
-        &self,
-        node_id: NodeId,
-        reports: &AddressReports,
-        common: &Common,
-    ) -> Vec<Listener> {
+    pub fn list_listeners(&self, node_id: NodeId, common: &Common) -> Vec<Listener> {
         match common.members[node_id].record.addresses.retiring() {
-            Some(_) if common.version.forgets_stopped_listeners() => {
-                reports.get_listeners(node_id).into()
-            }
             Some(address) => self.services.list_services(node_id, address),
             None => Vec::new(),
         }
@@ -362,10 +344,7 @@ impl Renumber {
         if !Gate::AddressAccepted.is_removed() {
             ready -= common.generations.get_pending(self.accept);
             // An acknowledgement from before a restore says nothing about a node's addresses (R21).
-            let required_ack = match common.version.precedes_version_5() {
-                true => self.accept,
-                false => self.accept.max(common.members.recovery().first_generation()),
-            };
+            let required_ack = self.accept.max(common.members.recovery().first_generation());
             // These have enrolled or resynced since, and have yet to acknowledge their snapshots.
             let is_behind = |&index: &u32| common.members[NodeId(index)].acked < required_ack;
             ready -= RoaringBitmap::from_iter(ready.iter().filter(is_behind));
@@ -373,14 +352,11 @@ impl Renumber {
         if ready.is_empty() {
             return None;
         }
-        let nodes = match common.version.has_unbounded_switch() {
-            true => std::mem::take(&mut ready),
-            false => take_wave(&mut ready, common),
-        };
+        let nodes = take_wave(&mut ready, common);
         self.has_due_wave = !ready.is_empty();
         self.waves.push(common.generations.get_next_generation());
         self.unswitched -= &nodes;
-        self.cancel_drain(common);
+        self.cancel_drain();
         self.wave_timer.record_wave(common.now());
         let draft = draft_addresses(&nodes, common, |NodeRecord { addresses, .. }| {
             Addresses::Switched { old: addresses.original(), new: addresses.target() }
@@ -428,14 +404,11 @@ impl Renumber {
     }
 
     /// Call it for each wave that changes which address a node uses.
-    fn cancel_drain(&mut self, common: &Common) {
-        self.drain_ends_at.take_if(|_| !common.version.precedes_version_5());
+    fn cancel_drain(&mut self) {
+        self.drain_ends_at = None;
     }
 
     fn may_drain(&self, common: &Common) -> bool {
-        if common.version.precedes_version_5() {
-            return self.are_old_addresses_unused(common);
-        }
         // A node that runs a lost history may have undone a switch that it had acknowledged (R21).
         common.members.recovery().is_finished()
             && match self.drain_ends_at {

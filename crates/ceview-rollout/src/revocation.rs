@@ -24,10 +24,6 @@ pub(crate) struct Revocations {
 }
 
 impl Revocations {
-    pub fn from_parts(open: OpenRevocations, revoked_peers: RevokedPeers) -> Self {
-        Self { open, revoked_peers }
-    }
-
     pub fn insert(&mut self, id: ChangeId, node_id: NodeId, generation: Generation) {
         self.open.insert(id, (node_id, generation));
     }
@@ -60,10 +56,9 @@ impl Revocations {
     }
 
     pub fn forget_stopped_peers(&mut self, common: &Common) {
-        self.revoked_peers.retain(|&(id, peer)| match common.version.precedes_version_5() {
-            true => common.members.is_leased(peer, common.now()),
+        self.revoked_peers.retain(|&(id, peer)| {
             // The peer may have been awaited only for an earlier instance.
-            false => common.members.may_all_enforce_older(&[peer], self.open[&id].1, common.now()),
+            common.members.may_all_enforce_older(&[peer], self.open[&id].1, common.now())
         });
     }
 

@@ -17,7 +17,7 @@ use ceview_model::{ChangeId, Generation, IdentityKey, NodeId, Operation};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::keys::{KeyIndex, KeyPhase, KeySwitch, KeyTable, MissedRotation, NodeKeys};
+pub(crate) use self::keys::{KeyPhase, KeySwitch, KeyTable, MissedRotation, NodeKeys};
 use self::old_keys::OldKeyOwners;
 pub(crate) use self::resync::Readmission;
 use crate::clock::WaveTimer;
@@ -131,10 +131,6 @@ pub(crate) struct Rotations {
 }
 
 impl Rotations {
-    pub fn from_parts(keys: KeyTable, open: BTreeMap<ChangeId, Rotation>) -> Self {
-        Self { keys, open, ..Self::default() }
-    }
-
     pub fn keys(&self) -> &KeyTable {
         &self.keys
     }
@@ -306,8 +302,7 @@ impl Rotations {
         let dequeued = self.open.values_mut().map(|rotation| rotation.queued.remove(node_id.0));
         let was_queued = dequeued.filter(|&was_queued| was_queued).count() > 0;
         if was_queued || self.keys.get_phase(node_id).get_rotation().is_some() {
-            let is_superseded = was_queued || common.version.is_migrating();
-            self.mark_missed(node_id, common.generations.get_next_generation(), is_superseded);
+            self.mark_missed(node_id, common.generations.get_next_generation(), was_queued);
         }
         for &peer in common.peerings.get(node_id).keys() {
             self.remove_pending_confirmation(peer, node_id);

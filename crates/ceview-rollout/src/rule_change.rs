@@ -48,8 +48,8 @@ enum Exposure {
         #[serde(with = "ceview_model::encoding::added")]
         rules: Option<Arc<RuleSet>>,
     },
-    /// Empty from version 4, where the search puts the flows into [`SilentPairs`]. Before that, a
-    /// superset of the open flows, which shrinks from its end.
+    /// The search has put the flows into [`SilentPairs`]. The list is always empty, and keeps the
+    /// position of a field of release 0.2.0.
     Flows(Arc<Vec<OpenFlow>>),
 }
 
@@ -81,7 +81,7 @@ impl RuleChanges {
         let oldest_removal = self.silent_pairs.find_oldest_removal();
         let is_closed = |change: &&RuleChange| {
             Gate::RemovedFlows.is_open(
-                matches!(&change.exposure, Exposure::Flows(flows) if flows.is_empty())
+                matches!(change.exposure, Exposure::Flows(_))
                     && oldest_removal.is_none_or(|oldest| change.generation < oldest),
             )
         };
@@ -91,9 +91,6 @@ impl RuleChanges {
     /// Like [`Self::count_closed`], but a flow that needs a suspected instance counts as closed (R33).
     pub fn count_known_closed(&self, common: &Common) -> usize {
         let closed_count = self.count_closed();
-        if common.version.precedes_version_5() {
-            return closed_count;
-        }
         let remaining = &self.open[closed_count..];
         let searched_count =
             remaining.iter().take_while(|it| it.get_previous_identities().is_none()).count();
@@ -105,8 +102,7 @@ impl RuleChanges {
     /// Returns whether [`Self::count_known_closed`] counts every change, with one pass over the pairs.
     pub fn are_known_flows_closed(&self, common: &Common) -> bool {
         self.count_closed() == self.open.len()
-            || !common.version.precedes_version_5()
-                && self.iter().all(|it| it.get_previous_identities().is_none())
+            || self.iter().all(|it| it.get_previous_identities().is_none())
                 && !self.silent_pairs.has_lagging_pair(common.generations.head().generation, common)
     }
 
@@ -174,7 +170,7 @@ impl RuleChanges {
             if covered_ends.contains(node_id.0) {
                 response
             } else {
-                response.exempt_from_deadline(common.version)
+                response.exempt_from_deadline()
             }
         };
         let awaited = reachable | flows.list_all_ends(generation);

@@ -59,7 +59,7 @@ pub struct Session {
     stored: Generation,
     reported_stored: Generation,
     /// Whether every controller can apply a [`Report::EarlyAck`].
-    takes_early_acks: bool,
+
     /// A lease request, and the generation that the node has to acknowledge first (R17).
     lease_request: Option<(u64, Generation)>,
     /// Whether the replicated state has had the node on this replica since the admission.
@@ -76,7 +76,6 @@ impl Session {
         proven_keys: Vec<IdentityKey>,
         sent: Head,
         required_ack: Generation,
-        takes_early_acks: bool,
     ) -> Self {
         let (node_id, acked) = (node.id(), node.acked);
         Self {
@@ -89,7 +88,7 @@ impl Session {
             acked,
             stored: node.get_stored(),
             reported_stored: node.get_stored(),
-            takes_early_acks,
+
             lease_request: None,
             is_present: node.replica == Some(replica),
             has_error: false,
@@ -200,9 +199,7 @@ impl Session {
             NodeMessage::Ack { epoch, generation } => {
                 self.handle_ack(epoch, generation, generation)?
             }
-            NodeMessage::EarlyAck { .. } if !self.takes_early_acks => {
-                return Err(SessionEnd::ProtocolViolation("EarlyAck before the upgrade".into()));
-            }
+
             NodeMessage::EarlyAck { epoch, generation, stored } => {
                 self.handle_ack(epoch, generation, stored.min(generation))?
             }

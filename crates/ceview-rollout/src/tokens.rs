@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::clock::Clock;
-use crate::{ClusterTime, FormatVersion, Refusal};
+use crate::{ClusterTime, Refusal};
 
 /// The last admin token can be revoked only in favor of one that lasts this long, or outlasts it.
 const MIN_ADMIN_LIFETIME_DAYS: u64 = 7;
@@ -141,24 +141,16 @@ impl Tokens {
         }
     }
 
-    pub fn forget_imports(&mut self) {
-        self.imported.clear();
-    }
-
-    pub fn revoke(
-        &mut self,
-        id: &str,
-        unix_ms: u64,
-        version: FormatVersion,
-    ) -> Result<(), Refusal> {
+    pub fn revoke(&mut self, id: &str, unix_ms: u64) -> Result<(), Refusal> {
         let hash = self.by_hash.keys().copied().find(|hash| hash.to_id() == id);
         let hash = hash.ok_or_else(|| Refusal::not_found(format!("there is no token {id:?}")))?;
         let get_admin_expiry = |hash| {
             let token = self.authenticate(hash, unix_ms).ok()?;
             let is_admin = matches!(token.scope, TokenScope::Operator { is_restricted: false, .. });
-            let expiry = token.expires_unix_ms.filter(|_| !version.is_migrating());
+
             is_admin.then(|| {
-                expiry
+                token
+                    .expires_unix_ms
                     .unwrap_or(u64::MAX)
                     .min(unix_ms.saturating_add(MIN_ADMIN_LIFETIME_DAYS * 86_400_000))
             })

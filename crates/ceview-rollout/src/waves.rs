@@ -13,7 +13,7 @@ pub(crate) const MAX_WAVE_NODE_COUNT: usize = 8192;
 /// that a rule change waits for one part of it. The nodes with the most peers go together, which
 /// gives every other node two updates for the step and not one for each part.
 pub(crate) fn take_wave(ready: &mut RoaringBitmap, common: &Common) -> RoaringBitmap {
-    if ready.len() <= MAX_WAVE_NODE_COUNT as u64 || common.version.is_migrating() {
+    if ready.len() <= MAX_WAVE_NODE_COUNT as u64 {
         return std::mem::take(ready);
     }
     // The low half of a key is the node ID.

@@ -28,8 +28,7 @@ fn list_endpoints(api: &Api) -> BTreeMap<String, String> {
 /// Returns whether the mesh state lists other hosts than the membership, and can be updated.
 fn are_hosts_outdated(api: &Api) -> bool {
     let (endpoints, mesh) = (list_endpoints(api), api.read_state());
-    !mesh.format_version().precedes_version_5()
-        && mesh.get_controller_hosts().keys().ne(endpoints.keys())
+    mesh.get_controller_hosts().keys().ne(endpoints.keys())
 }
 
 /// Waits for the leader's lookups, if they are in progress, as in a cluster that has just started.
@@ -46,7 +45,6 @@ pub async fn track_hosts(api: Api) {
     loop {
         sleep(POLL_INTERVAL).await;
         if *api.replica.watch_leader().borrow() != Some(id)
-            || api.state.get_format_version().precedes_version_5()
             || Instant::now() < next_lookup_at && !are_hosts_outdated(&api)
         {
             continue;

@@ -60,9 +60,7 @@ fn to_node(
             tags: identity.tags.iter().map(SmolStr::to_string).collect(),
             user: identity.user.as_deref().map(String::from),
         }),
-        // A controller of release 0.3.0 refuses a row that has one.
-        export_digest: (!mesh.format_version().precedes_version_5())
-            .then(|| compute_export_digest(node.to_subject(queued).identity)),
+        export_digest: Some(compute_export_digest(node.to_subject(queued).identity)),
         generation: mesh.get_enforced_generation(node).0,
         agent_version: mesh.get_agent_version(node).map(String::from),
         lag: mesh.count_backlog(node.id()) as u64,

@@ -18,14 +18,7 @@ pub fn build_routes() -> Routes {
 /// Get the settings
 #[utoipa::path(get, path = "/v1/settings", tag = "mesh", params(ReadQuery), responses((status = OK, body = Settings)))]
 async fn get_settings(reader: Reader) -> Json<Value> {
-    let mut settings = serde_json::json!(describe_settings(reader.mesh.settings()));
-    // Until the upgrade, the setting cannot have a value, and clients of release 0.2.0 refuse it.
-    if let Some(fields) = settings.as_object_mut()
-        && reader.mesh.format_version().has_restricted_log()
-    {
-        fields.remove("proxy_tags");
-    }
-    Json(settings)
+    Json(serde_json::json!(describe_settings(reader.mesh.settings())))
 }
 
 /// Change some settings

@@ -366,9 +366,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             return Ok(None);
         };
         // A replica that knows of no leader can still say for certain that nothing was saved.
-        if self.api.replica.is_detached()
-            || self.api.state.get_format_version().has_restricted_log()
-        {
+        if self.api.replica.is_detached() {
             return Ok(None);
         }
         let is_authorized = self.caller.authorize_action(&self.api, &request.action).is_ok();
@@ -410,9 +408,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         &self,
         mut request: Request,
     ) -> Result<Result<Option<ChangeId>, Refusal>, ApiError> {
-        if !self.api.state.get_format_version().precedes_version_5() {
-            request.token_hash = Some(self.caller.token_hash);
-        }
+        request.token_hash = Some(self.caller.token_hash);
         // One of these precedes the first address that a new cluster assigns.
         if matches!(
             request.action,

@@ -40,7 +40,7 @@ impl Replica {
             self.track_authority(),
             self.propose_ticks(raft),
             self.compact_log(raft),
-            self.reconcile_cluster_state(raft),
+            self.clone().run_after_migration(self.reconcile_cluster_state(raft)),
             self.detect_removal(),
             self.detect_fork_from_clients(),
             self.renew_directory_marker(),

@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use ceview_rollout::{Action, Command, Entry, Mesh, Stamp};
+use ceview_migration::{LegacyMesh, Stamp};
+use ceview_model::encoding::Encoding;
+use ceview_rollout::{Action, Command};
 use futures::future::join_all;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -23,8 +25,10 @@ use super::messages::{MAX_SNAPSHOT_BYTES, Request, Response, SNAPSHOT_CHUNK_BYTE
 use super::peer_connections::PeerConnections;
 use super::replica::ReplicaOptions;
 use super::server::{ACCEPT_RETRY_INTERVAL, HANDSHAKE_TIMEOUT};
-use super::snapshot::{ClusterState, decode_snapshot, encode_snapshot, split_snapshot};
-use super::snapshot_migration::apply_log;
+use super::snapshot::{
+    ClusterState, decode_stored_snapshot, encode_stored_snapshot, split_snapshot,
+};
+use super::snapshot_migration::{StoredMesh, apply_log};
 use super::storage::{LOG_FILE_NAME, SNAPSHOT_FILE_NAME, check_snapshot};
 use super::types::{ControllerId, LogId, to_unix_ms};
 use crate::credentials::Credentials;
@@ -43,7 +47,7 @@ pub async fn migrate_directory(
     let path = directory.join(SNAPSHOT_FILE_NAME);
     let stored = std::fs::read(&path)?;
     let (mut cluster, mesh) = split_snapshot(&stored)?;
-    let entries = apply_log(&mut cluster, &log.entries)?;
+    let entries = apply_log(&mut cluster, &log.entries);
     check_snapshot(&cluster, identity, &log)?;
     let connections = Arc::new(PeerConnections::new(
         identity,
@@ -60,7 +64,7 @@ pub async fn migrate_directory(
     };
     let snapshot = match fetched {
         Some(snapshot) => snapshot,
-        None => start_epoch(&cluster, Mesh::migrate_version_2(mesh, entries)?),
+        None => start_epoch(&cluster, LegacyMesh::migrate_version_2(mesh, entries)?)?,
     };
     let (cluster, _) = split_snapshot(&snapshot)?;
     check_snapshot(&cluster, identity, &log)?;
@@ -79,14 +83,14 @@ pub async fn migrate_directory(
 }
 
 /// Returns the snapshot of a migrated `mesh` in a new recovery epoch, in which every node resyncs.
-fn start_epoch(cluster: &ClusterState, mut mesh: Mesh) -> Vec<u8> {
+fn start_epoch(cluster: &ClusterState, mut mesh: LegacyMesh) -> Result<Vec<u8>> {
     let stamp =
         Stamp { clock_id: rand::random(), monotonic_ms: 0, unix_ms: to_unix_ms(SystemTime::now()) };
     for action in [Action::UpgradeToVersion5, Action::StartRecoveryEpoch] {
         let request = ceview_rollout::Request::new(rand::random(), "controller", action);
-        mesh.apply(&Entry { stamp, command: Command::Operate(request.into()) }, &mut ());
+        mesh.apply(stamp, Encoding::V2, &Encoding::V2.encode(&Command::Operate(request.into())))?;
     }
-    encode_snapshot(cluster, &mesh)
+    Ok(encode_stored_snapshot(cluster, &StoredMesh::Legacy(mesh.into())))
 }
 
 /// Returns another member's snapshot, or `None` once this controller is the one to migrate.
@@ -141,7 +145,7 @@ async fn fetch_peer_state(connections: &PeerConnections, id: ControllerId) -> Re
                 ensure!(snapshot.len() <= MAX_SNAPSHOT_BYTES, "the snapshot is too large");
                 if chunk.len() < SNAPSHOT_CHUNK_BYTES {
                     // The checksum fails if the peer replaced the file between two chunks.
-                    decode_snapshot(&snapshot)?;
+                    decode_stored_snapshot(&snapshot)?;
                     return Ok(PeerState::Migrated(snapshot));
                 }
             }

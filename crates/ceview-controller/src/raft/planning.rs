@@ -9,7 +9,7 @@ use ceview_api::controllers::{ControllerAddresses, ReplicaStatus, RotateAuthorit
 use ceview_model::MembershipStamp;
 use ceview_model::control::ClusterInfo;
 use ceview_proto::CertificateAuthority;
-use ceview_rollout::{FormatVersion, Refusal};
+use ceview_rollout::Refusal;
 use openraft::ChangeMembers;
 
 use super::snapshot::ClusterState;
@@ -166,22 +166,14 @@ pub fn describe_cluster(cluster: &ClusterState) -> ClusterInfo {
             .map(|(_, member)| member.addresses.node_address.clone())
             .collect(),
         trust_anchors: cluster.authority.get_trust_anchors(),
-        membership: get_published_stamp(cluster, FormatVersion::LATEST),
+        membership: get_published_stamp(cluster),
     }
 }
 
-/// Like [`describe_cluster`], for a mesh state of `version`.
-pub fn describe_cluster_at(cluster: &ClusterState, version: FormatVersion) -> ClusterInfo {
-    ClusterInfo { membership: get_published_stamp(cluster, version), ..describe_cluster(cluster) }
-}
-
-/// Returns the stamp for nodes and operators. A cluster that never had a second ID needs none, and
-/// earlier releases read none. A restore changes it, and with it the version of the description.
-pub fn get_published_stamp(
-    cluster: &ClusterState,
-    version: FormatVersion,
-) -> Option<MembershipStamp> {
+/// Returns the stamp for nodes and operators. A cluster that never had a second ID needs none. A
+/// restore changes it, and with it the version of the description.
+pub fn get_published_stamp(cluster: &ClusterState) -> Option<MembershipStamp> {
     Some(cluster.get_membership_stamp())
-        .filter(|it| it.max_controller_id > 1 && version >= FormatVersion::V5)
+        .filter(|it| it.max_controller_id > 1)
         .map(|stamp| cluster.sign_stamp(stamp))
 }

@@ -116,7 +116,7 @@ impl Replica {
     /// Refuses a client that cannot read the mesh state. `None` stands for release 0.3.0.
     pub fn check_mesh_version(&self, max_mesh_version: Option<u32>) -> Result<(), Refusal> {
         let (version, max_version) =
-            (self.get_format_version(), max_mesh_version.map_or(FormatVersion::V4, FormatVersion));
+            (self.get_format_version(), max_mesh_version.map_or(FormatVersion(4), FormatVersion));
         if max_version < version {
             let message = format!(
                 "the mesh state has version {version}, and the requesting release reads only up to \

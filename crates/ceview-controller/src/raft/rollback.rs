@@ -242,8 +242,7 @@ impl Replica {
 
     /// Returns the stamp that clients should send from now on.
     pub(crate) fn get_published_stamp(&self) -> Option<MembershipStamp> {
-        let version = self.get_format_version();
-        get_published_stamp(&self.machine.read_cluster(), version)
+        get_published_stamp(&self.machine.read_cluster())
     }
 
     /// Stops this controller if `report`, or the ID of `peer`, shows that its disk is old. Otherwise

@@ -134,25 +134,8 @@ fn a_hello_response_has_the_encoding_of_release_0_3_0() {
 }
 
 #[test]
-fn only_what_release_0_2_0_decodes_enters_the_log_at_version_3() {
-    check_restricted_log(FormatVersion::V3, &[], SAMPLES_0_2);
-}
-
-#[test]
-fn only_what_release_0_3_0_decodes_enters_the_log_at_version_4() {
-    check_restricted_log(FormatVersion::V4, &[SAMPLES_0_2], SAMPLES_0_3);
-}
-
-#[test]
 fn only_what_release_0_4_0_decodes_enters_the_log_at_version_5() {
-    check_restricted_log(FormatVersion::V5, &[SAMPLES_0_2, SAMPLES_0_3], SAMPLES_0_4);
-}
-
-fn check_restricted_log(
-    version: FormatVersion,
-    earlier_files: &[&'static str],
-    file: &'static str,
-) {
+    let (version, file) = (FormatVersion::V5, SAMPLES_0_4);
     let parse = |file: &'static str| file.lines().map(|line| Vec::from_iter(line.split('\t')));
     for sample in parse(file).filter(|sample| sample[0] == "Command") {
         let bytes = hex::decode(sample[2]).unwrap();
@@ -163,16 +146,14 @@ fn check_restricted_log(
         );
         assert_eq!(command.clone().restrict_to(version), Ok(command));
     }
-    let samples = earlier_files.iter().copied().chain([file]).flat_map(parse);
+    let samples = [SAMPLES_0_2, SAMPLES_0_3, file].into_iter().flat_map(parse);
     let known = BTreeSet::from_iter(samples.flat_map(|sample| sample[1].split(' ')));
     for seed in 0..SEED_COUNT {
         let mut generator = Generator::new(seed);
         let command = Command::deserialize(&mut generator).unwrap();
         assert_eq!(command.clone().restrict_to(FormatVersion::LATEST).as_ref(), Ok(&command));
         // The upgrade is proposed only once every controller can read it.
-        let is_upgrade = ["Action::UpgradeToVersion5", "Action::UpgradeToVersion6"]
-            .iter()
-            .any(|it| generator.visited.contains(*it));
+        let is_upgrade = generator.visited.contains("Action::UpgradeToVersion6");
         let later = generator.visited.iter().find(|it| !is_upgrade && !known.contains(it.as_str()));
         match (later, command.clone().restrict_to(version)) {
             (None, restricted) => assert_eq!(restricted, Ok(command)),

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::data_file::replace_data_file;
 use super::log_history::LogHistory;
+use super::snapshot_migration::StoredMesh;
 use super::types::{ControllerId, LogId, StoredMembership};
 
 const MAGIC: &[u8] = b"ceview snapshot 2\n";
@@ -100,6 +101,10 @@ fn get_magic(encoding: Encoding) -> &'static [u8] {
 }
 
 pub fn encode_snapshot(cluster: &ClusterState, mesh: &Mesh) -> Vec<u8> {
+    encode_stored_snapshot(cluster, &StoredMesh::Current(mesh.clone().into()))
+}
+
+pub fn encode_stored_snapshot(cluster: &ClusterState, mesh: &StoredMesh) -> Vec<u8> {
     let mut bytes = io::Cursor::new(Vec::new());
     write_snapshot(&mut bytes, cluster, mesh).expect("writing to memory cannot fail");
     bytes.into_inner()
@@ -109,7 +114,7 @@ pub fn encode_snapshot(cluster: &ClusterState, mesh: &Mesh) -> Vec<u8> {
 pub fn write_snapshot(
     output: &mut (impl Write + Seek),
     cluster: &ClusterState,
-    mesh: &Mesh,
+    mesh: &StoredMesh,
 ) -> io::Result<()> {
     output.write_all(&[MAGIC, &[0; blake3::OUT_LEN]].concat())?;
     let (buffer, hasher) = (Encoding::V2.encode(cluster), blake3::Hasher::new());
@@ -164,9 +169,14 @@ pub fn split_snapshot(bytes: &[u8]) -> Result<(ClusterState, &[u8])> {
     }
 }
 
+/// Returns a state to read or restore. See [`StoredMesh::into_current`].
 pub fn decode_snapshot(bytes: &[u8]) -> Result<(ClusterState, Mesh)> {
+    decode_stored_snapshot(bytes).map(|(cluster, mesh)| (cluster, mesh.into_current()))
+}
+
+pub fn decode_stored_snapshot(bytes: &[u8]) -> Result<(ClusterState, StoredMesh)> {
     let (cluster, mesh) = split_snapshot(bytes)?;
-    Ok((cluster, Mesh::decode(mesh).context("cannot decode the mesh")?))
+    Ok((cluster, StoredMesh::decode(mesh).context("cannot decode the mesh")?))
 }
 
 /// The bytes of a snapshot. Only one that is being received occupies memory.

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
+use ceview_migration::LegacyMesh;
 use ceview_rollout::{Action, Command, Entry, Mesh, Reply};
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -17,8 +18,10 @@ use tokio::sync::{oneshot, watch};
 use super::log_history::SegmentKind;
 use super::messages::SNAPSHOT_CHUNK_BYTES;
 use super::snapshot::{
-    ClusterState, SnapshotData, SnapshotFile, decode_snapshot, encode_snapshot, write_snapshot,
+    ClusterState, SnapshotData, SnapshotFile, decode_stored_snapshot, encode_stored_snapshot,
+    write_snapshot,
 };
+use super::snapshot_migration::{StoredMesh, apply_legacy_entry};
 use super::types::{
     LogData, LogEntry, LogId, StoredMembership, TypeConfig, decode_command, get_entry_bytes,
     to_unix_ms,
@@ -67,6 +70,8 @@ struct Backlog {
     entries: u64,
     bytes: u64,
     apply_time: Duration,
+    /// An entry has changed the state version. A snapshot spares later releases the earlier entries.
+    has_upgrade: bool,
 }
 
 /// What the last snapshot cost. The limits suit a small state, and this scales them to a large one.
@@ -79,6 +84,9 @@ struct SnapshotCost {
 impl Backlog {
     /// `age` is the time since the last snapshot started.
     fn needs_snapshot(&self, limits: &CompactionLimits, cost: SnapshotCost, age: Duration) -> bool {
+        if self.has_upgrade {
+            return true;
+        }
         let exceeds_limits = |factor: u32| {
             self.entries >= limits.entries.saturating_mul(factor.into())
                 || self.bytes >= limits.bytes
@@ -99,6 +107,8 @@ pub struct StateMachine(Arc<Inner>);
 
 struct Inner {
     state: Arc<SharedState>,
+    /// Takes the place of `state`, which is then empty, until the mesh has version 5.
+    legacy: watch::Sender<Option<Box<LegacyMesh>>>,
     /// Updated after `state`, so that whoever sees an index also sees its effect on the mesh.
     cluster: watch::Sender<ClusterState>,
     /// Locked while `state` and `cluster` change.
@@ -131,6 +141,7 @@ impl StateMachine {
         thread.spawn(run_jobs).expect("a thread can be started");
         Self(Arc::new(Inner {
             state,
+            legacy: watch::Sender::new(None),
             cluster,
             backlog: Mutex::default(),
             snapshot_file,
@@ -169,25 +180,57 @@ impl StateMachine {
         })
     }
 
-    /// Returns a consistent copy-on-write clone. Blocks while an entry is being applied.
+    /// Returns whether `ceview-migration` applies the entries, so that the shared state is empty.
+    pub fn is_legacy(&self) -> bool {
+        self.0.legacy.borrow().is_some()
+    }
+
+    /// Returns once the shared state holds the mesh.
+    pub async fn wait_for_migration(&self) {
+        self.0.legacy.subscribe().wait_for(Option::is_none).await.ok();
+    }
+
+    /// Replaces the mesh. Call it before the first entry, or with `backlog` locked.
+    pub fn set_mesh(&self, mesh: StoredMesh) {
+        let legacy = match mesh {
+            StoredMesh::Current(mesh) => {
+                self.0.state.replace(*mesh);
+                None
+            }
+            StoredMesh::Legacy(mesh) => Some(mesh),
+        };
+        self.0.legacy.send_replace(legacy);
+    }
+
+    /// Returns a state to read or restore. See [`StoredMesh::into_current`].
     pub fn clone_state(&self) -> (ClusterState, Mesh) {
+        let (cluster, mesh) = self.clone_stored_state();
+        (cluster, mesh.into_current())
+    }
+
+    /// Returns a consistent copy-on-write clone. Blocks while an entry is being applied.
+    fn clone_stored_state(&self) -> (ClusterState, StoredMesh) {
         let _backlog = self.0.backlog.lock();
-        (self.read_cluster().clone(), self.0.state.clone_mesh())
+        let mesh = match self.0.legacy.borrow().clone() {
+            Some(legacy) => StoredMesh::Legacy(legacy),
+            None => StoredMesh::Current(self.0.state.clone_mesh().into()),
+        };
+        (self.read_cluster().clone(), mesh)
     }
 
     /// Returns a copy that notifies no node and has no snapshot file. Blocks like [`Self::clone_state`].
     pub fn create_detached_copy(&self) -> Self {
-        let (cluster, mesh) = self.clone_state();
-        let state = Arc::new(SharedState::default());
-        state.replace(mesh);
-        Self::new(state, cluster, SnapshotFile::new(Default::default(), None))
+        let (cluster, mesh) = self.clone_stored_state();
+        let copy = Self::new(Arc::default(), cluster, SnapshotFile::new(Default::default(), None));
+        copy.set_mesh(mesh);
+        copy
     }
 
     /// Returns a snapshot of the applied state.
     pub async fn encode_state(&self) -> io::Result<Vec<u8>> {
         self.run_blocking(|machine| {
-            let (cluster, mesh) = machine.clone_state();
-            Ok(encode_snapshot(&cluster, &mesh))
+            let (cluster, mesh) = machine.clone_stored_state();
+            Ok(encode_stored_snapshot(&cluster, &mesh))
         })
         .await
     }
@@ -205,7 +248,11 @@ impl StateMachine {
                 if is_client_request(&decoded) {
                     max_request_index = entry.log_id.index;
                 }
-                let reply = self.0.state.apply(&Entry { stamp: *stamp, command: decoded });
+                let version = (self.is_legacy(), self.0.state.get_format_version());
+                let reply =
+                    self.apply_command(&Entry { stamp: *stamp, command: decoded }, command)?;
+                backlog.has_upgrade |=
+                    version != (self.is_legacy(), self.0.state.get_format_version());
                 self.0.state.performance.record_entry(command.len(), start.elapsed());
                 tracing::debug!(
                     index = entry.log_id.index,
@@ -223,6 +270,22 @@ impl StateMachine {
             apply_to_cluster(cluster, entry);
         });
         backlog.apply_time += start.elapsed();
+        Ok(reply)
+    }
+
+    /// `command` is the encoded command of `entry`.
+    fn apply_command(&self, entry: &Entry, command: &[u8]) -> io::Result<Reply> {
+        let mut legacy_result = None;
+        self.0.legacy.send_if_modified(|legacy| {
+            legacy_result = legacy.as_mut().map(|it| apply_legacy_entry(it, entry.stamp, command));
+            false
+        });
+        let Some((reply, current)) = legacy_result.transpose()? else {
+            return Ok(self.0.state.apply(entry));
+        };
+        if let Some(mesh) = current {
+            self.set_mesh(StoredMesh::Current(mesh.into()));
+        }
         Ok(reply)
     }
 
@@ -343,7 +406,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
         // No entry is being applied during this call, so neither lock waits.
         *self.0.backlog.lock() = Backlog::default();
-        SnapshotBuilder { machine: self.clone(), state: Some(self.clone_state()) }
+        SnapshotBuilder { machine: self.clone(), state: Some(self.clone_stored_state()) }
     }
 
     async fn install_snapshot(
@@ -353,7 +416,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
     ) -> io::Result<()> {
         let load = |_| {
             let bytes = data.into_bytes()?;
-            Ok((decode_snapshot(&bytes).map_err(io::Error::other)?, bytes))
+            Ok((decode_stored_snapshot(&bytes).map_err(io::Error::other)?, bytes))
         };
         let ((cluster, mesh), bytes) = self.run_blocking(load).await?;
         tracing::info!(
@@ -364,7 +427,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
         self.store_snapshot(cluster.clone(), move |file| file.write_all(&bytes)).await?;
         self.run_blocking(|machine| {
             let mut backlog = machine.0.backlog.lock();
-            machine.0.state.replace(mesh);
+            machine.set_mesh(mesh);
             machine.0.cluster.send_replace(cluster);
             *backlog = Backlog::default();
             Ok(())
@@ -381,7 +444,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
 /// Encodes a clone of the state while later entries are applied to the original.
 pub struct SnapshotBuilder {
     machine: StateMachine,
-    state: Option<(ClusterState, Mesh)>,
+    state: Option<(ClusterState, StoredMesh)>,
 }
 
 impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
@@ -425,8 +488,12 @@ mod tests {
         for (index, (cost, age, entries, size, apply_time, expected)) in
             test_cases.into_iter().enumerate()
         {
-            let backlog =
-                Backlog { entries, bytes: size << 20, apply_time: Duration::from_secs(apply_time) };
+            let backlog = Backlog {
+                entries,
+                bytes: size << 20,
+                apply_time: Duration::from_secs(apply_time),
+                has_upgrade: false,
+            };
             let actual =
                 backlog.needs_snapshot(&Default::default(), cost, Duration::from_secs(age));
             assert_eq!(actual, expected, "index={index}");

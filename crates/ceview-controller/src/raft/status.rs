@@ -14,7 +14,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, ServerState};
 
 use super::messages::{Request, Response, STATUS_TIMEOUT};
-use super::planning::{describe_cluster_at, is_in_last_fraction};
+use super::planning::{describe_cluster, is_in_last_fraction};
 use super::replica::{RecoveryPhase, Replica, get_leader_silence};
 use super::types::{ControllerId, LogId, StoredMembership, is_joint, to_unix_ms};
 use crate::usage_queries::{REPORT_TIMEOUT, UsageRequest, UsageResponse};
@@ -154,7 +154,7 @@ impl Replica {
     }
 
     pub(super) fn build_cluster_info(&self) -> ClusterInfo {
-        describe_cluster_at(&self.machine.read_cluster(), self.get_format_version())
+        describe_cluster(&self.machine.read_cluster())
     }
 
     /// Returns the status of each member that answers.

@@ -10,11 +10,10 @@ use super::data_file::write_data_file;
 use super::directory_marker::DirectoryMarker;
 use super::formation_file::FormationFile;
 use super::log_file::{Identity, LogContents, LogFile, LogWrite};
-use super::snapshot::{ClusterState, SnapshotFile, decode_snapshot, split_snapshot};
+use super::snapshot::{ClusterState, SnapshotFile, decode_stored_snapshot, split_snapshot};
 use super::snapshot_migration::{migrate_snapshot, needs_migration};
 use super::state_machine::StateMachine;
 use super::types::{ControllerId, LogId, Vote, get_proposer_vote};
-use crate::state::SharedState;
 
 pub const LOG_FILE_NAME: &str = "log.redb";
 pub const SNAPSHOT_FILE_NAME: &str = "snapshot";
@@ -94,17 +93,16 @@ impl Storage {
         let path = directory.join(SNAPSHOT_FILE_NAME);
         let describe_error = || format!("cannot read {path:?}");
         let bytes = std::fs::read(&path).with_context(describe_error)?;
-        let decoded = decode_snapshot(&bytes);
+        let decoded = decode_stored_snapshot(&bytes);
         let is_migrated = is_restore && decoded.as_ref().is_err_and(needs_migration);
         let decoded = if is_migrated { migrate_snapshot(&bytes, &log.entries) } else { decoded };
         let (cluster, mesh) = decoded.with_context(describe_error)?;
         drop(bytes);
         check_snapshot(&cluster, identity, &log).with_context(describe_error)?;
 
-        let state = Arc::new(SharedState::default());
-        state.replace(mesh);
         let snapshot_file = SnapshotFile::new(path, Some(cluster.clone()));
-        let machine = StateMachine::new(state, cluster, snapshot_file);
+        let machine = StateMachine::new(Arc::default(), cluster, snapshot_file);
+        machine.set_mesh(mesh);
         let storage = Self { directory: directory.into(), identity, log_file, log, machine };
         storage.apply_through(storage.log.committed)?;
         Ok(storage)

@@ -132,7 +132,7 @@ async fn a_new_log_and_each_sample_reopen_with_every_write() {
         assert_eq!((identity, &contents), (IDENTITY, &expected), "path={path:?}");
 
         // The first write converts a file of version 1.
-        let tick = encode_command(Command::Tick, FormatVersion::V3).unwrap();
+        let tick = encode_command(Command::Tick, FormatVersion::V5).unwrap();
         let tick = build_command_entry(build_log_id(2, 5), tick);
         file.write(&[LogWrite::Append(vec![tick.clone()])]).unwrap();
         drop(file);

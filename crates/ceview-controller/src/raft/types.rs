@@ -108,11 +108,17 @@ pub fn encode_command(command: Command, version: FormatVersion) -> Result<Bytes,
     Ok(Encoding::V2.encode(&(COMMAND_V2_PREFIX, command)).into_boxed_slice().into())
 }
 
-pub fn decode_command(bytes: &[u8]) -> std::io::Result<Command> {
+/// Returns the encoding of the command in `bytes`, and its bytes without the prefix.
+pub fn split_command(bytes: &[u8]) -> (Encoding, &[u8]) {
     match bytes {
-        [COMMAND_V2_PREFIX, body @ ..] => decode(Encoding::V2, body),
-        body => decode(Encoding::V1, body),
+        [COMMAND_V2_PREFIX, body @ ..] => (Encoding::V2, body),
+        body => (Encoding::V1, body),
     }
+}
+
+pub fn decode_command(bytes: &[u8]) -> std::io::Result<Command> {
+    let (encoding, body) = split_command(bytes);
+    decode(encoding, body)
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(encoding: Encoding, bytes: &'a [u8]) -> std::io::Result<T> {

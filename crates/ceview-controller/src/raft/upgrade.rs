@@ -1,6 +1,6 @@
 //! Upgrades the mesh state to the newest version, once every controller supports that version.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use ceview_rollout::{Action, FormatVersion};
@@ -10,18 +10,48 @@ use super::replica::{Raft, Replica};
 use super::types::ControllerId;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MIGRATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MIGRATION_WARNING_DELAY: Duration = Duration::from_secs(2);
+const MIGRATION_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Replica {
     /// Returns once the mesh has the newest version.
     pub(super) async fn upgrade_mesh(&self, raft: &Raft) -> Result<()> {
-        self.upgrade_mesh_until(raft, FormatVersion::V4).await;
+        self.migrate_legacy_mesh(raft).await;
         self.log.enable_tail().await;
-        self.upgrade_mesh_until(raft, FormatVersion::LATEST).await;
+        self.upgrade_to_latest_version(raft).await;
         Ok(())
     }
 
-    async fn upgrade_mesh_until(&self, raft: &Raft, min_version: FormatVersion) {
-        while self.get_format_version() < min_version {
+    /// Runs `task` once the shared state holds the mesh.
+    pub(crate) async fn run_after_migration<T>(self, task: impl Future<Output = T>) -> T {
+        self.machine.wait_for_migration().await;
+        task.await
+    }
+
+    /// Upgrades a state of release 0.2.0 or 0.3.0 to version 5. Every controller that can be in one
+    /// cluster with this one supports that version.
+    async fn migrate_legacy_mesh(&self, raft: &Raft) {
+        let mut next_warning = Instant::now() + MIGRATION_WARNING_DELAY;
+        while self.machine.is_legacy() {
+            if raft.is_leader()
+                && let Err(error) = self.propose_action(Action::UpgradeToVersion5).await
+            {
+                tracing::info!("the migration of the mesh failed and will be repeated: {error:#}");
+            }
+            if Instant::now() >= next_warning {
+                next_warning += MIGRATION_WARNING_INTERVAL;
+                tracing::warn!(
+                    "the mesh state is from release 0.3.0 or earlier, so this controller serves no \
+                     node or client yet; start this release on the other controllers"
+                );
+            }
+            tokio::time::sleep(MIGRATION_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn upgrade_to_latest_version(&self, raft: &Raft) {
+        while self.get_format_version() < FormatVersion::LATEST {
             if raft.is_leader()
                 && self.list_unconfirmed_controllers().await.is_empty()
                 && let Err(error) = self.propose_action(Action::UpgradeToVersion6).await

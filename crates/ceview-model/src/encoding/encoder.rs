@@ -211,7 +211,7 @@ macro_rules! implement_structs {
             {
                 if let Some(release) = self.encoder.reader {
                     self.encoder.omits_added_field =
-                        !release.has_added_field(self.name, field);
+                        !(release.has_added_field)(self.name, field);
                 }
                 value.serialize(&mut *self.encoder)
             }

@@ -91,10 +91,9 @@ impl AddressReports {
         let mut may_peer = |first: NodeId, second: NodeId| {
             let get_subject = |node_id| common.members[node_id].record.as_subject();
             common.peerings.are_peered(first, second)
-                || !common.version.precedes_version_5()
-                    && *relations
-                        .entry((get_class(first), get_class(second)))
-                        .or_insert_with(|| rules.relates(get_subject(first), get_subject(second)))
+                || *relations
+                    .entry((get_class(first), get_class(second)))
+                    .or_insert_with(|| rules.relates(get_subject(first), get_subject(second)))
         };
         let collisions = dependencies.into_iter().map(|(dependency, node_id)| {
             let conflict =
@@ -150,8 +149,7 @@ impl AddressReports {
             Err(Refusal::conflict(format!("cannot renumber to {range}: {causes}")).with_help(help))
         };
         // Only a node that has a kernel interface, or may peer with one, can have a conflict.
-        let includes_all =
-            !common.version.precedes_version_5() && self.iter_kernel_nodes().next().is_some();
+        let includes_all = self.iter_kernel_nodes().next().is_some();
         let mut is_exposed = vec![includes_all; common.members.get_next_id().0 as usize];
         for (node_id, _) in self.iter_kernel_nodes() {
             let node_ids = common.peerings.iter_peers(node_id).chain([node_id]);

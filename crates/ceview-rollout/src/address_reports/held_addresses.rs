@@ -91,15 +91,13 @@ impl AddressReports {
         pool: &AddressPool,
         common: &Common,
     ) -> HashMap<NodeId, Vec<FormerAddress>> {
-        let is_version_4 = common.version.precedes_version_5();
         let reports =
             self.iter_kernel_nodes().filter(|(id, _)| common.members.active().contains(id.0));
         let oldest =
             reports.map(|(_, it)| it).min_by_key(|it| (it.omitted_flow_count == 0, it.generation));
         let mut owners = HashMap::from_iter(common.members.iter().map(|node| {
             // The retired plans lead to the address from before an open renumber.
-            let addresses = node.record.addresses;
-            (if is_version_4 { addresses.target() } else { addresses.original() }, node.id())
+            (node.record.addresses.original(), node.id())
         }));
         let generations = std::iter::once(&self.retired_at).chain(&self.earlier_retirements);
         let mut former_addresses: HashMap<_, Vec<_>> = HashMap::default();

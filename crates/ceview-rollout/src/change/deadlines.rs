@@ -1,7 +1,6 @@
 //! Decides when a deadline cuts an unresponsive node off (R18).
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::{ChangeId, NodeId};
@@ -14,18 +13,24 @@ use super::responsiveness::Responsiveness;
 use crate::common::Common;
 use crate::invariant::ensure;
 use crate::node_map::iter_ids;
-use crate::previous_release::LatenessByNode;
+
 use crate::{Change, ClusterTime, InvariantError, PendingResponse};
 
 /// The duration of a deadline that never passes.
 pub(crate) const NO_DEADLINE: Duration = Duration::MAX;
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Lateness {
+    total: Duration,
+    counted_until: ClusterTime,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Deadline {
     /// What the operator last asked for. An abort gets this much time again.
     duration: Duration,
-    /// Empty from version 4.
-    lateness: LatenessByNode,
+    /// Always empty. It keeps the position of a field of release 0.2.0.
+    lateness: BTreeMap<NodeId, Lateness>,
     /// The nodes that were cut off or revoked before they acknowledged the change.
     departed: RoaringBitmap,
     /// An operator gave `duration`, and did not leave it at its default.
@@ -51,8 +56,7 @@ pub(crate) struct Deadlines {
 impl Deadlines {
     /// Records that the deadline of change `id` was just set to `duration` from now.
     pub fn restart(&mut self, id: ChangeId, duration: Duration) {
-        let deadline = self.by_change.entry(id).or_default();
-        (deadline.duration, deadline.lateness) = (duration, Arc::default());
+        self.by_change.entry(id).or_default().duration = duration;
     }
 
     pub fn remove(&mut self, id: ChangeId) {
@@ -63,8 +67,8 @@ impl Deadlines {
         self.by_change[&id].duration
     }
 
-    pub fn mark_explicit(&mut self, id: ChangeId, common: &Common) {
-        self.get_mut(id).is_explicit = !common.version.counts_lateness_for_each_change();
+    pub fn mark_explicit(&mut self, id: ChangeId) {
+        self.get_mut(id).is_explicit = true;
     }
 
     pub fn is_explicit(&self, id: ChangeId) -> bool {
@@ -88,14 +92,6 @@ impl Deadlines {
         })
     }
 
-    pub fn get_lateness(&self, id: ChangeId) -> &LatenessByNode {
-        &self.by_change[&id].lateness
-    }
-
-    pub fn get_lateness_mut(&mut self, id: ChangeId) -> &mut LatenessByNode {
-        &mut self.get_mut(id).lateness
-    }
-
     fn get_mut(&mut self, id: ChangeId) -> &mut Deadline {
         self.by_change.get_mut(&id).expect("an open change has a deadline")
     }
@@ -105,9 +101,6 @@ impl Deadlines {
         // The cut-off settles its unresponsive time, and must not be repeated after the resync.
         self.responsiveness.remove(node_id);
         for (&id, deadline) in &mut self.by_change {
-            if deadline.lateness.contains_key(&node_id) {
-                Arc::make_mut(&mut deadline.lateness).remove(&node_id);
-            }
             let generation = changes.get(id).generation;
             if generation.is_some_and(|it| common.generations.get_pending(it).contains(node_id.0)) {
                 deadline.departed.insert(node_id.0);

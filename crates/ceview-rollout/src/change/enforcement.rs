@@ -105,10 +105,10 @@ impl Enforcements {
         let generation = change.generation.expect("the change has started");
         // A policy has the rules of earlier changes too, which a node outside its audience can lack.
         let mut earlier = self.by_change.range(..id).map(|(&id, _)| changes.get(id));
-        let ignores_earlier = change.audience_count > 0 && common.version.precedes_version_5();
+
         self.have_awaited_nodes_acked(id, generation, common)
-            && (ignores_earlier
-                || is_previous_enforced && earlier.all(|it| it.kind != ChangeKind::Policy))
+            && is_previous_enforced
+            && earlier.all(|it| it.kind != ChangeKind::Policy)
     }
 
     /// Forms the cohorts that are due, and removes unreachable nodes from the others.

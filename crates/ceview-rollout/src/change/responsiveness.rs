@@ -52,10 +52,7 @@ pub(super) fn get_response_timeout(node: &Node, common: &Common) -> Duration {
 /// Returns how long the current silence of a node must last for a cut-off. Until the node has had
 /// the time to move, its own failure cannot be told from that of its path.
 fn get_min_silence(common: &Common) -> Duration {
-    match common.version.precedes_version_5() {
-        true => Duration::ZERO,
-        false => MAX_PATH_DELAY.min(common.settings.grace),
-    }
+    MAX_PATH_DELAY.min(common.settings.grace)
 }
 
 impl Responsiveness {

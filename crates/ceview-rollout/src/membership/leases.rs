@@ -103,11 +103,6 @@ impl Members {
         }
     }
 
-    /// Returns whether an instance of `node_id` may be forwarding at `now`. A deleted node is not.
-    pub fn is_leased(&self, node_id: NodeId, now: ClusterTime) -> bool {
-        self.may_enforce_older(node_id, Generation(u64::MAX), now)
-    }
-
     /// Returns whether an instance of `node_id` may be forwarding under a generation before `generation`.
     pub fn may_enforce_older(
         &self,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Members;
 use super::failover::{Failover, MAX_FAILOVER_TIME, MAX_REPORT_INTERVAL};
-use crate::{ClusterTime, FormatVersion, Gate, Node, Notice, Observer, ReplicaId};
+use crate::{ClusterTime, Gate, Node, Notice, Observer, ReplicaId};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaPresence {
@@ -138,13 +138,12 @@ impl Members {
         &mut self,
         now: ClusterTime,
         timeout: Duration,
-        version: FormatVersion,
+
         observer: &mut dyn Observer,
     ) {
         let expired = self.replicas.iter().filter(|&(&replica, presence)| {
             now >= presence.last_report_at + timeout
-                && (version.ignores_blocked_failover()
-                    || !self.is_failover_pending(replica, timeout, now))
+                && !self.is_failover_pending(replica, timeout, now)
         });
         for replica in Vec::from_iter(expired.map(|(&replica, _)| replica)) {
             self.replicas.remove(&replica);

@@ -108,20 +108,10 @@ impl Mesh {
                 }
                 (None, self.set_settings(settings, observer)?)
             }
-            Action::UpgradeToVersion2 | Action::UpgradeToVersion3 => return Ok(None),
-            Action::UpgradeToVersion4 => {
-                if !self.upgrade_to_version_4(observer) {
-                    return Ok(None);
-                }
-                (None, "upgrade the mesh state to version 4".into())
-            }
-            Action::UpgradeToVersion5 => {
-                if !self.upgrade_to_version_5(observer) {
-                    return Ok(None);
-                }
-                self.mark_former_peerings_incomplete();
-                (None, "upgrade the mesh state to version 5".into())
-            }
+            Action::UpgradeToVersion2
+            | Action::UpgradeToVersion3
+            | Action::UpgradeToVersion4
+            | Action::UpgradeToVersion5 => return Ok(None),
             Action::UpgradeToVersion6 => {
                 if !self.upgrade_to_version_6(observer) {
                     return Ok(None);
@@ -157,7 +147,7 @@ impl Mesh {
             &Action::SetDeadline { id, deadline } => {
                 self.changes.find_open(id)?;
                 self.set_deadline(id, deadline);
-                self.deadlines.mark_explicit(id, &self.common);
+                self.deadlines.mark_explicit(id);
                 let deadline = format_duration(deadline);
                 (Some(id), format!("set the deadline of change {id} to {deadline} from now"))
             }
@@ -179,7 +169,7 @@ impl Mesh {
                 (None, format!("create token {} {}", hash.to_id(), describe_scope(&token.scope)))
             }
             Action::RevokeToken(id) => {
-                self.tokens.revoke(id, self.common.clock.unix_ms(), self.common.version)?;
+                self.tokens.revoke(id, self.common.clock.unix_ms())?;
                 (None, format!("revoke token {id}"))
             }
         };
@@ -197,9 +187,7 @@ impl Mesh {
         let (last, others) =
             names.split_last().ok_or_else(|| Refusal::invalid("no node is named"))?;
         self.confirm_all_down(names, observer)?;
-        if !self.common.version.precedes_version_5() {
-            self.forget_dropped_peerings();
-        }
+        self.forget_dropped_peerings();
         let describe = |name| format!("confirm that {name} is down");
         for name in others {
             let sequence = self.events.last_sequence();
@@ -217,9 +205,7 @@ impl Mesh {
     ) -> Result<String, Refusal> {
         validate_settings(settings)?;
         let previous = std::mem::replace(&mut self.common.settings, Arc::new(settings.clone()));
-        if let Some(renumber) = &mut self.renumber
-            && !self.common.version.precedes_version_5()
-        {
+        if let Some(renumber) = &mut self.renumber {
             renumber.resize_drain(previous.drain, settings.drain);
         }
         self.prepeering.request(self.now());

@@ -25,15 +25,14 @@ impl Mesh {
     /// Lists the nodes whose listeners hold the open renumber (R25).
     pub fn list_listeners(&self) -> Vec<(NodeId, Vec<Listener>)> {
         let Some(renumber) = &self.renumber else { return Vec::new() };
-        let list_listeners =
-            |id| (id, renumber.list_listeners(id, &self.address_reports, &self.common));
+        let list_listeners = |id| (id, renumber.list_listeners(id, &self.common));
         iter_ids(&renumber.list_listening_nodes(&self.common)).map(list_listeners).collect()
     }
 
     /// Returns the unowned addresses that a kernel interface holds, which no new node gets (R24).
     pub(super) fn list_held_addresses(&self) -> BTreeMap<Ipv4Addr, HeldAddress<'_>> {
         let plans = Vec::from_iter(self.addresses.iter_retired_plans().map(|(_, plan)| plan));
-        if plans.is_empty() || self.common.version.reserves_held_addresses() {
+        if plans.is_empty() {
             return BTreeMap::new();
         }
         let held = self.address_reports.list_held_addresses(&self.addresses, &self.common);
@@ -50,9 +49,7 @@ impl Mesh {
         let mut pool = self.addresses.clone();
         let held =
             std::cell::LazyCell::new(|| Vec::from_iter(self.list_held_addresses().into_keys()));
-        pool.trim_retired_plans(self.common.version, |plan| {
-            held.iter().any(|&address| plan.get_new(address).is_some())
-        });
+        pool.trim_retired_plans(|plan| held.iter().any(|&address| plan.get_new(address).is_some()));
         drop(held);
         self.addresses = pool;
     }
@@ -87,12 +84,10 @@ impl Mesh {
     /// A late report can follow the replacement of the peer, or the end of the peering.
     pub(super) fn record_old_address_use(&mut self, source: NodeId, mut old_use: OldAddressUse) {
         let mut is_related = false;
-        if !self.common.version.precedes_version_5()
-            && let Some(peer) = self.find_successor_by_name(old_use.peer).or_else(|| {
-                let member = self.get_node(old_use.peer).filter(|node| node.is_member());
-                member.or_else(|| self.get_node(self.policies.find_replacement(old_use.peer)?))
-            })
-        {
+        if let Some(peer) = self.find_successor_by_name(old_use.peer).or_else(|| {
+            let member = self.get_node(old_use.peer).filter(|node| node.is_member());
+            member.or_else(|| self.get_node(self.policies.find_replacement(old_use.peer)?))
+        }) {
             old_use.peer = peer.id();
             let target = ceview_model::control::PeerTarget::Name(peer.name().clone());
             is_related = self.resolve_peer_target(source, &target) == Ok(peer.id());

@@ -226,28 +226,15 @@ impl AdmissionRequest {
         if (instance, release) != (node.instances.current(), &node.release) {
             output.reports.push(Report::Identify { instance, release: Box::new(release.clone()) });
         }
-        if self.hello.lock_id != node.instances.lock_id()
-            && !mesh.common.version.precedes_version_5()
-        {
+        if self.hello.lock_id != node.instances.lock_id() {
             output.reports.push(Report::Lock(self.hello.lock_id));
         }
-        output.reports.push(match mesh.common.version.precedes_version_5() {
-            true => Report::Online,
-            false => Report::OnlineSince(mesh.now()),
-        });
-        let takes_early_acks = !mesh.common.version.lacks_early_acks();
-        let mut own_release = Release::CURRENT;
-        if !takes_early_acks {
-            own_release.capabilities = own_release.capabilities.without(Capability::EarlyAcks);
-        }
-        if mesh.common.version.precedes_version_5() {
-            own_release.capabilities = own_release.capabilities.without(Capability::RelayVersion2);
-        }
+        output.reports.push(Report::OnlineSince(mesh.now()));
         output.messages.push(ControllerMessage::Welcome {
             node_id: node.id(),
             incarnation: node.incarnation,
             peering_idle_timeout: mesh.common.settings.peering_idle_timeout,
-            release: own_release,
+            release: Release::CURRENT,
             lease_terms: Some(mesh.settings().get_lease_terms(&node.record.identity)),
             address: mesh.cluster.controllers.iter().find(|it| replica.has_address(it)).cloned(),
         });
@@ -290,7 +277,6 @@ impl AdmissionRequest {
             self.proven_keys.clone(),
             mesh.head(),
             required_ack,
-            takes_early_acks,
         );
         Admission::Accept(session, output)
     }

@@ -66,7 +66,7 @@ impl Mesh {
         self.log_event(EventKind::Audit { actor: actor.clone() }, Some(id), description);
         self.deadlines.restart(id, duration);
         if is_explicit {
-            self.deadlines.mark_explicit(id, &self.common);
+            self.deadlines.mark_explicit(id);
         }
         if let Some(evicted) = self.changes.evict_oldest() {
             self.enforcements.remove(evicted);
@@ -79,7 +79,7 @@ impl Mesh {
         self.changes.mark_started(id, generation, &self.common);
         self.enforcements.insert(id, &self.common);
         // No node could acknowledge a change while it was queued. An explicit deadline covers the queue.
-        if !self.common.version.precedes_version_5() && !self.deadlines.is_explicit(id) {
+        if !self.deadlines.is_explicit(id) {
             self.restart_deadline(id);
         }
         self.log_change_state(id);

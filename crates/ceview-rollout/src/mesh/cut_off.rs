@@ -107,8 +107,7 @@ impl Mesh {
     ) {
         let node = &self.common.members[node_id];
         if !node.is_member() {
-            if !self.common.version.precedes_version_5() && node.instances.accepts(resync.instance)
-            {
+            if node.instances.accepts(resync.instance) {
                 self.common.members.record_stop(node_id, resync.lock_id, self.now());
             }
             return;
@@ -179,8 +178,7 @@ impl Mesh {
                 || report.generation >= node.snapshot_generation
                     && Some(report.generation) >= change.generation
         });
-        if !self.common.version.precedes_version_5()
-            && self.common.now() >= change.deadline
+        if self.common.now() >= change.deadline
             && node.acked < node.snapshot_generation
             && has_reported
         {
@@ -199,28 +197,16 @@ impl Mesh {
         common.generations.set_epoch(epoch);
         let (generation, now) = (common.generations.get_next_generation(), common.now());
         common.members.start_recovery_epoch(generation, now, &common.settings, observer);
-        if common.version.is_migrating() {
-            common.publish(Draft::default(), observer);
-            return;
-        }
         common.members.start_recovery(generation, now);
-        if !common.version.ignores_lost_enrollments_and_changes() {
-            common.members.await_lost_enrollments(now, &common.settings);
-            if common.version.precedes_version_5() {
-                let first_unix_ms = self.events.iter_audit().next().map_or(0, |it| it.unix_ms);
-                self.changes.skip_lost_ids(first_unix_ms, common.clock.unix_ms());
-            }
-        }
-        if !common.version.precedes_version_5() {
-            common.members.suspect_lost_nodes(now, &common.settings);
-            common.members.await_lost_retags();
-            common.members.suspect_lost_leases(now, &common.settings);
-            common.members.suspect_lost_settings();
-            common.members.record_recovery_start(now);
-            self.changes.skip_to_epoch(epoch);
-            self.skip_lost_addresses();
-        }
-        self.rotations.start_recovery_epoch(generation, &self.common);
+        common.members.await_lost_enrollments(now, &common.settings);
+        common.members.suspect_lost_nodes(now, &common.settings);
+        common.members.await_lost_retags();
+        common.members.suspect_lost_leases(now, &common.settings);
+        common.members.suspect_lost_settings();
+        common.members.record_recovery_start(now);
+        self.changes.skip_to_epoch(epoch);
+        self.skip_lost_addresses();
+        self.rotations.start_recovery_epoch(generation);
         self.released_ranges = Arc::default();
         self.deadlines.responsiveness = Default::default();
         self.deadlines.missing_keys = Default::default();

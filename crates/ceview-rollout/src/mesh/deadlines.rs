@@ -6,7 +6,7 @@ use ceview_model::{ChangeId, Generation, NodeId, Operation};
 use roaring::RoaringBitmap;
 
 use super::SWEEP_INTERVAL;
-use crate::change::{Deadlines, NO_DEADLINE, get_silence_start};
+use crate::change::{Deadlines, get_silence_start};
 use crate::events::format_quantity;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
@@ -84,9 +84,6 @@ impl Mesh {
         id: ChangeId,
         response: &PendingResponse,
     ) -> Option<ClusterTime> {
-        if self.common.version.counts_lateness_for_each_change() {
-            return self.get_cut_off_time_by_lateness(id, response);
-        }
         let node = self.get_node(response.node_id).filter(|node| node.is_active())?;
         let change = self.changes.find_open(id).ok().filter(|_| !self.is_deadline_suspended(id))?;
         let deadline = self.deadlines.get_deadline(change, response)?;
@@ -115,12 +112,6 @@ impl Mesh {
         get_silence_start(node, &self.common)
     }
 
-    /// Returns the deadline of a change that no operator submitted, for which only leases cut
-    /// nodes off. `None` leaves it at its default.
-    pub(super) fn get_automatic_deadline(&self) -> Option<Duration> {
-        (!self.common.version.counts_lateness_for_each_change()).then_some(NO_DEADLINE)
-    }
-
     pub(crate) fn set_deadline(&mut self, id: ChangeId, duration: Duration) {
         self.changes.set_deadline(id, self.now() + duration);
         self.deadlines.restart(id, duration);
@@ -128,9 +119,7 @@ impl Mesh {
 
     /// Gives nodes the whole deadline of change `id` again, for a step that an operator started.
     pub(super) fn restart_deadline(&mut self, id: ChangeId) {
-        if !self.common.version.is_migrating() {
-            self.set_deadline(id, self.deadlines.get_duration(id));
-        }
+        self.set_deadline(id, self.deadlines.get_duration(id));
     }
 
     /// `silent_nodes` has the nodes that are silent and since when, in ID order.
@@ -139,31 +128,24 @@ impl Mesh {
         silent_nodes: &[(NodeId, ClusterTime)],
         observer: &mut dyn Observer,
     ) {
-        if self.common.version.is_migrating() {
-            return self.enforce_deadlines_of_version_2(observer);
-        }
-        let counts_lateness = self.common.version.counts_lateness_for_each_change();
         let near = self.iter_open_changes().filter(|change| self.is_deadline_near(change));
         let ids = Vec::from_iter(near.map(|change| change.id));
-        if !counts_lateness {
-            self.deadlines.responsiveness.update(silent_nodes, &self.common);
-            self.suspend_renumber_deadline();
+
+        self.deadlines.responsiveness.update(silent_nodes, &self.common);
+        self.suspend_renumber_deadline();
+        let Deadlines { missing_keys, timed_requests, .. } = &mut self.deadlines;
+        missing_keys.update_nodes(timed_requests, &self.rotations, &self.common);
+        if let Some(renumber) = &mut self.renumber
+            && self.common.now() >= self.changes.get(renumber.id()).deadline
+        {
+            renumber.release_unstored_nodes();
         }
-        if !self.common.version.precedes_version_5() {
-            let Deadlines { missing_keys, timed_requests, .. } = &mut self.deadlines;
-            missing_keys.update_nodes(timed_requests, &self.rotations, &self.common);
-            if let Some(renumber) = &mut self.renumber
-                && self.common.now() >= self.changes.get(renumber.id()).deadline
-            {
-                renumber.release_unstored_nodes();
-            }
+        if ids.is_empty() {
+            return;
         }
-        let sweep = (!counts_lateness && !ids.is_empty()).then(|| self.build_sweep(silent_nodes));
+        let sweep = self.build_sweep(silent_nodes);
         for id in ids {
-            let (late_nodes, unresponsive_count) = match &sweep {
-                Some(sweep) => self.find_late_nodes(id, sweep),
-                None => (self.count_lateness(id), 0),
-            };
+            let (late_nodes, unresponsive_count) = self.find_late_nodes(id, &sweep);
             self.cut_off_late_nodes(id, &late_nodes, unresponsive_count, observer);
             if self.changes.get(id).kind == ChangeKind::KeyRotation {
                 self.rotations.accept_one_sided_confirmations(id, &self.common, |_| true);
@@ -251,7 +233,7 @@ impl Mesh {
             (&awaited & &sweep.past_grace, &awaited & &sweep.unresponsive);
         failing.extend(key_grace_ends.iter().map(|&(index, _)| index));
         late.extend(key_grace_ends.iter().filter(|it| self.now() >= it.1).map(|&(index, _)| index));
-        if self.common.version.precedes_version_5() || late.is_empty() {
+        if late.is_empty() {
             return (late, failing.len());
         }
         // The failure of its controller only postpones the cut-off of a node that stays silent.
@@ -298,8 +280,7 @@ impl Mesh {
         unresponsive_count: u64,
         observer: &mut dyn Observer,
     ) {
-        let earlier_count = match self.common.version.precedes_version_5() || late_nodes.is_empty()
-        {
+        let earlier_count = match late_nodes.is_empty() {
             true => 0,
             false => self.count_earlier_cut_offs(id),
         };

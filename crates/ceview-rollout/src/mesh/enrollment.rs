@@ -83,8 +83,7 @@ impl Mesh {
                 );
             }
             // An export has the identity that the queued changes leave.
-            let is_queued = !self.common.version.precedes_version_5()
-                && queued.get(&node.id()).is_some_and(|it| **it == identity);
+            let is_queued = queued.get(&node.id()).is_some_and(|it| **it == identity);
             if *node.record.identity != identity && !is_queued {
                 return Err(Refusal::conflict(format!(
                     "{name} exists with other tags or another user"
@@ -100,8 +99,8 @@ impl Mesh {
         let rules = self.policies.iter_saved_rules();
         let mut named = NamedNodes::default();
         let min_prefix_length = match self.get_range() {
-            Some(range) if !self.common.version.is_migrating() => range.prefix_len() + 1,
-            _ => 32,
+            Some(range) => range.prefix_len() + 1,
+            None => 32,
         };
         for selector in rules.flat_map(|rule| [&rule.source, &rule.destination]) {
             match selector {
@@ -240,20 +239,16 @@ impl Mesh {
                     Membership::Removed,
                     &actor,
                     format!("replace {name}"),
-                    self.get_automatic_deadline(),
+                    Some(crate::change::NO_DEADLINE),
                     observer,
                 );
                 if let Some(renumber) = &mut self.renumber {
-                    renumber.transfer_holds(id, self.common.members.get_next_id(), &self.common);
+                    renumber.transfer_holds(id, self.common.members.get_next_id());
                 }
                 let successor = self.insert_reserved(identity, addresses);
                 self.policies.redirect_retags(id, successor);
-                if !self.common.version.precedes_version_5() {
-                    self.retired_ranges.transfer_attempts(id, successor);
-                    self.renumber
-                        .iter_mut()
-                        .for_each(|it| it.transfer_old_address_uses(id, successor));
-                }
+                self.retired_ranges.transfer_attempts(id, successor);
+                self.renumber.iter_mut().for_each(|it| it.transfer_old_address_uses(id, successor));
                 successor
             }
             TokenScope::Replace { name: replaced } => {
@@ -274,12 +269,12 @@ impl Mesh {
         let exceeds_grant =
             |it: &(NodeId, Arc<Identity>)| it.0 == node_id && !is_granted(&it.1, granted);
         match self.policies.queue().iter().find(|queued| queued.retags.iter().any(exceeds_grant)) {
-            Some(queued) if !self.common.version.precedes_version_5() => {
+            Some(queued) => {
                 let (name, id) = (&granted.name, queued.id);
                 Err(Refusal::conflict(format!("the queued change {id} retags {name}"))
                     .with_help("once it has started, enroll with a token that has the new tags"))
             }
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 

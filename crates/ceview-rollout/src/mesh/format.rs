@@ -12,24 +12,13 @@ use crate::Mesh;
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
     #[error(
-        "mesh state has format_version={0}, and this release reads 2 to {latest}",
+        "mesh state has format_version={0}, and this release reads up to {latest}",
         latest = FormatVersion::LATEST
     )]
     UnknownVersion(u32),
-    #[error(
-        "mesh state has format_version=1, which this release does not read; run release 0.1.0 \
-         until it has stored version 2, as CHANGELOG.md describes"
-    )]
-    ObsoleteVersion,
-    /// [`Mesh::migrate_version_2`] reads the state.
-    #[error("mesh state has format_version=2, that of release 0.1.0, and is not migrated yet")]
-    NeedsMigration,
-    #[error(
-        "the snapshot is from release 0.1.0, and its log has an entry that 0.2.0 may have accepted \
-         and this release refuses ({0}); the data is unchanged: run release 0.2.0 on every \
-         controller for an hour, in which each stores a snapshot, and upgrade again"
-    )]
-    AmbiguousLog(String),
+    /// `ceview-migration` reads the state.
+    #[error("mesh state has format_version={0}, and is not migrated yet")]
+    NeedsMigration(u32),
     #[error("mesh state is corrupt: {0}")]
     Corrupt(String),
 }
@@ -46,9 +35,6 @@ impl From<encoding::Error> for DecodeError {
 pub struct FormatVersion(pub u32);
 
 impl FormatVersion {
-    pub const V2: Self = Self(2);
-    pub const V3: Self = Self(3);
-    pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
     pub const LATEST: Self = Self::V6;
@@ -80,11 +66,8 @@ impl Mesh {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (version, body) = Encoding::V2.decode_prefix(bytes)?;
         let mut mesh: Self = match version {
-            FormatVersion(1) => return Err(DecodeError::ObsoleteVersion),
-            FormatVersion::V2 => return Err(DecodeError::NeedsMigration),
-            FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 | FormatVersion::V6 => {
-                Encoding::V2.decode(body)?
-            }
+            FormatVersion(earlier @ ..5) => return Err(DecodeError::NeedsMigration(earlier)),
+            FormatVersion::V5 | FormatVersion::V6 => Encoding::V2.decode(body)?,
             FormatVersion(unknown) => return Err(DecodeError::UnknownVersion(unknown)),
         };
         mesh.common.version = version;

@@ -27,9 +27,7 @@ impl Mesh {
     /// Returns whether `instance` needs keys of its own, because the one that it replaces may still
     /// run. Peers could not tell the two apart.
     pub(super) fn is_takeover(&self, node: &Node, instance: InstanceId) -> bool {
-        !self.common.version.precedes_version_5()
-            && !node.instances.accepts(instance)
-            && node.is_leased(self.now())
+        !node.instances.accepts(instance) && node.is_leased(self.now())
     }
 
     pub(super) fn log_duplicate(&mut self, node_id: NodeId) {
@@ -97,7 +95,6 @@ impl Mesh {
     /// Handles a `name` that stands for many machines (R33), and returns whether it is one.
     pub(super) fn confirm_group_down(&mut self, name: &str) -> bool {
         match name {
-            _ if self.common.version.precedes_version_5() => return false,
             Node::LOST_NODES_NAME => self.common.members.end_lost_nodes(),
             Node::SUSPECTED_INSTANCES_NAME => {
                 // The current disk of a node that is only switched off is no copy or old disk.
@@ -148,8 +145,8 @@ impl Mesh {
             recovery.awaited().contains(ends[1].0)
                 && members.are_all_lagging(&ends, recovery.first_generation(), self.now())
         };
-        let is_applicable = !self.common.version.precedes_version_5();
-        iter_ids(recovery.awaited()).take_while(move |_| is_applicable).filter(move |node_id| {
+
+        iter_ids(recovery.awaited()).filter(move |node_id| {
             let mut peers = self.common.peerings.get(*node_id).keys();
             peers.any(|&peer| is_lagging([*node_id, peer]))
         })

@@ -29,7 +29,7 @@ impl Mesh {
         excluded.extend(BTreeSet::from_iter(resolvers));
         let controllers = self.list_controller_addresses();
         excluded.extend(controllers.iter().copied().map(Ipv4Net::from));
-        let renumber = self.renumber.as_ref().filter(|_| !self.common.version.precedes_version_5());
+        let renumber = self.renumber.as_ref();
         let counterparts = excluded.iter().filter_map(|&it| renumber?.plan().find_old_network(it));
         let old_excluded = Vec::from_iter(counterparts.chain(excluded.iter().copied()));
         let local = self.list_local_networks();
@@ -39,11 +39,11 @@ impl Mesh {
     }
 
     /// Lists the parts of the mesh's ranges that a `--tun` node routes to its own link (R27). They are
-    /// only avoided, because one node could report the whole range. Earlier state versions ignore them.
+    /// only avoided, because one node could report the whole range.
     fn list_local_networks(&self) -> Vec<Ipv4Net> {
         use DependencyKind::{Endpoint, Gateway, Subnet};
         let reports = self.address_reports.iter_kernel_nodes();
-        let reports = reports.take_while(|_| !self.common.version.precedes_version_5());
+
         let dependencies =
             reports.flat_map(|(_, it)| &it.interface).flat_map(|it| &it.dependencies);
         let ranges = [self.get_range(), self.renumber.as_ref().map(|it| it.plan().old_range)];
@@ -55,11 +55,8 @@ impl Mesh {
     }
 
     /// Lists the controllers' addresses: the literal ones, and those that the leader or a `--tun` node
-    /// has resolved (R27). Earlier state versions ignore them.
+    /// has resolved (R27).
     fn list_controller_addresses(&self) -> BTreeSet<Ipv4Addr> {
-        if self.common.version.precedes_version_5() {
-            return BTreeSet::new();
-        }
         let literal = self.cluster.controllers.iter().flat_map(|it| it.parse::<SocketAddrV4>());
         let reports = self.address_reports.iter_kernel_nodes();
         let dependencies =
@@ -90,7 +87,7 @@ impl Mesh {
     pub(super) fn set_target_range(&mut self, range: Ipv4Net) {
         let is_new = self.get_range() != Some(range) && !self.addresses.has_cursor(range);
         self.addresses.set_range(range);
-        if is_new && self.head().epoch > 0 && !self.common.version.precedes_version_5() {
+        if is_new && self.head().epoch > 0 {
             let allocators = self.create_allocators(self.list_named_nodes().networks);
             allocators.target.skip_unused(&mut self.addresses, range);
         }
@@ -121,14 +118,13 @@ impl Mesh {
         };
         let pool = &mut self.addresses;
         // `new` is quarantined only if the operator has requested it or the range is full.
-        let may_reuse = self.common.version.precedes_version_5() || pool.is_quarantined(new);
+        let may_reuse = pool.is_quarantined(new);
         // A rule names the counterpart exactly if it names `new`, so `allocators.old` does not apply.
         let is_free = |&old: &Ipv4Addr| {
             pool.get_owner(old).is_none()
                 && !allocators.controllers.contains(&old)
                 && (may_reuse || !pool.is_quarantined(old))
-                && (!allocators.target.is_excluded(old)
-                    || self.common.version.reserves_held_addresses())
+                && !allocators.target.is_excluded(old)
         };
         let old = match renumber.plan().find_counterpart(new).filter(is_free) {
             Some(old) => old,
@@ -175,8 +171,7 @@ impl Mesh {
     /// Returns the open renumber if it moves nodes within the range, and reserves their addresses.
     fn get_open_move(&self) -> Option<&Renumber> {
         self.renumber.as_ref().filter(|renumber| {
-            !self.common.version.precedes_version_5()
-                && renumber.get_unretired_plan().is_some_and(|plan| plan.is_within_range())
+            renumber.get_unretired_plan().is_some_and(|plan| plan.is_within_range())
         })
     }
 }

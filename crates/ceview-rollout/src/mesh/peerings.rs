@@ -41,11 +41,9 @@ impl Mesh {
         peerings.dropped().keys().copied().chain(peerings.former.iter_pairs(self.now()))
     }
 
-    /// Follows an upgrade or a restore, before which the state has not recorded every peering.
+    /// Follows a restore, before which the state has not recorded every peering.
     pub(super) fn mark_former_peerings_incomplete(&mut self) {
-        if !self.common.version.precedes_version_5() {
-            self.common.peerings.former.mark_incomplete(self.common.clock.now());
-        }
+        self.common.peerings.former.mark_incomplete(self.common.clock.now());
     }
 
     /// Accepts IDs that name no node.
@@ -130,9 +128,6 @@ impl Mesh {
     /// Removes `node_id` again from each peer that has not acknowledged the drop of their peering.
     /// That peer may be deferring an idle drop, which only a plain removal ends (R2).
     pub(super) fn repeat_unacked_drops(&self, draft: &mut Draft, node_id: NodeId) {
-        if self.common.version.precedes_version_5() {
-            return;
-        }
         for (peer, generation) in self.common.peerings.iter_dropped_peers(node_id) {
             let peer = &self.common.members[peer];
             if peer.is_active() && peer.acked < generation {
@@ -150,12 +145,14 @@ impl Mesh {
             return;
         }
         if self.common.peerings.get(peer)[&node_id].is_idle {
-            let build_removal = match self.common.version.precedes_version_5() {
-                true => Operation::RemovePeer,
-                false => Operation::RemoveIdlePeer,
-            };
             let generation = self.common.generations.get_next_generation();
-            self.common.peerings.draft_drop(draft, node_id, peer, generation, build_removal);
+            self.common.peerings.draft_drop(
+                draft,
+                node_id,
+                peer,
+                generation,
+                Operation::RemoveIdlePeer,
+            );
         } else {
             self.common.peerings.mark_idle(node_id, peer);
         }
@@ -163,8 +160,7 @@ impl Mesh {
 
     pub(super) fn forget_dropped_peerings(&mut self) {
         let now = self.now();
-        let mut pairs =
-            self.common.peerings.forget_unused(&self.common.members, self.common.version, now);
+        let mut pairs = self.common.peerings.forget_unused(&self.common.members, now);
         // An earlier instance never confirms a key, and is promised no traffic (R28).
         if !self.rotations.open().is_empty() {
             pairs.extend(self.common.peerings.iter_abandoned(&self.common.members, now));

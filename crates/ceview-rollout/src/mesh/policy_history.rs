@@ -144,7 +144,7 @@ impl Mesh {
         let request = PolicyRequest {
             if_match: Some(self.get_saved_policy().0),
             restored_id: Some(id),
-            next_node_id: Some(next_node_id).filter(|_| !self.common.version.precedes_version_5()),
+            next_node_id: Some(next_node_id),
             ..request
         };
         Ok((request, warnings))

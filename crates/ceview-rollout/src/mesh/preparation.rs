@@ -42,9 +42,7 @@ impl Mesh {
                 .and_then(|renumber| renumber.get_unretired_plan().map(AddressPlan::reverse)),
             _ => None,
         };
-        if matches!(request.action, Action::RenameNode { .. })
-            && !self.common.version.precedes_version_5()
-        {
+        if matches!(request.action, Action::RenameNode { .. }) {
             request.policy_basis = Some(self.get_policy_basis());
         }
         request.translation = plan.map(|plan| self.prepare_translation(&plan)).transpose()?;
@@ -190,7 +188,7 @@ impl Mesh {
         {
             return Ok(translation);
         }
-        let mut translate_exactly = plan.build_exact_translator(self.common.version);
+        let mut translate_exactly = plan.build_exact_translator();
         let mut translate = |network| {
             translate_exactly(network).inspect(|&new| _ = translation.networks.insert(network, new))
         };
@@ -198,7 +196,7 @@ impl Mesh {
         let mut previous_rules = self.policies.current().rules.clone();
         let (mut translated_bytes, mut is_changed) = (0, false);
         for (id, mut text) in self.policies.iter_saved_texts() {
-            if translated_bytes > MAX_TRANSLATED_BYTES && !self.common.version.is_migrating() {
+            if translated_bytes > MAX_TRANSLATED_BYTES {
                 return Err(Refusal::conflict(format!(
                     "the {} queued rule changes have over {} MiB of policies to translate",
                     self.policies.queue().len(),

@@ -69,9 +69,7 @@ impl Mesh {
 
     /// Follows the step that retires the old addresses of the open renumber.
     pub(super) fn retire_old_range(&mut self, observer: &mut dyn Observer) {
-        if !self.common.version.releases_range_at_retirement()
-            && let Some((id, plan)) = self.addresses.iter_retired_plans().last()
-        {
+        if let Some((id, plan)) = self.addresses.iter_retired_plans().last() {
             self.retired_ranges.record_retirement(id, plan);
             self.announce_ranges(observer);
         }
@@ -87,10 +85,10 @@ impl Mesh {
         }
     }
 
-    /// Iterates over the resolvers that `node_id` has reported. Earlier state versions ignore them.
+    /// Iterates over the resolvers that `node_id` has reported.
     pub(super) fn iter_node_resolvers(&self, node_id: NodeId) -> impl Iterator<Item = Ipv4Addr> {
         let report = self.address_reports.get(node_id).map(|(report, _)| report);
-        let report = report.filter(|_| !self.common.version.precedes_version_5());
+
         report.into_iter().flat_map(iter_resolvers)
     }
 
@@ -105,7 +103,7 @@ impl Mesh {
     /// Like [`Self::iter_node_resolvers`], for every node with a kernel interface.
     pub(super) fn iter_all_resolvers(&self) -> impl Iterator<Item = (NodeId, Ipv4Addr)> {
         let reports = self.address_reports.iter_kernel_nodes();
-        let reports = reports.take_while(|_| !self.common.version.precedes_version_5());
+
         reports.flat_map(|(node_id, report)| iter_resolvers(report).map(move |it| (node_id, it)))
     }
 
@@ -148,7 +146,7 @@ impl Mesh {
         }
         if let Err(refusal) = self.retired_ranges.release_range(range) {
             // Only the nodes know the range of a renumber that a restore has lost.
-            let may_be_lost = self.head().epoch > 0 && !self.common.version.precedes_version_5();
+            let may_be_lost = self.head().epoch > 0;
             if !may_be_lost || self.released_ranges.contains(&range) {
                 return Err(refusal);
             }

@@ -30,15 +30,13 @@ impl Mesh {
                 .with_help(format!("`ceview change show {}` says what it waits for", open.id())));
         }
         let plan = AddressPlan::new(request, &self.addresses, &self.common.members)?;
-        if !self.common.version.is_migrating() {
-            self.address_reports.validate_plan(
-                &plan,
-                &self.addresses,
-                &self.cluster,
-                &self.policies.iter_saved_rules().cloned().collect(),
-                &self.common,
-            )?;
-        }
+        self.address_reports.validate_plan(
+            &plan,
+            &self.addresses,
+            &self.cluster,
+            &self.policies.iter_saved_rules().cloned().collect(),
+            &self.common,
+        )?;
         Ok(plan)
     }
 
@@ -120,9 +118,7 @@ impl Mesh {
         let id =
             self.save_change(ChangeKind::Renumber, &origin.actor, description, request.deadline);
         let (renumber, draft) = Renumber::new(id, plan, request, &mut self.addresses, &self.common);
-        if !self.common.version.precedes_version_5() {
-            self.addresses.translate_quarantine(renumber.plan());
-        }
+        self.addresses.translate_quarantine(renumber.plan());
         self.renumber = Some(renumber);
         self.announce_ranges(observer);
         let accept = self.publish_target_addresses(draft, policies, observer);
@@ -165,7 +161,7 @@ impl Mesh {
         plan: &AddressPlan,
         origin: &Request,
     ) -> Result<(), Refusal> {
-        if self.common.version.precedes_version_5() || !plan.is_within_range() {
+        if !plan.is_within_range() {
             return Ok(());
         }
         for (before, after) in origin.translation.iter().flat_map(|it| &it.networks) {
@@ -297,7 +293,7 @@ impl Mesh {
             is_enforced = renumber.is_enforced(&self.enforcements, &self.common);
             if let Some(draft) = renumber.draft_retirement(&mut self.addresses, &self.common) {
                 let retire = self.common.publish(draft, observer);
-                self.address_reports.record_retirement(retire, &self.addresses, &self.common);
+                self.address_reports.record_retirement(retire, &self.addresses);
                 has_retired = true;
             }
         }
@@ -305,9 +301,7 @@ impl Mesh {
         if has_retired {
             self.retire_old_range(observer);
             self.trim_retired_plans();
-            if !self.common.version.precedes_version_5() {
-                self.addresses.record_next_node_id(id, self.common.members.get_next_id());
-            }
+            self.addresses.record_next_node_id(id, self.common.members.get_next_id());
         }
         if is_enforced {
             self.mark_enforced(id);

@@ -81,13 +81,9 @@ impl Mesh {
                     }
                 }
                 // That session has ended, so the node could neither use this lease nor release it.
-                Report::RequestLease { .. }
-                    if node.replica != Some(replica)
-                        && !self.common.version.precedes_version_5() => {}
+                Report::RequestLease { .. } if node.replica != Some(replica) => {}
                 Report::RequestLease { request_id } => {
-                    if !self.common.version.precedes_version_5() {
-                        self.common.members.forget_released_lease(node_id);
-                    }
+                    self.common.members.forget_released_lease(node_id);
                     let (head, settings) = (self.head(), &self.common.settings);
                     self.common.members.grant_lease(
                         node_id,
@@ -97,14 +93,12 @@ impl Mesh {
                         settings,
                         observer,
                     );
-                    if !self.common.version.precedes_version_5() {
-                        self.common.members.suspect_stored_lease(
-                            node_id,
-                            head.generation,
-                            now,
-                            settings,
-                        );
-                    }
+                    self.common.members.suspect_stored_lease(
+                        node_id,
+                        head.generation,
+                        now,
+                        settings,
+                    );
                 }
                 Report::ReleaseLease { epoch } => {
                     self.common.members.release_lease(node_id, *epoch, observer)

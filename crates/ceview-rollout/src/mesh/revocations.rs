@@ -59,15 +59,13 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> ChangeId {
         let id = self.save_change(ChangeKind::Revocation, actor, description, deadline);
-        if !self.common.version.is_migrating() {
-            self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
-        }
+        self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
         self.revocations.keep_awaiting_peer(node_id, &self.common);
         self.deactivate_node(node_id, membership, observer);
         if membership == Membership::Removed {
             self.common.record_membership_change(node_id);
         }
-        if membership == Membership::Removed && !self.common.version.keeps_replace_tokens() {
+        if membership == Membership::Removed {
             let removed = self.common.members[node_id].name();
             self.tokens.revoke_replace_tokens(|name| name.eq_ignore_ascii_case(removed));
         }
@@ -103,7 +101,6 @@ impl Mesh {
     /// Returns whether `node` is revoked, may hold a lease, and has not confirmed its stop (R8).
     pub fn awaits_stop_confirmation(&self, node: &Node) -> bool {
         !node.is_member()
-            && !self.common.version.precedes_version_5()
             && self.common.members.may_hold_lease(node, self.now())
             && !node.instances.has_stopped()
     }

@@ -44,10 +44,7 @@ impl Mesh {
     pub(super) fn rotate_expired_keys(&mut self, observer: &mut dyn Observer) {
         let (now, Some(lifetime)) = (self.now(), self.common.settings.key_lifetime) else { return };
         // A node that has resynced beside an offline peer is in no rotation while one queues it.
-        let queued = match self.common.version.precedes_version_5() {
-            true => RoaringBitmap::new(),
-            false => self.rotations.list_queued_nodes(),
-        };
+        let queued = self.rotations.list_queued_nodes();
         let is_older = |node: &Node, age| {
             node.is_active()
                 && !queued.contains(node.id().0)
@@ -62,7 +59,7 @@ impl Mesh {
                 self.common.members.list_ids(|node| is_older(node, lifetime - lifetime / 4));
             let description =
                 format!("rotate the keys of {} nodes at key_lifetime", node_ids.len());
-            let id = self.save_automatic_rotation(description, None);
+            let id = self.save_automatic_rotation(description);
             self.start_rotation(id, node_ids, observer);
         }
     }
@@ -78,18 +75,15 @@ impl Mesh {
                 "rotate the keys of {} after a resync",
                 format_quantity(node_ids.len(), "node")
             );
-            let id = self.save_automatic_rotation(description, Some(Duration::ZERO));
+            let id = self.save_automatic_rotation(description);
             self.start_rotation(id, node_ids, observer);
             self.rotations.mark_deferred(id);
         }
     }
 
-    fn save_automatic_rotation(
-        &mut self,
-        description: String,
-        deadline_of_version_3: Option<Duration>,
-    ) -> ChangeId {
-        let deadline = self.get_automatic_deadline().or(deadline_of_version_3);
+    fn save_automatic_rotation(&mut self, description: String) -> ChangeId {
+        // No operator has submitted the change, so only leases cut nodes off.
+        let deadline = Some(crate::change::NO_DEADLINE);
         self.save_change(ChangeKind::KeyRotation, &AUTOMATIC_ACTOR.into(), description, deadline)
     }
 
@@ -98,11 +92,9 @@ impl Mesh {
         let draft = self.rotations.draft_start(id, node_ids, &self.common);
         let request = self.common.publish(draft, observer);
         self.mark_started(id, request);
-        if !self.common.version.omits_old_keys() {
-            // The request omits the nodes that are cut off, or busy with an earlier rotation.
-            self.changes.set_audience_count(id, owners.len());
-            self.rotations.track_old_keys(id, owners);
-        }
+        // The request omits the nodes that are cut off, or busy with an earlier rotation.
+        self.changes.set_audience_count(id, owners.len());
+        self.rotations.track_old_keys(id, owners);
     }
 
     pub(super) fn abort_rotation(

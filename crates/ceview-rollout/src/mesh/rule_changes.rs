@@ -101,9 +101,7 @@ impl Mesh {
     }
 
     pub(super) fn abort_rule_change(&mut self, id: ChangeId) -> Result<(), Refusal> {
-        if !self.common.version.precedes_version_5()
-            && let Some(dependent_id) = self.policies.find_dependent_change(id)
-        {
+        if let Some(dependent_id) = self.policies.find_dependent_change(id) {
             let message = format!(
                 "queued change {dependent_id} was computed and tested on the tags and rules that \
                  change {id} leaves"
@@ -127,14 +125,14 @@ impl Mesh {
         let mut cost = 0;
         loop {
             let rules = &self.policies.current().rules;
-            let is_migrating = self.common.version.is_migrating();
-            if (is_migrating || !self.may_overlap()) && !self.policies.queue().is_empty() {
+
+            if !self.may_overlap() && !self.policies.queue().is_empty() {
                 self.rule_changes.search_open_flows(&self.common, rules);
             } else {
                 self.rule_changes.search_due_changes(&self.common, rules);
             }
             self.settle_rule_changes();
-            if !self.may_start_rule_change() || cost >= MAX_START_COST && !is_migrating {
+            if !self.may_start_rule_change() || cost >= MAX_START_COST {
                 return;
             }
             self.start_rule_change(observer);
@@ -145,13 +143,8 @@ impl Mesh {
 
     fn may_start_rule_change(&self) -> bool {
         let are_flows_closed = || {
-            let open_count = self.rule_changes.iter().count();
-            // From version 5, a node that has not resynced holds the queue only with a peer (R21).
-            let awaits_recovery = self.common.version.precedes_version_5()
-                && open_count > 0
-                && !self.common.members.recovery().is_finished();
+            // A node that has not resynced holds the queue only with a peer (R21).
             self.rule_changes.are_known_flows_closed(&self.common)
-                && !awaits_recovery
                 && self.iter_lost_flow_ends().next().is_none()
         };
         !self.policies.queue().is_empty()
@@ -202,8 +195,7 @@ impl Mesh {
         let due_at = started_at + self.settings().step_timeout;
         now >= due_at
             && members.are_replicas_reporting(now)
-            && (self.common.version.precedes_version_5()
-                || members.find_oldest_report().is_none_or(|it| it >= due_at && it > started_at))
+            && members.find_oldest_report().is_none_or(|it| it >= due_at && it > started_at)
     }
 
     fn start_rule_change(&mut self, observer: &mut dyn Observer) {
@@ -212,9 +204,7 @@ impl Mesh {
             self.policies.start_next(&self.common.members).expect("a rule change is queued");
         // A retag is how an operator corrects an imported row.
         for (node_id, identity) in queued.retags.iter() {
-            if !self.common.version.precedes_version_5()
-                && self.common.members[*node_id].membership == Membership::Reserved
-            {
+            if self.common.members[*node_id].membership == Membership::Reserved {
                 self.tokens.record_import(identity);
             }
         }

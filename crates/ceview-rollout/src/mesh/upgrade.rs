@@ -14,9 +14,7 @@ impl Mesh {
         if self.common.version >= FormatVersion::V6 {
             return false;
         }
-        if self.upgrade_to_version_5(observer) {
-            self.mark_former_peerings_incomplete();
-        }
+
         self.common.version = FormatVersion::V6;
         self.convert_to_version_6(observer);
         true

@@ -22,10 +22,6 @@ const MAX_EDITS_PER_PASS: usize = 1_000_000;
 const MAX_EDITS_PER_ENTRY: usize = 12_000;
 /// The entry that plans a pass also makes its edits if they are this few.
 const MAX_IMMEDIATE_EDITS: usize = 3000;
-/// Replaces each of these limits at version 3.
-const VERSION_3_MAX_EDITS: usize = 50_000;
-/// Version 2 does not limit the removals.
-const VERSION_2_MAX_ADDED: usize = 100_000;
 /// Keeps the peerings made ahead of use proportional to the node count under any policy.
 const MAX_PAIRS_PER_NODE: usize = 32;
 /// A group is peered only on demand if its rules together lead to more nodes than this many large
@@ -102,8 +98,7 @@ impl Prepeering {
     pub fn take_edits(&mut self, common: &Common, rules: &RuleSet) -> Option<PeeringPlan> {
         let Some((plan, start)) = self.plan.take() else {
             let plan = self.plan_pass(common, rules)?;
-            if common.version.edits_peerings_at_once() || plan.count_edits() <= MAX_IMMEDIATE_EDITS
-            {
+            if plan.count_edits() <= MAX_IMMEDIATE_EDITS {
                 return Some(plan);
             }
             self.plan = Some((Arc::new(plan), 0));
@@ -132,16 +127,8 @@ impl Prepeering {
         let groups = classifier.group_by_selector(&members);
         self.rules = Arc::new(select_small_rules(common, rules, &groups, members.len()));
         let mut unrelated = list_unrelated_peerings(common, rules, &classifier, &classes);
-        let max_count = match common.version.edits_peerings_at_once() {
-            true => VERSION_3_MAX_EDITS,
-            false => MAX_EDITS_PER_PASS,
-        };
-        let max_added_count = if common.version.is_migrating() {
-            VERSION_2_MAX_ADDED
-        } else {
-            unrelated.truncate(max_count);
-            max_count - unrelated.len()
-        };
+        unrelated.truncate(MAX_EDITS_PER_PASS);
+        let max_added_count = MAX_EDITS_PER_PASS - unrelated.len();
         let missing = self.list_missing_peerings(common, &groups, max_added_count);
         if missing.len() == max_added_count {
             self.request(now);
@@ -258,7 +245,6 @@ fn select_small_rules(
     let max_peer_count = MAX_LARGE_GROUP_COUNT * common.settings.prepeer_large_group_size as usize;
     candidates.retain(|(_, rule)| {
         peer_counts[&rule.source].max(peer_counts[&rule.destination]) <= max_peer_count
-            || common.version.is_migrating()
     });
     candidates.sort_unstable();
     let mut budget = Some(MAX_PAIRS_PER_NODE * common.members.by_name().len());

@@ -38,10 +38,7 @@ impl Holds {
     /// A node that enrolls while other nodes wait for their stage waits too.
     pub fn add_node(&mut self, node_id: NodeId, common: &Common) {
         // No `change advance` can select a removed node.
-        let is_waiting = |id| {
-            common.version.precedes_version_5()
-                || common.members[id].membership != Membership::Removed
-        };
+        let is_waiting = |id| common.members[id].membership != Membership::Removed;
         if iter_ids(&self.staged).any(is_waiting) {
             self.staged.insert(node_id.0);
         }

@@ -86,7 +86,7 @@ impl Renumber {
         let get_old = |node_id| common.members.get(node_id)?.record.addresses.retiring();
         let mut entries = Vec::new();
         for flow in report.iter().flat_map(|report| &report.flows) {
-            let is_local = flow.peer == node_id && !common.version.precedes_version_5();
+            let is_local = flow.peer == node_id;
             // A flow is listed from its client's report, if there is one.
             if flow.is_inbound && reports.get(flow.peer).is_some()
                 || !is_local && !common.peerings.are_peered(node_id, flow.peer)
@@ -113,7 +113,7 @@ impl Renumber {
                 ..build_entry(OldAddressKind::NewFlow, Some((protocol, port)))
             }));
         }
-        entries.extend(self.list_listeners(node_id, reports, common).into_iter().map(
+        entries.extend(self.list_listeners(node_id, common).into_iter().map(
             |Listener { protocol, port }| {
                 build_entry(OldAddressKind::Listener, Some((protocol, port)))
             },
@@ -165,16 +165,11 @@ impl Renumber {
     ) {
         let interface = report.and_then(|report| report.interface.as_ref());
         let addresses = common.members[node_id].record.addresses;
-        if common.version.forgets_stopped_listeners() {
-            let is_listening = interface.is_some_and(|it| !it.listeners.is_empty());
-            self.holds.set_listening(node_id, addresses.retiring().is_some() && is_listening);
-        } else if let Some(interface) = interface {
+        if let Some(interface) = interface {
             self.services.observe_report(node_id, addresses, interface);
             self.update_listener_hold(node_id, common);
         }
-        match interface.is_some_and(|it| it.has_unstored_range)
-            && !common.version.precedes_version_5()
-        {
+        match interface.is_some_and(|it| it.has_unstored_range) {
             true => self.unstored.insert(node_id.0),
             false => self.unstored.remove(node_id.0),
         };
@@ -213,7 +208,7 @@ impl Renumber {
         let is_moving = match common.members[old_use.peer].record.addresses {
             Addresses::Switched { old, new } => old != new,
             // The report of a client that was offline can follow a revert.
-            Addresses::Accepting { old, new } => old != new && !common.version.precedes_version_5(),
+            Addresses::Accepting { old, new } => old != new,
             Addresses::Single(_) | Addresses::Reverting { .. } => false,
         };
         if is_moving {

@@ -9,7 +9,7 @@ impl Renumber {
         if let Some(retire) = self.retire {
             let acks =
                 common.generations.list_pending_acks(retire, Some(common.members.reachable()));
-            return acks.into_iter().map(|ack| ack.exempt_from_deadline(common.version)).collect();
+            return acks.into_iter().map(PendingResponse::exempt_from_deadline).collect();
         }
         let waves = self.waves.iter();
         let mut responses: Vec<_> = waves
@@ -29,7 +29,7 @@ impl Renumber {
             } else if self.unstored.contains(node.id().0) {
                 let since = common.generations.get_emitted_at(self.accept).unwrap_or(common.now());
                 let response = PendingResponse::new(node.id(), ResponseKind::StoredRange, since);
-                responses.push(response.exempt_from_deadline(common.version));
+                responses.push(response.exempt_from_deadline());
             }
         }
         responses.extend(self.iter_dropped_users(common).filter_map(|(node_id, generation)| {

@@ -60,7 +60,7 @@ impl Renumber {
         }
         self.unswitched |= &switched;
         self.reverted |= &switched;
-        self.cancel_drain(common);
+        self.cancel_drain();
         self.waves.push(common.generations.get_next_generation());
         Some(draft_addresses(&switched, common, |NodeRecord { addresses, .. }| {
             Addresses::Accepting { old: addresses.original(), new: addresses.target() }

@@ -168,10 +168,6 @@ pub(crate) struct KeyTable {
 }
 
 impl KeyTable {
-    pub fn from_parts(nodes: NodeMap<NodeKeys>, index: KeyIndex) -> Self {
-        Self { nodes, index }
-    }
-
     /// Returns `None` for a node that never enrolled.
     pub fn get(&self, node_id: NodeId) -> Option<&NodeKeys> {
         self.nodes.get(node_id)

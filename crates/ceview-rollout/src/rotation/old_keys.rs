@@ -30,16 +30,6 @@ impl Rotations {
         self.old_key_owners.0.remove(&id);
     }
 
-    /// Tracks the open rotations of a version 3 state, which does not say whom they have finished.
-    pub fn track_old_keys_of_version_3(&mut self) {
-        let missed = self.keys.iter().filter(|(_, it)| matches!(it.phase, KeyPhase::Missed(_)));
-        let missed: RoaringBitmap = missed.map(|(node_id, _)| node_id.0).collect();
-        for (&id, rotation) in &self.open {
-            let owners = rotation.iter_sets().fold(missed.clone(), |owners, set| owners | set);
-            self.old_key_owners.0.insert(id, owners);
-        }
-    }
-
     /// Lists the nodes of rotation `id` whose old key gives access, in ID order.
     pub fn list_old_keys(&self, id: ChangeId, common: &Common) -> Vec<OldKey> {
         let owners = self.old_key_owners.0.get(&id);

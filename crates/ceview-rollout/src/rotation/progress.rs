@@ -24,7 +24,7 @@ impl Rotations {
         let live_waves = accept_waves.chain(rotation.retire_waves.iter().copied());
         let mut responses: Vec<_> = live_waves
             .flat_map(|wave| generations.list_pending_acks(wave, Some(members.reachable())))
-            .map(|ack| ack.exempt_from_deadline(common.version))
+            .map(PendingResponse::exempt_from_deadline)
             .collect();
         responses
             .extend(generations.list_pending_acks(rotation.request, Some(&rotation.generating)));
@@ -33,7 +33,7 @@ impl Rotations {
             .switch_waves
             .iter()
             .flat_map(|&wave| generations.list_pending_acks(wave, None));
-        responses.extend(switch_acks.map(|ack| ack.exempt_from_deadline(common.version)));
+        responses.extend(switch_acks.map(PendingResponse::exempt_from_deadline));
         let mut confirmers = RoaringBitmap::new();
         let owners = [&rotation.generating, &rotation.switched, &rotation.queued];
         for owner in owners.into_iter().flat_map(iter_ids).filter(|&owner| is_included(owner)) {
@@ -57,9 +57,6 @@ impl Rotations {
             let (node, since): (&Node, _) =
                 (&common.members[node_id], since.max(rotation.started_at));
             let late_since = match node.acked < generation {
-                _ if common.version.is_migrating() => {
-                    node.replica.is_none().then(|| node.offline_since.max(since))
-                }
                 true => Some(since),
                 false => common.get_silence_start(node).map(|start| start.max(since)),
             };
@@ -69,10 +66,7 @@ impl Rotations {
             |generation| common.generations.get_emitted_at(generation).unwrap_or_default();
         match self.keys.get_phase(owner) {
             &KeyPhase::Generating { request, .. } => {
-                let since = match common.version.is_migrating() {
-                    true => rotation.started_at,
-                    false => get_emitted_at(request),
-                };
+                let since = get_emitted_at(request);
                 responses.push(build_response(owner, ResponseKind::NewKeys, request, since));
             }
             KeyPhase::Switched { switch, .. } => {

@@ -72,8 +72,7 @@ impl Rotations {
         let peers = common.peerings.get(node_id).keys().copied();
         let unaware_peers: RoaringBitmap =
             iter_unaware_peers(node_id, peers, missed.request, common).map(|peer| peer.0).collect();
-        let is_needed =
-            !Gate::ResyncAcked.is_open(unaware_peers.is_empty()) && !common.version.is_migrating();
+        let is_needed = !Gate::ResyncAcked.is_open(unaware_peers.is_empty());
         let record_key = common.members[node_id].record.keys.active();
         let used_keys = match missed.new_keys.filter(|new| new.wireguard == record_key) {
             Some(switched) => [Some(keys), Some(switched)],
@@ -177,12 +176,8 @@ impl Rotations {
     }
 
     /// Asks again, as `request`, for the keys that no view names yet. A node erases those in a new
-    /// epoch (R21), so no earlier offer may count. Version 4 also dropped the old keys of resynced
-    /// nodes, which [`Self::discard_lost_keys`] does if the lost history has retired them.
-    pub fn start_recovery_epoch(&mut self, request: Generation, common: &Common) {
-        iter_ids(&self.resynced.clone())
-            .filter(|_| common.version.precedes_version_5())
-            .for_each(|node_id| self.set_phase(node_id, KeyPhase::Stable));
+    /// epoch (R21), so no earlier offer may count.
+    pub fn start_recovery_epoch(&mut self, request: Generation) {
         for rotation in Vec::from_iter(self.iter_ids()) {
             let open = &self.open[&rotation];
             for node_id in iter_ids(&(&open.generating | &open.offered)) {

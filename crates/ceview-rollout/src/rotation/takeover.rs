@@ -122,10 +122,8 @@ impl Rotations {
             let instances = &common.members[owner].instances;
             instances.get_replaced_lease_end(Generation(u64::MAX), common.now()).is_some()
         };
-        if !common.version.precedes_version_5() {
-            for id in Vec::from_iter(self.iter_ids()) {
-                self.accept_one_sided_confirmations(id, common, has_earlier_instance);
-            }
+        for id in Vec::from_iter(self.iter_ids()) {
+            self.accept_one_sided_confirmations(id, common, has_earlier_instance);
         }
     }
 }

@@ -99,11 +99,7 @@ impl Rotations {
         common: &Common,
     ) -> Option<(Draft, RoaringBitmap)> {
         let (now, generation) = (common.now(), common.generations.get_next_generation());
-        let mut capacity = if common.version.has_unbounded_switch() {
-            u64::MAX
-        } else {
-            MAX_WAVE_NODE_COUNT as u64
-        };
+        let mut capacity = MAX_WAVE_NODE_COUNT as u64;
         let is_taken = |wave: &mut AcceptWave| {
             let is_taken = capacity > 0 && wave.is_ready(common);
             capacity = capacity.saturating_sub(if is_taken { wave.nodes.len() } else { 0 });
@@ -164,7 +160,6 @@ impl Rotations {
         let rotation = &self.open[&id];
         // A resync starts an owed rotation, and its node becomes reachable only in a later entry.
         if rotation.is_deferred
-            && !common.version.precedes_version_5()
             && common.now() < rotation.started_at + common.settings.step_timeout
             && !rotation.iter_unswitched().all(RoaringBitmap::is_empty)
         {

@@ -61,9 +61,7 @@ impl RuleChanges {
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> OpenFlowIndex {
         let mut parts = Vec::new();
-        let needs_suspect = |pair, generation| {
-            !common.version.precedes_version_5() && !is_pair_known_behind(pair, generation, common)
-        };
+        let needs_suspect = |pair, generation| !is_pair_known_behind(pair, generation, common);
         for group in self.silent_pairs.groups() {
             let mut pairs_by_index: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
             for (pair, first_index) in group.iter_open(common) {

@@ -7,7 +7,6 @@ use ceview_model::{Generation, NodeId, RuleSet, Selector, Service, Subject};
 use foldhash::{HashMap, HashSet};
 use roaring::RoaringBitmap;
 
-use super::silent_pairs::is_pair_behind;
 use super::{Exposure, RuleChange, RuleChanges};
 use crate::classes::{Classifier, Relations, ServiceSets, SetIds};
 use crate::common::Common;
@@ -19,10 +18,6 @@ use crate::{Node, OpenFlow};
 const SEARCH_DELAY: Duration = Duration::from_millis(500);
 /// Each change that waits for its search holds two rule sets.
 const MAX_UNSEARCHED_COUNT: usize = 4;
-
-fn is_flow_open(flow: &OpenFlow, generation: Generation, common: &Common) -> bool {
-    is_pair_behind([flow.source, flow.destination], generation, common)
-}
 
 /// Returns whether `node` has not acknowledged `generation` only because it was empty for it.
 fn is_outside_audience(node: &Node, generation: Generation, common: &Common) -> bool {
@@ -62,32 +57,16 @@ impl RuleChanges {
                 if !is_due(&self.open[index]) {
                     return;
                 }
-                let mut flows = self.list_unshared_flows(index, common, rules, &|_| true);
-                if !common.version.stores_flows_in_each_change() {
-                    let generation = self.open[index].generation;
-                    self.silent_pairs.insert(generation, &std::mem::take(&mut flows), common);
-                }
-                self.open[index].exposure = Exposure::Flows(Arc::new(flows));
-            }
-        }
-    }
-
-    pub fn share_flows_of_version_3(&mut self, common: &Common) {
-        for RuleChange { exposure, generation, .. } in &mut self.open {
-            if let Exposure::Flows(flows) = exposure {
-                self.silent_pairs.insert(*generation, &std::mem::take(flows), common);
+                let flows = self.list_unshared_flows(index, common, rules, &|_| true);
+                let generation = self.open[index].generation;
+                self.silent_pairs.insert(generation, &flows, common);
+                self.open[index].exposure = Exposure::Flows(Arc::default());
             }
         }
     }
 
     pub fn forget_closed_flows(&mut self, common: &Common) {
         self.silent_pairs.forget_closed(common);
-        for RuleChange { exposure, generation, .. } in &mut self.open {
-            let Exposure::Flows(flows) = exposure else { continue };
-            while flows.last().is_some_and(|flow| !is_flow_open(flow, *generation, common)) {
-                Arc::make_mut(flows).pop();
-            }
-        }
     }
 
     /// Lists the open flows of the change at `index` that are not in `silent_pairs`, among the nodes
@@ -101,12 +80,7 @@ impl RuleChanges {
     ) -> Vec<OpenFlow> {
         let generation = self.open[index].generation;
         match &self.open[index].exposure {
-            Exposure::Flows(flows) => flows
-                .iter()
-                .filter(|flow| is_flow_open(flow, generation, common))
-                .filter(|flow| is_included(flow.source) && is_included(flow.destination))
-                .cloned()
-                .collect(),
+            Exposure::Flows(_) => Vec::new(),
             Exposure::Unknown { previous_rules, rules, .. } => {
                 let rule_sets = [previous_rules, rules.as_deref().unwrap_or(current_rules)];
                 let cover = find_cover(&self.open[index..], rule_sets, &common.members);

@@ -42,10 +42,8 @@ pub(super) struct SilentPairs {
 /// closes a flow (R7), and so does an end that may not forward.
 pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
     // Version 4 forgot the peering of two revoked nodes without an acknowledgement from either.
-    let are_both_revoked = || {
-        !common.version.is_migrating()
-            && !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()))
-    };
+    let are_both_revoked =
+        || !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()));
     common.members.may_all_enforce_older(&ends, generation, common.now())
         && (common.peerings.get(ends[0]).contains_key(&ends[1]) || are_both_revoked())
 }

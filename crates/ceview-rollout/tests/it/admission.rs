@@ -2,9 +2,8 @@ use std::time::Duration;
 
 use ceview_model::control::*;
 use ceview_model::{
-    AddressReport, Capabilities, Capability, Dependency, DependencyKind, Endpoints, FlowSummary,
-    Generation, Head, HistoryHash, IdentityKey, InterfaceReport, Listener, NodeId, Operation,
-    Release,
+    AddressReport, Capabilities, Dependency, DependencyKind, Endpoints, FlowSummary, Generation,
+    Head, HistoryHash, IdentityKey, InterfaceReport, Listener, NodeId, Operation, Release,
 };
 use ceview_rollout::*;
 
@@ -339,39 +338,6 @@ fn a_session_commits_the_stored_generation_only_with_another_report() {
     assert_eq!(send(NodeMessage::Ack { epoch, generation }), []);
     let expected = [Report::Ack { epoch, generation }, Report::RequestLease { request_id: 7 }];
     assert_eq!(send(NodeMessage::RequestLease { request_id: 7 }), expected);
-}
-
-#[test]
-fn the_new_relay_protocol_starts_with_the_upgrade_of_the_state() {
-    let mut fleet = Fleet::new_site();
-    fleet.mesh = fleet.mesh.to_version_3();
-    for (action, expected) in
-        [(Action::UpgradeToVersion4, false), (Action::UpgradeToVersion5, true)]
-    {
-        fleet.operate(action).unwrap();
-        let Admission::Accept(_, output) = admit(&fleet, "scanner-1", fleet.mesh.head()) else {
-            panic!("not accepted")
-        };
-        let ControllerMessage::Welcome { release, .. } = &output.messages[0] else { panic!() };
-        assert_eq!(release.capabilities.contains(Capability::RelayVersion2), expected);
-    }
-}
-
-#[test]
-fn early_acks_start_with_the_upgrade_of_the_state() {
-    let mut fleet = Fleet::new_site();
-    fleet.mesh = fleet.mesh.to_version_3();
-    for is_upgraded in [false, true] {
-        let head @ Head { epoch, generation, .. } = fleet.mesh.head();
-        let Admission::Accept(mut session, mut output) = admit(&fleet, "scanner-1", head) else {
-            panic!("not accepted")
-        };
-        let ControllerMessage::Welcome { release, .. } = &output.messages[0] else { panic!() };
-        assert_eq!(release.capabilities.contains(Capability::EarlyAcks), is_upgraded);
-        let ack = NodeMessage::EarlyAck { epoch, generation, stored: Generation(1) };
-        assert_eq!(session.handle_message(ack, head, &mut output).is_ok(), is_upgraded);
-        fleet.operate(Action::UpgradeToVersion4).unwrap();
-    }
 }
 
 #[test]

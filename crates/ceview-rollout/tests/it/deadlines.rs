@@ -283,29 +283,24 @@ fn a_resync_during_an_approval_or_a_drain_gives_its_peers_the_whole_deadline() {
 
 #[test]
 fn an_automatic_rotation_has_no_deadline_until_an_operator_sets_one() {
-    for is_upgraded in [false, true] {
-        let mut fleet = Fleet::new_site();
-        if is_upgraded {
-            fleet.mesh = fleet.mesh.to_version_3();
-        }
-        fleet.take_offline("scanner-1");
-        // The leases that the nodes already hold outlast this default deadline.
-        fleet.edit_settings(|settings| {
-            (settings.key_lifetime, settings.offline_deadline) = (Some(60 * SECOND), 20 * SECOND)
-        });
-        fleet.run_for(60 * SECOND);
-        fleet.operate(Action::UpgradeToVersion4).unwrap();
-        fleet.run_for(40 * SECOND);
-        let &Change { id, .. } = fleet.mesh.iter_open_changes().next().unwrap();
-        assert!(!fleet.mesh.get_change(id).unwrap().has_deadline());
-        assert_eq!((fleet.list_awaited(id), list_cut_off(&fleet, id)), (vec!["scanner-1"], vec![]));
-        fleet.submit(Action::SetDeadline { id, deadline: SECOND });
-        fleet.run_for(3 * SECOND);
-        assert_eq!(
-            (fleet.get_state(id), list_cut_off(&fleet, id)),
-            (ChangeState::Complete, vec!["scanner-1"])
-        );
-    }
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    // The leases that the nodes already hold outlast this default deadline.
+    fleet.edit_settings(|settings| {
+        (settings.key_lifetime, settings.offline_deadline) = (Some(60 * SECOND), 20 * SECOND)
+    });
+    fleet.run_for(60 * SECOND);
+
+    fleet.run_for(40 * SECOND);
+    let &Change { id, .. } = fleet.mesh.iter_open_changes().next().unwrap();
+    assert!(!fleet.mesh.get_change(id).unwrap().has_deadline());
+    assert_eq!((fleet.list_awaited(id), list_cut_off(&fleet, id)), (vec!["scanner-1"], vec![]));
+    fleet.submit(Action::SetDeadline { id, deadline: SECOND });
+    fleet.run_for(3 * SECOND);
+    assert_eq!(
+        (fleet.get_state(id), list_cut_off(&fleet, id)),
+        (ChangeState::Complete, vec!["scanner-1"])
+    );
 }
 
 #[test]

@@ -225,16 +225,11 @@ fn the_replace_token_of_a_removed_node_does_not_apply_to_a_node_renamed_to_its_n
 
 #[test]
 fn a_replace_token_ends_with_its_node() {
-    let endings: [fn(&mut Fleet); 3] = [
+    let endings: [fn(&mut Fleet); 2] = [
         |fleet| _ = fleet.submit(Action::Remove("scanner-1".into())),
         |fleet| {
             let other = fleet.create_token(TokenScope::Replace { name: "scanner-1".into() });
             fleet.enroll_with("scanner-1", other).unwrap();
-        },
-        |fleet| {
-            fleet.mesh = fleet.mesh.to_version_3();
-            fleet.submit(Action::Remove("scanner-1".into()));
-            fleet.operate(Action::UpgradeToVersion4).unwrap();
         },
     ];
     for end_node in endings {

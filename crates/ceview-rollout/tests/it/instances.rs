@@ -123,13 +123,6 @@ fn confirm_down_after_hold(fleet: &mut Fleet, expected_hold: Hold, names: &[&str
     names.iter().for_each(|name| confirm_down(fleet, name));
 }
 
-/// Asserts that change `id` stays open for a further lease, and until `nodes~lost` is confirmed down.
-fn assert_only_lost_nodes_hold(fleet: &mut Fleet, id: ChangeId) {
-    fleet.run_for(LEASE);
-    confirm_down_after_hold(fleet, Hold::LostNodes { lease_end: None }, &["nodes~lost"]);
-    assert!(is_complete_after(fleet, id, SETTLE_TIME));
-}
-
 #[test]
 fn second_connected_instance_is_refused_with_one_event() {
     let mut fleet = build_site();
@@ -434,36 +427,6 @@ fn removal_after_a_restore_waits_for_the_nodes_that_the_backup_may_lack() {
 }
 
 #[test]
-fn upgrade_suspects_the_stored_lease_of_a_node_that_was_confirmed_down() {
-    let mut fleet = build_site();
-    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-    fleet.edit_settings(|it| it.offline_start_tags = ["tag:server".into()].into());
-    fleet.bring_online("server");
-    ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
-    confirm_down(&mut fleet, "server");
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    let id = fleet.apply_grants(&KEEP_HTTPS);
-    assert_only_completion_waits(&mut fleet, id);
-}
-
-#[test]
-fn upgrade_suspects_the_lost_nodes_of_a_restore_until_they_are_confirmed_down() {
-    for age in [LEASE / 3, 2 * LEASE] {
-        let mut fleet = build_site();
-        fleet.run_for(SETTLE_TIME);
-        fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-        ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
-        fleet.operate(Action::StartRecoveryEpoch).unwrap();
-        ["scanner", "server"].iter().for_each(|name| fleet.load_snapshot(name));
-        fleet.run_for(age);
-        fleet.operate(Action::UpgradeToVersion5).unwrap();
-        let id = fleet.apply_grants(&KEEP_HTTPS);
-        assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME), "age={age:?}");
-        assert_only_lost_nodes_hold(&mut fleet, id);
-    }
-}
-
-#[test]
 fn removal_waits_for_a_stored_lease_after_an_acknowledgement_or_a_confirm_down() {
     let remedies: [fn(&mut Fleet); 3] = [
         |fleet| confirm_down(fleet, "server~earlier"),
@@ -525,101 +488,6 @@ fn revoked_peer_that_had_acknowledged_holds_a_revocation_only_by_its_old_disk() 
     assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
 }
 
-/// Returns a mesh of version 4 in which the server stored a lease, and may no longer start offline.
-fn build_site_with_withdrawn_offline_start(is_confirmed_down: bool) -> Fleet {
-    let mut fleet = build_site();
-    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-    fleet.edit_settings(|it| it.offline_start_tags = ["tag:server".into()].into());
-    fleet.bring_online("server");
-    fleet.take_offline("scanner");
-    if is_confirmed_down {
-        fleet.take_offline("server");
-        confirm_down(&mut fleet, "server");
-    }
-    fleet.edit_settings(|it| it.offline_start_tags.clear());
-    fleet
-}
-
-#[test]
-fn upgrade_suspects_a_confirmed_down_node_that_may_no_longer_start_offline() {
-    let mut fleet = build_site_with_withdrawn_offline_start(true);
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    let id = fleet.apply_grants(&KEEP_HTTPS);
-    assert_only_completion_waits(&mut fleet, id);
-}
-
-#[test]
-fn upgrade_suspects_the_old_disk_of_a_node_that_has_lost_its_offline_start_tag() {
-    let mut fleet = build_site();
-    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-    fleet.edit_settings(|it| it.offline_start_tags = ["tag:truck".into()].into());
-    for tags in [&["server", "truck"][..], &["server"]] {
-        let retags = vec![crate::policy_store::make_retag("server", tags)];
-        fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..PolicyRequest::default() }));
-        fleet.bring_online("server");
-    }
-    fleet.take_offline("scanner");
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    let id = fleet.apply_grants(&KEEP_HTTPS);
-    assert_only_completion_waits(&mut fleet, id);
-}
-
-#[test]
-fn upgrade_suspects_no_node_whose_stored_leases_have_expired_or_never_existed() {
-    for (tag, elapsed) in [("tag:server", 3 * LEASE), ("tag:truck", Duration::ZERO)] {
-        let mut fleet = build_site();
-        fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-        fleet.run_for(SETTLE_TIME);
-        fleet.edit_settings(|it| it.offline_start_tags = [tag.into()].into());
-        fleet.bring_online("server");
-        fleet.edit_settings(|it| it.offline_start_tags.clear());
-        for _ in 0..elapsed.as_secs() / SETTLE_TIME.as_secs() {
-            fleet.run_for(SETTLE_TIME);
-            ["scanner", "server"].iter().for_each(|name| fleet.bring_online(name));
-        }
-        fleet.take_offline("scanner");
-        fleet.operate(Action::UpgradeToVersion5).unwrap();
-        let id = fleet.apply_grants(&KEEP_HTTPS);
-        assert!(is_complete_after(&mut fleet, id, SETTLE_TIME), "tag={tag}");
-    }
-}
-
-#[test]
-fn upgrade_suspects_the_old_disk_of_a_live_node_that_may_no_longer_start_offline() {
-    let mut fleet = build_site_with_withdrawn_offline_start(false);
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    let id = fleet.apply_grants(&KEEP_HTTPS);
-    assert!(
-        !is_complete_after(&mut fleet, id, SETTLE_TIME),
-        "an old disk can still carry the flow"
-    );
-}
-
-#[test]
-fn upgrade_suspects_lost_nodes_for_the_lease_that_was_in_force_at_the_restore() {
-    let long_lease = 3 * LEASE;
-    for is_set_by_tag in [false, true] {
-        let mut fleet = build_site();
-        fleet.edit_settings(|it| match is_set_by_tag {
-            true => it.offline_deadline_by_tag = [("tag:other".into(), long_lease)].into(),
-            false => it.offline_deadline = long_lease,
-        });
-        fleet.run_for(SETTLE_TIME);
-        fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-        ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
-        fleet.operate(Action::StartRecoveryEpoch).unwrap();
-        ["scanner", "server"].iter().for_each(|name| fleet.load_snapshot(name));
-        fleet.edit_settings(|it| {
-            (it.offline_deadline, it.offline_deadline_by_tag) = (LEASE, Default::default());
-        });
-        fleet.run_for(2 * LEASE + SETTLE_TIME);
-        fleet.operate(Action::UpgradeToVersion5).unwrap();
-        let id = fleet.apply_grants(&KEEP_HTTPS);
-        assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME), "is_set_by_tag={is_set_by_tag}");
-        assert_only_lost_nodes_hold(&mut fleet, id);
-    }
-}
-
 /// Returns a site whose server always has a suspected old disk.
 fn build_site_with_offline_start() -> Fleet {
     let mut fleet = build_site();
@@ -662,34 +530,6 @@ fn deadline_cuts_off_no_node_for_a_flow_that_needs_a_suspected_instance() {
     assert_eq!(fleet.get_node_state("scanner"), NodeState::Offline);
     let (_, reason) = fleet.mesh.predict_cut_off(fleet.get_id("scanner")).unwrap();
     assert_eq!(reason, CutOffReason::LeaseExpired);
-}
-
-#[test]
-fn upgrade_suspects_the_stored_lease_of_a_removed_node() {
-    let mut fleet = build_site_with_withdrawn_offline_start(true);
-    fleet.submit(Action::Remove("server".into()));
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    let id = fleet.apply_grants(&KEEP_HTTPS);
-    assert_only_completion_waits(&mut fleet, id);
-}
-
-#[test]
-fn upgrade_suspects_the_lost_nodes_of_an_earlier_restore() {
-    let mut fleet = build_site();
-    fleet.edit_settings(|it| it.offline_deadline = 4 * LEASE);
-    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-    for _ in 0..2 {
-        fleet.run_for(SETTLE_TIME);
-        ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
-        fleet.operate(Action::StartRecoveryEpoch).unwrap();
-        ["scanner", "server"].iter().for_each(|name| fleet.load_snapshot(name));
-        fleet.edit_settings(|it| it.offline_deadline = LEASE);
-    }
-    fleet.run_for(2 * LEASE);
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    let id = fleet.apply_grants(&KEEP_HTTPS);
-    assert!(!is_complete_after(&mut fleet, id, LEASE));
-    assert_only_lost_nodes_hold(&mut fleet, id);
 }
 
 /// Resyncs a copy of the server while its rotation waits for the offline scanner. Returns the key

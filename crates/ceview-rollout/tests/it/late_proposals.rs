@@ -117,17 +117,6 @@ fn removals_of_other_names_and_rotations_of_older_nodes_refuse_no_enrollment() {
 }
 
 #[test]
-fn an_enrollment_is_stale_if_its_key_was_retired_before_the_upgrade() {
-    let mut fleet = create_site();
-    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-    let late = validate_enrollment(&fleet, "typo", 0);
-    enroll_node(&mut fleet, "job", 0);
-    rotate_keys(&mut fleet, NodeSelection::Node("job".into()));
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    assert_stale(&mut fleet, &late);
-}
-
-#[test]
 fn a_request_that_commits_after_the_revocation_of_its_token_changes_nothing() {
     let mut fleet = Fleet::new_site();
     let scopes = vec![WriteScope::Nodes];

@@ -47,20 +47,13 @@ fn abort_is_refused_while_a_later_change_depends_on_the_aborted_one() {
 }
 
 #[test]
-fn by_default_and_after_an_upgrade_no_third_rule_set_starts() {
-    for is_upgraded in [false, true] {
-        let mut fleet = Fleet::new_site();
-        if is_upgraded {
-            fleet.edit_settings(|settings| settings.is_overlapping = true);
-            fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-            fleet.operate(Action::UpgradeToVersion5).unwrap();
-        }
-        fleet.take_offline("server-1");
-        fleet.take_offline("scanner-1");
-        let ids = [fleet.apply_grants(ONLY_HTTPS), fleet.apply_grants(&[])];
-        fleet.run_for(Duration::from_secs(5));
-        assert_eq!(ids.map(|id| fleet.get_state(id)), [ChangeState::Enforced, ChangeState::Queued]);
-    }
+fn by_default_no_third_rule_set_starts() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("server-1");
+    fleet.take_offline("scanner-1");
+    let ids = [fleet.apply_grants(ONLY_HTTPS), fleet.apply_grants(&[])];
+    fleet.run_for(Duration::from_secs(5));
+    assert_eq!(ids.map(|id| fleet.get_state(id)), [ChangeState::Enforced, ChangeState::Queued]);
 }
 
 #[test]

@@ -106,18 +106,6 @@ fn a_listener_that_appears_after_the_switch_holds_the_retirement() {
 }
 
 #[test]
-fn a_hold_of_version_3_survives_the_upgrade_and_a_reboot() {
-    let mut fleet = Fleet::new_site();
-    report_interface(&mut fleet, &[OLD], &[]);
-    start_renumber(&mut fleet, false);
-    fleet.mesh = fleet.mesh.to_version_3();
-    fleet.operate(Action::UpgradeToVersion4).unwrap();
-    report_interface(&mut fleet, &[], &[]);
-    fleet.run_for(SETTLE);
-    assert_eq!(list_switched(&fleet), ["scanner-1", "scanner-2"]);
-}
-
-#[test]
 fn an_agent_that_reports_no_bindings_ends_its_hold_with_an_empty_list() {
     let mut fleet = Fleet::new_site();
     let id = start_renumber(&mut fleet, true);

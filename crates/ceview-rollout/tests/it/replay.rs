@@ -1,4 +1,4 @@
-//! Applies logs that earlier releases applied, and requires the same results at their state versions.
+//! Applies logs that release 0.4.0 applied, and requires the same results at state version 5.
 //!
 //! `journal/state-versions.md` says how the samples were recorded.
 
@@ -13,8 +13,8 @@ type Log = (String, Vec<u8>, Vec<Step>, Vec<u8>);
 /// An entry and its reply. Some also have the head and a digest of the state after them.
 type Step = (Entry, Reply, Option<(Head, [u8; 3])>);
 
-fn read_logs(version: FormatVersion) -> Vec<Log> {
-    let sample = read_sample(&format!("replay-v{version}.zlib"));
+fn read_logs() -> Vec<Log> {
+    let sample = read_sample("replay-v5.zlib");
     let bytes = miniz_oxide::inflate::decompress_to_vec_zlib(&sample).unwrap();
     let logs: Vec<Log> = Encoding::V2.decode(&bytes).unwrap();
     assert!(logs.len() > 100);
@@ -43,7 +43,8 @@ fn describe_difference(actual: &Mesh, expected: &Mesh) -> String {
     format!("actual:\n{}\nexpected:\n{}", quote(&actual), quote(&expected))
 }
 
-fn check_log((name, initial, steps, expected): &Log, version: FormatVersion) {
+fn check_log((name, initial, steps, expected): &Log) {
+    let version = FormatVersion::V5;
     let release = version.get_previous_release().unwrap();
     let (mut mesh, mut first_difference) = (Mesh::decode(initial).unwrap(), None);
     for (index, (entry, reply, checkpoint)) in steps.iter().enumerate() {
@@ -69,58 +70,36 @@ fn check_log((name, initial, steps, expected): &Log, version: FormatVersion) {
 }
 
 #[test]
-fn a_version_3_log_gives_the_replies_hashes_and_state_that_release_0_2_0_gave() {
-    read_logs(FormatVersion::V3).iter().for_each(|log| check_log(log, FormatVersion::V3));
+fn a_version_5_log_gives_the_replies_hashes_and_state_that_release_0_4_0_gave() {
+    read_logs().iter().for_each(check_log);
 }
 
-#[test]
-fn a_version_4_log_gives_the_replies_hashes_and_state_that_release_0_3_0_gave() {
-    read_logs(FormatVersion::V4).iter().for_each(|log| check_log(log, FormatVersion::V4));
-}
-
+/// One replica has applied the log itself, and the other has its state from release 0.4.0.
 #[test]
 fn an_upgrade_in_the_middle_of_a_log_depends_only_on_stored_state() {
-    check_upgrades(FormatVersion::V3);
-}
-
-#[test]
-fn an_upgrade_in_the_middle_of_a_version_4_log_depends_only_on_stored_state() {
-    check_upgrades(FormatVersion::V4);
-}
-
-/// One replica has applied the log itself, and the other has its state from the release of `version`.
-fn check_upgrades(version: FormatVersion) {
-    for (name, initial, steps, _) in &read_logs(version) {
-        let mut mesh = Mesh::decode(initial).unwrap();
+    for (name, initial, steps, _) in &read_logs() {
+        let mut mesh =
+            Mesh::decode(initial).unwrap_or_else(|error| panic!("log={name:?}: {error}"));
         for part in steps.chunks(steps.len().div_ceil(4)) {
             let (before, after) = part.split_at(part.len().div_ceil(2));
             before.iter().for_each(|step| drop(mesh.apply(&step.0, &mut ())));
             let stamp = before[before.len() - 1].0.stamp;
             let upgrade = |mut mesh: Mesh| {
-                let upgrades = [Action::UpgradeToVersion4, Action::UpgradeToVersion5];
-                for (action, idempotency_key) in
-                    upgrades.iter().cycle().zip(u128::MAX - 3..=u128::MAX)
-                {
-                    let request = Request::new(idempotency_key, "test", action.clone());
-                    mesh.apply(
-                        &Entry { stamp, command: Command::Operate(request.into()) },
-                        &mut (),
-                    );
+                for idempotency_key in [u128::MAX - 1, u128::MAX] {
+                    let request = Request::new(idempotency_key, "test", Action::UpgradeToVersion6);
+                    let command = Command::Operate(request.into());
+                    mesh.apply(&Entry { stamp, command }, &mut ());
                 }
-                assert_eq!(
-                    mesh.iter_audit()
-                        .filter(|it| it.message.contains("state to version 5"))
-                        .count(),
-                    1
-                );
+                let upgrades = mesh.iter_audit().filter(|it| it.message.contains("to version 6"));
+                assert_eq!(upgrades.count(), 1);
                 mesh.check_invariants().unwrap_or_else(|error| panic!("log={name:?}: {error}"));
                 after.iter().for_each(|step| drop(mesh.apply(&step.0, &mut ())));
                 mesh.check_invariants().unwrap_or_else(|error| panic!("log={name:?}: {error}"));
-                assert_eq!(mesh.format_version(), FormatVersion::V5);
+                assert_eq!(mesh.format_version(), FormatVersion::LATEST);
                 mesh
             };
             let (first, second) =
-                (upgrade(mesh.clone()), upgrade(mesh.to_previous_version(mesh.format_version())));
+                (upgrade(mesh.clone()), upgrade(mesh.to_previous_version(FormatVersion::V5)));
             assert!(
                 first.encode() == second.encode(),
                 "log={name:?}: {}",

@@ -66,15 +66,6 @@ fn each_node_has_its_last_attempt_recorded() {
 }
 
 #[test]
-fn version_3_keeps_no_retired_range() {
-    let mut fleet = Fleet::new_site();
-    fleet.mesh = fleet.mesh.to_version_3();
-    complete_renumber(&mut fleet, "100.64.0.0/10");
-    fleet.operate(Action::UpgradeToVersion4).unwrap();
-    assert_eq!(list_retired(&fleet), [""; 0]);
-}
-
-#[test]
 fn an_unknown_range_can_be_released_only_after_a_restore() {
     let mut fleet = Fleet::new(&[]);
     assert_eq!(release_range(&mut fleet, "100.64.0.0/10"), Err(RefusalKind::NotFound));

@@ -219,15 +219,13 @@ fn list_old_keys(fleet: &Fleet, id: ChangeId) -> Vec<(&str, Option<&str>)> {
 
 #[test]
 fn a_complete_rotation_names_a_node_that_was_cut_off_until_it_resyncs_or_is_revoked() {
-    for (is_upgraded, is_revoked) in [(false, false), (false, true), (true, false)] {
+    for is_revoked in [false, true] {
         let mut fleet = Fleet::new_site();
-        if is_upgraded {
-            fleet.mesh = fleet.mesh.to_version_3();
-        }
+
         let old_keys = fleet.get_record("scanner-1").keys;
         fleet.take_offline("scanner-1");
         let id = rotate(&mut fleet, NodeSelection::Tag("tag:scanner".into()), Some(Duration::ZERO));
-        fleet.operate(Action::UpgradeToVersion4).unwrap();
+
         fleet.run_for(Duration::from_secs(15));
         assert_eq!(fleet.get_state(id), ChangeState::Complete);
         assert_eq!(list_old_keys(&fleet, id), [("scanner-1", None)]);

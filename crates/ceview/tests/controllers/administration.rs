@@ -321,7 +321,7 @@ fn an_expired_authority_is_reported_and_replaced_by_the_leader() {
 }
 
 #[test]
-fn a_version_3_mesh_is_upgraded_only_once_every_controller_has_answered() {
+fn a_version_5_mesh_is_upgraded_only_once_every_controller_has_answered() {
     let mut cluster = Cluster::start(1);
     cluster.create(1, "join --non-voting");
     cluster.spawn(1);
@@ -330,20 +330,16 @@ fn a_version_3_mesh_is_upgraded_only_once_every_controller_has_answered() {
     for machine in 0..2 {
         let path = cluster.get_data_directory(machine).join("snapshot");
         let (state, mesh) = decode_snapshot(&std::fs::read(&path).unwrap()).unwrap();
-        let mesh = mesh.to_version_3();
+        let mesh = mesh.to_previous_version(ceview_rollout::FormatVersion::V5);
         std::fs::write(path, encode_snapshot(&state, &mesh)).unwrap();
     }
     cluster.spawn(0);
     cluster.save_policy(&[0], 1);
     let has_warning = |cluster: &Cluster| {
         let status = cluster.build_command("controller status --json").output().unwrap().stdout;
-        String::from_utf8(status).unwrap().contains("stays at version 3 while controllers [2]")
+        String::from_utf8(status).unwrap().contains("stays at version 5 while controllers [2]")
     };
     assert!(has_warning(&cluster));
-    let client = cluster.connect(&[0]).with_stale_reads(true);
-    let settings: serde_json::Value =
-        cluster.runtime.block_on(client.get("/v1/settings", &())).unwrap();
-    assert_eq!(settings.get("proxy_tags"), None, "release 0.2.0 refuses this field");
 
     cluster.spawn(1);
     wait_until("the mesh is upgraded", || {

@@ -6,7 +6,7 @@ use ceview_model::{Generation, LockId, NodeId};
 
 use super::EarlierInstance;
 use crate::membership::leases::compute_lease_end;
-use crate::membership::{EPOCH_COUNTER_STEP, Members, Node};
+use crate::membership::{Members, Node};
 use crate::{ClusterTime, Settings};
 
 /// A node renews at most this often within one lease. Further ones are merged into the newest.
@@ -38,14 +38,6 @@ impl Members {
             && settings.get_lease_terms(&node.record.identity).allows_offline_start
         {
             suspect_disk(&mut self.nodes[node_id], generation, now);
-        }
-    }
-
-    /// Suspects a disk of `node_id` that can hold its lease. Version 4 did not record from which
-    /// generation that dates, and kept no suspicion of a node that was confirmed down.
-    pub fn suspect_unrecorded_stored_lease(&mut self, node_id: NodeId, now: ClusterTime) {
-        if now < self.nodes[node_id].lease.expires_at {
-            suspect_disk(&mut self.nodes[node_id], Generation(0), now);
         }
     }
 
@@ -96,18 +88,6 @@ impl Members {
     pub fn suspect_lost_settings(&mut self) {
         self.recovery.has_unconfirmed_lost_nodes = true;
         self.recovery.unconfirmed.extend(self.list_ids(Node::is_member).iter().map(|id| id.0));
-    }
-
-    /// Like [`Self::suspect_lost_settings`], for the restores of version 4, which recorded only in
-    /// the lease's epoch that a node was a member then.
-    pub fn suspect_unrecorded_lost_settings(&mut self) {
-        self.recovery.has_unconfirmed_lost_nodes = true;
-        let unsynced = self.iter_all().filter(|node| {
-            node.lease.epoch > EPOCH_COUNTER_STEP
-                && !node.lease.is_released
-                && node.acked < self.recovery.first_generation
-        });
-        self.recovery.unconfirmed = unsynced.map(|node| node.id().0).collect();
     }
 
     /// Records that every node that the last restore lost has stopped.

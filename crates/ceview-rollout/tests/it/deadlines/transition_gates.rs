@@ -114,19 +114,6 @@ fn dropped_peerings_do_not_restart_the_drain() {
 }
 
 #[test]
-fn a_drain_follows_a_setting_from_before_the_upgrade() {
-    let mut fleet = Fleet::new_site();
-    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-    fleet.edit_settings(|settings| settings.drain = 5 * SECOND);
-    let id = start_renumber(&mut fleet, |_| {});
-    fleet.run_for(2 * SECOND);
-    fleet.edit_settings(|settings| settings.drain = 3600 * SECOND);
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    fleet.run_for(10 * SECOND);
-    assert_eq!(fleet.get_state(id), ChangeState::Enforced);
-}
-
-#[test]
 fn a_running_drain_follows_the_setting() {
     let mut fleet = Fleet::new_site();
     let id = start_renumber(&mut fleet, |_| {});
@@ -232,31 +219,6 @@ fn a_position_in_a_lost_history_precedes_every_event_after_the_restore() {
             assert_eq!(Vec::from_iter(messages), [r#"new ("reason")"#]);
         }
     }
-}
-
-/// Returns the messages that a follower of the lost history gets after a restore by release 0.3.0.
-fn follow_events_across_upgrade() -> Vec<String> {
-    let mut fleet = Fleet::new(&[]);
-    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-    let lost_sequence = fleet.mesh.last_event_sequence() + 100;
-    fleet.operate(Action::StartRecoveryEpoch).unwrap();
-    fleet.operate(Action::Audit("before".into())).unwrap();
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    fleet.operate(Action::Audit("after".into())).unwrap();
-    fleet.mesh.iter_events_after(lost_sequence).map(|event| event.message.clone()).collect()
-}
-
-#[test]
-fn a_position_in_a_lost_history_precedes_every_event_after_the_upgrade() {
-    assert!(follow_events_across_upgrade().contains(&"after".into()));
-}
-
-/// A known issue: see `journal/bugs/upgrade-keeps-open-faults.md`.
-#[test]
-#[should_panic(expected = "the follower skips an event")]
-fn upgrade_repairs_event_numbers_that_the_previous_release_reused() {
-    let messages = follow_events_across_upgrade();
-    assert!(messages.contains(&"before".into()), "the follower skips an event");
 }
 
 #[test]

@@ -105,33 +105,3 @@ fn an_old_key_stays_listed_until_the_lost_nodes_are_confirmed_down() {
     confirm_down(&mut fleet, "nodes~lost");
     assert_eq!(fleet.mesh.get_progress(id).old_keys.len(), 0);
 }
-
-#[test]
-fn upgrade_after_a_restore_waits_for_the_lease_of_a_lost_setting() {
-    for (is_confirmed_first, is_revoked) in [(false, false), (false, true), (true, false)] {
-        let mut fleet = build_site();
-        fleet.enroll("printer").unwrap();
-        fleet.submit(Action::Revoke("printer".into()));
-        fleet.run_for(SETTLE_TIME);
-        fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-        ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
-        fleet.operate(Action::StartRecoveryEpoch).unwrap();
-        fleet.load_snapshot("scanner");
-        if is_confirmed_first {
-            confirm_down(&mut fleet, "server");
-        }
-        if is_revoked {
-            fleet.submit(Action::Revoke("server".into()));
-        }
-        fleet.run_for(3 * LEASE);
-        fleet.operate(Action::UpgradeToVersion5).unwrap();
-        let id = fleet.apply_grants(&KEEP_HTTPS);
-        let is_complete = is_complete_after(&mut fleet, id, 3 * LEASE);
-        assert!(!is_complete, "complete within a lease of the lost history");
-        confirm_down(&mut fleet, "nodes~lost");
-        if !is_confirmed_first {
-            confirm_down_after_hold(&mut fleet, Hold::LostLeases, &["server"]);
-        }
-        assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
-    }
-}

@@ -63,21 +63,11 @@ fn no_translation_turns_a_part_of_the_range_into_all_of_it() {
 }
 
 #[test]
-fn an_abort_widens_no_rule_that_may_have_named_a_subnet_before_the_upgrade() {
-    for is_upgraded in [false, true] {
-        let mut fleet = Fleet::new_site();
-        fleet.apply_grants(&[(OLD_RANGE, "tag:server", "*")]);
-        let id = start_staged(&mut fleet, "100.64.0.0/24", &[]);
-        if is_upgraded {
-            // Release 0.3.0 has the same state after a rule for 10.10.0.0/24.
-            fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-            fleet.operate(Action::UpgradeToVersion5).unwrap();
-            let refusal = fleet.operate(Action::Abort(id)).unwrap_err();
-            assert!(refusal.message.contains("all of 10.10.0.0/16"), "{refusal:?}");
-            fleet.apply_grants(&[("100.64.0.0/25", "tag:server", "*")]);
-        }
-        fleet.submit(Action::Abort(id));
-    }
+fn an_abort_accepts_a_rule_for_the_whole_range() {
+    let mut fleet = Fleet::new_site();
+    fleet.apply_grants(&[(OLD_RANGE, "tag:server", "*")]);
+    let id = start_staged(&mut fleet, "100.64.0.0/24", &[]);
+    fleet.submit(Action::Abort(id));
 }
 
 #[test]
@@ -93,19 +83,6 @@ fn an_open_move_keeps_both_addresses_of_a_removed_node() {
     fleet.submit(Action::Abort(id));
     fleet.run_for(Duration::from_secs(3));
     import_node(&mut fleet, "guest", "10.10.0.1").unwrap();
-}
-
-#[test]
-fn an_abort_gives_no_rule_to_a_node_that_took_an_address_before_the_upgrade() {
-    let mut fleet = Fleet::new(&["admin"]);
-    fleet.mesh = fleet.mesh.to_version_3();
-    fleet.apply_grants(&[("10.10.0.1", "tag:server", "*")]);
-    let id = start_staged(&mut fleet, OLD_RANGE, &[("admin", "10.10.0.50")]);
-    fleet.submit(Action::Remove("admin".into()));
-    import_node(&mut fleet, "guest", "10.10.0.1").unwrap();
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    let refusal = fleet.operate(Action::Abort(id)).unwrap_err();
-    assert!(refusal.message.ends_with("10.10.0.1 (guest)"), "{refusal:?}");
 }
 
 #[test]
@@ -171,74 +148,6 @@ fn an_unreported_address_stays_held_through_any_number_of_later_moves() {
         report_interface(&mut fleet);
         import_node(&mut fleet, "guest", "10.10.0.1").unwrap();
     }
-}
-
-fn build_version_4_site() -> Fleet {
-    let mut fleet = Fleet::new_site();
-    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
-    fleet
-}
-
-/// Enrolls a node in a renumber that version 4 has started.
-fn assert_quarantine_across_upgrade(enrolls_before_upgrade: bool) {
-    let mut fleet = build_version_4_site();
-    fleet.submit(Action::Remove("scanner-1".into()));
-    start_staged(&mut fleet, NEW_RANGE, &[]);
-    if !enrolls_before_upgrade {
-        fleet.operate(Action::UpgradeToVersion5).unwrap();
-    }
-    fleet.enroll("guest").unwrap();
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    let addresses = fleet.get_record("guest").addresses;
-    let has_quarantined =
-        ["10.10.0.2", "100.64.0.2"].iter().any(|it| addresses.contains(it.parse().unwrap()));
-    assert!(!has_quarantined, "addresses={addresses:?} include a quarantined one");
-}
-
-#[test]
-fn a_quarantine_holds_in_a_renumber_from_before_the_upgrade() {
-    assert_quarantine_across_upgrade(false);
-}
-
-/// A known issue: see `journal/bugs/upgrade-keeps-open-faults.md`.
-#[test]
-#[should_panic(expected = "include a quarantined one")]
-fn upgrade_repairs_an_address_that_the_previous_release_assigned() {
-    assert_quarantine_across_upgrade(true);
-}
-
-#[test]
-fn upgrade_holds_no_address_on_which_a_live_interface_has_reported() {
-    let mut fleet = build_version_4_site();
-    import_node(&mut fleet, "printer", "10.10.0.9").unwrap();
-    report_interface(&mut fleet);
-    complete_renumber(&mut fleet, OLD_RANGE, &[("server-1", "10.10.0.50")]);
-    report_interface(&mut fleet);
-    move_printer(&mut fleet, OLD_RANGE, 1);
-    let Head { epoch, generation, .. } = fleet.mesh.head();
-    fleet.report("scanner-1", Report::Ack { epoch, generation });
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    import_node(&mut fleet, "guest", "10.10.0.1").unwrap();
-}
-
-#[test]
-fn an_unreported_address_stays_held_through_moves_from_before_the_upgrade() {
-    let mut fleet = build_version_4_site();
-    import_node(&mut fleet, "printer", "10.10.0.9").unwrap();
-    report_interface(&mut fleet);
-    fleet.submit(Action::Renumber(make_request(OLD_RANGE, &[("server-1", "10.10.0.50")])));
-    fleet.take_offline("scanner-1");
-    fleet.run_for(Duration::from_secs(3));
-    move_printer(&mut fleet, OLD_RANGE, 3);
-    fleet.operate(Action::UpgradeToVersion5).unwrap();
-    for address in ["10.10.9.1", "10.10.9.2"] {
-        let refusal = import_node(&mut fleet, "guest", "10.10.0.1").unwrap_err();
-        assert!(refusal.message.ends_with("scanner-1 has not listed all its flows"), "{refusal:?}");
-        complete_renumber(&mut fleet, OLD_RANGE, &[("printer", address)]);
-    }
-    fleet.bring_online("scanner-1");
-    report_interface(&mut fleet);
-    import_node(&mut fleet, "guest", "10.10.0.1").unwrap();
 }
 
 #[test]

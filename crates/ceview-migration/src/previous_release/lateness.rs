@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{ChangeId, NodeId};
+use crate::model::{ChangeId, NodeId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 

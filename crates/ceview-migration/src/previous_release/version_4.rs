@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{Capability, Identity, NodeId};
+use crate::model::{Capability, Identity, NodeId};
 
 use crate::{FormatVersion, Mesh, Node, Notice, Observer, Settings};
 
@@ -71,12 +71,11 @@ impl Mesh {
         }
         let has_tag = |identity: &Identity| identity.tags.iter().any(|tag| tags.contains(tag));
         let retags = self.policies.iter_versions().flat_map(|entry| &entry.version.retags);
-        let first_node_ids = BTreeSet::from_iter(
-            retags.filter(|it| has_tag(&it.previous)).map(|it| it.first_node_id),
-        );
+        let origins =
+            BTreeSet::from_iter(retags.filter(|it| has_tag(&it.previous)).map(|it| it.origin));
         let nodes = self.common.members.iter_all().filter(|node| {
             has_tag(&node.record.identity)
-                || first_node_ids.contains(&self.policies.get_first_node_id(node.id()))
+                || origins.contains(&self.policies.get_first_node_id(node.id()))
         });
         nodes.map(Node::id).collect()
     }

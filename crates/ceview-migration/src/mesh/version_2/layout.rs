@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::control::{ClusterInfo, NodeStatus};
-use ceview_model::{ChangeId, Endpoints, Generation, NodeId, NodeRecord};
+use crate::model::control::{ClusterInfo, NodeStatus};
+use crate::model::{ChangeId, Endpoints, Generation, NodeId, NodeRecord};
 use roaring::RoaringBitmap;
 use serde::Deserialize;
 use smol_str::SmolStr;
@@ -158,7 +158,6 @@ impl TryFrom<MeshV2> for Mesh {
         };
         let keys = KeyTable::from_parts(keys, stored.key_index);
         let mut mesh = Self {
-            devices: Default::default(),
             common,
             deadlines: Default::default(),
             rotations: Rotations::from_parts(keys, stored.rotations),

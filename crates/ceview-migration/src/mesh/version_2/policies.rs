@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Identity, NodeId};
-use ceview_policy::TextPatch;
+use crate::model::TextPatch;
+use crate::model::{ChangeId, Identity, NodeId};
 use serde::Deserialize;
 
 use crate::policy_store::{INITIAL_POLICY_TEXT, PolicyStore, QueuedRuleChange, TextId, TextLog};

@@ -1,0 +1,91 @@
+//! Chooses the addresses of the nodes that one entry adds (R23).
+
+use std::cmp::Reverse;
+use std::net::Ipv4Addr;
+
+use ipnet::Ipv4Net;
+
+use super::{AddressPool, NetworkSet, get_host_bounds};
+use crate::Refusal;
+
+/// Bounds the work of [`AddressAllocator::skip_unused`].
+const MAX_SKIPPED_COUNT: usize = 1 << 16;
+
+/// Searches one range, which it scans at most twice however many addresses it returns. No address
+/// may be released while it exists.
+pub(crate) struct AddressAllocator {
+    excluded: NetworkSet,
+    /// The quarantined addresses, oldest last. `None` while the range may have an unused one.
+    reusable: Option<Vec<Ipv4Addr>>,
+    /// Takes over once this one has no address left.
+    fallback: Option<Box<Self>>,
+}
+
+impl AddressAllocator {
+    pub fn new(excluded: NetworkSet) -> Self {
+        Self { excluded, reusable: None, fallback: None }
+    }
+
+    /// Like [`Self::new`], but returns an address in `avoided` only if there is no other.
+    pub fn with_avoided(excluded: &[Ipv4Net], avoided: &[Ipv4Net]) -> Self {
+        let fallback =
+            (!avoided.is_empty()).then(|| Self::new(excluded.iter().copied().collect()).into());
+        Self { fallback, ..Self::new(excluded.iter().chain(avoided).copied().collect()) }
+    }
+
+    pub fn is_excluded(&self, address: Ipv4Addr) -> bool {
+        self.excluded.find_network(address).is_some()
+    }
+
+    /// Finds an unowned address in `range` that is not excluded, without assigning it.
+    pub fn find_free(
+        &mut self,
+        pool: &mut AddressPool,
+        range: Ipv4Net,
+    ) -> Result<Ipv4Addr, Refusal> {
+        let unused =
+            self.reusable.is_none().then(|| self.iter_unused(pool, range).next()).flatten();
+        let address = unused.or_else(|| self.find_reusable(pool, range));
+        if let (None, Some(fallback)) = (address, &mut self.fallback) {
+            return fallback.find_free(pool, range);
+        }
+        let address = address.ok_or_else(|| {
+            Refusal::conflict(format!("range {range} has no free address that no rule names"))
+                .with_help("reserve an address with `ceview inventory import`, remove nodes, or move to a larger range with `ceview renumber`")
+        })?;
+        pool.cursors.insert(range, address);
+        Ok(address)
+    }
+
+    /// Moves the search in `range` past half of the unused addresses up to its end, which then come
+    /// last, so that a second call does not return to those. Near the end it wraps around, to skip a
+    /// quarter of all unused addresses.
+    pub fn skip_unused(&self, pool: &mut AddressPool, range: Ipv4Net) {
+        let cursor = pool.cursors.get(&range).copied().unwrap_or(range.network());
+        let unused = Vec::from_iter(self.iter_unused(pool, range).take(2 * MAX_SKIPPED_COUNT));
+        let ahead_count = unused.partition_point(|&address| address >= cursor);
+        let index = (ahead_count / 2).max(unused.len() / 4);
+        pool.cursors.extend(unused.get(index).map(|&address| (range, address)));
+    }
+
+    /// Iterates in the order of allocation.
+    fn iter_unused(&self, pool: &AddressPool, range: Ipv4Net) -> impl Iterator<Item = Ipv4Addr> {
+        let (first, last) = get_host_bounds(range);
+        let cursor = pool.cursors.get(&range).map_or(first, |cursor| cursor.to_bits());
+        let spans = [cursor..last + 1, first..cursor];
+        let candidates = spans.into_iter().flat_map(|span| self.excluded.iter_outside(span));
+        candidates.filter(|&it| pool.get_owner(it).is_none() && !pool.is_quarantined(it))
+    }
+
+    fn find_reusable(&mut self, pool: &AddressPool, range: Ipv4Net) -> Option<Ipv4Addr> {
+        let reusable = self.reusable.get_or_insert_with(|| {
+            let freed = pool.quarantine.range(range.network()..range.broadcast());
+            let mut allowed =
+                Vec::from_iter(freed.filter(|(it, _)| self.excluded.find_network(**it).is_none()));
+            allowed.sort_unstable_by_key(|&(address, freed_at)| Reverse((freed_at, address)));
+            allowed.into_iter().map(|(&address, _)| address).collect()
+        });
+        while reusable.pop_if(|address| !pool.is_quarantined(*address)).is_some() {}
+        reusable.last().copied()
+    }
+}

@@ -1,0 +1,137 @@
+//! Decides when a change is `enforced` (P5).
+//!
+//! In a fleet that churns, some node has always just returned and not caught up. A change therefore
+//! waits for every reachable node only during its first `step_timeout`. From then on it waits for
+//! its cohort: the nodes that were reachable at that time, and have been ever since.
+
+use std::collections::BTreeMap;
+
+use crate::model::{ChangeId, Generation};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::ChangeLog;
+use crate::common::Common;
+use crate::{ChangeKind, ChangeState, ClusterTime};
+
+/// Bounds the work for a live node that never acknowledges. Beyond this count, the oldest complete
+/// rule changes get no `enforced` time.
+const MAX_COMPLETE_COUNT: usize = 1024;
+
+/// A change that has started and is not enforced. It can be complete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Enforcement {
+    AllReachable {
+        until: ClusterTime,
+    },
+    Cohort {
+        nodes: RoaringBitmap,
+        /// Later generations switch none of `nodes`.
+        last_wave: Generation,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Enforcements {
+    by_change: BTreeMap<ChangeId, Enforcement>,
+}
+
+impl Enforcements {
+    pub fn insert(&mut self, id: ChangeId, common: &Common) {
+        let until = common.now() + common.settings.step_timeout;
+        self.by_change.insert(id, Enforcement::AllReachable { until });
+    }
+
+    /// Returns whether change `id` was being tracked.
+    pub fn remove(&mut self, id: ChangeId) -> bool {
+        self.by_change.remove(&id).is_some()
+    }
+
+    /// Returns the nodes for which the `enforced` state of change `id` waits.
+    pub fn get_awaited_nodes<'a>(&'a self, id: ChangeId, common: &'a Common) -> &'a RoaringBitmap {
+        match self.by_change.get(&id) {
+            Some(Enforcement::Cohort { nodes, .. }) => nodes,
+            _ => common.members.reachable(),
+        }
+    }
+
+    pub fn have_awaited_nodes_acked(
+        &self,
+        id: ChangeId,
+        generation: Generation,
+        common: &Common,
+    ) -> bool {
+        common.generations.get_pending(generation).is_disjoint(self.get_awaited_nodes(id, common))
+    }
+
+    /// Records that `wave` of the renumber or rotation `id` switches the nodes in `switched`.
+    pub fn record_switch_wave(&mut self, id: ChangeId, wave: Generation, switched: &RoaringBitmap) {
+        if let Some(Enforcement::Cohort { nodes, last_wave }) = self.by_change.get_mut(&id)
+            && !nodes.is_disjoint(switched)
+        {
+            *last_wave = wave;
+        }
+    }
+
+    /// Returns whether no node that the renumber or rotation `id` awaits is in one of the
+    /// `unswitched` sets, and each has acknowledged those of `waves` that switch an awaited node.
+    pub fn is_switch_enforced<'a>(
+        &self,
+        id: ChangeId,
+        unswitched: impl IntoIterator<Item = &'a RoaringBitmap>,
+        waves: &[Generation],
+        common: &Common,
+    ) -> bool {
+        let last_wave = match self.by_change.get(&id) {
+            Some(&Enforcement::Cohort { last_wave, .. }) => last_wave,
+            _ => common.generations.head().generation,
+        };
+        let mut awaited_waves = waves.iter().filter(|&&wave| wave <= last_wave);
+        unswitched.into_iter().all(|nodes| nodes.is_disjoint(self.get_awaited_nodes(id, common)))
+            && awaited_waves.all(|&wave| self.have_awaited_nodes_acked(id, wave, common))
+    }
+
+    /// Returns whether the awaited nodes have acknowledged the started rule change `id`.
+    /// `is_previous_enforced` describes the open rule change before it, if there is one.
+    pub fn are_rules_enforced(
+        &self,
+        id: ChangeId,
+        is_previous_enforced: bool,
+        changes: &ChangeLog,
+        common: &Common,
+    ) -> bool {
+        let change = changes.get(id);
+        let generation = change.generation.expect("the change has started");
+        // A policy has the rules of earlier changes too, which a node outside its audience can lack.
+        let mut earlier = self.by_change.range(..id).map(|(&id, _)| changes.get(id));
+        let ignores_earlier = change.audience_count > 0 && common.version.precedes_version_5();
+        self.have_awaited_nodes_acked(id, generation, common)
+            && (ignores_earlier
+                || is_previous_enforced && earlier.all(|it| it.kind != ChangeKind::Policy))
+    }
+
+    /// Forms the cohorts that are due, and removes unreachable nodes from the others.
+    pub fn update_cohorts(&mut self, common: &Common) {
+        let (last_wave, reachable) =
+            (common.generations.head().generation, common.members.reachable());
+        for enforcement in self.by_change.values_mut() {
+            match enforcement {
+                Enforcement::AllReachable { until } if common.now() < *until => {}
+                Enforcement::AllReachable { .. } => {
+                    *enforcement = Enforcement::Cohort { nodes: reachable.clone(), last_wave }
+                }
+                Enforcement::Cohort { nodes, .. } => *nodes &= reachable,
+            }
+        }
+    }
+
+    /// Lists the complete changes that are not enforced, oldest first. The flag is set on those
+    /// that are to be abandoned after one last check.
+    pub fn list_complete(&self, changes: &ChangeLog) -> Vec<(ChangeId, bool)> {
+        let ids = self.by_change.keys().copied();
+        let ids: Vec<_> =
+            ids.filter(|&id| changes.get(id).state == ChangeState::Complete).collect();
+        let excess_count = ids.len().saturating_sub(MAX_COMPLETE_COUNT);
+        ids.into_iter().enumerate().map(|(index, id)| (id, index < excess_count)).collect()
+    }
+}

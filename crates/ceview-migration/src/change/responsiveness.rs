@@ -1,0 +1,163 @@
+//! Keeps one time for each node: since when it has been unresponsive (R18).
+//!
+//! A node is unresponsive while it is offline, or has left a generation or its snapshot
+//! unacknowledged, for longer than `step_timeout`. So that a node which flaps cannot restart its
+//! grace period, its unresponsive time adds up until it has been responsive for a whole `grace`.
+//! Earlier unresponsive time never takes away the time to leave a failed path.
+
+use std::time::Duration;
+
+use crate::model::NodeId;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::SWEEP_INTERVAL;
+use crate::common::Common;
+use crate::membership::MAX_REPORT_INTERVAL;
+use crate::node_map::NodeMap;
+use crate::{ClusterTime, Node};
+
+/// The longest time for which a proxy or an unreachable controller can delay an update or its
+/// acknowledgement (R29, R30).
+const MAX_PATH_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Status {
+    /// `since` is backdated by the unresponsive time that still counted.
+    Unresponsive { since: ClusterTime },
+    /// The node responds again. `unresponsive_time` counts if it stops before `until`.
+    Recovering { unresponsive_time: Duration, until: ClusterTime },
+}
+
+/// Has an entry for each active node that is unresponsive, or was within the last `grace`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Responsiveness {
+    by_node: NodeMap<Status>,
+}
+
+/// Returns since when `node` has been offline or owed an acknowledgement, also that of the snapshot
+/// of a resync.
+pub(crate) fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterTime> {
+    let resynced_at = (node.acked < node.snapshot_generation).then_some(node.offline_since);
+    common.get_silence_start(node).into_iter().chain(resynced_at).min()
+}
+
+/// A controller's failure shows only after [`MAX_REPORT_INTERVAL`], so no node is judged sooner.
+/// The delays of a proxy that is too fast for its nodes to leave it must not add up to a cut-off.
+pub(super) fn get_response_timeout(node: &Node, common: &Common) -> Duration {
+    let proxy_delay = node.path.proxy_id.map(|_| get_min_silence(common));
+    common.settings.step_timeout.max(MAX_REPORT_INTERVAL).max(proxy_delay.unwrap_or_default())
+}
+
+/// Returns how long the current silence of a node must last for a cut-off. Until the node has had
+/// the time to move, its own failure cannot be told from that of its path.
+fn get_min_silence(common: &Common) -> Duration {
+    match common.version.precedes_version_5() {
+        true => Duration::ZERO,
+        false => MAX_PATH_DELAY.min(common.settings.grace),
+    }
+}
+
+impl Responsiveness {
+    /// Call every [`SWEEP_INTERVAL`]. The failure of a controller keeps its nodes from becoming unresponsive,
+    /// but changes nothing for those that already are.
+    /// `silent_nodes` is sorted and has [`get_silence_start`]. The records of other nodes are not read.
+    pub fn update(&mut self, silent_nodes: &[(NodeId, ClusterTime)], common: &Common) {
+        let (now, grace) = (common.now(), common.settings.grace);
+        let get_status = |node_id: NodeId, status: Option<Status>, silence_start: Option<_>| {
+            if !common.members.active().contains(node_id.0) {
+                return None;
+            }
+            let node = &common.members[node_id];
+            let is_overdue = |start| now >= start + get_response_timeout(node, common);
+            match status {
+                Some(Status::Unresponsive { since }) if !silence_start.is_some_and(is_overdue) => {
+                    Some(Status::Recovering {
+                        // It may have responded just after the previous update.
+                        unresponsive_time: (now - SWEEP_INTERVAL).duration_since(since),
+                        until: now + grace,
+                    })
+                }
+                status @ Some(Status::Unresponsive { .. }) => status,
+                _ if let Some(start) = silence_start.filter(|&start| is_overdue(start))
+                    && let start = get_unresponsive_start(node, start, common)
+                    && is_overdue(start) =>
+                {
+                    Some(Status::Unresponsive { since: backdate_start(start, status) })
+                }
+                Some(Status::Recovering { until, .. }) if until <= silence_start.unwrap_or(now) => {
+                    None
+                }
+                status => status,
+            }
+        };
+        let mut silent_nodes = silent_nodes.iter().copied().peekable();
+        let mut edits = Vec::new();
+        let mut check_node = |node_id, previous, silence_start| {
+            let status = get_status(node_id, previous, silence_start);
+            edits.extend((status != previous).then_some((node_id, status)));
+        };
+        self.by_node.iter().for_each(|(node_id, &status)| {
+            while let Some((earlier_id, start)) = silent_nodes.next_if(|it| it.0 < node_id) {
+                check_node(earlier_id, None, Some(start));
+            }
+            check_node(
+                node_id,
+                Some(status),
+                silent_nodes.next_if(|it| it.0 == node_id).map(|it| it.1),
+            );
+        });
+        silent_nodes.for_each(|(node_id, start)| check_node(node_id, None, Some(start)));
+        for (node_id, status) in edits {
+            match status {
+                Some(status) => self.by_node.insert(node_id, status),
+                None => self.remove(node_id),
+            }
+        }
+    }
+
+    pub fn remove(&mut self, node_id: NodeId) {
+        self.by_node.remove(node_id);
+    }
+
+    /// Returns the nodes that have been unresponsive for at least `duration`.
+    pub fn list_unresponsive(&self, duration: Duration, common: &Common) -> RoaringBitmap {
+        let has_lasted = |status: &Status| match *status {
+            Status::Unresponsive { since } => common.now() >= since + duration,
+            Status::Recovering { .. } => false,
+        };
+        self.by_node.iter().filter(|(_, status)| has_lasted(status)).map(|(id, _)| id.0).collect()
+    }
+
+    /// Returns the nodes whose grace periods have ended. `silent_nodes` is as in [`Self::update`].
+    pub fn list_past_grace(
+        &self,
+        silent_nodes: &[(NodeId, ClusterTime)],
+        common: &Common,
+    ) -> RoaringBitmap {
+        let may_be_moving = silent_nodes
+            .iter()
+            .filter(|&&(_, start)| common.now() < start + get_min_silence(common));
+        self.list_unresponsive(common.settings.grace, common)
+            - RoaringBitmap::from_iter(may_be_moving.map(|(node_id, _)| node_id.0))
+    }
+}
+
+/// Moves the `start` of a silence back by the unresponsive time that still counts in `status`.
+fn backdate_start(start: ClusterTime, status: Option<Status>) -> ClusterTime {
+    match status {
+        Some(Status::Recovering { unresponsive_time, until }) if start < until => {
+            start - unresponsive_time
+        }
+        _ => start,
+    }
+}
+
+/// Returns from when the silence of `node`, which began at `start`, is not its controller's.
+pub(super) fn get_unresponsive_start(
+    node: &Node,
+    start: ClusterTime,
+    common: &Common,
+) -> ClusterTime {
+    start.max(common.members.get_failover_end(node, common.now()))
+}

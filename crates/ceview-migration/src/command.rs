@@ -1,0 +1,344 @@
+//! The inputs of the state machine, which are the payloads of Raft log entries, and its replies.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::model::TextPatch;
+use crate::model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
+use crate::model::{
+    AddressReport, ChangeId, ControlPath, Endpoints, Generation, Identity, IdentityKey, InstanceId,
+    LockId, NodeId, ProxyListener, Release, RuleDelta, RuleSet, WireguardKey,
+};
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{ClusterTime, Refusal, Settings, Stamp, Token, TokenHash};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub stamp: Stamp,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Only advances the clock. A leader proposes one after [`Command::TICK_INTERVAL`] without
+    /// another entry.
+    Tick,
+    /// What the nodes of one replica reported. An empty batch shows that the replica is alive.
+    Reports {
+        replica: ReplicaId,
+        /// Increases with each batch of `replica`. A retried proposal can commit again after later
+        /// batches, and is then ignored.
+        sequence: u64,
+        reports: Vec<(NodeId, Report)>,
+    },
+    Enroll(Vec<Enrollment>),
+    Operate(Box<Request>),
+}
+
+impl Command {
+    pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
+}
+
+/// Identifies one run of a controller process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReplicaId(pub u64);
+
+/// A statement by or about one node. Applying a report twice, or late, is safe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    /// The node is connected to the reporting replica.
+    Online,
+    /// The reporting replica has not heard from the node for its heartbeat timeout.
+    Offline,
+    Ack {
+        epoch: u64,
+        generation: Generation,
+    },
+    Status(NodeStatus),
+    RequestLease {
+        request_id: u64,
+    },
+    ReleaseLease {
+        epoch: u64,
+    },
+    OfferKeys {
+        request: Generation,
+        keys: Box<PublicKeys>,
+    },
+    ConfirmKeys {
+        generation: Generation,
+        owners: Vec<NodeId>,
+    },
+    RequestPeering(PeerTarget),
+    Idle(Vec<NodeId>),
+    SetEndpoints(Box<Endpoints>),
+    Resync(Box<Resync>),
+    OldAddressUses(Vec<OldAddressUse>),
+    Addresses(Arc<AddressReport>),
+    /// From a session whose `Hello` differs from what the state has.
+    Identify {
+        instance: InstanceId,
+        release: Box<Release>,
+    },
+    /// Like `Ack`, but only the generations up to `stored` are on the node's disk (R4).
+    EarlyAck {
+        epoch: u64,
+        generation: Generation,
+        stored: Generation,
+    },
+    /// Follows each `Online`.
+    Path(ControlPath),
+    ProxyListener(Arc<ProxyListener>),
+    /// From a session whose `Hello` has another lock than the state. It precedes `Online` (R33).
+    Lock(LockId),
+    /// Like `Online`, with the time of the state that admitted the node. It does not displace a
+    /// session that another replica admitted later.
+    OnlineSince(ClusterTime),
+}
+
+/// A node's answer to `ResyncRequired`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resync {
+    /// The incarnation to end.
+    pub incarnation: u32,
+    /// The identity keys that the node proved.
+    pub held_keys: Vec<IdentityKey>,
+    /// Answers the key request of a node that missed a rotation.
+    pub offer: Option<(Generation, PublicKeys)>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub instance: InstanceId,
+    /// A key that the state has for the node, and the held keys that are proven to succeed it.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub succession: Option<(IdentityKey, PublicKeys)>,
+    /// Set for a revoked node, which has no session to report its lock.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub lock_id: LockId,
+}
+
+/// A node's two public keys, which are generated and retired together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicKeys {
+    pub wireguard: WireguardKey,
+    pub identity: IdentityKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrollment {
+    pub token_hash: TokenHash,
+    pub name: SmolStr,
+    pub keys: PublicKeys,
+    /// The generation of the state in which `keys` were unknown. The entry is refused as stale if
+    /// they may have been retired since, or if `name` was removed.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub validated_in: Option<Generation>,
+}
+
+/// An operator's request. A repeated `idempotency_key` returns the first outcome (R1).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub idempotency_key: u128,
+    /// Who asked, for the audit log.
+    pub actor: SmolStr,
+    pub action: Action,
+    /// The reason that the operator gave.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub message: Option<SmolStr>,
+    /// Set by `Mesh::prepare_request` for a renumber and for its abort.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub translation: Option<PolicyTranslation>,
+    /// The event sequence of the state on which the request was validated and authorized. Every entry
+    /// that can change either logs an event, so the request is refused after a later one.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub expected_event_sequence: Option<u64>,
+    /// The token that authorized the request, which must still be valid when the entry is applied.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub token_hash: Option<TokenHash>,
+    /// Set by `Mesh::prepare_request` for a rename, which was checked against that policy's tests.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub policy_basis: Option<PolicyBasis>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Sets the address range of a new mesh. Refused once a range is set.
+    Initialize {
+        range: Ipv4Net,
+    },
+    /// The state machine assigns `version`, and ignores a description that changes nothing.
+    SetCluster(ClusterInfo),
+    /// Declares that saved changes may have been lost. Every node resyncs (R21).
+    StartRecoveryEpoch,
+    SetSettings(Settings),
+    ApplyPolicy(PolicyRequest),
+    Renumber(RenumberRequest),
+    RotateKeys {
+        selection: NodeSelection,
+        deadline: Option<Duration>,
+    },
+    Abort(ChangeId),
+    /// Lets a renumber with `is_retire_manual` retire its old addresses.
+    ApproveRetire(ChangeId),
+    /// Lets a deadline cut off more than 100 nodes and more than half the fleet (R18).
+    ApproveCutOff(ChangeId),
+    /// States that the named node is powered off: ends its lease and cuts it off.
+    ConfirmDown(SmolStr),
+    Revoke(SmolStr),
+    /// Revokes the named node, or deletes its reservation, and frees its name and address.
+    Remove(SmolStr),
+    /// Reserves names, addresses and tags for nodes that enroll later.
+    ImportInventory(Vec<Reservation>),
+    CreateToken {
+        hash: TokenHash,
+        token: Token,
+    },
+    /// Takes the [`TokenHash::to_id`] of the token.
+    RevokeToken(SmolStr),
+    /// Like `SetSettings`, but refused unless the settings are still `expected`.
+    ReplaceSettings {
+        expected: Box<Settings>,
+        settings: Box<Settings>,
+    },
+    /// Makes this refusal the outcome of the request's idempotency key, unless it has one. An
+    /// earlier attempt that is still on its way can then no longer take effect.
+    Refuse(Refusal),
+    /// Only writes this message to the audit log, for a request about the controllers themselves.
+    Audit(String),
+    /// Has no effect. A log that release 0.1.0 wrote can contain it.
+    UpgradeToVersion2,
+    /// Has no effect. A log that release 0.2.0 wrote can contain it.
+    UpgradeToVersion3,
+    /// Moves the deadline of the open change `id` to `deadline` from now.
+    SetDeadline {
+        id: ChangeId,
+        deadline: Duration,
+    },
+    /// Lets a renumber switch the selected nodes (R26). Selecting one node also overrides its
+    /// listeners (R25).
+    Advance {
+        id: ChangeId,
+        selection: NodeSelection,
+    },
+    /// A rule change that changes no verdict.
+    RenameNode {
+        name: SmolStr,
+        new_name: SmolStr,
+    },
+    /// Makes the state version 4. Every controller must support that version, because an earlier
+    /// release stops at this entry.
+    UpgradeToVersion4,
+    /// Takes the selected nodes of a renumber back to their old addresses, where they wait for
+    /// `Advance` (R26). Selecting one node also overrides its listeners (R25).
+    Revert {
+        id: ChangeId,
+        selection: NodeSelection,
+    },
+    /// Lets nodes route a retired range to their other networks again (R27).
+    ReleaseRange(Ipv4Net),
+    /// Makes the state version 5, from version 3 or 4. Every controller must support that version.
+    UpgradeToVersion5,
+    /// `ConfirmDown` for each name, or for none if one is refused.
+    ConfirmAllDown(Vec<SmolStr>),
+    /// Replaces the leader's lookups of the controllers' hosts. It writes no audit entry.
+    SetControllerHosts(crate::HostAddresses),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyRequest {
+    /// From `Mesh::compile_policy`. `None` keeps the rules, for a change that only retags.
+    /// `Mesh::prepare_request` replaces it with `edit`.
+    pub policy: Option<CompiledPolicy>,
+    /// New tags and users by node name, which take effect in the same generation as the rules.
+    pub retags: Vec<Identity>,
+    /// Refuse unless this is the newest saved rule change. `ChangeId(0)` stands for none.
+    pub if_match: Option<ChangeId>,
+    /// Start without waiting for earlier rule changes (R9).
+    pub is_overlapping: bool,
+    pub deadline: Option<Duration>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub edit: Option<PolicyEdit>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub basis: Option<PolicyBasis>,
+    /// The version that a rollback restores, for the description.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub restored_id: Option<ChangeId>,
+    /// Wait for earlier rule changes, whatever the settings say (R9).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_serial: bool,
+    /// For a rollback: nodes from this ID on joined after its literals were checked (R22).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub next_node_id: Option<NodeId>,
+}
+
+/// The state of the policy store on which a request was prepared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyBasis {
+    pub(crate) revision: u64,
+    /// A later rule change outdates the request only if it retags one of the same nodes.
+    pub(crate) newest_id: ChangeId,
+}
+
+/// A policy, as its difference from an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyEdit {
+    /// A patch of the text that the store received last, even if that change was aborted.
+    pub(crate) text: TextPatch,
+    pub(crate) rules: Arc<RuleDelta>,
+}
+
+/// The policy in force and the queued ones, with their address literals translated (R10).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyTranslation {
+    pub(crate) revision: u64,
+    /// Each literal and its translation. Nodes that join meanwhile can change the address plan.
+    pub(crate) networks: BTreeMap<Ipv4Net, Ipv4Net>,
+    pub(crate) edits: Vec<PolicyEdit>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompiledPolicy {
+    pub text: Arc<str>,
+    pub rules: Arc<RuleSet>,
+    /// The address plan that the literals refer to. A renumber or its abort starts a new one.
+    pub address_version: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenumberRequest {
+    /// The current range moves only the nodes in `explicit_addresses`.
+    pub range: Ipv4Net,
+    /// New addresses by node name. The other nodes keep their host offsets where those fit.
+    pub explicit_addresses: BTreeMap<SmolStr, Ipv4Addr>,
+    pub is_retire_manual: bool,
+    pub deadline: Option<Duration>,
+    /// Switch only the nodes that `Action::Advance` selects. Implies `is_retire_manual`.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_staged: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeSelection {
+    All,
+    Tag(SmolStr),
+    Node(SmolStr),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    pub identity: Identity,
+    /// `None` allocates an address.
+    pub address: Option<Ipv4Addr>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Applied,
+    /// One result for each enrollment, in order.
+    Enrolled(Vec<Result<NodeId, Refusal>>),
+    /// The change that the action created or affected, if any.
+    Operated(Result<Option<ChangeId>, Refusal>),
+}

@@ -1,0 +1,65 @@
+//! Names each safety gate, so that the model checker can show that none is redundant.
+
+/// A condition that the state machine waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Gate {
+    /// A rule change stays open while a removed flow can pass (R8).
+    RemovedFlows,
+    /// A serial rule change waits for that (R9).
+    PreviousRuleChange,
+    /// A dropped peering counts until both ends have acknowledged the drop (R2).
+    DroppedPeering,
+    /// A node switches its address after it has acknowledged the accept step (R14).
+    AddressAccepted,
+    /// A node of a staged renumber switches after the operator has advanced it (R26).
+    Stage,
+    /// An address on which a service listens exclusively is neither replaced nor retired (R25).
+    Listeners,
+    /// A service that stops keeps its hold (R25).
+    StoppedListener,
+    /// A node is not taken back while a service listens only on its new address (R25).
+    RevertListeners,
+    /// An abort waits for a reverted node, which may still be switched (R15).
+    RevertedNodes,
+    /// Old addresses are retired after every node is switched (R15).
+    AddressesSwitched,
+    /// Old addresses are retired after every switch wave is acknowledged (R15).
+    AddressWavesAcked,
+    /// An old key is retired after its owner has confirmed (R12).
+    OwnerConfirmed,
+    /// An old key is retired after every peer has confirmed (R12).
+    PeersConfirmed,
+    /// A cut-off leaves a granted lease in force (R17).
+    LeaseOutlivesCutOff,
+    /// A lease is usable only from the generation of its grant (R19).
+    LeaseGeneration,
+    /// A deadline does not count the time that a node's controller is silent (R18).
+    ControllerFailover,
+    /// A deadline cuts off nobody while a renumber waits for the operator or its drain (R18).
+    SuspendedDeadline,
+    /// A rotation names a node whose old key a peer may still accept (R12).
+    UnawarePeer,
+    /// A node that resyncs with fresh keys keeps its old one for peers that missed its cut-off (R12).
+    ResyncAcked,
+    /// A rotation stays open for the nodes that have to finish an earlier one first (R6).
+    QueuedRotation,
+    /// A removed flow stays open when both of its ends are revoked (R8).
+    RevokedEnds,
+    /// An instance that another one has replaced counts until its lease ends (R28).
+    EarlierInstance,
+    /// A connected instance is not replaced (R28).
+    FirstInstance,
+    /// No change completes while a node may run a history that a restore lost (R21).
+    LostHistory,
+}
+
+impl Gate {
+    /// Returns `condition`, unless a test has removed this gate.
+    pub(crate) fn is_open(self, condition: bool) -> bool {
+        condition || self.is_removed()
+    }
+
+    pub(crate) fn is_removed(self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,310 @@
+//! The nodes of the mesh: their records, their membership, their leases and their presence.
+
+mod failover;
+mod instances;
+mod leases;
+mod node;
+mod presence;
+mod stale_enrollments;
+mod tag_index;
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+use std::sync::{Arc, LazyLock};
+
+use crate::model::control::NodeStatus;
+use crate::model::{
+    Addresses, ControlPath, Endpoints, Generation, Keys, NodeId, Operation, ProxyListener,
+    WireguardKey,
+};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+pub(crate) use self::failover::MAX_REPORT_INTERVAL;
+use self::instances::Recovery;
+pub(crate) use self::node::Membership;
+pub use self::node::{CutOffReason, Lease, Node, NodeState};
+use self::presence::ReplicaPresence;
+pub(crate) use self::stale_enrollments::StalenessCheck;
+use self::tag_index::TagIndex;
+use crate::node_map::NodeMap;
+use crate::{ClusterTime, Notice, Observer, Refusal, ReplicaId, Settings};
+
+/// Counters that nodes compare jump by this much in a new epoch, past any value that was lost.
+const EPOCH_COUNTER_STEP: u64 = 1 << 32;
+
+pub(crate) type Replicas = BTreeMap<ReplicaId, ReplicaPresence>;
+
+/// Only this type writes to a [`Node`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Members {
+    /// An ID is never reused, because an offline peer may still hold it.
+    nodes: NodeMap<Node>,
+    replicas: Replicas,
+    endpoints_version: u64,
+    /// The nodes that are not removed.
+    by_name: imbl::OrdMap<SmolStr, NodeId>,
+    by_tag: TagIndex,
+    /// The nodes for which [`Node::is_active`] holds.
+    active: RoaringBitmap,
+    /// The nodes for which [`Node::is_reachable`] holds.
+    reachable: RoaringBitmap,
+    /// No lease of a reachable node expires before this time.
+    #[serde(skip)]
+    min_lease_expiry: ClusterTime,
+    recovery: Recovery,
+    /// An enrollment that was validated before this generation is stale.
+    #[serde(with = "ceview_model::encoding::added")]
+    min_enrollment_generation: Generation,
+}
+
+impl Members {
+    pub fn from_parts(
+        nodes: NodeMap<Node>,
+        replicas: Replicas,
+        endpoints_version: u64,
+        by_name: imbl::OrdMap<SmolStr, NodeId>,
+        reachable: RoaringBitmap,
+    ) -> Self {
+        let by_tag = TagIndex::new(nodes.values().map(|node| &node.record));
+        let active = nodes.values().filter(|it| it.is_active()).map(|it| it.id().0).collect();
+        Self {
+            nodes,
+            replicas,
+            endpoints_version,
+            by_name,
+            by_tag,
+            active,
+            reachable,
+            ..Self::default()
+        }
+    }
+
+    /// Returns `None` also for a removed node that has been deleted.
+    pub fn get(&self, node_id: NodeId) -> Option<&Node> {
+        self.nodes.get(node_id)
+    }
+
+    /// Looks a node up by name, in any letter case.
+    pub fn find(&self, name: &str) -> Result<&Node, Refusal> {
+        let node_id = self.by_name.get(name.to_ascii_lowercase().as_str());
+        node_id.map(|&node_id| &self.nodes[node_id]).ok_or_else(|| {
+            Refusal::not_found(format!("no node is named {name:?}"))
+                .with_help("`ceview node list` prints the names")
+        })
+    }
+
+    pub fn get_next_id(&self) -> NodeId {
+        self.nodes.get_next_id()
+    }
+
+    /// Iterates over the nodes that are not removed.
+    pub fn iter(&self) -> impl Iterator<Item = &Node> {
+        self.iter_all().filter(|node| node.membership != Membership::Removed)
+    }
+
+    pub fn iter_removed(&self) -> impl Iterator<Item = &Node> {
+        let mut inactive = RoaringBitmap::new();
+        inactive.insert_range(..self.get_next_id().0);
+        let nodes = (inactive - &self.active).into_iter().filter_map(|id| self.get(NodeId(id)));
+        nodes.filter(|node| node.membership == Membership::Removed)
+    }
+
+    pub fn iter_all(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values()
+    }
+
+    /// Iterates over the IDs of [`Self::iter`], and reads only the nodes that are not active.
+    pub fn iter_ids(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.get_next_id().0).map(NodeId).filter(|&id| {
+            self.active.contains(id.0)
+                || self.get(id).is_some_and(|node| node.membership != Membership::Removed)
+        })
+    }
+
+    /// Like [`Node::is_member`], without reading an active node.
+    pub fn is_member(&self, node_id: NodeId) -> bool {
+        self.active.contains(node_id.0) || self.get(node_id).is_some_and(Node::is_member)
+    }
+
+    pub fn list_ids(&self, predicate: impl Fn(&Node) -> bool) -> Vec<NodeId> {
+        self.iter().filter(|node| predicate(node)).map(Node::id).collect()
+    }
+
+    pub fn by_name(&self) -> &imbl::OrdMap<SmolStr, NodeId> {
+        &self.by_name
+    }
+
+    pub fn active(&self) -> &RoaringBitmap {
+        &self.active
+    }
+
+    /// Returns the nodes with `tag`, removed ones included.
+    pub fn get_tagged(&self, tag: &str) -> &RoaringBitmap {
+        static EMPTY: LazyLock<RoaringBitmap> = LazyLock::new(RoaringBitmap::new);
+        self.by_tag.get(tag).unwrap_or(&EMPTY)
+    }
+
+    pub fn reachable(&self) -> &RoaringBitmap {
+        &self.reachable
+    }
+
+    pub fn insert(&mut self, node: Node) {
+        assert_eq!(node.id(), self.get_next_id(), "node IDs must be dense");
+        self.by_name.insert(node.name().clone(), node.id());
+        self.by_tag.insert(&node.record);
+        self.nodes.insert(node.id(), node);
+    }
+
+    /// The node with the highest ID is never deleted, because the next ID derives from it.
+    pub fn is_deletable(&self, node_id: NodeId) -> bool {
+        self.nodes[node_id].membership == Membership::Removed
+            && node_id.0 + 1 < self.get_next_id().0
+    }
+
+    pub fn delete(&mut self, node_id: NodeId) {
+        assert!(self.is_deletable(node_id), "node_id={node_id} must not be deleted");
+        self.expire_enrollments_before(self.nodes[node_id].membership_generation);
+        self.by_tag.remove(&self.nodes[node_id].record);
+        self.nodes.remove(node_id);
+    }
+
+    pub fn edit_record(&mut self, operation: &Operation) {
+        let node_id = operation.get_node_id().expect("a record edit names its node");
+        let record = &mut self.nodes[node_id].record;
+        if let Operation::SetIdentity(_, identity) = operation {
+            if identity.name != record.identity.name {
+                self.by_name.remove(&record.identity.name);
+                self.by_name.insert(identity.name.clone(), node_id);
+            }
+            self.by_tag.replace_tags(node_id, &record.identity.tags, &identity.tags);
+        }
+        operation.edit_record(record);
+    }
+
+    /// Enrolls the reserved node `node_id`. It has no peer yet, so its record needs no generation.
+    pub fn enroll(
+        &mut self,
+        node_id: NodeId,
+        key: WireguardKey,
+        addresses: Addresses,
+        token_id: Option<SmolStr>,
+    ) {
+        self.nodes[node_id].token_id = token_id;
+        let record = &mut self.nodes[node_id].record;
+        (record.keys, record.addresses) = (Keys::Single(key), addresses);
+        self.activate(node_id);
+    }
+
+    pub fn activate(&mut self, node_id: NodeId) {
+        self.nodes[node_id].membership = Membership::Active;
+        self.active.insert(node_id.0);
+    }
+
+    pub fn deactivate(
+        &mut self,
+        node_id: NodeId,
+        membership: Membership,
+        now: ClusterTime,
+        settings: &Settings,
+        observer: &mut dyn Observer,
+    ) {
+        let node = &mut self.nodes[node_id];
+        (node.membership, node.status) = (membership, NodeStatus::default());
+        if membership == Membership::Removed {
+            self.by_name.remove(node.name());
+            // An enrollment of its key that is retried, or commits a second time, must find the
+            // node and not create another.
+            node.cut_off_at = now + settings.offline_deadline;
+        }
+        self.active.remove(node_id.0);
+        self.set_presence(node_id, None, now, observer);
+        observer.notify(node_id, Notice::Readmit);
+    }
+
+    pub fn start_incarnation(
+        &mut self,
+        node_id: NodeId,
+        snapshot_generation: Generation,
+        now: ClusterTime,
+        settings: &Settings,
+        observer: &mut dyn Observer,
+    ) {
+        let node = &mut self.nodes[node_id];
+        let duration = settings.get_lease_duration(&node.record.identity);
+        node.incarnation += 1;
+        node.snapshot_generation = snapshot_generation;
+        node.cut_off_at = node.cut_off_at.max(now + duration);
+        node.offline_since = now;
+        observer.notify(node_id, Notice::Readmit);
+    }
+
+    /// Makes every member load a snapshot of `snapshot_generation` or a later one (R21).
+    pub fn start_recovery_epoch(
+        &mut self,
+        snapshot_generation: Generation,
+        now: ClusterTime,
+        settings: &Settings,
+        observer: &mut dyn Observer,
+    ) {
+        self.endpoints_version += EPOCH_COUNTER_STEP;
+        for node_id in self.list_ids(Node::is_member) {
+            // The lost history may have granted any node a lease a moment ago.
+            self.nodes[node_id].lease.epoch += EPOCH_COUNTER_STEP;
+            self.extend_lease(node_id, now, settings);
+            self.set_presence(node_id, None, now, observer);
+            self.start_incarnation(node_id, snapshot_generation, now, settings, observer);
+        }
+    }
+
+    pub fn record_dropped_key(&mut self, node_id: NodeId, generation: Generation) {
+        self.nodes[node_id].key_dropped_in = generation;
+        self.expire_enrollments_before(self.nodes[node_id].membership_generation);
+    }
+
+    pub fn set_acked(&mut self, node_id: NodeId, acked: Generation, stored: Generation) {
+        let node = &mut self.nodes[node_id];
+        (node.acked, node.lagging_stored) = (acked, (stored < acked).then_some(stored));
+    }
+
+    pub fn set_status(&mut self, node_id: NodeId, status: NodeStatus) {
+        self.nodes[node_id].status = status;
+    }
+
+    pub fn set_path(&mut self, node_id: NodeId, path: ControlPath) {
+        self.nodes[node_id].path = path;
+    }
+
+    pub fn set_proxy_listener(&mut self, node_id: NodeId, listener: Arc<ProxyListener>) {
+        self.nodes[node_id].proxy_listener = Some(listener);
+    }
+
+    /// Stores `endpoints` under the next version, and returns them.
+    pub fn set_endpoints(&mut self, node_id: NodeId, endpoints: Endpoints) -> Arc<Endpoints> {
+        self.endpoints_version += 1;
+        let endpoints = Arc::new(Endpoints { version: self.endpoints_version, ..endpoints });
+        self.nodes[node_id].endpoints = endpoints.clone();
+        endpoints
+    }
+
+    /// Call after a change to the membership, replica or lease of `node_id`.
+    fn refresh_reachable(&mut self, node_id: NodeId, now: ClusterTime) {
+        let node = &self.nodes[node_id];
+        if node.is_reachable(now) {
+            self.reachable.insert(node_id.0);
+            self.min_lease_expiry = self.min_lease_expiry.min(node.lease.expires_at);
+        } else {
+            self.reachable.remove(node_id.0);
+        }
+    }
+}
+
+/// Panics for a deleted node. Use [`Members::get`] for an ID that can outlive its node.
+impl Index<NodeId> for Members {
+    type Output = Node;
+
+    fn index(&self, node_id: NodeId) -> &Node {
+        &self.nodes[node_id]
+    }
+}

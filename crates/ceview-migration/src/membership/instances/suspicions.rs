@@ -1,0 +1,128 @@
+//! The machines that the cluster has never seen and cannot rule out (R33).
+//!
+//! They delay `complete` of a removal. They delay neither `enforced`, nor the queue, nor a rotation.
+
+use crate::model::{Generation, LockId, NodeId};
+
+use super::EarlierInstance;
+use crate::membership::leases::compute_lease_end;
+use crate::membership::{EPOCH_COUNTER_STEP, Members, Node};
+use crate::{ClusterTime, Settings};
+
+/// A node renews at most this often within one lease. Further ones are merged into the newest.
+const MAX_SUSPECTED_INSTANCE_COUNT: usize = 32;
+
+impl Members {
+    /// Records that a process which holds `lock_id` has connected. If the previous one had another lock
+    /// and did not release its lease, the machine has crashed or has been copied with its identifiers.
+    pub fn record_lock(&mut self, node_id: NodeId, lock_id: LockId, now: ClusterTime) {
+        let node = &mut self.nodes[node_id];
+        let previous = std::mem::replace(&mut node.instances.lock_id, lock_id);
+        if ![LockId::default(), lock_id].contains(&previous) && node.is_leased(now) {
+            suspect_instance(node, node.acked, now);
+        }
+    }
+
+    /// Records that the disk of `node_id` can hold its lease with a view from `generation` on, if
+    /// the node may start offline. That disk can return after the node has acknowledged more, or
+    /// after it was confirmed down.
+    pub fn suspect_stored_lease(
+        &mut self,
+        node_id: NodeId,
+        generation: Generation,
+        now: ClusterTime,
+        settings: &Settings,
+    ) {
+        let node = &self.nodes[node_id];
+        if node.is_leased(now)
+            && settings.get_lease_terms(&node.record.identity).allows_offline_start
+        {
+            suspect_disk(&mut self.nodes[node_id], generation, now);
+        }
+    }
+
+    /// Suspects a disk of `node_id` that can hold its lease. Version 4 did not record from which
+    /// generation that dates, and kept no suspicion of a node that was confirmed down.
+    pub fn suspect_unrecorded_stored_lease(&mut self, node_id: NodeId, now: ClusterTime) {
+        if now < self.nodes[node_id].lease.expires_at {
+            suspect_disk(&mut self.nodes[node_id], Generation(0), now);
+        }
+    }
+
+    /// Records that no copy or old disk of `node_id` from before now will run.
+    pub fn end_suspected_instances(
+        &mut self,
+        node_id: NodeId,
+        now: ClusterTime,
+        settings: &Settings,
+    ) {
+        if !self.nodes[node_id].instances.suspected.is_empty() {
+            self.nodes[node_id].instances.suspected = Vec::new();
+            self.suspect_stored_lease(node_id, self.nodes[node_id].acked, now, settings);
+            // The current disk can also hold a lease from earlier tags or settings.
+            let node = &mut self.nodes[node_id];
+            if node.instances.suspected.is_empty()
+                && node.is_leased(now)
+                && node.instances.may_start_offline(now)
+            {
+                let lease_expires_at = node.instances.stored_lease_end;
+                node.instances
+                    .suspected
+                    .push(EarlierInstance { acked: node.acked, lease_expires_at });
+            }
+        }
+    }
+
+    /// Records that the lost history may have enrolled a node, and granted it the longest lease.
+    pub fn suspect_lost_nodes(&mut self, now: ClusterTime, settings: &Settings) {
+        let by_tag = settings.offline_deadline_by_tag.values().copied();
+        let lease_end = compute_lease_end(now, by_tag.fold(settings.offline_deadline, Ord::max));
+        self.recovery.lost_lease_end = self.recovery.lost_lease_end.max(lease_end);
+    }
+
+    /// Records that the lost history may have renewed the lease of any suspected instance, and any
+    /// lease that a disk stores. The members' own leases must have been extended.
+    pub fn suspect_lost_leases(&mut self, now: ClusterTime, settings: &Settings) {
+        for node_id in self.list_ids(Node::is_member) {
+            let Node { instances, lease, .. } = &mut self.nodes[node_id];
+            for instance in instances.suspected.iter_mut().filter(|it| now < it.lease_expires_at) {
+                instance.lease_expires_at = instance.lease_expires_at.max(lease.expires_at);
+            }
+            self.suspect_stored_lease(node_id, Generation(0), now, settings);
+        }
+    }
+
+    /// Records that the lost settings may have granted any machine a longer lease than the restored ones.
+    pub fn suspect_lost_settings(&mut self) {
+        self.recovery.has_unconfirmed_lost_nodes = true;
+        self.recovery.unconfirmed.extend(self.list_ids(Node::is_member).iter().map(|id| id.0));
+    }
+
+    /// Like [`Self::suspect_lost_settings`], for the restores of version 4, which recorded only in
+    /// the lease's epoch that a node was a member then.
+    pub fn suspect_unrecorded_lost_settings(&mut self) {
+        self.recovery.has_unconfirmed_lost_nodes = true;
+        let unsynced = self.iter_all().filter(|node| {
+            node.lease.epoch > EPOCH_COUNTER_STEP
+                && !node.lease.is_released
+                && node.acked < self.recovery.first_generation
+        });
+        self.recovery.unconfirmed = unsynced.map(|node| node.id().0).collect();
+    }
+
+    /// Records that every node that the last restore lost has stopped.
+    pub fn end_lost_nodes(&mut self) {
+        self.recovery.lost_lease_end = ClusterTime::default();
+        self.recovery.has_unconfirmed_lost_nodes = false;
+    }
+}
+
+fn suspect_disk(node: &mut Node, acked: Generation, now: ClusterTime) {
+    node.instances.stored_lease_end = node.instances.stored_lease_end.max(node.lease.expires_at);
+    suspect_instance(node, acked, now);
+}
+
+fn suspect_instance(node: &mut Node, acked: Generation, now: ClusterTime) {
+    let instance = EarlierInstance { acked, lease_expires_at: node.lease.expires_at };
+    instance.append_to(&mut node.instances.suspected, MAX_SUSPECTED_INSTANCE_COUNT, now);
+}

@@ -1,0 +1,174 @@
+//! Leases (R17, R19).
+
+use std::time::Duration;
+
+use crate::model::control::{LeaseGrant, LeaseTerms};
+use crate::model::{Generation, Head, NodeId};
+
+use super::{Members, Node};
+use crate::node_map::iter_ids;
+use crate::{ClusterTime, Gate, Notice, Observer, Settings};
+
+/// A node's clock may run this much slower than a controller's: 1 part in 100.
+const DRIFT_DIVISOR: u32 = 100;
+/// Covers rounding to milliseconds and packets that are in flight at expiry.
+const FIXED_MARGIN: Duration = Duration::from_millis(500);
+
+/// Returns when a node has certainly stopped using a lease of `duration` that is granted `now`.
+pub(super) fn compute_lease_end(now: ClusterTime, duration: Duration) -> ClusterTime {
+    now + duration + duration / DRIFT_DIVISOR + FIXED_MARGIN
+}
+
+impl Members {
+    /// Records that `node_id` may forward for a whole lease from now, and returns that duration.
+    pub(super) fn extend_lease(
+        &mut self,
+        node_id: NodeId,
+        now: ClusterTime,
+        settings: &Settings,
+    ) -> Duration {
+        let node = &mut self.nodes[node_id];
+        let duration = settings.get_lease_duration(&node.record.identity);
+        let expires_at = compute_lease_end(now, duration);
+        node.lease.epoch += 1;
+        node.lease.is_released = false;
+        node.lease.expires_at = node.lease.expires_at.max(expires_at);
+        node.cut_off_at = node.lease.expires_at;
+        self.refresh_reachable(node_id, now);
+        duration
+    }
+
+    pub fn grant_lease(
+        &mut self,
+        node_id: NodeId,
+        request_id: u64,
+        head: Head,
+        now: ClusterTime,
+        settings: &Settings,
+        observer: &mut dyn Observer,
+    ) {
+        let duration = self.extend_lease(node_id, now, settings);
+        let node = &self.nodes[node_id];
+        let terms = settings.get_lease_terms(&node.record.identity);
+        let grant = LeaseGrant {
+            request_id,
+            epoch: node.lease.epoch,
+            generation: if Gate::LeaseGeneration.is_removed() {
+                Generation(0)
+            } else {
+                head.generation
+            },
+            duration,
+            allows_offline_start: terms.allows_offline_start,
+        };
+        observer.notify(node_id, Notice::Lease { head, grant: Box::new(grant) });
+    }
+
+    /// Releases only the newest lease: a late release must not end that of a restarted node.
+    pub fn release_lease(&mut self, node_id: NodeId, epoch: u64, observer: &mut dyn Observer) {
+        if self.nodes[node_id].lease.epoch == epoch {
+            self.end_lease(node_id);
+        }
+        observer.notify(node_id, Notice::LeaseReleased);
+        self.notify_released_lease(node_id, observer);
+    }
+
+    /// Makes a process renew if its copy has released the lease (R33): no lease has these terms.
+    pub(super) fn notify_released_lease(&self, node_id: NodeId, observer: &mut dyn Observer) {
+        if self.nodes[node_id].lease.is_released {
+            let terms = LeaseTerms { duration: Duration::ZERO, allows_offline_start: false };
+            observer.notify(node_id, Notice::LeaseTerms(terms));
+        }
+    }
+
+    /// Keeps the end of a released lease from carrying over to the next one, which may be shorter.
+    pub fn forget_released_lease(&mut self, node_id: NodeId) {
+        if self.nodes[node_id].lease.is_released {
+            self.nodes[node_id].lease.expires_at = ClusterTime::default();
+        }
+    }
+
+    /// Records that `node_id` is known to have stopped forwarding.
+    pub fn end_lease(&mut self, node_id: NodeId) {
+        self.nodes[node_id].lease.is_released = true;
+        self.recovery.confirm_stop(node_id);
+        self.reachable.remove(node_id.0);
+    }
+
+    /// Takes the nodes whose leases have expired out of the reachable set.
+    pub fn expire_reachable(&mut self, now: ClusterTime) {
+        if now >= self.min_lease_expiry {
+            self.min_lease_expiry = ClusterTime(u64::MAX);
+            iter_ids(&self.reachable.clone()).for_each(|id| self.refresh_reachable(id, now));
+        }
+    }
+
+    /// Returns whether an instance of `node_id` may be forwarding at `now`. A deleted node is not.
+    pub fn is_leased(&self, node_id: NodeId, now: ClusterTime) -> bool {
+        self.may_enforce_older(node_id, Generation(u64::MAX), now)
+    }
+
+    /// Returns whether an instance of `node_id` may be forwarding under a generation before `generation`.
+    pub fn may_enforce_older(
+        &self,
+        node_id: NodeId,
+        generation: Generation,
+        now: ClusterTime,
+    ) -> bool {
+        self.has_lagging_instance(node_id, generation, now)
+            || self.recovery.unconfirmed().contains(node_id.0) && self[node_id].acked < generation
+            || self
+                .get(node_id)
+                .is_some_and(|node| node.instances.get_earlier_lease_end(generation, now).is_some())
+    }
+
+    /// Like [`Self::may_enforce_older`], without the instances that are only suspected (R33).
+    pub fn has_lagging_instance(
+        &self,
+        node_id: NodeId,
+        generation: Generation,
+        now: ClusterTime,
+    ) -> bool {
+        self.get(node_id).is_some_and(|node| {
+            (node.acked < generation && self.may_hold_lease(node, now))
+                || node.instances.get_replaced_lease_end(generation, now).is_some()
+        })
+    }
+
+    /// Returns whether the current instance of `node` may have a lease, also one of a lost history.
+    pub fn may_hold_lease(&self, node: &Node, now: ClusterTime) -> bool {
+        !node.lease.is_released && now < self.get_lease_end(node)
+    }
+
+    /// Returns whether all of `ends` may be forwarding under a generation before `generation`.
+    pub fn may_all_enforce_older(
+        &self,
+        ends: &[NodeId],
+        generation: Generation,
+        now: ClusterTime,
+    ) -> bool {
+        let has_earlier_instance =
+            |&end: &NodeId| self[end].instances.get_earlier_lease_end(generation, now).is_some();
+        ends.iter().all(|&end| self.may_enforce_older(end, generation, now))
+            && (!self.have_all_stopped(ends) || ends.iter().any(has_earlier_instance))
+    }
+
+    /// Like [`Self::may_all_enforce_older`], without the instances that are only suspected (R33).
+    pub fn are_all_lagging(
+        &self,
+        ends: &[NodeId],
+        generation: Generation,
+        now: ClusterTime,
+    ) -> bool {
+        let has_replaced_instance =
+            |&end: &NodeId| self[end].instances.get_replaced_lease_end(generation, now).is_some();
+        ends.iter().all(|&end| self.has_lagging_instance(end, generation, now))
+            && (!self.have_all_stopped(ends) || ends.iter().any(has_replaced_instance))
+    }
+
+    /// A revoked node can lie about its stop. If every end of a flow has confirmed one, then an
+    /// unmodified end has closed the flow (R8).
+    fn have_all_stopped(&self, ends: &[NodeId]) -> bool {
+        ends.iter().all(|&end| self[end].instances.has_stopped())
+    }
+}

@@ -1,0 +1,143 @@
+//! Which replica has heard from each node.
+
+use std::time::Duration;
+
+use crate::model::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::Members;
+use super::failover::{Failover, MAX_FAILOVER_TIME, MAX_REPORT_INTERVAL};
+use crate::{ClusterTime, FormatVersion, Gate, Node, Notice, Observer, ReplicaId};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplicaPresence {
+    pub(super) last_report_at: ClusterTime,
+    last_sequence: u64,
+    node_count: u32,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(super) failover: Failover,
+}
+
+impl ReplicaPresence {
+    pub(super) fn is_reporting(&self, now: ClusterTime) -> bool {
+        now < self.last_report_at + MAX_REPORT_INTERVAL
+    }
+}
+
+fn excuses_failover() -> bool {
+    !Gate::ControllerFailover.is_removed()
+}
+
+impl Members {
+    /// Records that `replica` is alive, and returns whether its batch `sequence` is the newest.
+    pub fn record_batch(&mut self, replica: ReplicaId, sequence: u64, now: ClusterTime) -> bool {
+        let was_silent = |it: &ReplicaPresence| {
+            it.node_count > 0 && now > it.last_report_at + MAX_REPORT_INTERVAL
+        };
+        if excuses_failover() && self.replicas.get(&replica).is_some_and(was_silent) {
+            // A replica that was frozen resumes with its connections.
+            for node_id in self.list_ids(|node| node.replica == Some(replica)) {
+                self.nodes[node_id].failover_ends_at = now;
+            }
+        }
+        let presence = self.replicas.entry(replica).or_default();
+        presence.last_report_at = now;
+        presence.last_sequence = presence.last_sequence.max(sequence);
+        presence.last_sequence == sequence
+    }
+
+    /// Returns the time until which a controller's failure explains the silence of `node`. That is
+    /// `now` while its controller is silent.
+    pub fn get_failover_end(&self, node: &Node, now: ClusterTime) -> ClusterTime {
+        let presence = node.replica.and_then(|replica| self.replicas.get(&replica));
+        match excuses_failover() && presence.is_some_and(|it| !it.is_reporting(now)) {
+            true => now,
+            false => node.failover_ends_at,
+        }
+    }
+
+    /// Gives a node that returns from a cut-off `grace` to acknowledge its snapshot. The deadline
+    /// that cut it off would otherwise do so again at once.
+    pub fn restart_grace_period(&mut self, node_id: NodeId, now: ClusterTime) {
+        self.nodes[node_id].failover_ends_at = now;
+    }
+
+    pub fn record_admission(&mut self, node_id: NodeId, admitted_at: ClusterTime) {
+        let node = &mut self.nodes[node_id];
+        node.admitted_at = node.admitted_at.max(admitted_at);
+    }
+
+    /// Records that `replica` serves `node_id`, which ends any failover.
+    pub fn connect(
+        &mut self,
+        node_id: NodeId,
+        replica: ReplicaId,
+        now: ClusterTime,
+        observer: &mut dyn Observer,
+    ) {
+        let failover_end = self.get_failover_end(&self.nodes[node_id], now);
+        self.nodes[node_id].failover_ends_at = failover_end.min(now);
+        self.set_presence(node_id, Some(replica), now, observer);
+        self.notify_released_lease(node_id, observer);
+    }
+
+    pub fn set_presence(
+        &mut self,
+        node_id: NodeId,
+        replica: Option<ReplicaId>,
+        now: ClusterTime,
+        observer: &mut dyn Observer,
+    ) {
+        let node = &mut self.nodes[node_id];
+        let previous = std::mem::replace(&mut node.replica, replica);
+        if previous == replica {
+            return;
+        }
+        if replica.is_none() {
+            node.offline_since = now;
+        }
+        for (replica, increment) in [(previous, -1), (replica, 1)] {
+            if let Some(presence) = replica.and_then(|replica| self.replicas.get_mut(&replica)) {
+                presence.node_count = presence.node_count.saturating_add_signed(increment);
+            }
+        }
+        self.refresh_reachable(node_id, now);
+        observer.notify(node_id, Notice::Presence(replica));
+    }
+
+    /// Returns whether every replica that serves nodes has reported within the last second.
+    pub fn are_replicas_reporting(&self, now: ClusterTime) -> bool {
+        let mut serving = self.replicas.values().filter(|presence| presence.node_count > 0);
+        serving.all(|presence| presence.is_reporting(now))
+    }
+
+    /// Returns the time of the oldest last report among the replicas that serve nodes.
+    pub fn find_oldest_report(&self) -> Option<ClusterTime> {
+        let serving = self.replicas.values().filter(|presence| presence.node_count > 0);
+        serving.map(|presence| presence.last_report_at).min()
+    }
+
+    /// Marks the nodes of silent replicas offline.
+    pub fn expire_replicas(
+        &mut self,
+        now: ClusterTime,
+        timeout: Duration,
+        version: FormatVersion,
+        observer: &mut dyn Observer,
+    ) {
+        let expired = self.replicas.iter().filter(|&(&replica, presence)| {
+            now >= presence.last_report_at + timeout
+                && (version.ignores_blocked_failover()
+                    || !self.is_failover_pending(replica, timeout, now))
+        });
+        for replica in Vec::from_iter(expired.map(|(&replica, _)| replica)) {
+            self.replicas.remove(&replica);
+            for node_id in self.list_ids(|node| node.replica == Some(replica)) {
+                self.set_presence(node_id, None, now, observer);
+                if excuses_failover() {
+                    self.nodes[node_id].failover_ends_at = now + MAX_FAILOVER_TIME;
+                }
+            }
+        }
+    }
+}

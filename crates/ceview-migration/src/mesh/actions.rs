@@ -1,0 +1,284 @@
+//! Dispatches operator requests, once for each idempotency key (R1).
+//!
+//! Every action validates before it writes, so a refusal changes nothing (P6).
+
+use std::sync::Arc;
+
+use crate::model::ChangeId;
+use crate::model::control::ClusterInfo;
+
+use crate::events::format_quantity;
+use crate::requests::Outcome;
+use crate::settings::{format_duration, validate_settings};
+use crate::{
+    Action, ChangeKind, EventKind, Mesh, Notice, Observer, Refusal, Request, Settings, TokenScope,
+};
+
+impl Mesh {
+    /// Returns the outcome of the request with `idempotency_key`, if it is final.
+    /// A retry checks this before it validates, because its first attempt changed the state.
+    pub fn get_request_outcome(&self, idempotency_key: u128) -> Option<Outcome> {
+        self.requests.get(idempotency_key).cloned()
+    }
+
+    pub(super) fn apply_request(
+        &mut self,
+        request: &Request,
+        observer: &mut dyn Observer,
+    ) -> Result<Option<ChangeId>, Refusal> {
+        let key = request.idempotency_key;
+        if let Some(outcome) = self.get_request_outcome(key) {
+            return outcome;
+        }
+        if let Some(hash) = request.token_hash {
+            self.authenticate(hash, self.common.clock.unix_ms())?;
+        }
+        let first_id = self.changes.get_next_id();
+        let previous_sequence = self.events.last_sequence();
+        if request.expected_event_sequence.is_some_and(|expected| expected != previous_sequence) {
+            return Err(Refusal::conflict("the state has changed since the request was validated"));
+        }
+        let outcome = self.apply_action(request, observer);
+        if let Some(message) = &request.message {
+            self.changes.set_message_from(first_id, message);
+            self.events.append_reason(previous_sequence, message);
+        }
+        if outcome.is_err() && !matches!(request.action, Action::Refuse(_)) {
+            return outcome;
+        }
+        self.requests.insert(key, outcome.clone());
+        outcome
+    }
+
+    fn apply_action(
+        &mut self,
+        request: &Request,
+        observer: &mut dyn Observer,
+    ) -> Result<Option<ChangeId>, Refusal> {
+        let Request { action, actor, .. } = request;
+        // An action that saves a change returns early, because saving writes the audit entry.
+        let (change, message) = match action {
+            Action::ApplyPolicy(change) => {
+                return self.queue_rule_change(change, request).map(Some);
+            }
+            Action::Renumber(renumber) => {
+                return self.start_renumber(renumber, request, observer).map(Some);
+            }
+            Action::RotateKeys { selection, deadline } => {
+                return self.rotate_keys(selection, *deadline, actor, observer).map(Some);
+            }
+            Action::RenameNode { name, new_name } => {
+                return self.rename_node(name, new_name, request).map(Some);
+            }
+            Action::Revoke(name) => return self.revoke_node(name, actor, observer).map(Some),
+            Action::Remove(name) => return self.remove_node(name, actor, observer).map(Some),
+            Action::Initialize { range } => {
+                self.addresses.initialize(*range)?;
+                (None, format!("initialize the mesh with range {range}"))
+            }
+            Action::SetCluster(cluster) => {
+                // A new authority also changes the MAC of the membership.
+                let message = if cluster.controllers == self.cluster.controllers
+                    && (cluster.membership == self.cluster.membership
+                        || cluster.trust_anchors != self.cluster.trust_anchors)
+                {
+                    let anchors = format_quantity(cluster.trust_anchors.len(), "trust anchor");
+                    format!("announce {anchors} to the nodes")
+                } else {
+                    format!("set the controllers to {}", cluster.controllers.join(", "))
+                };
+                if !self.set_cluster(cluster, observer) {
+                    return Ok(None);
+                }
+                (None, message)
+            }
+            Action::SetControllerHosts(addresses) => {
+                self.set_controller_hosts(addresses);
+                return Ok(None);
+            }
+            Action::StartRecoveryEpoch => {
+                self.start_recovery_epoch(observer);
+                self.mark_former_peerings_incomplete();
+                (None, format!("start recovery epoch {}", self.head().epoch))
+            }
+            Action::SetSettings(settings) => (None, self.set_settings(settings, observer)?),
+            Action::ReplaceSettings { expected, settings } => {
+                if **expected != *self.common.settings {
+                    return Err(Refusal::conflict("the settings were changed concurrently"));
+                }
+                (None, self.set_settings(settings, observer)?)
+            }
+            Action::UpgradeToVersion2 | Action::UpgradeToVersion3 => return Ok(None),
+            Action::UpgradeToVersion4 => {
+                if !self.upgrade_to_version_4(observer) {
+                    return Ok(None);
+                }
+                (None, "upgrade the mesh state to version 4".into())
+            }
+            Action::UpgradeToVersion5 => {
+                if !self.upgrade_to_version_5(observer) {
+                    return Ok(None);
+                }
+                self.mark_former_peerings_incomplete();
+                (None, "upgrade the mesh state to version 5".into())
+            }
+            Action::Refuse(refusal) => return Err(refusal.clone()),
+            Action::Audit(message) => (None, message.clone()),
+            Action::Abort(id) => {
+                self.abort_change(*id, request, observer)?;
+                (Some(*id), format!("abort change {id}"))
+            }
+            Action::Advance { id, selection } => {
+                let subject = self.advance_nodes(*id, selection)?;
+                (Some(*id), format!("advance {subject} in change {id}"))
+            }
+            Action::Revert { id, selection } => {
+                let subject = self.revert_nodes(*id, selection, observer)?;
+                (Some(*id), format!("revert {subject} in change {id}"))
+            }
+            Action::ApproveRetire(id) => {
+                self.approve_retire(*id)?;
+                (Some(*id), format!("approve retiring the old addresses of change {id}"))
+            }
+            &Action::ReleaseRange(range) => {
+                self.release_range(range, observer)?;
+                (None, format!("release the retired range {range}"))
+            }
+            Action::ApproveCutOff(id) => {
+                self.changes.approve_cut_off(*id)?;
+                (Some(*id), format!("approve the cut-offs at the deadline of change {id}"))
+            }
+            &Action::SetDeadline { id, deadline } => {
+                self.changes.find_open(id)?;
+                self.set_deadline(id, deadline);
+                self.deadlines.mark_explicit(id, &self.common);
+                let deadline = format_duration(deadline);
+                (Some(id), format!("set the deadline of change {id} to {deadline} from now"))
+            }
+            Action::ConfirmDown(name) => {
+                (None, self.confirm_down_with_audit(std::slice::from_ref(name), request, observer)?)
+            }
+            Action::ConfirmAllDown(names) => {
+                (None, self.confirm_down_with_audit(names, request, observer)?)
+            }
+            Action::ImportInventory(reservations) => {
+                let count = self.import_inventory(reservations)?;
+                (None, format!("reserve {} from an inventory", format_quantity(count, "node")))
+            }
+            Action::CreateToken { hash, token } => {
+                self.create_token(*hash, token)?;
+                (None, format!("create token {} {}", hash.to_id(), describe_scope(&token.scope)))
+            }
+            Action::RevokeToken(id) => {
+                self.tokens.revoke(id, self.common.clock.unix_ms(), self.common.version)?;
+                (None, format!("revoke token {id}"))
+            }
+        };
+        self.log_event(EventKind::Audit { actor: actor.clone() }, change, message);
+        Ok(change)
+    }
+
+    /// Logs an audit entry for each of `names` but the last, and returns the message for that.
+    fn confirm_down_with_audit(
+        &mut self,
+        names: &[smol_str::SmolStr],
+        request: &Request,
+        observer: &mut dyn Observer,
+    ) -> Result<String, Refusal> {
+        let (last, others) =
+            names.split_last().ok_or_else(|| Refusal::invalid("no node is named"))?;
+        self.confirm_all_down(names, observer)?;
+        if !self.common.version.precedes_version_5() {
+            self.forget_dropped_peerings();
+        }
+        let describe = |name| format!("confirm that {name} is down");
+        for name in others {
+            let sequence = self.events.last_sequence();
+            self.log_event(EventKind::Audit { actor: request.actor.clone() }, None, describe(name));
+            request.message.iter().for_each(|reason| self.events.append_reason(sequence, reason));
+        }
+        Ok(describe(last))
+    }
+
+    /// Returns the message for the audit log.
+    fn set_settings(
+        &mut self,
+        settings: &Settings,
+        observer: &mut dyn Observer,
+    ) -> Result<String, Refusal> {
+        validate_settings(settings)?;
+        let previous = std::mem::replace(&mut self.common.settings, Arc::new(settings.clone()));
+        if let Some(renumber) = &mut self.renumber
+            && !self.common.version.precedes_version_5()
+        {
+            renumber.resize_drain(previous.drain, settings.drain);
+        }
+        self.prepeering.request(self.now());
+        for node in self.common.members.iter() {
+            let terms = settings.get_lease_terms(&node.record.identity);
+            if terms != previous.get_lease_terms(&node.record.identity) {
+                observer.notify(node.id(), Notice::LeaseTerms(terms));
+            }
+        }
+        Ok(settings.describe_edit(&previous))
+    }
+
+    /// Returns whether the description changed.
+    fn set_cluster(&mut self, cluster: &ClusterInfo, observer: &mut dyn Observer) -> bool {
+        let mut cluster = ClusterInfo { version: self.cluster.version, ..cluster.clone() };
+        if cluster == *self.cluster {
+            return false;
+        }
+        // The wall clock keeps versions increasing across a restore from an old backup.
+        cluster.version = (cluster.version + 1).max(self.common.clock.unix_ms());
+        self.cluster = Arc::new(cluster);
+        for node in self.common.members.iter().filter(|node| node.is_member()) {
+            observer.notify(node.id(), Notice::Cluster(self.cluster.clone()));
+        }
+        true
+    }
+
+    fn abort_change(
+        &mut self,
+        id: ChangeId,
+        request: &Request,
+        observer: &mut dyn Observer,
+    ) -> Result<(), Refusal> {
+        let change = self.changes.find_open(id)?;
+        if change.is_aborting {
+            return Ok(());
+        }
+        match change.kind {
+            ChangeKind::Policy => self.abort_rule_change(id),
+            ChangeKind::Renumber => self.abort_renumber(request, observer),
+            ChangeKind::KeyRotation => self.abort_rotation(id, observer),
+            ChangeKind::Revocation => Err(Refusal::conflict(format!(
+                "change {id} is a revocation, which cannot be undone"
+            ))
+            .with_help("enroll the node again with `ceview token create --replace NAME`")),
+        }
+    }
+}
+
+fn describe_scope(scope: &TokenScope) -> String {
+    match scope {
+        TokenScope::Enroll { tags, user, remaining_uses, allows_other_names } => {
+            let format_limit = |count| format!("up to {}", format_quantity(count as usize, "node"));
+            let nodes = remaining_uses.map_or("any number of nodes".into(), format_limit);
+            let user = user.as_ref().map(|user| format!(" and user {user}")).unwrap_or_default();
+            let names = if *allows_other_names { ", under any name" } else { "" };
+            format!("to enroll {nodes} with tags [{}]{user}{names}", tags.join(" "))
+        }
+        TokenScope::Replace { name } => format!("to replace {name}"),
+        TokenScope::Operator { name, is_restricted: true, scopes } if scopes.is_empty() => {
+            format!("for {name}, read-only")
+        }
+        TokenScope::Operator { name, is_restricted: true, scopes } => {
+            let scopes = Vec::from_iter(scopes.iter().map(ToString::to_string));
+            format!("for {name}, with scopes [{}]", scopes.join(" "))
+        }
+        TokenScope::Operator { name, is_restricted: false, .. } => {
+            format!("for {name}, as an admin")
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Moves changes from state to state, and writes the events that record it.
+
+use std::time::Duration;
+
+use crate::model::{ChangeId, Generation, NodeId};
+use smol_str::SmolStr;
+
+use crate::{Change, ChangeKind, Event, EventKind, Mesh, Refusal};
+
+impl Mesh {
+    pub fn get_change(&self, id: ChangeId) -> Result<&Change, Refusal> {
+        self.changes.find(id)
+    }
+
+    /// Iterates over the retained changes, oldest first.
+    pub fn iter_changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
+        self.changes.iter()
+    }
+
+    pub fn iter_open_changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
+        self.changes.iter_open()
+    }
+
+    /// Iterates over the retained audit entries, oldest first.
+    pub fn iter_audit(&self) -> impl DoubleEndedIterator<Item = &Event> {
+        self.events.iter_audit()
+    }
+
+    pub(super) fn log_event(&mut self, kind: EventKind, change: Option<ChangeId>, message: String) {
+        self.events.push(self.common.clock.unix_ms(), kind, change, None, message);
+    }
+
+    pub(super) fn log_node_event(&mut self, kind: EventKind, node_id: NodeId, predicate: &str) {
+        let name = self.common.members[node_id].name().clone();
+        let message = format!("{name} {predicate}");
+        self.events.push(self.common.clock.unix_ms(), kind, None, Some(name), message);
+    }
+
+    /// Records a queued change and its audit entry.
+    pub(super) fn save_change(
+        &mut self,
+        kind: ChangeKind,
+        actor: &SmolStr,
+        description: String,
+        deadline: Option<Duration>,
+    ) -> ChangeId {
+        let is_explicit = deadline.is_some();
+        let duration = deadline.unwrap_or(self.settings().offline_deadline);
+        let deadline = self.now() + duration;
+        let unix_ms = self.common.clock.unix_ms();
+        let id = self.changes.insert(kind, actor, description.clone(), deadline, unix_ms);
+        self.log_event(EventKind::Audit { actor: actor.clone() }, Some(id), description);
+        self.deadlines.restart(id, duration);
+        if is_explicit {
+            self.deadlines.mark_explicit(id, &self.common);
+        }
+        if let Some(evicted) = self.changes.evict_oldest() {
+            self.enforcements.remove(evicted);
+            self.rotations.untrack_old_keys(evicted);
+        }
+        id
+    }
+
+    pub(super) fn mark_started(&mut self, id: ChangeId, generation: Generation) {
+        self.changes.mark_started(id, generation, &self.common);
+        self.enforcements.insert(id, &self.common);
+        // No node could acknowledge a change while it was queued. An explicit deadline covers the queue.
+        if !self.common.version.precedes_version_5() && !self.deadlines.is_explicit(id) {
+            self.restart_deadline(id);
+        }
+        self.log_change_state(id);
+    }
+
+    /// A change that is being undone never becomes enforced.
+    pub(super) fn mark_enforced(&mut self, id: ChangeId) {
+        let change = self.changes.get(id);
+        if change.enforced_unix_ms.is_some() || change.is_aborting {
+            return;
+        }
+        self.enforcements.remove(id);
+        if self.changes.mark_enforced(id, self.common.clock.unix_ms()) {
+            self.log_change_state(id);
+        }
+    }
+
+    pub(super) fn mark_ended(&mut self, id: ChangeId) {
+        // Only a rule change can complete while a reachable node has not acknowledged it.
+        if self.changes.get(id).kind != ChangeKind::Policy && self.enforcements.remove(id) {
+            self.mark_enforced(id);
+        }
+        self.deadlines.remove(id);
+        self.changes.mark_ended(id, self.common.clock.unix_ms());
+        self.log_change_state(id);
+    }
+
+    /// Updates the cohorts, and gives complete rule changes their `enforced` time.
+    pub(super) fn advance_enforcements(&mut self) {
+        self.enforcements.update_cohorts(&self.common);
+        let mut abandoned_ids = Vec::new();
+        for (id, is_abandoned) in self.enforcements.list_complete(&self.changes) {
+            if self.enforcements.are_rules_enforced(id, true, &self.changes, &self.common) {
+                self.mark_enforced(id);
+            } else if is_abandoned {
+                abandoned_ids.push(id);
+            }
+        }
+        abandoned_ids.into_iter().for_each(|id| _ = self.enforcements.remove(id));
+    }
+
+    fn log_change_state(&mut self, id: ChangeId) {
+        let state = self.changes.get(id).state;
+        self.log_event(EventKind::ChangeState(state), Some(id), format!("change {id} is {state}"));
+    }
+}

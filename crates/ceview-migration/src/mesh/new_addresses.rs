@@ -1,0 +1,182 @@
+//! Chooses or validates the addresses of a new node, which has two during a renumber.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+
+use crate::model::{Addresses, DependencyKind};
+use ipnet::Ipv4Net;
+
+use crate::address_pool::{AddressAllocator, validate_host};
+use crate::renumber::Renumber;
+use crate::{Mesh, Refusal};
+
+/// The allocators of one entry.
+pub(super) struct Allocators {
+    /// For the range of the mesh, which is the new one during a renumber.
+    target: AddressAllocator,
+    /// For the range that an open renumber leaves.
+    old: AddressAllocator,
+    controllers: BTreeSet<Ipv4Addr>,
+}
+
+impl Mesh {
+    /// `excluded` has the networks in which no node gets an address automatically. Those in the new
+    /// range of a renumber also exclude what an abort would turn them into.
+    pub(super) fn create_allocators(&self, mut excluded: Vec<Ipv4Net>) -> Allocators {
+        excluded.extend(self.list_orphaned_addresses());
+        // A machine cannot tell a node from a real resolver with the same address (R27).
+        let resolvers = self.iter_all_resolvers().map(|(_, address)| Ipv4Net::from(address));
+        excluded.extend(BTreeSet::from_iter(resolvers));
+        let controllers = self.list_controller_addresses();
+        excluded.extend(controllers.iter().copied().map(Ipv4Net::from));
+        let renumber = self.renumber.as_ref().filter(|_| !self.common.version.precedes_version_5());
+        let counterparts = excluded.iter().filter_map(|&it| renumber?.plan().find_old_network(it));
+        let old_excluded = Vec::from_iter(counterparts.chain(excluded.iter().copied()));
+        let local = self.list_local_networks();
+        let [target, old] =
+            [excluded, old_excluded].map(|it| AddressAllocator::with_avoided(&it, &local));
+        Allocators { target, old, controllers }
+    }
+
+    /// Lists the parts of the mesh's ranges that a `--tun` node routes to its own link (R27). They are
+    /// only avoided, because one node could report the whole range. Earlier state versions ignore them.
+    fn list_local_networks(&self) -> Vec<Ipv4Net> {
+        use DependencyKind::{Endpoint, Gateway, Subnet};
+        let reports = self.address_reports.iter_kernel_nodes();
+        let reports = reports.take_while(|_| !self.common.version.precedes_version_5());
+        let dependencies =
+            reports.flat_map(|(_, it)| &it.interface).flat_map(|it| &it.dependencies);
+        let ranges = [self.get_range(), self.renumber.as_ref().map(|it| it.plan().old_range)];
+        let is_part = |network: &Ipv4Net| {
+            ranges.iter().flatten().any(|range| range != network && range.contains(network))
+        };
+        let local = dependencies.filter(|it| matches!(it.kind, Endpoint | Gateway | Subnet));
+        local.map(|it| it.network).filter(is_part).collect()
+    }
+
+    /// Lists the controllers' addresses: the literal ones, and those that the leader or a `--tun` node
+    /// has resolved (R27). Earlier state versions ignore them.
+    fn list_controller_addresses(&self) -> BTreeSet<Ipv4Addr> {
+        if self.common.version.precedes_version_5() {
+            return BTreeSet::new();
+        }
+        let literal = self.cluster.controllers.iter().flat_map(|it| it.parse::<SocketAddrV4>());
+        let reports = self.address_reports.iter_kernel_nodes();
+        let dependencies =
+            reports.flat_map(|(_, it)| &it.interface).flat_map(|it| &it.dependencies);
+        let resolved = dependencies.filter(|it| it.kind == DependencyKind::Controller);
+        let mut addresses = BTreeSet::from_iter(literal.map(|it| *it.ip()));
+        addresses.extend(self.controller_hosts.values().flatten());
+        // An offline node's report can be outdated, so reports count only where they are needed.
+        if self.cluster.controllers.iter().any(|it| it.parse::<SocketAddr>().is_err()) {
+            addresses.extend(resolved.map(|it| it.network.addr()));
+        }
+        addresses
+    }
+
+    /// Skips the addresses that a lost history would have allocated next. Their nodes are unknown,
+    /// but an application or a lost policy can still have them (R21).
+    pub(super) fn skip_lost_addresses(&mut self) {
+        if let Some(range) = self.get_range() {
+            let allocators = self.create_allocators(self.list_named_nodes().networks);
+            allocators.target.skip_unused(&mut self.addresses, range);
+            if let Some(renumber) = self.renumber.as_ref().filter(|it| it.is_moving_all()) {
+                allocators.old.skip_unused(&mut self.addresses, renumber.plan().old_range);
+            }
+        }
+    }
+
+    /// Makes `range` that of new nodes. A lost history may have moved to it too, and allocated there.
+    pub(super) fn set_target_range(&mut self, range: Ipv4Net) {
+        let is_new = self.get_range() != Some(range) && !self.addresses.has_cursor(range);
+        self.addresses.set_range(range);
+        if is_new && self.head().epoch > 0 && !self.common.version.precedes_version_5() {
+            let allocators = self.create_allocators(self.list_named_nodes().networks);
+            allocators.target.skip_unused(&mut self.addresses, range);
+        }
+    }
+
+    /// Returns `requested` or a free address for the new node `name`. During a renumber of the whole
+    /// mesh, it adds one in the old range, and the move to the plan.
+    pub(super) fn choose_addresses(
+        &mut self,
+        name: &str,
+        requested: Option<Ipv4Addr>,
+        allocators: &mut Allocators,
+    ) -> Result<Addresses, Refusal> {
+        let range = self.addresses.get_range()?;
+        let new = match requested {
+            Some(address) => {
+                self.validate_requested_address(range, address, name)?;
+                if allocators.controllers.contains(&address) {
+                    let message = format!("address {address} of {name} belongs to a controller");
+                    return Err(Refusal::conflict(message));
+                }
+                address
+            }
+            None => allocators.target.find_free(&mut self.addresses, range)?,
+        };
+        let Some(renumber) = self.renumber.as_mut().filter(|it| it.is_moving_all()) else {
+            return Ok(Addresses::Single(new));
+        };
+        let pool = &mut self.addresses;
+        // `new` is quarantined only if the operator has requested it or the range is full.
+        let may_reuse = self.common.version.precedes_version_5() || pool.is_quarantined(new);
+        // A rule names the counterpart exactly if it names `new`, so `allocators.old` does not apply.
+        let is_free = |&old: &Ipv4Addr| {
+            pool.get_owner(old).is_none()
+                && !allocators.controllers.contains(&old)
+                && (may_reuse || !pool.is_quarantined(old))
+                && (!allocators.target.is_excluded(old)
+                    || self.common.version.reserves_held_addresses())
+        };
+        let old = match renumber.plan().find_counterpart(new).filter(is_free) {
+            Some(old) => old,
+            None => allocators.old.find_free(pool, renumber.plan().old_range)?,
+        };
+        renumber.add_move(old, new);
+        Ok(Addresses::Accepting { old, new })
+    }
+
+    fn validate_requested_address(
+        &self,
+        range: Ipv4Net,
+        address: Ipv4Addr,
+        name: &str,
+    ) -> Result<(), Refusal> {
+        validate_host(range, address, name)?;
+        if let Some(owner) = self.addresses.get_owner(address) {
+            let owner = self.common.members[owner].name();
+            return Err(Refusal::conflict(format!(
+                "address {address} of {name} belongs to {owner}"
+            )));
+        }
+        if let Some(renumber) = self.get_open_move()
+            && renumber.plan().get_new(address).or(renumber.plan().get_old(address)).is_some()
+        {
+            let id = renumber.id();
+            let message = format!(
+                "address {address} of {name} belongs to a removed node that change {id} moves"
+            );
+            return Err(Refusal::conflict(message)
+                .with_help("choose another address, or wait until that change has ended"));
+        }
+        Ok(())
+    }
+
+    /// Lists the addresses of removed nodes that an open move within the range still translates. A
+    /// new owner would take no part in it, so a rule for one of the two would pass to the other (R10).
+    fn list_orphaned_addresses(&self) -> Vec<Ipv4Net> {
+        let moves = self.get_open_move().into_iter().flat_map(|it| it.plan().iter_moves());
+        let addresses = moves.flat_map(<[Ipv4Addr; 2]>::from);
+        addresses.filter(|&it| self.addresses.get_owner(it).is_none()).map(Ipv4Net::from).collect()
+    }
+
+    /// Returns the open renumber if it moves nodes within the range, and reserves their addresses.
+    fn get_open_move(&self) -> Option<&Renumber> {
+        self.renumber.as_ref().filter(|renumber| {
+            !self.common.version.precedes_version_5()
+                && renumber.get_unretired_plan().is_some_and(|plan| plan.is_within_range())
+        })
+    }
+}

@@ -1,0 +1,177 @@
+//! Adds and drops peerings, at a node's request or ahead of use (R2).
+
+use std::sync::Arc;
+
+use crate::model::control::{PeerTarget, PeeringRefusal};
+use crate::model::{Generation, Keys, NodeId, Operation, Peer};
+use foldhash::HashMap;
+
+use crate::generations::Draft;
+use crate::{Mesh, Observer};
+
+/// A generation that adds and drops peerings.
+#[derive(Default)]
+pub(super) struct PeeringDraft {
+    pub draft: Draft,
+    /// The records sent so far, by node and by whether they hide its old key.
+    records: HashMap<(NodeId, bool), Arc<Peer>>,
+}
+
+impl PeeringDraft {
+    pub fn has_record(&self, node_id: NodeId) -> bool {
+        [false, true].iter().any(|&hides| self.records.contains_key(&(node_id, hides)))
+    }
+}
+
+impl Mesh {
+    /// Iterates over the peers in the view of `node_id` at the head.
+    pub fn iter_peers(&self, node_id: NodeId) -> impl Iterator<Item = NodeId> {
+        self.common.peerings.iter_peers(node_id)
+    }
+
+    /// Follows an upgrade or a restore, before which the state has not recorded every peering.
+    pub(crate) fn mark_former_peerings_incomplete(&mut self) {
+        if !self.common.version.precedes_version_5() {
+            self.common.peerings.former.mark_incomplete(self.common.clock.now());
+        }
+    }
+
+    /// Accepts IDs that name no node.
+    pub fn are_peered(&self, first: NodeId, second: NodeId) -> bool {
+        self.common.peerings.are_peered(first, second)
+    }
+
+    /// Returns the node that `target` names, if the current rules relate it to `requester`.
+    pub fn resolve_peer_target(
+        &self,
+        requester: NodeId,
+        target: &PeerTarget,
+    ) -> Result<NodeId, PeeringRefusal> {
+        let node = self.get_node(requester).ok_or(PeeringRefusal::DeniedByPolicy)?;
+        let rules = &self.policies.current().rules;
+        let node_id = match target {
+            PeerTarget::Name(name) => self.find_node(name).ok().map(|node| node.id()),
+            PeerTarget::Address(address) => self.addresses.get_owner(*address),
+        };
+        let is_related = |&peer: &NodeId| {
+            let peer = &self.common.members[peer];
+            peer.id() != requester
+                && peer.is_member()
+                && rules.relates(node.record.as_subject(), peer.record.as_subject())
+        };
+        if let Some(peer) = node_id.filter(is_related) {
+            return Ok(peer);
+        }
+        // A retired address reveals no more than its successor does.
+        if let &PeerTarget::Address(address) = target
+            && let Some(successor) = self.addresses.find_successor(address)
+            && self.addresses.get_owner(successor).filter(is_related).is_some()
+        {
+            return Err(PeeringRefusal::AddressRetired);
+        }
+        Err(PeeringRefusal::DeniedByPolicy)
+    }
+
+    /// Returns `node_id` as a peer sees it whose peering dates from generation `created`.
+    pub(super) fn build_peer(&self, node_id: NodeId, created: Generation) -> Peer {
+        let node = &self.common.members[node_id];
+        let mut record = node.record.clone();
+        if self.rotations.hides_old_key(node_id, created) {
+            record.keys = Keys::Single(record.keys.active());
+        }
+        Peer { record, endpoints: node.endpoints.clone() }
+    }
+
+    pub(super) fn add_peering(
+        &mut self,
+        peerings: &mut PeeringDraft,
+        first: NodeId,
+        second: NodeId,
+    ) {
+        let generation = self.common.generations.get_next_generation();
+        let is_restored = self.common.peerings.get(first).contains_key(&second);
+        let Some(created) = self.common.peerings.add(first, second, generation) else { return };
+        if let Some(renumber) = self.renumber.as_mut().filter(|_| is_restored) {
+            renumber.observe_restored_peering(generation);
+        }
+        for (node_id, peer) in [(first, second), (second, first)] {
+            let record =
+                peerings.records.entry((peer, self.rotations.hides_old_key(peer, created)));
+            let record = record.or_insert_with(|| Arc::new(self.build_peer(peer, created)));
+            peerings.draft.send(node_id, Operation::AddPeer(record.clone()));
+            if let Some(renumber) = &mut self.renumber {
+                renumber.observe_peering(node_id, &record.record);
+            }
+        }
+    }
+
+    pub(super) fn drop_peering(&mut self, draft: &mut Draft, first: NodeId, second: NodeId) {
+        let generation = self.common.generations.get_next_generation();
+        self.common.peerings.draft_drop(draft, first, second, generation, Operation::RemovePeer);
+    }
+
+    /// Removes `node_id` again from each peer that has not acknowledged the drop of their peering.
+    /// That peer may be deferring an idle drop, which only a plain removal ends (R2).
+    pub(super) fn repeat_unacked_drops(&self, draft: &mut Draft, node_id: NodeId) {
+        if self.common.version.precedes_version_5() {
+            return;
+        }
+        for (peer, generation) in self.common.peerings.iter_dropped_peers(node_id) {
+            let peer = &self.common.members[peer];
+            if peer.is_active() && peer.acked < generation {
+                draft.send(peer.id(), Operation::RemovePeer(node_id));
+            }
+        }
+    }
+
+    /// Drops the peering once both ends have reported it idle, unless it is kept ahead of use.
+    pub(super) fn mark_idle(&mut self, draft: &mut Draft, node_id: NodeId, peer: NodeId) {
+        let members = &self.common.members;
+        if !self.are_peered(node_id, peer)
+            || self.prepeering.covers(&members[node_id].record, &members[peer].record)
+        {
+            return;
+        }
+        if self.common.peerings.get(peer)[&node_id].is_idle {
+            let build_removal = match self.common.version.precedes_version_5() {
+                true => Operation::RemovePeer,
+                false => Operation::RemoveIdlePeer,
+            };
+            let generation = self.common.generations.get_next_generation();
+            self.common.peerings.draft_drop(draft, node_id, peer, generation, build_removal);
+        } else {
+            self.common.peerings.mark_idle(node_id, peer);
+        }
+    }
+
+    pub(super) fn forget_dropped_peerings(&mut self) {
+        let now = self.now();
+        let mut pairs =
+            self.common.peerings.forget_unused(&self.common.members, self.common.version, now);
+        // An earlier instance never confirms a key, and is promised no traffic (R28).
+        if !self.rotations.open().is_empty() {
+            pairs.extend(self.common.peerings.iter_abandoned(&self.common.members, now));
+        }
+        for (first, second) in pairs {
+            self.rotations.remove_pending_confirmation(first, second);
+            self.rotations.remove_pending_confirmation(second, first);
+        }
+    }
+
+    pub(super) fn reconcile_peerings(&mut self, observer: &mut dyn Observer) {
+        let rules = &self.policies.current().rules;
+        let Some(plan) = self.prepeering.take_edits(&self.common, rules) else { return };
+        let mut peerings = PeeringDraft::default();
+        for (first, second) in plan.unrelated {
+            if self.are_peered(first, second) {
+                self.drop_peering(&mut peerings.draft, first, second);
+            }
+        }
+        for (first, second) in plan.missing {
+            if [first, second].iter().all(|&id| self.common.members.is_member(id)) {
+                self.add_peering(&mut peerings, first, second);
+            }
+        }
+        self.common.publish_unless_empty(peerings.draft, observer);
+    }
+}

@@ -1,0 +1,55 @@
+//! Renames nodes.
+
+use std::sync::Arc;
+
+use crate::model::{ChangeId, Identity};
+use smol_str::SmolStr;
+
+use super::enrollment::normalize_identity;
+use crate::{Mesh, PolicyRequest, Refusal, Request};
+
+impl Mesh {
+    /// Saves a rule change that starts in this entry, so that no other node can take `new_name`
+    /// first. It may overlap earlier ones, because no rule selects the node by either name.
+    pub(super) fn rename_node(
+        &mut self,
+        name: &str,
+        new_name: &SmolStr,
+        origin: &Request,
+    ) -> Result<ChangeId, Refusal> {
+        if origin.policy_basis.is_some_and(|basis| basis.revision != self.policies.revision()) {
+            let message = "the policy changed while the rename was checked";
+            return Err(Refusal::conflict(message).with_help("submit it again"));
+        }
+        let node = self.find_node(name)?;
+        let (node_id, name) = (node.id(), node.name().clone());
+        let identity = normalize_identity(&Identity {
+            name: new_name.clone(),
+            ..Identity::clone(&node.record.identity)
+        })?;
+        let new_name = identity.name.clone();
+        if self.find_node(&new_name).is_ok() {
+            return Err(Refusal::conflict(format!("a node named {new_name} exists")));
+        }
+        let selected_names = self.list_named_nodes().names;
+        if let Some(selected) =
+            [&name, &new_name].into_iter().find(|it| selected_names.contains(*it))
+        {
+            return Err(Refusal::conflict(format!(
+                "a rule names {selected}, so the rename would change its verdicts"
+            ))
+            .with_help("select the node by tag or address until it is renamed"));
+        }
+        if let Some(queued) = self.policies.queue().back() {
+            return Err(Refusal::conflict(format!("rule change {} is queued", queued.id))
+                .with_help("wait until it has started, or abort it"));
+        }
+        let request = PolicyRequest { is_overlapping: true, ..PolicyRequest::default() };
+        let retags = vec![(node_id, Arc::new(identity))];
+        let id = self.enqueue_rule_change(&request, retags, origin, |_| {
+            format!("rename {name} to {new_name}")
+        })?;
+        self.tokens.rename_node(&name, &new_name);
+        Ok(id)
+    }
+}

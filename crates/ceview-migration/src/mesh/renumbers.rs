@@ -1,0 +1,305 @@
+//! Starts and aborts a renumber, and publishes its steps.
+
+use std::sync::Arc;
+
+use crate::model::{ChangeId, Generation, NodeId};
+use ipnet::Ipv4Net;
+
+use crate::events::format_quantity;
+use crate::generations::Draft;
+use crate::policy_store::PolicyStore;
+use crate::renumber::Renumber;
+use crate::rule_change::draft_readdressed_rules;
+use crate::{
+    AddressPlan, ChangeKind, Mesh, NodeSelection, Observer, PolicyTranslation, PolicyVersion,
+    Refusal, RenumberRequest, Request,
+};
+
+impl Mesh {
+    /// Returns the range of the mesh, which is the new one during a renumber.
+    pub fn get_range(&self) -> Option<Ipv4Net> {
+        self.addresses.get_range().ok()
+    }
+
+    /// Chooses the new addresses for `request`, or says why it cannot start.
+    pub fn plan_renumber(&self, request: &RenumberRequest) -> Result<AddressPlan, Refusal> {
+        if let Some(open) = &self.renumber {
+            return Err(Refusal::conflict(format!("change {} is still renumbering", open.id()))
+                .with_help(format!("`ceview change show {}` says what it waits for", open.id())));
+        }
+        let plan = AddressPlan::new(request, &self.addresses, &self.common.members)?;
+        if !self.common.version.is_migrating() {
+            self.address_reports.validate_plan(
+                &plan,
+                &self.addresses,
+                &self.cluster,
+                &self.policies.iter_saved_rules().cloned().collect(),
+                &self.common,
+            )?;
+        }
+        Ok(plan)
+    }
+
+    /// Returns the plan of an open renumber or of a recent one. That of an aborted one is reversed.
+    pub fn get_address_plan(&self, id: ChangeId) -> Option<&AddressPlan> {
+        let open = self.renumber.iter().map(|renumber| (renumber.id(), renumber.plan()));
+        let retired = self.addresses.iter_retired_plans();
+        open.chain(retired).find(|&(plan_id, _)| plan_id == id).map(|(_, plan)| plan)
+    }
+
+    pub(super) fn start_renumber(
+        &mut self,
+        request: &RenumberRequest,
+        origin: &Request,
+        observer: &mut dyn Observer,
+    ) -> Result<ChangeId, Refusal> {
+        let plan = Arc::new(self.plan_renumber(request)?);
+        let description = match plan.is_within_range() {
+            true => format!(
+                "move {} within {}",
+                format_quantity(plan.iter_moves().len(), "node"),
+                plan.new_range
+            ),
+            false => format!("renumber from {} to {}", plan.old_range, plan.new_range),
+        };
+        let policies =
+            self.translate_policies(&plan, self.changes.get_next_id(), &description, origin)?;
+        let id =
+            self.save_change(ChangeKind::Renumber, &origin.actor, description, request.deadline);
+        let (renumber, draft) = Renumber::new(id, plan, request, &mut self.addresses, &self.common);
+        if !self.common.version.precedes_version_5() {
+            self.addresses.translate_quarantine(renumber.plan());
+        }
+        self.renumber = Some(renumber);
+        self.announce_ranges(observer);
+        let accept = self.publish_target_addresses(draft, policies, observer);
+        self.hold_listening_nodes();
+        let plan = self.get_open_renumber().plan();
+        self.announce_resolver_nodes(|address| plan.get_old(address).is_some(), observer);
+        self.mark_started(id, accept);
+        Ok(id)
+    }
+
+    pub(super) fn abort_renumber(
+        &mut self,
+        origin: &Request,
+        observer: &mut dyn Observer,
+    ) -> Result<(), Refusal> {
+        let id = self.get_open_renumber().id();
+        let Some(plan) = self.get_open_renumber().get_unretired_plan().map(AddressPlan::reverse)
+        else {
+            return Err(build_retired_refusal(id));
+        };
+        self.get_open_renumber().validate_abort(&self.common)?;
+        self.validate_reversed_literals(&plan, origin)?;
+        self.validate_reversed_range(&plan, origin)?;
+        let plan = Arc::new(plan);
+        let policies = self.translate_policies(&plan, id, "abort the renumber", origin)?;
+        let renumber = self.renumber.as_mut().expect("an open renumber has state");
+        let draft = renumber.start_reverting(plan, &self.common);
+        self.publish_target_addresses(draft, policies, observer);
+        let renumber = self.renumber.as_mut().expect("an open renumber has state");
+        renumber.update_listener_holds(&self.common);
+        self.changes.mark_aborting(id);
+        self.restart_deadline(id);
+        Ok(())
+    }
+
+    /// Refuses an abort that would rewrite the address of one node to that of another (R10). Before
+    /// state version 5, a new node could get one of the two addresses of a removed one.
+    fn validate_reversed_literals(
+        &self,
+        plan: &AddressPlan,
+        origin: &Request,
+    ) -> Result<(), Refusal> {
+        if self.common.version.precedes_version_5() || !plan.is_within_range() {
+            return Ok(());
+        }
+        for (before, after) in origin.translation.iter().flat_map(|it| &it.networks) {
+            let [before, after] = [before.addr(), after.addr()];
+            let owners = [before, after].map(|address| self.addresses.get_owner(address));
+            if owners[0] != owners[1] {
+                let [first, second] = owners
+                    .map(|owner| owner.map_or("no node", |it| self.common.members[it].name()));
+                let message =
+                    format!("the abort would rewrite {before} ({first}) to {after} ({second})");
+                return Err(Refusal::conflict(message)
+                    .with_help("remove that address from the policy, and try again"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses an abort that would rewrite the whole range to a larger one, if that literal may have
+    /// been only a part of the larger one (R10).
+    fn validate_reversed_range(&self, plan: &AddressPlan, origin: &Request) -> Result<(), Refusal> {
+        let (before, after) = (plan.old_range, plan.new_range);
+        if self.get_open_renumber().may_have_widened_rules
+            && before.prefix_len() > after.prefix_len()
+            && origin
+                .translation
+                .as_ref()
+                .is_some_and(|it| it.networks.get(&before) == Some(&after))
+        {
+            let message = format!(
+                "the abort would rewrite {before} to all of {after}, and release 0.3.0 may have \
+                 made it from only a part of that"
+            );
+            let help = format!(
+                "replace {before} in the policy by its two halves or by `*`, and try again"
+            );
+            return Err(Refusal::conflict(message).with_help(help));
+        }
+        Ok(())
+    }
+
+    pub(super) fn approve_retire(&mut self, id: ChangeId) -> Result<(), Refusal> {
+        self.find_open_renumber(id)?;
+        self.renumber.as_mut().expect("an open renumber has state").approve_retire(&self.common)
+    }
+
+    /// Returns a description of the selected nodes.
+    pub(super) fn advance_nodes<'a>(
+        &mut self,
+        id: ChangeId,
+        selection: &'a NodeSelection,
+    ) -> Result<&'a str, Refusal> {
+        let (node_ids, subject) = self.select_stage(id, selection)?;
+        let renumber = self.renumber.as_mut().expect("an open renumber has state");
+        renumber.advance_nodes(&node_ids, matches!(selection, NodeSelection::Node(_)));
+        self.restart_deadline(id);
+        Ok(subject)
+    }
+
+    /// Returns a description of the selected nodes.
+    pub(super) fn revert_nodes<'a>(
+        &mut self,
+        id: ChangeId,
+        selection: &'a NodeSelection,
+        observer: &mut dyn Observer,
+    ) -> Result<&'a str, Refusal> {
+        let (node_ids, subject) = self.select_stage(id, selection)?;
+        let node_ids = node_ids.iter().map(|node_id| node_id.0).collect();
+        let renumber = self.renumber.as_mut().expect("an open renumber has state");
+        if renumber.is_reverting() {
+            return Err(Refusal::conflict(format!("change {id} is being aborted")));
+        }
+        if renumber.get_unretired_plan().is_none() {
+            return Err(build_retired_refusal(id));
+        }
+        if !matches!(selection, NodeSelection::Node(_)) {
+            renumber.validate_revert(&node_ids, &self.common)?;
+        }
+        if let Some(draft) = renumber.draft_revert(&node_ids, &self.common) {
+            let wave = self.common.publish(draft, observer);
+            renumber.observe_wave(wave, &self.common);
+        }
+        self.restart_deadline(id);
+        Ok(subject)
+    }
+
+    /// Returns the nodes that `selection` names in the open renumber `id`, and a description.
+    pub fn select_stage<'a>(
+        &self,
+        id: ChangeId,
+        selection: &'a NodeSelection,
+    ) -> Result<(Vec<NodeId>, &'a str), Refusal> {
+        self.find_open_renumber(id)?;
+        let (node_ids, subject) = self.select_nodes(selection)?;
+        if node_ids.is_empty() {
+            return Err(Refusal::not_found(format!("no node matches {subject:?}")));
+        }
+        Ok((node_ids, subject))
+    }
+
+    pub(super) fn find_open_renumber(&self, id: ChangeId) -> Result<&Renumber, Refusal> {
+        self.changes.find_open(id)?;
+        let renumber = self.renumber.as_ref().filter(|renumber| renumber.id() == id);
+        renumber.ok_or_else(|| Refusal::invalid(format!("change {id} is not a renumber")))
+    }
+
+    pub(super) fn advance_renumber(&mut self, observer: &mut dyn Observer) {
+        let Some(renumber) = &mut self.renumber else { return };
+        let (id, mut is_enforced, mut has_retired) = (renumber.id(), false, false);
+        if renumber.get_unretired_plan().is_some() {
+            if let Some((draft, switched)) = renumber.draft_switch_wave(&self.common) {
+                let wave = self.common.publish(draft, observer);
+                self.enforcements.record_switch_wave(id, wave, &switched);
+                renumber.observe_wave(wave, &self.common);
+            }
+            renumber.forget_acked_waves(&self.common);
+            is_enforced = renumber.is_enforced(&self.enforcements, &self.common);
+            if let Some(draft) = renumber.draft_retirement(&mut self.addresses, &self.common) {
+                let retire = self.common.publish(draft, observer);
+                self.address_reports.record_retirement(retire, &self.addresses, &self.common);
+                has_retired = true;
+            }
+        }
+        let is_finished = renumber.is_finished(self.changes.get(id).deadline, &self.common);
+        if has_retired {
+            self.retire_old_range(observer);
+            self.trim_retired_plans();
+            if !self.common.version.precedes_version_5() {
+                self.addresses.record_next_node_id(id, self.common.members.get_next_id());
+            }
+        }
+        if is_enforced {
+            self.mark_enforced(id);
+        }
+        if is_finished && self.common.members.recovery().is_finished() {
+            self.renumber = None;
+            self.mark_ended(id);
+        }
+    }
+
+    pub(super) fn get_open_renumber(&self) -> &Renumber {
+        self.renumber.as_ref().expect("an open renumber has state")
+    }
+
+    /// Returns the store with the translation of `origin` applied, as a version of change `id`.
+    fn translate_policies(
+        &self,
+        plan: &Arc<AddressPlan>,
+        id: ChangeId,
+        description: &str,
+        origin: &Request,
+    ) -> Result<PolicyStore, Refusal> {
+        let is_current = |translation: &&PolicyTranslation| {
+            translation.revision == self.policies.revision() && translation.is_valid_for(plan)
+        };
+        let Some(translation) = origin.translation.as_ref().filter(is_current) else {
+            let message = "the policy or the nodes changed while the renumber was prepared";
+            return Err(Refusal::conflict(message).with_help("submit it again"));
+        };
+        let version = PolicyVersion {
+            plan: Some(plan.clone()),
+            message: origin.message.clone(),
+            ..PolicyVersion::new(id, ChangeKind::Renumber, &origin.actor, description, &self.common)
+        };
+        self.policies.translate(&translation.edits, version)
+    }
+
+    /// Changes target addresses and the rules that match them in one generation (R10).
+    fn publish_target_addresses(
+        &mut self,
+        mut draft: Draft,
+        policies: PolicyStore,
+        observer: &mut dyn Observer,
+    ) -> Generation {
+        let previous_rules = self.policies.current().rules.clone();
+        self.rule_changes.search_open_flows(&self.common, &previous_rules);
+        self.policies = policies;
+        self.set_target_range(self.get_open_renumber().plan().new_range);
+        let rules = &self.policies.current().rules;
+        if previous_rules != *rules {
+            draft_readdressed_rules(&mut draft, [&previous_rules, rules], &self.common.members);
+            self.prepeering.clear(self.now());
+        }
+        self.common.publish(draft, observer)
+    }
+}
+
+fn build_retired_refusal(id: ChangeId) -> Refusal {
+    Refusal::conflict(format!("change {id} has retired the old addresses"))
+        .with_help("wait for it to complete, and renumber back")
+}

@@ -1,0 +1,20 @@
+//! Creates and checks tokens.
+
+use super::enrollment::validate_attributes;
+use crate::{Mesh, Refusal, Token, TokenHash, TokenScope};
+
+impl Mesh {
+    /// Returns the token with `hash` if it is valid at `unix_ms`, or says why it is not.
+    pub fn authenticate(&self, hash: TokenHash, unix_ms: u64) -> Result<&Token, Refusal> {
+        self.tokens.authenticate(hash, unix_ms)
+    }
+
+    pub(super) fn create_token(&mut self, hash: TokenHash, token: &Token) -> Result<(), Refusal> {
+        match &token.scope {
+            TokenScope::Enroll { tags, user, .. } => validate_attributes(tags, user.as_ref())?,
+            TokenScope::Replace { name } => drop(self.find_node(name)?),
+            TokenScope::Operator { .. } => {}
+        }
+        self.tokens.insert(hash, token)
+    }
+}

@@ -1,0 +1,263 @@
+//! Which pairs of nodes can exchange packets (R2).
+
+mod former;
+mod prepeering;
+
+use std::collections::BTreeMap;
+
+use crate::model::{Generation, NodeId, Operation};
+use litemap::LiteMap;
+use serde::{Deserialize, Serialize};
+use triomphe::Arc;
+
+pub use self::former::FormerPeerings;
+pub(crate) use self::prepeering::Prepeering;
+use crate::generations::Draft;
+use crate::membership::Members;
+use crate::node_map::NodeMap;
+use crate::{ClusterTime, FormatVersion, Gate};
+
+/// One end's half of a peering.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+// With the peer's ID, this makes 16 bytes and not 24.
+#[repr(C, packed(4))]
+pub(crate) struct Peering {
+    pub created: Generation,
+    /// This end has reported the peering idle.
+    pub is_idle: bool,
+    /// Neither view has the peering at the head, but an end may still be using it (R2).
+    pub is_dropped: bool,
+}
+
+/// One node's peerings. A sorted vector, because each step of a transition reads all of them.
+pub(crate) type NodePeerings = Arc<LiteMap<NodeId, Peering>>;
+
+/// The generation that dropped each peering that still counts in gates, lower ID first.
+pub(crate) type DroppedPeerings = Arc<BTreeMap<(NodeId, NodeId), Generation>>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Peerings {
+    by_node: NodeMap<NodePeerings>,
+    dropped: DroppedPeerings,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub former: FormerPeerings,
+}
+
+fn sort_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
+    (first.min(second), first.max(second))
+}
+
+impl Peerings {
+    pub fn from_parts(by_node: NodeMap<NodePeerings>, dropped: DroppedPeerings) -> Self {
+        Self { by_node, dropped, former: FormerPeerings::default() }
+    }
+
+    /// Returns the peerings of `node_id`, including the dropped ones that still count in gates.
+    pub fn get(&self, node_id: NodeId) -> &NodePeerings {
+        &self.by_node[node_id]
+    }
+
+    pub fn contains_node(&self, node_id: NodeId) -> bool {
+        self.by_node.get(node_id).is_some()
+    }
+
+    /// Returns a number that is above every node ID.
+    pub fn get_id_limit(&self) -> u32 {
+        self.by_node.get_next_id().0
+    }
+
+    pub fn dropped(&self) -> &DroppedPeerings {
+        &self.dropped
+    }
+
+    /// Iterates over the peers in the view of `node_id` at the head.
+    pub fn iter_peers(&self, node_id: NodeId) -> impl Iterator<Item = NodeId> {
+        self.get(node_id).iter().filter(|(_, peering)| !peering.is_dropped).map(|(&id, _)| id)
+    }
+
+    /// Iterates over the dropped peerings of `node_id`, each with the generation that dropped it.
+    pub fn iter_dropped_peers(
+        &self,
+        node_id: NodeId,
+    ) -> impl Iterator<Item = (NodeId, Generation)> {
+        let dropped = self.get(node_id).iter().filter(|(_, peering)| peering.is_dropped);
+        dropped.map(move |(&peer, _)| (peer, self.dropped[&sort_pair(node_id, peer)]))
+    }
+
+    /// Iterates over the peerings in the views at the head, in order and with the lower ID first.
+    pub fn iter_pairs(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.by_node.iter().flat_map(|(node_id, peerings)| {
+            let ends = peerings.as_slice().iter().skip_while(move |(peer, _)| *peer < node_id);
+            ends.filter(|(_, end)| !end.is_dropped).map(move |&(peer, _)| (node_id, peer))
+        })
+    }
+
+    /// Iterates over those of the sorted `candidates` that are neither `node_id` nor its peers.
+    pub fn iter_unpeered(
+        &self,
+        node_id: NodeId,
+        candidates: &[NodeId],
+    ) -> impl Iterator<Item = NodeId> {
+        let mut ends = self.get(node_id).as_slice();
+        candidates.iter().copied().filter(move |&candidate| {
+            // The next candidate is usually the next peer, or the one after it.
+            let probe = ends.iter().take(4).position(|&(peer, _)| peer >= candidate);
+            ends = &ends[probe.unwrap_or_else(|| ends.partition_point(|it| it.0 < candidate))..];
+            match ends {
+                [(peer, end), rest @ ..] if *peer == candidate => {
+                    ends = rest;
+                    end.is_dropped
+                }
+                _ => candidate != node_id,
+            }
+        })
+    }
+
+    /// Accepts IDs that name no node.
+    pub fn are_peered(&self, first: NodeId, second: NodeId) -> bool {
+        let peering = self.by_node.get(first).and_then(|peerings| peerings.get(&second));
+        peering.is_some_and(|peering| !peering.is_dropped)
+    }
+
+    /// Returns whether `node_id` may still be using its dropped peering with `peer`. Nothing that a
+    /// revoked node acknowledges would count, so only its peer is asked.
+    pub fn may_use_dropped(
+        &self,
+        node_id: NodeId,
+        peer: NodeId,
+        members: &Members,
+        now: ClusterTime,
+    ) -> bool {
+        self.dropped.get(&sort_pair(node_id, peer)).is_some_and(|&generation| {
+            members[node_id].is_member() && members.may_enforce_older(node_id, generation, now)
+        })
+    }
+
+    /// Returns whether the peering of two nodes was dropped, and only a suspected instance can still
+    /// be using it (R33).
+    pub fn is_only_suspected(
+        &self,
+        first: NodeId,
+        second: NodeId,
+        members: &Members,
+        now: ClusterTime,
+    ) -> bool {
+        self.dropped.get(&sort_pair(first, second)).is_some_and(|&generation| {
+            let is_lagging = |ends: &[NodeId]| members.are_all_lagging(ends, generation, now);
+            !is_dropped_peering_used([first, second], members, is_lagging)
+        })
+    }
+
+    pub fn insert_node(&mut self, node_id: NodeId) {
+        self.by_node.insert(node_id, NodePeerings::default());
+    }
+
+    pub fn delete_node(&mut self, node_id: NodeId) {
+        self.by_node.remove(node_id);
+    }
+
+    /// Peers two nodes in `generation`, and returns the generation from which the peering dates, or
+    /// `None` if they are peered already. The date is earlier if this restores a dropped peering,
+    /// whose obligations an unacknowledged drop leaves in force (R12).
+    pub fn add(
+        &mut self,
+        first: NodeId,
+        second: NodeId,
+        generation: Generation,
+    ) -> Option<Generation> {
+        let created = match self.get(first).get(&second) {
+            None => generation,
+            Some(&Peering { is_dropped: false, .. }) => return None,
+            Some(&Peering { created, .. }) => {
+                Arc::make_mut(&mut self.dropped).remove(&sort_pair(first, second));
+                created
+            }
+        };
+        for (node_id, peer) in [(first, second), (second, first)] {
+            let peering = Peering { created, is_idle: false, is_dropped: false };
+            Arc::make_mut(&mut self.by_node[node_id]).insert(peer, peering);
+        }
+        Some(created)
+    }
+
+    /// Drops a peering in `draft`, which becomes `generation`. `build_removal` takes the peer's ID.
+    pub fn draft_drop(
+        &mut self,
+        draft: &mut Draft,
+        first: NodeId,
+        second: NodeId,
+        generation: Generation,
+        build_removal: fn(NodeId) -> Operation,
+    ) {
+        for (node_id, peer) in [(first, second), (second, first)] {
+            self.get_end_mut(node_id, peer).is_dropped = true;
+            draft.send(node_id, build_removal(peer));
+        }
+        Arc::make_mut(&mut self.dropped).insert(sort_pair(first, second), generation);
+    }
+
+    pub fn mark_idle(&mut self, node_id: NodeId, peer: NodeId) {
+        self.get_end_mut(node_id, peer).is_idle = true;
+    }
+
+    /// Forgets the dropped peerings that neither end can be using, and returns them. It keeps those
+    /// between two nodes that can run a lost history (R9).
+    pub fn forget_unused(
+        &mut self,
+        members: &Members,
+        version: FormatVersion,
+        now: ClusterTime,
+    ) -> Vec<(NodeId, NodeId)> {
+        let is_unused = |pair: &(NodeId, NodeId)| {
+            let (ends, generation) = ([pair.0, pair.1], self.dropped[pair]);
+            let is_lagging = |ends: &[NodeId]| members.may_all_enforce_older(ends, generation, now);
+            let is_counted = ends.iter().any(|&end| members[end].is_member())
+                || !Gate::RevokedEnds.is_open(version.precedes_version_5());
+            let is_used = is_counted && is_dropped_peering_used(ends, members, is_lagging)
+                || !version.precedes_version_5()
+                    && ends.iter().all(|end| members.recovery().awaited().contains(end.0));
+            Gate::DroppedPeering.is_open(!is_used)
+        };
+        let unused: Vec<_> = self.dropped.keys().copied().filter(is_unused).collect();
+        for &(first, second) in &unused {
+            Arc::make_mut(&mut self.dropped).remove(&(first, second));
+            for (node_id, peer) in [(first, second), (second, first)] {
+                Arc::make_mut(&mut self.by_node[node_id]).remove(&peer);
+            }
+            if !version.precedes_version_5()
+                && [first, second].iter().all(|&it| members.is_member(it))
+            {
+                self.former.insert_pair((first, second), now);
+            }
+        }
+        self.former.expire_pairs(now);
+        unused
+    }
+
+    /// Iterates over the dropped peerings that at most an earlier instance of an end can be using.
+    pub fn iter_abandoned(
+        &self,
+        members: &Members,
+        now: ClusterTime,
+    ) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.dropped.iter().filter_map(move |(&(first, second), &generation)| {
+            let ends = [&members[first], &members[second]];
+            let is_used =
+                ends.iter().any(|it| it.is_member() && it.acked < generation && it.is_leased(now));
+            (!is_used).then_some((first, second))
+        })
+    }
+
+    fn get_end_mut(&mut self, node_id: NodeId, peer: NodeId) -> &mut Peering {
+        Arc::make_mut(&mut self.by_node[node_id]).get_mut(&peer).expect("peerings are symmetric")
+    }
+}
+
+/// A revoked end acknowledges nothing, so it counts only if the other end is revoked too (R8).
+fn is_dropped_peering_used(
+    ends: [NodeId; 2],
+    members: &Members,
+    is_lagging: impl Fn(&[NodeId]) -> bool,
+) -> bool {
+    ends.iter().any(|&end| members[end].is_member() && is_lagging(&[end])) || is_lagging(&ends)
+}

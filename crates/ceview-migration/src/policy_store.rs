@@ -1,0 +1,326 @@
+//! The policy in force, the queue behind it, and its history. The queue and the history hold only
+//! differences, and nothing here parses a policy (R23, `journal/policy-store.md`).
+
+mod history;
+mod holder_index;
+mod texts;
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+
+use crate::model::TextPatch;
+use crate::model::{ChangeId, Identity, NodeId, Rule, RuleDelta};
+use serde::{Deserialize, Serialize};
+
+use self::history::Retag;
+pub use self::history::{PolicyVersion, VersionEntry, VersionState};
+use self::holder_index::HolderIndex;
+pub(crate) use self::texts::{TextId, TextLog};
+use crate::membership::Members;
+use crate::{CompiledPolicy, PolicyEdit, Refusal};
+
+/// The text of a mesh that has no policy yet, which denies everything.
+pub const INITIAL_POLICY_TEXT: &str = "{\n  \"grants\": [],\n}\n";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct QueuedRuleChange {
+    pub id: ChangeId,
+    /// The difference from the rules that the changes before it leave. `None` keeps their policy.
+    pub rules: Option<Arc<RuleDelta>>,
+    pub retags: Arc<[(NodeId, Arc<Identity>)]>,
+    pub is_overlapping: bool,
+    pub is_serial: bool,
+    pub version: Arc<PolicyVersion>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PolicyStore {
+    current: CompiledPolicy,
+    /// The newest rule change that has started.
+    current_id: ChangeId,
+    current_text: TextId,
+    queue: VecDeque<QueuedRuleChange>,
+    /// The policy that the queue leaves, if a change in it has rules.
+    saved: Option<CompiledPolicy>,
+    /// Increases with each event that outdates a prepared [`PolicyEdit`].
+    revision: u64,
+    texts: TextLog,
+    /// The versions that have left the queue, in that order.
+    history: imbl::Vector<Arc<PolicyVersion>>,
+    /// The number of versions that `history` has forgotten.
+    first_position: u64,
+    version_bytes: usize,
+    /// For each node that replaced another, the first node of that line.
+    origins: imbl::OrdMap<NodeId, NodeId>,
+    /// That of the current rules. The first view that needs it builds it, outside `apply`.
+    #[serde(skip)]
+    holder_index: Arc<OnceLock<HolderIndex>>,
+}
+
+impl Default for PolicyStore {
+    fn default() -> Self {
+        let text = Arc::<str>::from(INITIAL_POLICY_TEXT);
+        let current = CompiledPolicy { text: text.clone(), ..CompiledPolicy::default() };
+        Self::from_parts(current, ChangeId(0), TextLog::new(text), 0, Vec::new())
+    }
+}
+
+impl PolicyStore {
+    /// Returns a store with an empty queue. The text of `current` is the newest of `texts`.
+    pub fn from_parts(
+        current: CompiledPolicy,
+        current_id: ChangeId,
+        texts: TextLog,
+        first_position: u64,
+        history: Vec<PolicyVersion>,
+    ) -> Self {
+        let mut store = Self {
+            current,
+            current_id,
+            current_text: texts.get_newest_id(),
+            queue: VecDeque::new(),
+            saved: None,
+            revision: 0,
+            texts,
+            history: history.into_iter().map(Arc::new).collect(),
+            first_position,
+            version_bytes: 0,
+            origins: imbl::OrdMap::new(),
+            holder_index: Arc::default(),
+        };
+        store.version_bytes = store.count_version_bytes();
+        store
+    }
+
+    pub fn current(&self) -> &CompiledPolicy {
+        &self.current
+    }
+
+    fn set_current(&mut self, policy: CompiledPolicy) {
+        (self.current, self.holder_index) = (policy, Arc::default());
+    }
+
+    /// Makes the queued changes wait for earlier ones, whatever the settings say.
+    pub fn mark_queue_serial(&mut self) {
+        self.queue.iter_mut().for_each(|queued| queued.is_serial = true);
+    }
+
+    pub fn queue(&self) -> &VecDeque<QueuedRuleChange> {
+        &self.queue
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn texts(&self) -> &TextLog {
+        &self.texts
+    }
+
+    /// Returns the newest saved policy, and the ID of the newest saved rule change.
+    pub fn get_saved(&self) -> (ChangeId, &CompiledPolicy) {
+        let id = self.queue.back().map_or(self.current_id, |queued| queued.id);
+        (id, self.saved.as_ref().unwrap_or(&self.current))
+    }
+
+    /// Iterates over the rules that are in force or that a queued change adds.
+    pub fn iter_saved_rules(&self) -> impl Iterator<Item = &Rule> {
+        let added = self.iter_queued_deltas().flat_map(|delta| &delta.added);
+        self.current.rules.as_slice().iter().chain(added)
+    }
+
+    pub fn iter_queued_deltas(&self) -> impl Iterator<Item = &RuleDelta> {
+        self.queue.iter().filter_map(|queued| queued.rules.as_deref())
+    }
+
+    /// Iterates over the text in force and that of each queued change with rules.
+    pub fn iter_saved_texts(&self) -> impl Iterator<Item = (ChangeId, Arc<str>)> {
+        let queued = self.queue.iter().filter(|queued| queued.rules.is_some());
+        let queued = queued.map(|queued| (queued.id, self.texts.build_text(queued.version.text)));
+        std::iter::once((self.current_id, self.current.text.clone())).chain(queued)
+    }
+
+    /// Returns the ID by which the history knows `node_id`, which a replacement keeps.
+    pub fn get_first_node_id(&self, node_id: NodeId) -> NodeId {
+        self.origins.get(&node_id).copied().unwrap_or(node_id)
+    }
+
+    /// Returns the last node of the line of replacements that starts with `origin`.
+    pub fn find_replacement(&self, origin: NodeId) -> Option<NodeId> {
+        self.origins.iter().filter(|it| *it.1 == origin).map(|(&node_id, _)| node_id).max()
+    }
+
+    /// Returns the edit that makes `policy` the newest saved one.
+    pub fn compute_edit(&self, policy: &CompiledPolicy) -> PolicyEdit {
+        PolicyEdit {
+            text: TextPatch::compute_contiguous(self.texts().newest(), &policy.text),
+            rules: Arc::new(self.get_saved().1.rules.diff(&policy.rules)),
+        }
+    }
+
+    /// Returns the texts with that of `edit` appended, for [`Self::enqueue`].
+    pub fn patch_texts(&self, edit: Option<&PolicyEdit>) -> Result<TextLog, Refusal> {
+        let mut texts = self.texts.clone();
+        edit.map(|edit| append_text(&mut texts, edit)).transpose()?;
+        Ok(texts)
+    }
+
+    /// Appends `queued`. If it has rules, its text is the newest of `texts`.
+    pub fn enqueue(&mut self, mut queued: QueuedRuleChange, texts: TextLog) {
+        self.texts = texts;
+        if let Some(delta) = &queued.rules {
+            self.saved = Some(self.get_saved().1.apply_edit(self.texts.newest().clone(), delta));
+            self.revision += 1;
+        }
+        let version = Arc::make_mut(&mut queued.version);
+        version.text = self.texts.get_newest_id();
+        version.byte_count = self.texts.newest().len() as u64;
+        self.queue.push_back(queued);
+        self.link_queued_texts(self.queue.len() - 1);
+    }
+
+    /// Finds the oldest queued change that is valid only after the queued change `id`.
+    ///
+    /// A retag stores whole identities, omits the nodes that the queue already gives theirs, and has
+    /// passed the tests of the newest policy before it. A policy has passed its tests on the tags
+    /// that the queue leaves, and depends on no earlier policy.
+    pub fn find_dependent_change(&self, id: ChangeId) -> Option<ChangeId> {
+        let mut queue = self.queue.iter().skip_while(|queued| queued.id != id);
+        let dependent = match queue.next()?.retags.is_empty() {
+            true => queue.take_while(|it| it.rules.is_none()).find(|it| !it.retags.is_empty()),
+            false => queue.next(),
+        };
+        dependent.map(|queued| queued.id)
+    }
+
+    /// Aborts change `id`, and returns whether it was queued. Later changes keep their policies.
+    pub fn abort_queued(&mut self, id: ChangeId, members: &Members) -> bool {
+        let Some(index) = self.queue.iter().position(|queued| queued.id == id) else {
+            return false;
+        };
+        let aborted = self.queue.remove(index).expect("the index was just found");
+        self.link_queued_texts(index);
+        let successor = self.queue.range_mut(index..).find_map(|queued| queued.rules.as_mut());
+        match (&aborted.rules, successor) {
+            (None, _) => {}
+            (Some(delta), Some(successor)) => *successor = Arc::new(delta.compose(successor)),
+            (Some(delta), None) => {
+                let text = self.texts.build_text(aborted.version.previous_text);
+                let saved =
+                    self.saved.take().filter(|_| self.iter_queued_deltas().next().is_some());
+                self.saved = saved.map(|saved| saved.apply_edit(text, &delta.invert()));
+            }
+        }
+        self.revision += 1;
+        self.append_version(PolicyVersion {
+            is_aborted: true,
+            ..self.to_version(&aborted, members)
+        });
+        true
+    }
+
+    /// Dequeues the oldest change, and makes its policy the current one. `members` still have the
+    /// identities that it replaces.
+    pub fn start_next(&mut self, members: &Members) -> Option<QueuedRuleChange> {
+        let queued = self.queue.pop_front()?;
+        (self.current_id, self.current_text) = (queued.id, queued.version.text);
+        if let Some(delta) = &queued.rules {
+            let is_last = self.iter_queued_deltas().next().is_none();
+            let policy = self.saved.take_if(|_| is_last).unwrap_or_else(|| {
+                self.current.apply_edit(self.texts.build_text(self.current_text), delta)
+            });
+            self.set_current(policy);
+            self.revision += 1;
+        }
+        self.append_version(self.to_version(&queued, members));
+        Some(queued)
+    }
+
+    /// Returns this store with the literals of the current and queued policies translated (R10).
+    /// `edits` is empty, or has one entry for each of [`Self::iter_saved_texts`].
+    pub fn translate(&self, edits: &[PolicyEdit], version: PolicyVersion) -> Result<Self, Refusal> {
+        let mut store = self.clone();
+        if let [first, others @ ..] = edits {
+            store.current_text = append_text(&mut store.texts, first)?;
+            store.set_current(self.current.apply_edit(store.texts.newest().clone(), &first.rules));
+            let mut saved = store.current.clone();
+            let queue = store.queue.iter_mut().filter(|queued| queued.rules.is_some());
+            for (queued, edit) in queue.zip(others) {
+                let version = Arc::make_mut(&mut queued.version);
+                version.text = append_text(&mut store.texts, edit)?;
+                version.byte_count = store.texts.newest().len() as u64;
+                queued.rules = Some(edit.rules.clone());
+                Arc::make_mut(&mut saved.rules).apply_delta(&edit.rules);
+            }
+            saved.text = store.texts.newest().clone();
+            store.saved = (!others.is_empty()).then_some(saved);
+            store.link_queued_texts(0);
+        }
+        store.saved.iter_mut().chain([&mut store.current]).for_each(|it| it.address_version += 1);
+        store.revision += 1;
+        store.append_version(PolicyVersion {
+            previous_text: self.current_text,
+            text: store.current_text,
+            byte_count: store.current.text.len() as u64,
+            ..version
+        });
+        Ok(store)
+    }
+
+    /// Makes the queued and past retags of a replaced node apply to its `successor`.
+    pub fn redirect_retags(&mut self, replaced: NodeId, successor: NodeId) {
+        let origin = self.origins.remove(&replaced).unwrap_or(replaced);
+        self.origins.insert(successor, origin);
+        for retag in self.queue.iter_mut().flat_map(|queued| Arc::make_mut(&mut queued.retags)) {
+            if retag.0 == replaced {
+                retag.0 = successor;
+            }
+        }
+    }
+
+    pub fn delete_node(&mut self, node_id: NodeId) {
+        self.origins.remove(&node_id);
+    }
+
+    /// Makes each queued version from `start_index` on continue from the text before it.
+    fn link_queued_texts(&mut self, start_index: usize) {
+        let previous = start_index.checked_sub(1).map(|index| &self.queue[index].version);
+        let (mut text, mut byte_count) = previous
+            .map_or((self.current_text, self.current.text.len() as u64), |it| {
+                (it.text, it.byte_count)
+            });
+        for queued in self.queue.range_mut(start_index..) {
+            let version = Arc::make_mut(&mut queued.version);
+            version.previous_text = text;
+            match queued.rules {
+                Some(_) => (text, byte_count) = (version.text, version.byte_count),
+                None => (version.text, version.byte_count) = (text, byte_count),
+            }
+        }
+    }
+
+    fn to_version(&self, queued: &QueuedRuleChange, members: &Members) -> PolicyVersion {
+        let retags = queued.retags.iter().map(|(node_id, identity)| Retag {
+            origin: self.get_first_node_id(*node_id),
+            previous: members[*node_id].record.identity.clone(),
+            identity: identity.clone(),
+        });
+        PolicyVersion { retags: retags.collect(), ..PolicyVersion::clone(&queued.version) }
+    }
+}
+
+fn append_text(texts: &mut TextLog, edit: &PolicyEdit) -> Result<TextId, Refusal> {
+    texts
+        .append(&edit.text)
+        .ok_or_else(|| Refusal::invalid("the patch does not fit the newest policy text"))
+}
+
+impl CompiledPolicy {
+    pub(crate) fn apply_edit(&self, text: Arc<str>, delta: &RuleDelta) -> Self {
+        let mut rules = self.rules.clone();
+        if !delta.is_empty() {
+            Arc::make_mut(&mut rules).apply_delta(delta);
+        }
+        Self { text, rules, address_version: self.address_version }
+    }
+}

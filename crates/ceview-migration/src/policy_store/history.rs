@@ -1,0 +1,162 @@
+//! The versions of the policy, with what each changed besides the text (R22).
+
+use std::sync::Arc;
+
+use crate::model::{ChangeId, Identity, NodeId};
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use super::{PolicyStore, TextId};
+use crate::common::Common;
+use crate::{AddressPlan, ChangeKind};
+
+/// 250 days at 200 changes a day.
+const MAX_VERSION_COUNT: usize = 50_000;
+/// The limit for text patches, and also the one for tags and address plans.
+const MAX_HISTORY_BYTES: usize = 32 << 20;
+
+/// A rule change, or the translation of the policy by a renumber or its abort.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PolicyVersion {
+    pub id: ChangeId,
+    pub kind: ChangeKind,
+    pub actor: SmolStr,
+    pub description: String,
+    pub message: Option<SmolStr>,
+    pub saved_unix_ms: u64,
+    pub byte_count: u64,
+    pub(crate) is_aborted: bool,
+    pub(crate) previous_text: TextId,
+    pub(crate) text: TextId,
+    /// Empty while the change is queued.
+    pub(crate) retags: Vec<Retag>,
+    pub(crate) plan: Option<Arc<AddressPlan>>,
+    /// Nodes from this ID on joined after the version was saved.
+    pub(crate) next_node_id: NodeId,
+    /// Release 0.1.0 saved the change, and kept no record of the tags or addresses that it replaced.
+    pub(crate) is_irreversible: bool,
+    /// The actor supplied the text and so has seen it, unlike in a retag or a rollback.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) is_text_from_actor: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Retag {
+    /// From [`PolicyStore::get_first_node_id`].
+    pub origin: NodeId,
+    pub previous: Arc<Identity>,
+    pub identity: Arc<Identity>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VersionState {
+    Queued,
+    InForce,
+    Superseded,
+    /// Aborted while it was queued, so never in force.
+    Aborted,
+}
+
+/// A version with its position in the order of taking effect.
+#[derive(Clone, Copy, Debug)]
+pub struct VersionEntry<'a> {
+    pub position: u64,
+    pub state: VersionState,
+    pub version: &'a PolicyVersion,
+}
+
+impl PolicyVersion {
+    /// Returns a version that is saved now. The store fills in its texts and retags.
+    pub(crate) fn new(
+        id: ChangeId,
+        kind: ChangeKind,
+        actor: &str,
+        description: &str,
+        common: &Common,
+    ) -> Self {
+        Self {
+            id,
+            kind,
+            actor: actor.into(),
+            description: description.into(),
+            message: None,
+            saved_unix_ms: common.clock.unix_ms(),
+            byte_count: 0,
+            is_aborted: false,
+            previous_text: TextId::default(),
+            text: TextId::default(),
+            retags: Vec::new(),
+            plan: None,
+            next_node_id: common.members.get_next_id(),
+            is_irreversible: false,
+            is_text_from_actor: false,
+        }
+    }
+
+    pub fn edits_text(&self) -> bool {
+        self.text != self.previous_text
+    }
+
+    fn count_bytes(&self) -> usize {
+        const MOVE_BYTES: usize = 32;
+        let identities = self.retags.iter().flat_map(|retag| [&retag.previous, &retag.identity]);
+        let identity_bytes = identities.map(|it| size_of::<Identity>() + size_of_val(&it.tags[..]));
+        let move_count = self.plan.as_ref().map_or(0, |plan| plan.iter_moves().len());
+        let message_bytes = self.message.as_ref().map_or(0, SmolStr::len);
+        identity_bytes.sum::<usize>() + MOVE_BYTES * move_count + message_bytes
+    }
+}
+
+impl PolicyStore {
+    /// Iterates over the versions, newest first. Renumbers that kept the text are omitted.
+    pub fn iter_versions(&self) -> impl Iterator<Item = VersionEntry<'_>> {
+        let queued = self.queue.iter().rev().map(|queued| (VersionState::Queued, &queued.version));
+        let mut state = VersionState::InForce;
+        let is_listed = |it: &PolicyVersion| it.kind == ChangeKind::Policy || it.edits_text();
+        let past = self.history.iter().rev().map(move |version| match version.is_aborted {
+            false if is_listed(version) => {
+                (std::mem::replace(&mut state, VersionState::Superseded), version)
+            }
+            false => (state, version),
+            true => (VersionState::Aborted, version),
+        });
+        let end = self.first_position + (self.history.len() + self.queue.len()) as u64;
+        (0..end)
+            .rev()
+            .zip(queued.chain(past))
+            .map(|(position, (state, version))| VersionEntry { position, state, version })
+            .filter(move |entry| is_listed(entry.version))
+    }
+
+    /// Iterates over the origins of the nodes that `version` retags.
+    pub fn iter_retagged<'a>(&'a self, version: &'a PolicyVersion) -> impl Iterator<Item = NodeId> {
+        let queued = self.queue.iter().filter(|queued| queued.id == version.id);
+        let queued = queued.flat_map(|it| it.retags.iter()).map(|it| self.get_first_node_id(it.0));
+        queued.chain(version.retags.iter().map(|retag| retag.origin))
+    }
+
+    pub(super) fn append_version(&mut self, version: PolicyVersion) {
+        self.version_bytes += version.count_bytes();
+        self.history.push_back(Arc::new(version));
+        let mut max_count = MAX_VERSION_COUNT;
+        if self.texts.patch_bytes() > MAX_HISTORY_BYTES {
+            // Forgetting an eighth at once amortizes the scan of the versions.
+            while self.texts.patch_bytes() > MAX_HISTORY_BYTES / 8 * 7
+                && self.texts.oldest_id() < self.current_text
+            {
+                self.texts.forget_oldest();
+            }
+            let has_texts = |it: &&Arc<PolicyVersion>| it.previous_text >= self.texts.oldest_id();
+            max_count = max_count.min(self.history.iter().rev().take_while(has_texts).count());
+        }
+        while self.history.len() > max_count || self.version_bytes > MAX_HISTORY_BYTES {
+            let oldest = self.history.pop_front().expect("an empty history is within its limits");
+            self.version_bytes -= oldest.count_bytes();
+            self.first_position += 1;
+        }
+    }
+
+    pub(super) fn count_version_bytes(&self) -> usize {
+        self.history.iter().map(|version| version.count_bytes()).sum()
+    }
+}

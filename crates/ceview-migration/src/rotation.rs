@@ -1,0 +1,349 @@
+//! Rotates keys in four steps: generate, accept, switch and retire (R11, R12).
+//!
+//! Each node moves through the steps by itself. Nodes that are ready at the same time share a wave.
+
+mod keys;
+mod old_keys;
+mod progress;
+mod resync;
+mod takeover;
+mod waves;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::model::{ChangeId, Generation, IdentityKey, NodeId, Operation};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::keys::{KeyIndex, KeyPhase, KeySwitch, KeyTable, MissedRotation, NodeKeys};
+use self::old_keys::OldKeyOwners;
+pub(crate) use self::resync::Readmission;
+use crate::clock::WaveTimer;
+use crate::common::Common;
+use crate::generations::Draft;
+use crate::node_map::iter_ids;
+use crate::{ClusterTime, Gate, PublicKeys, Refusal};
+
+/// The sets index the rotation's nodes by their [`KeyPhase`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Rotation {
+    request: Generation,
+    started_at: ClusterTime,
+    generating: RoaringBitmap,
+    offered: RoaringBitmap,
+    accepting: Vec<AcceptWave>,
+    switched: RoaringBitmap,
+    confirmed: RoaringBitmap,
+    retired_count: u64,
+    accept_timer: WaveTimer,
+    retire_timer: WaveTimer,
+    switch_waves: Vec<Generation>,
+    retire_waves: Vec<Generation>,
+    /// The nodes that have to finish an earlier rotation or a resync before they generate keys.
+    #[serde(with = "ceview_model::encoding::added")]
+    queued: RoaringBitmap,
+    /// The nodes owe this rotation to an earlier one, which did not wait for them.
+    #[serde(with = "ceview_model::encoding::added")]
+    is_deferred: bool,
+    /// The queued nodes whose earlier rotation asked for keys after this one started. Those keys
+    /// satisfy this one too.
+    #[serde(with = "ceview_model::encoding::added")]
+    covered: RoaringBitmap,
+    /// Those of `queued` that have their new keys from a takeover, and only wait to drop the old one.
+    #[serde(with = "ceview_model::encoding::added")]
+    taken_over: RoaringBitmap,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct AcceptWave {
+    generation: Generation,
+    timeout_at: ClusterTime,
+    nodes: RoaringBitmap,
+}
+
+impl Rotation {
+    fn iter_unswitched(&self) -> impl Iterator<Item = &RoaringBitmap> {
+        self.accepting.iter().map(|wave| &wave.nodes).chain([
+            &self.queued,
+            &self.generating,
+            &self.offered,
+        ])
+    }
+
+    fn iter_sets(&self) -> impl Iterator<Item = &RoaringBitmap> {
+        self.iter_unswitched().chain([&self.switched, &self.confirmed])
+    }
+
+    /// A node that starts accepting joins the newest accept wave.
+    fn insert(&mut self, node_id: NodeId, phase: &KeyPhase) {
+        let set = match phase {
+            KeyPhase::Stable | KeyPhase::Missed(_) | KeyPhase::Resynced { .. } => return,
+            KeyPhase::Generating { .. } => &mut self.generating,
+            KeyPhase::Offered { .. } => &mut self.offered,
+            KeyPhase::Accepting { .. } => {
+                &mut self.accepting.last_mut().expect("a wave is open").nodes
+            }
+            KeyPhase::Switched { switch, .. } if switch.unconfirmed.is_empty() => {
+                &mut self.confirmed
+            }
+            KeyPhase::Switched { .. } => &mut self.switched,
+        };
+        set.insert(node_id.0);
+    }
+
+    fn remove(&mut self, node_id: NodeId) {
+        let sets =
+            [&mut self.generating, &mut self.offered, &mut self.switched, &mut self.confirmed];
+        for set in self.accepting.iter_mut().map(|wave| &mut wave.nodes).chain(sets) {
+            set.remove(node_id.0);
+        }
+    }
+}
+
+/// Every node's keys, and the open rotations.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Rotations {
+    keys: KeyTable,
+    open: BTreeMap<ChangeId, Rotation>,
+    /// The nodes in [`KeyPhase::Resynced`].
+    resynced: RoaringBitmap,
+    #[serde(with = "ceview_model::encoding::added")]
+    old_key_owners: OldKeyOwners,
+    /// The identity keys of the instances that takeovers have displaced, oldest first (R28).
+    #[serde(with = "ceview_model::encoding::added")]
+    displaced_keys: imbl::OrdMap<NodeId, Vec<IdentityKey>>,
+}
+
+impl Rotations {
+    pub fn from_parts(keys: KeyTable, open: BTreeMap<ChangeId, Rotation>) -> Self {
+        Self { keys, open, ..Self::default() }
+    }
+
+    pub fn keys(&self) -> &KeyTable {
+        &self.keys
+    }
+
+    pub fn open(&self) -> &BTreeMap<ChangeId, Rotation> {
+        &self.open
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = ChangeId> {
+        self.open.keys().copied()
+    }
+
+    /// Returns whether a peering from generation `created` carries only the new key of `node_id`
+    /// (R12).
+    pub fn hides_old_key(&self, node_id: NodeId, created: Generation) -> bool {
+        self.keys.get_phase(node_id).get_switch().is_some_and(|switch| created > switch.generation)
+    }
+
+    pub fn insert_node(&mut self, node_id: NodeId, keys: PublicKeys, now: ClusterTime) {
+        self.set_keys(node_id, NodeKeys::new(keys, now));
+    }
+
+    pub fn delete_node(&mut self, node_id: NodeId) {
+        self.resynced.remove(node_id.0);
+        self.displaced_keys.remove(&node_id);
+        self.keys.replace(node_id, None);
+    }
+
+    /// Opens rotation `id`, and returns the generation that asks `node_ids` for new keys.
+    pub fn draft_start(
+        &mut self,
+        id: ChangeId,
+        mut node_ids: Vec<NodeId>,
+        common: &Common,
+    ) -> Draft {
+        let (request, now) = (common.generations.get_next_generation(), common.now());
+        let rotation = Rotation {
+            request,
+            started_at: now,
+            generating: RoaringBitmap::new(),
+            offered: RoaringBitmap::new(),
+            accepting: Vec::new(),
+            switched: RoaringBitmap::new(),
+            confirmed: RoaringBitmap::new(),
+            retired_count: 0,
+            accept_timer: WaveTimer::new(now),
+            retire_timer: WaveTimer::new(now),
+            switch_waves: Vec::new(),
+            retire_waves: Vec::new(),
+            queued: RoaringBitmap::new(),
+            is_deferred: false,
+            covered: RoaringBitmap::new(),
+            taken_over: RoaringBitmap::new(),
+        };
+        self.open.insert(id, rotation);
+        for &node_id in &node_ids {
+            let is_stable = matches!(self.keys.get_phase(node_id), KeyPhase::Stable);
+            match (common.members.active().contains(node_id.0), is_stable) {
+                (true, true) => {
+                    self.set_phase(node_id, KeyPhase::Generating { rotation: id, request })
+                }
+                (true, false) => _ = self.get_rotation_mut(id).queued.insert(node_id.0),
+                (false, _) => self.mark_missed(node_id, request, true),
+            }
+        }
+        let queued = &self.open[&id].queued;
+        node_ids.retain(|node_id| !queued.contains(node_id.0));
+        if Gate::QueuedRotation.is_removed() {
+            self.get_rotation_mut(id).queued.clear();
+        }
+        let mut draft = Draft::default();
+        draft.send_shared(node_ids, Operation::SetKeyRequest(Some(request)));
+        draft
+    }
+
+    pub fn mark_deferred(&mut self, id: ChangeId) {
+        self.get_rotation_mut(id).is_deferred = true;
+    }
+
+    /// Skips the nodes that have not reported new keys. The others finish their rotation,
+    /// because peers may already be using those keys.
+    pub fn draft_abort(&mut self, id: ChangeId) -> Result<Draft, Refusal> {
+        if self.open[&id].is_deferred {
+            let message =
+                format!("change {id} replaces keys that an earlier rotation has superseded");
+            return Err(Refusal::conflict(message)
+                .with_help(format!("`ceview change show {id}` says what it waits for")));
+        }
+        let skipped: Vec<_> = iter_ids(&self.open[&id].generating).collect();
+        let Rotation { queued, taken_over, .. } = self.get_rotation_mut(id);
+        if queued.is_subset(taken_over) && skipped.is_empty() {
+            let message = format!("every node of change {id} already has its new keys");
+            return Err(Refusal::conflict(message)
+                .with_help(format!("`ceview change show {id}` says what it waits for")));
+        }
+        *queued &= &*taken_over;
+        skipped.iter().for_each(|&node_id| self.set_phase(node_id, KeyPhase::Stable));
+        let mut draft = Draft::default();
+        draft.send_shared(skipped, Operation::SetKeyRequest(None));
+        Ok(draft)
+    }
+
+    /// Returns whether `new_keys` answer the open key request of `node_id`.
+    pub fn accept_offer(
+        &mut self,
+        node_id: NodeId,
+        answered: Generation,
+        new_keys: PublicKeys,
+    ) -> bool {
+        let &KeyPhase::Generating { rotation, request } = self.keys.get_phase(node_id) else {
+            return false;
+        };
+        let is_accepted = request == answered && self.keys.are_unused(&new_keys);
+        if is_accepted {
+            self.set_phase(node_id, KeyPhase::Offered { rotation, request, new_keys });
+        }
+        is_accepted
+    }
+
+    /// Counts the statement of `confirmer`, made at `generation`, that it has no session on the
+    /// old key of `owner`.
+    pub fn confirm_key(&mut self, owner: NodeId, confirmer: NodeId, generation: Generation) {
+        let switch = self.keys.get_phase(owner).get_switch();
+        if switch.is_some_and(|switch| generation >= switch.generation) {
+            self.remove_pending_confirmation(owner, confirmer);
+        }
+    }
+
+    /// Stops waiting for one end of a tunnel whose other end has confirmed. No session on the old
+    /// key can carry traffic then, but an end keeps its half for long while its peer is silent.
+    pub fn accept_one_sided_confirmations(
+        &mut self,
+        id: ChangeId,
+        common: &Common,
+        is_included: impl Fn(&NodeId) -> bool,
+    ) {
+        for owner in
+            iter_ids(&(&self.open[&id].switched | &self.open[&id].queued)).filter(is_included)
+        {
+            let Some(KeySwitch { generation, unconfirmed, .. }) =
+                self.keys.get_phase(owner).get_switch()
+            else {
+                continue;
+            };
+            if unconfirmed.len() > 1 && unconfirmed.contains(owner.0) {
+                continue;
+            }
+            let has_switched = |&node_id: &NodeId| {
+                common.members[node_id].acked >= *generation
+                    && !common.members.has_lagging_instance(node_id, *generation, common.now())
+            };
+            for node_id in Vec::from_iter(iter_ids(unconfirmed).filter(has_switched)) {
+                self.remove_pending_confirmation(owner, node_id);
+            }
+        }
+    }
+
+    /// Stops waiting for `confirmer` before retiring the old key of `owner`.
+    pub fn remove_pending_confirmation(&mut self, owner: NodeId, confirmer: NodeId) {
+        if let Some(id) = self.keys.remove_unconfirmed(owner, confirmer) {
+            let rotation = self.get_rotation_mut(id);
+            rotation.switched.remove(owner.0);
+            rotation.confirmed.insert(owner.0);
+        }
+    }
+
+    /// Takes a node that is no longer active out of its own rotation and those of its peers.
+    pub fn deactivate_node(&mut self, node_id: NodeId, common: &Common) {
+        let dequeued = self.open.values_mut().map(|rotation| rotation.queued.remove(node_id.0));
+        let was_queued = dequeued.filter(|&was_queued| was_queued).count() > 0;
+        if was_queued || self.keys.get_phase(node_id).get_rotation().is_some() {
+            let is_superseded = was_queued || common.version.is_migrating();
+            self.mark_missed(node_id, common.generations.get_next_generation(), is_superseded);
+        }
+        for &peer in common.peerings.get(node_id).keys() {
+            self.remove_pending_confirmation(peer, node_id);
+            // Its snapshot will have the peer's new key.
+            if self.resynced.contains(peer.0)
+                && let KeyPhase::Resynced { old_keys, generation, mut unaware_peers } =
+                    self.keys.get_phase(peer).clone()
+                && unaware_peers.remove(node_id.0)
+            {
+                self.set_phase(peer, KeyPhase::Resynced { old_keys, generation, unaware_peers });
+            }
+        }
+    }
+
+    /// Brings the record of `node_id` in line with its phase.
+    fn draft_record_keys(&self, draft: &mut Draft, node_id: NodeId, common: &Common) {
+        draft.edit_record(&common.peerings, self.build_key_edit(node_id));
+    }
+
+    fn build_key_edit(&self, node_id: NodeId) -> Operation {
+        Operation::SetKeys(node_id, Arc::new(self.get_node_keys(node_id).to_record_keys()))
+    }
+
+    fn set_phase(&mut self, node_id: NodeId, phase: KeyPhase) {
+        self.set_keys(node_id, NodeKeys { phase, ..*self.get_node_keys(node_id) });
+    }
+
+    fn set_keys(&mut self, node_id: NodeId, keys: NodeKeys) {
+        if let Some(id) = self.keys.get_phase(node_id).get_rotation() {
+            self.get_rotation_mut(id).remove(node_id);
+        }
+        if let Some(id) = keys.phase.get_rotation() {
+            self.get_rotation_mut(id).insert(node_id, &keys.phase);
+        }
+        match keys.phase {
+            KeyPhase::Resynced { .. } => self.resynced.insert(node_id.0),
+            _ => self.resynced.remove(node_id.0),
+        };
+        if self.displaced_keys.contains_key(&node_id)
+            && self.get_node_keys(node_id).keys != keys.keys
+        {
+            self.displaced_keys.remove(&node_id);
+        }
+        self.keys.replace(node_id, Some(keys));
+    }
+
+    fn get_node_keys(&self, node_id: NodeId) -> &NodeKeys {
+        self.keys.get(node_id).expect("an enrolled node has keys")
+    }
+
+    fn get_rotation_mut(&mut self, id: ChangeId) -> &mut Rotation {
+        self.open.get_mut(&id).expect("an open rotation has state")
+    }
+}

@@ -1,0 +1,238 @@
+//! The public keys of each enrolled node, and where the node is in replacing them.
+
+use std::collections::BTreeSet;
+
+use crate::model::{ChangeId, Generation, IdentityKey, Keys, NodeId, WireguardKey};
+use foldhash::{HashMap, HashSet};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize, Serializer};
+use triomphe::Arc;
+
+use crate::node_map::NodeMap;
+use crate::{ClusterTime, PublicKeys};
+
+/// `request` is the generation that asked the node for new keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum KeyPhase {
+    Stable,
+    Missed(MissedRotation),
+    Generating {
+        rotation: ChangeId,
+        request: Generation,
+    },
+    /// The new keys are committed, and wait for an accept wave.
+    Offered {
+        rotation: ChangeId,
+        request: Generation,
+        new_keys: PublicKeys,
+    },
+    Accepting {
+        rotation: ChangeId,
+        new_keys: PublicKeys,
+    },
+    Switched {
+        rotation: ChangeId,
+        new_keys: PublicKeys,
+        switch: KeySwitch,
+    },
+    /// The node resynced with fresh keys in `generation`. Its own view keeps the WireGuard key of
+    /// `old_keys` for the peers that have not heard of its cut-off (R12). No other view gets that key.
+    Resynced {
+        old_keys: PublicKeys,
+        generation: Generation,
+        unaware_peers: RoaringBitmap,
+    },
+}
+
+/// The node became inactive during a rotation, or was when one started.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct MissedRotation {
+    /// The node has to answer this when it resyncs.
+    pub request: Generation,
+    /// What the node had offered before.
+    pub new_keys: Option<PublicKeys>,
+    /// What the node still kept from an earlier resync.
+    pub old_keys: Option<PublicKeys>,
+    /// A rotation started after the node's newest keys were requested.
+    pub is_superseded: bool,
+}
+
+/// A switched key whose predecessor is not retired yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct KeySwitch {
+    pub generation: Generation,
+    pub switched_at: ClusterTime,
+    /// The owner and the peers that have not confirmed (R12).
+    pub unconfirmed: RoaringBitmap,
+}
+
+impl KeyPhase {
+    pub fn get_rotation(&self) -> Option<ChangeId> {
+        match *self {
+            Self::Stable | Self::Missed(_) | Self::Resynced { .. } => None,
+            Self::Generating { rotation, .. }
+            | Self::Offered { rotation, .. }
+            | Self::Accepting { rotation, .. }
+            | Self::Switched { rotation, .. } => Some(rotation),
+        }
+    }
+
+    /// Returns the key request in the node's view.
+    pub fn get_request(&self) -> Option<Generation> {
+        match *self {
+            Self::Stable
+            | Self::Resynced { .. }
+            | Self::Accepting { .. }
+            | Self::Switched { .. } => None,
+            Self::Missed(MissedRotation { request, .. })
+            | Self::Generating { request, .. }
+            | Self::Offered { request, .. } => Some(request),
+        }
+    }
+
+    pub fn get_new_keys(&self) -> Option<PublicKeys> {
+        match *self {
+            Self::Stable | Self::Generating { .. } | Self::Resynced { .. } => None,
+            Self::Missed(missed) => missed.new_keys,
+            Self::Offered { new_keys, .. }
+            | Self::Accepting { new_keys, .. }
+            | Self::Switched { new_keys, .. } => Some(new_keys),
+        }
+    }
+
+    pub fn get_switch(&self) -> Option<&KeySwitch> {
+        if let Self::Switched { switch, .. } = self { Some(switch) } else { None }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeKeys {
+    /// During a rotation, the old keys.
+    pub keys: PublicKeys,
+    pub created_at: ClusterTime,
+    pub phase: KeyPhase,
+}
+
+impl NodeKeys {
+    pub fn new(keys: PublicKeys, created_at: ClusterTime) -> Self {
+        Self { keys, created_at, phase: KeyPhase::Stable }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = PublicKeys> + Clone + use<> {
+        std::iter::once(self.keys).chain(self.phase.get_new_keys())
+    }
+
+    /// Returns what the record of the node says while the node is active.
+    pub fn to_record_keys(&self) -> Keys {
+        let old = self.keys.wireguard;
+        match self.phase {
+            KeyPhase::Accepting { new_keys, .. } => {
+                Keys::Accepting { old, new: new_keys.wireguard }
+            }
+            KeyPhase::Switched { new_keys, .. } => Keys::Switched { old, new: new_keys.wireguard },
+            KeyPhase::Stable
+            | KeyPhase::Missed(_)
+            | KeyPhase::Resynced { .. }
+            | KeyPhase::Generating { .. }
+            | KeyPhase::Offered { .. } => Keys::Single(old),
+        }
+    }
+}
+
+/// The first write after a clone copies a whole table, which takes under a millisecond.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct KeyIndex {
+    /// Keeps the keys of revoked nodes, so that those can be told.
+    #[serde(serialize_with = "serialize_sorted")]
+    by_identity_key: Arc<HashMap<IdentityKey, NodeId>>,
+    #[serde(serialize_with = "serialize_sorted")]
+    wireguard_keys: Arc<HashSet<WireguardKey>>,
+}
+
+/// Equal states must give equal bytes. A map is encoded like the sequence of its entries.
+fn serialize_sorted<'a, T, S: Serializer>(
+    table: &'a Arc<T>,
+    serializer: S,
+) -> Result<S::Ok, S::Error>
+where
+    &'a T: IntoIterator<Item: Ord + Serialize>,
+{
+    BTreeSet::from_iter(&**table).serialize(serializer)
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct KeyTable {
+    nodes: NodeMap<NodeKeys>,
+    index: KeyIndex,
+}
+
+impl KeyTable {
+    pub fn from_parts(nodes: NodeMap<NodeKeys>, index: KeyIndex) -> Self {
+        Self { nodes, index }
+    }
+
+    /// Returns `None` for a node that never enrolled.
+    pub fn get(&self, node_id: NodeId) -> Option<&NodeKeys> {
+        self.nodes.get(node_id)
+    }
+
+    pub fn get_phase(&self, node_id: NodeId) -> &KeyPhase {
+        self.get(node_id).map_or(&KeyPhase::Stable, |keys| &keys.phase)
+    }
+
+    pub fn iter_identity_keys(&self, node_id: NodeId) -> impl Iterator<Item = IdentityKey> {
+        self.get(node_id).into_iter().flat_map(NodeKeys::iter).map(|keys| keys.identity)
+    }
+
+    pub fn find_owner(&self, key: &IdentityKey) -> Option<NodeId> {
+        self.index.by_identity_key.get(key).copied()
+    }
+
+    /// Returns whether no node has either of `keys`. Peers identify a node by its WireGuard key,
+    /// so a node that claimed another's could have that node's packets attributed to it.
+    pub fn are_unused(&self, keys: &PublicKeys) -> bool {
+        self.find_owner(&keys.identity).is_none()
+            && !self.index.wireguard_keys.contains(&keys.wireguard)
+    }
+
+    /// Sets or deletes the keys of `node_id`. Those that it no longer has stop authenticating.
+    pub(super) fn replace(&mut self, node_id: NodeId, mut keys: Option<NodeKeys>) {
+        if let (Some(previous), Some(keys)) = (self.nodes.get(node_id), &mut keys)
+            && (previous.keys, previous.phase.get_new_keys())
+                == (keys.keys, keys.phase.get_new_keys())
+        {
+            return std::mem::swap(&mut self.nodes[node_id], keys);
+        }
+        let previous = self.nodes.remove(node_id);
+        let [previous, current] = [&previous, &keys].map(|it| it.iter().flat_map(NodeKeys::iter));
+        for removed in previous.clone().filter(|&old| !current.clone().any(|new| new == old)) {
+            Arc::make_mut(&mut self.index.by_identity_key).remove(&removed.identity);
+            Arc::make_mut(&mut self.index.wireguard_keys).remove(&removed.wireguard);
+        }
+        for added in current.filter(|&new| !previous.clone().any(|old| old == new)) {
+            Arc::make_mut(&mut self.index.by_identity_key).insert(added.identity, node_id);
+            Arc::make_mut(&mut self.index.wireguard_keys).insert(added.wireguard);
+        }
+        if let Some(keys) = keys {
+            self.nodes.insert(node_id, keys);
+        }
+    }
+
+    /// Returns the rotation of `owner` if `confirmer` was the last node that it waited for.
+    pub(super) fn remove_unconfirmed(
+        &mut self,
+        owner: NodeId,
+        confirmer: NodeId,
+    ) -> Option<ChangeId> {
+        self.get_phase(owner).get_switch()?;
+        let KeyPhase::Switched { rotation, switch, .. } = &mut self.nodes[owner].phase else {
+            return None;
+        };
+        (switch.unconfirmed.remove(confirmer.0) && switch.unconfirmed.is_empty())
+            .then_some(*rotation)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (NodeId, &NodeKeys)> {
+        self.nodes.iter()
+    }
+}

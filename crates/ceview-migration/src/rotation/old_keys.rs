@@ -1,0 +1,102 @@
+//! Says for which nodes of a rotation a key from before it still gives access (R12).
+//!
+//! A rotation does not wait for a node that is cut off, or for an offline peer's acknowledgement of
+//! the retire step, so this outlasts the rotation.
+
+use std::collections::BTreeMap;
+
+use crate::model::{ChangeId, NodeId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::{KeyPhase, Rotations};
+use crate::common::Common;
+use crate::node_map::iter_ids;
+use crate::{Gate, Hold, OldKey};
+
+/// Bounds the time of one sweep (R23).
+const SWEPT_NODE_COUNT: u32 = 8192;
+
+/// The nodes that each rotation selected. Once it has ended, only those that may have an old key.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct OldKeyOwners(BTreeMap<ChangeId, RoaringBitmap>);
+
+impl Rotations {
+    pub fn track_old_keys(&mut self, id: ChangeId, owners: RoaringBitmap) {
+        self.old_key_owners.0.insert(id, owners);
+    }
+
+    pub fn untrack_old_keys(&mut self, id: ChangeId) {
+        self.old_key_owners.0.remove(&id);
+    }
+
+    /// Tracks the open rotations of a version 3 state, which does not say whom they have finished.
+    pub fn track_old_keys_of_version_3(&mut self) {
+        let missed = self.keys.iter().filter(|(_, it)| matches!(it.phase, KeyPhase::Missed(_)));
+        let missed: RoaringBitmap = missed.map(|(node_id, _)| node_id.0).collect();
+        for (&id, rotation) in &self.open {
+            let owners = rotation.iter_sets().fold(missed.clone(), |owners, set| owners | set);
+            self.old_key_owners.0.insert(id, owners);
+        }
+    }
+
+    fn find_old_keys(&self, id: ChangeId, owners: &RoaringBitmap, common: &Common) -> Vec<OldKey> {
+        let mut unfinished = RoaringBitmap::new();
+        for (&other_id, rotation) in &self.open {
+            if other_id == id || other_id > id && rotation.is_deferred {
+                rotation.iter_sets().for_each(|set| unfinished |= set);
+            }
+        }
+        let find_old_key = |owner: NodeId| {
+            common.members.get(owner).filter(|node| node.is_member())?;
+            let is_missed = matches!(self.keys.get_phase(owner), KeyPhase::Missed(_));
+            if is_missed || unfinished.contains(owner.0) {
+                return Some(OldKey { owner, peer: None, has_lost_peer: false });
+            }
+            let (peer, recovery) = (find_unaware_peer(owner, common), common.members.recovery());
+            let has_lost_peer = peer.is_none()
+                && common.members[owner].key_dropped_in >= recovery.first_generation()
+                && matches!(recovery.get_removal_hold(common.now()), Some(Hold::LostNodes { .. }));
+            (peer.is_some() || has_lost_peer).then_some(OldKey { owner, peer, has_lost_peer })
+        };
+        iter_ids(owners).filter_map(find_old_key).collect()
+    }
+
+    /// Forgets the nodes of ended rotations whose old keys nobody accepts any more. Each second
+    /// covers another range of node IDs.
+    pub fn forget_refused_keys(&mut self, common: &Common) {
+        let range_count = common.members.get_next_id().0 / SWEPT_NODE_COUNT + 1;
+        let first = (common.now().0 / 1000 % u64::from(range_count)) as u32 * SWEPT_NODE_COUNT;
+        let mut range = RoaringBitmap::new();
+        range.insert_range(first..first + SWEPT_NODE_COUNT);
+        let ended = self.old_key_owners.0.keys().filter(|id| !self.open.contains_key(id));
+        for id in Vec::from_iter(ended.copied()) {
+            let owners = &self.old_key_owners.0[&id];
+            let old_keys = self.find_old_keys(id, &(owners & &range), common);
+            let mut remaining = owners - &range;
+            remaining.extend(old_keys.iter().map(|it| it.owner.0));
+            match remaining.is_empty() {
+                true => self.untrack_old_keys(id),
+                false => self.track_old_keys(id, remaining),
+            }
+        }
+    }
+}
+
+/// Returns a peer that may be forwarding with a view in which `owner` has a key that it has dropped.
+fn find_unaware_peer(owner: NodeId, common: &Common) -> Option<NodeId> {
+    let (members, dropped_in) = (&common.members, common.members[owner].key_dropped_in);
+    let peerings = common.peerings.get(owner).iter();
+    let mut peerings = peerings.filter(|(_, peering)| { peering.created } < dropped_in);
+    // The lease and the peerings of a node that may run a lost history are unknown (R21).
+    let unconfirmed = members.recovery().unconfirmed();
+    let known = peerings.find(|&(&peer, peering)| {
+        (members.has_lagging_instance(peer, dropped_in, common.now())
+            || unconfirmed.contains(peer.0) && members[peer].acked < dropped_in)
+            && (!peering.is_dropped
+                || common.peerings.may_use_dropped(peer, owner, members, common.now()))
+    });
+    let unknown = iter_ids(unconfirmed).find(|&peer| peer != owner);
+    let unknown = unknown.filter(|_| dropped_in >= members.recovery().first_generation());
+    known.map(|(&peer, _)| peer).or(unknown).filter(|_| !Gate::UnawarePeer.is_removed())
+}

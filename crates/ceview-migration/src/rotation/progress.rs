@@ -1,0 +1,133 @@
+//! Says how far a rotation is, and which responses it waits for.
+
+use std::time::Duration;
+
+use crate::model::{ChangeId, NodeId};
+use roaring::{MultiOps, RoaringBitmap};
+
+use super::resync::iter_unaware_peers;
+use super::{KeyPhase, Rotation, Rotations};
+use crate::common::Common;
+use crate::node_map::iter_ids;
+use crate::{ClusterTime, Node, PendingResponse, ResponseKind};
+
+impl Rotations {
+    /// Omits what the keys of nodes that `is_included` rejects wait for.
+    pub fn list_pending_responses(
+        &self,
+        id: ChangeId,
+        common: &Common,
+        is_included: &dyn Fn(NodeId) -> bool,
+    ) -> Vec<PendingResponse> {
+        let (rotation, Common { members, generations, .. }) = (&self.open[&id], common);
+        let accept_waves = rotation.accepting.iter().map(|wave| wave.generation);
+        let live_waves = accept_waves.chain(rotation.retire_waves.iter().copied());
+        let mut responses: Vec<_> = live_waves
+            .flat_map(|wave| generations.list_pending_acks(wave, Some(members.reachable())))
+            .map(|ack| ack.exempt_from_deadline(common.version))
+            .collect();
+        responses
+            .extend(generations.list_pending_acks(rotation.request, Some(&rotation.generating)));
+        // The gate counts confirmations. A node that owes one is late for that.
+        let switch_acks = rotation
+            .switch_waves
+            .iter()
+            .flat_map(|&wave| generations.list_pending_acks(wave, None));
+        responses.extend(switch_acks.map(|ack| ack.exempt_from_deadline(common.version)));
+        let mut confirmers = RoaringBitmap::new();
+        let owners = [&rotation.generating, &rotation.switched, &rotation.queued];
+        for owner in owners.into_iter().flat_map(iter_ids).filter(|&owner| is_included(owner)) {
+            self.append_key_responses(&mut responses, &mut confirmers, rotation, owner, common);
+        }
+        responses
+    }
+
+    /// Appends what the keys of `owner` wait for, except the confirmations of nodes that are in
+    /// `confirmers` already.
+    fn append_key_responses(
+        &self,
+        responses: &mut Vec<PendingResponse>,
+        confirmers: &mut RoaringBitmap,
+        rotation: &Rotation,
+        owner: NodeId,
+        common: &Common,
+    ) {
+        // A node that acknowledges everything is never late: its peer may be the silent one.
+        let build_response = |node_id, kind, generation, since: ClusterTime| {
+            let (node, since): (&Node, _) =
+                (&common.members[node_id], since.max(rotation.started_at));
+            let late_since = match node.acked < generation {
+                _ if common.version.is_migrating() => {
+                    node.replica.is_none().then(|| node.offline_since.max(since))
+                }
+                true => Some(since),
+                false => common.get_silence_start(node).map(|start| start.max(since)),
+            };
+            PendingResponse { node_id, kind, since, late_since }
+        };
+        let get_emitted_at =
+            |generation| common.generations.get_emitted_at(generation).unwrap_or_default();
+        match self.keys.get_phase(owner) {
+            &KeyPhase::Generating { request, .. } => {
+                let since = match common.version.is_migrating() {
+                    true => rotation.started_at,
+                    false => get_emitted_at(request),
+                };
+                responses.push(build_response(owner, ResponseKind::NewKeys, request, since));
+            }
+            KeyPhase::Switched { switch, .. } => {
+                for id in iter_ids(&(&switch.unconfirmed - &*confirmers)) {
+                    let (generation, since) = (switch.generation, switch.switched_at);
+                    let response =
+                        build_response(id, ResponseKind::Confirmation, generation, since);
+                    // The owner cannot confirm before its peers have, so it is listed only after
+                    // them, unless it is late itself.
+                    if id != owner || switch.unconfirmed.len() == 1 || response.late_since.is_some()
+                    {
+                        confirmers.insert(id.0);
+                        responses.push(response);
+                    }
+                }
+            }
+            KeyPhase::Resynced { generation, unaware_peers, .. } => {
+                let peers = iter_unaware_peers(owner, iter_ids(unaware_peers), *generation, common);
+                let since = get_emitted_at(*generation);
+                responses.extend(
+                    peers.map(|id| build_response(id, ResponseKind::Ack, *generation, since)),
+                );
+            }
+            KeyPhase::Stable
+            | KeyPhase::Missed(_)
+            | KeyPhase::Offered { .. }
+            | KeyPhase::Accepting { .. } => {}
+        }
+    }
+
+    /// Returns the reachable ends of the confirmations that have been awaited for `min_age`.
+    pub fn list_unconfirmed_ends(
+        &self,
+        id: ChangeId,
+        min_age: Duration,
+        common: &Common,
+    ) -> RoaringBitmap {
+        let (rotation, mut ends) = (&self.open[&id], RoaringBitmap::new());
+        for owner in iter_ids(&rotation.switched).chain(iter_ids(&rotation.queued)) {
+            if let Some(switch) = self.keys.get_phase(owner).get_switch()
+                && common.now() >= switch.switched_at + min_age
+            {
+                ends.extend(switch.unconfirmed.iter().chain([owner.0]));
+            }
+        }
+        ends & common.members.reachable()
+    }
+
+    /// Returns the nodes that an open rotation has yet to ask for new keys.
+    pub fn list_queued_nodes(&self) -> RoaringBitmap {
+        self.open.values().map(|rotation| &rotation.queued).union()
+    }
+
+    /// Returns the nodes that a rotation has asked for new keys, and that have offered none.
+    pub fn list_generating_nodes(&self) -> RoaringBitmap {
+        self.open.values().map(|rotation| &rotation.generating).union()
+    }
+}

@@ -1,0 +1,184 @@
+//! Drafts the request, accept, switch and retire waves of an open rotation.
+
+use crate::model::{ChangeId, NodeId, Operation};
+use roaring::RoaringBitmap;
+
+use super::{AcceptWave, KeyPhase, KeySwitch, NodeKeys, Rotation, Rotations};
+use crate::change::Enforcements;
+use crate::common::Common;
+use crate::generations::Draft;
+use crate::node_map::iter_ids;
+use crate::waves::{MAX_WAVE_NODE_COUNT, take_wave};
+use crate::{ClusterTime, Gate, PublicKeys};
+
+impl AcceptWave {
+    fn is_ready(&self, common: &Common) -> bool {
+        common.now() >= self.timeout_at || common.is_enforced(self.generation)
+    }
+}
+
+impl Rotation {
+    fn is_accept_due(&self, common: &Common) -> bool {
+        let expects_more = || !self.generating.is_disjoint(common.members.reachable());
+        !self.offered.is_empty()
+            && self.accept_timer.is_due(common.now(), common.settings.step_timeout, expects_more())
+    }
+
+    fn is_retire_due(&self, common: &Common) -> bool {
+        let expects_more = !self.switched.is_empty();
+        !self.confirmed.is_empty()
+            && self.retire_timer.is_due(common.now(), common.settings.step_timeout, expects_more)
+    }
+}
+
+impl Rotations {
+    /// Asks the queued nodes that have finished their earlier rotation for new keys.
+    pub fn draft_request_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
+        let mut ready = &self.open[&id].queued - &self.resynced;
+        self.open
+            .range(..id)
+            .flat_map(|(_, earlier)| earlier.iter_sets())
+            .for_each(|set| ready -= set);
+        let rotation = self.get_rotation_mut(id);
+        let finished = &ready & &rotation.taken_over;
+        rotation.retired_count += finished.len();
+        rotation.queued -= &finished;
+        ready -= finished;
+        if ready.is_empty() {
+            return None;
+        }
+        self.get_rotation_mut(id).covered -= &ready;
+        for (_, later) in self.open.range_mut(id..).skip(1) {
+            later.covered |= &later.queued & &ready;
+        }
+        let request = common.generations.get_next_generation();
+        for node_id in iter_ids(&ready) {
+            self.get_rotation_mut(id).queued.remove(node_id.0);
+            self.set_phase(node_id, KeyPhase::Generating { rotation: id, request });
+        }
+        let mut draft = Draft::default();
+        draft.send_shared(iter_ids(&ready).collect(), Operation::SetKeyRequest(Some(request)));
+        Some(draft)
+    }
+
+    pub fn draft_accept_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
+        let (now, step_timeout) = (common.now(), common.settings.step_timeout);
+        let rotation = self.get_rotation_mut(id);
+        if !rotation.is_accept_due(common) {
+            return None;
+        }
+        let nodes = take_wave(&mut rotation.offered, common);
+        if rotation.offered.is_empty() {
+            rotation.accept_timer.record_wave(now);
+        }
+        rotation.accepting.push(AcceptWave {
+            generation: common.generations.get_next_generation(),
+            timeout_at: now + step_timeout,
+            nodes: RoaringBitmap::new(),
+        });
+        Some(Draft::from_step(&common.peerings, &nodes, |node_id| {
+            let new_keys = self.get_new_keys(node_id);
+            self.set_phase(node_id, KeyPhase::Accepting { rotation: id, new_keys });
+            [self.build_key_edit(node_id), Operation::SetKeyRequest(None)]
+        }))
+    }
+
+    /// Also returns the nodes that the wave switches.
+    pub fn draft_switch_wave(
+        &mut self,
+        id: ChangeId,
+        common: &Common,
+    ) -> Option<(Draft, RoaringBitmap)> {
+        let (now, generation) = (common.now(), common.generations.get_next_generation());
+        let mut capacity = if common.version.has_unbounded_switch() {
+            u64::MAX
+        } else {
+            MAX_WAVE_NODE_COUNT as u64
+        };
+        let is_taken = |wave: &mut AcceptWave| {
+            let is_taken = capacity > 0 && wave.is_ready(common);
+            capacity = capacity.saturating_sub(if is_taken { wave.nodes.len() } else { 0 });
+            is_taken
+        };
+        let ready = self.get_rotation_mut(id).accepting.extract_if(.., is_taken);
+        let nodes = ready.fold(RoaringBitmap::new(), |nodes, wave| nodes | wave.nodes);
+        if nodes.is_empty() {
+            return None;
+        }
+        self.get_rotation_mut(id).switch_waves.push(generation);
+        let is_active = |&id: &u32| common.members.active().contains(id);
+        let draft = Draft::from_step(&common.peerings, &nodes, |node_id| {
+            let peers = common.peerings.get(node_id).keys();
+            let peers = peers.filter(|_| !Gate::PeersConfirmed.is_removed());
+            let peers = RoaringBitmap::from_sorted_iter(peers.map(|id| id.0).filter(is_active));
+            let mut unconfirmed = peers.expect("peers are sorted");
+            if !Gate::OwnerConfirmed.is_removed() && is_active(&node_id.0) {
+                unconfirmed.insert(node_id.0);
+            }
+            let switch = KeySwitch { generation, switched_at: now, unconfirmed };
+            let new_keys = self.get_new_keys(node_id);
+            self.set_phase(node_id, KeyPhase::Switched { rotation: id, new_keys, switch });
+            [self.build_key_edit(node_id)]
+        });
+        Some((draft, nodes))
+    }
+
+    pub fn draft_retire_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
+        let (now, rotation) = (common.now(), self.get_rotation_mut(id));
+        if !rotation.is_retire_due(common) {
+            return None;
+        }
+        let nodes = take_wave(&mut rotation.confirmed, common);
+        if rotation.confirmed.is_empty() {
+            rotation.retire_timer.record_wave(now);
+        }
+        rotation.retire_waves.push(common.generations.get_next_generation());
+        rotation.retired_count += nodes.len();
+        for (_, later) in self.open.range_mut(id..).skip(1) {
+            let finished = &later.covered & &later.queued & &nodes;
+            later.retired_count += finished.len();
+            later.queued -= finished;
+        }
+        Some(Draft::from_step(&common.peerings, &nodes, |node_id| {
+            self.set_keys(node_id, NodeKeys::new(self.get_new_keys(node_id), now));
+            [self.build_key_edit(node_id)]
+        }))
+    }
+
+    pub fn forget_acked_waves(&mut self, id: ChangeId, deadline: ClusterTime, common: &Common) {
+        let rotation = self.get_rotation_mut(id);
+        rotation.switch_waves.retain(|&wave| !common.generations.get_pending(wave).is_empty());
+        rotation.retire_waves.retain(|&wave| !common.is_retirement_settled(wave, deadline));
+    }
+
+    pub fn is_enforced(&self, id: ChangeId, enforcements: &Enforcements, common: &Common) -> bool {
+        let rotation = &self.open[&id];
+        // A resync starts an owed rotation, and its node becomes reachable only in a later entry.
+        if rotation.is_deferred
+            && !common.version.precedes_version_5()
+            && common.now() < rotation.started_at + common.settings.step_timeout
+            && !rotation.iter_unswitched().all(RoaringBitmap::is_empty)
+        {
+            return false;
+        }
+        enforcements.is_switch_enforced(
+            id,
+            rotation.iter_unswitched(),
+            &rotation.switch_waves,
+            common,
+        )
+    }
+
+    /// Returns whether rotation `id` has retired every key, and the reachable nodes know that.
+    pub fn remove_if_finished(&mut self, id: ChangeId) -> bool {
+        let rotation = &self.open[&id];
+        let is_finished =
+            rotation.iter_sets().all(RoaringBitmap::is_empty) && rotation.retire_waves.is_empty();
+        is_finished && self.open.remove(&id).is_some()
+    }
+
+    fn get_new_keys(&self, node_id: NodeId) -> PublicKeys {
+        let new_keys = self.keys.get_phase(node_id).get_new_keys();
+        new_keys.expect("a node past the generate step has new keys")
+    }
+}

@@ -1,0 +1,236 @@
+//! Finds the traffic that a rule change removed and that can still flow (R8).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::model::{Generation, NodeId, RuleSet, Selector, Service, Subject};
+use foldhash::{HashMap, HashSet};
+use roaring::RoaringBitmap;
+
+use super::silent_pairs::is_pair_behind;
+use super::{Exposure, RuleChange, RuleChanges};
+use crate::classes::{Classifier, Relations, ServiceSets, SetIds};
+use crate::common::Common;
+use crate::membership::Members;
+use crate::node_map::iter_ids;
+use crate::{Node, OpenFlow};
+
+/// How long the search waits for live nodes, whose acks each shorten it.
+const SEARCH_DELAY: Duration = Duration::from_millis(500);
+/// Each change that waits for its search holds two rule sets.
+const MAX_UNSEARCHED_COUNT: usize = 4;
+
+fn is_flow_open(flow: &OpenFlow, generation: Generation, common: &Common) -> bool {
+    is_pair_behind([flow.source, flow.destination], generation, common)
+}
+
+/// Returns whether `node` has not acknowledged `generation` only because it was empty for it.
+fn is_outside_audience(node: &Node, generation: Generation, common: &Common) -> bool {
+    node.is_active()
+        && (node.snapshot_generation..generation).contains(&node.acked)
+        && !common.generations.get_pending(generation).contains(node.id().0)
+}
+
+impl RuleChanges {
+    /// Searches the changes for which more acknowledgements would not shorten the search much.
+    /// `rules` are the current ones.
+    pub fn search_due_changes(&mut self, common: &Common, rules: &RuleSet) {
+        let mut remaining_count =
+            self.iter().filter(|it| it.get_previous_identities().is_some()).count();
+        self.search_while(common, rules, |change| {
+            remaining_count -= 1;
+            remaining_count >= MAX_UNSEARCHED_COUNT
+                || common.is_enforced(change.generation)
+                || common.now() >= change.started_at + SEARCH_DELAY
+        });
+    }
+
+    /// Searches every change. Call before a target address changes or a node is revoked.
+    pub fn search_open_flows(&mut self, common: &Common, rules: &RuleSet) {
+        self.search_while(common, rules, |_| true);
+    }
+
+    /// Searches in saved order, because a search reads the previous identities of later changes.
+    fn search_while(
+        &mut self,
+        common: &Common,
+        rules: &RuleSet,
+        mut is_due: impl FnMut(&RuleChange) -> bool,
+    ) {
+        for index in 0..self.open.len() {
+            if let Exposure::Unknown { .. } = self.open[index].exposure {
+                if !is_due(&self.open[index]) {
+                    return;
+                }
+                let mut flows = self.list_unshared_flows(index, common, rules, &|_| true);
+                if !common.version.stores_flows_in_each_change() {
+                    let generation = self.open[index].generation;
+                    self.silent_pairs.insert(generation, &std::mem::take(&mut flows), common);
+                }
+                self.open[index].exposure = Exposure::Flows(Arc::new(flows));
+            }
+        }
+    }
+
+    pub fn share_flows_of_version_3(&mut self, common: &Common) {
+        for RuleChange { exposure, generation, .. } in &mut self.open {
+            if let Exposure::Flows(flows) = exposure {
+                self.silent_pairs.insert(*generation, &std::mem::take(flows), common);
+            }
+        }
+    }
+
+    pub fn forget_closed_flows(&mut self, common: &Common) {
+        self.silent_pairs.forget_closed(common);
+        for RuleChange { exposure, generation, .. } in &mut self.open {
+            let Exposure::Flows(flows) = exposure else { continue };
+            while flows.last().is_some_and(|flow| !is_flow_open(flow, *generation, common)) {
+                Arc::make_mut(flows).pop();
+            }
+        }
+    }
+
+    /// Lists the open flows of the change at `index` that are not in `silent_pairs`, among the nodes
+    /// that `is_included` accepts.
+    pub(super) fn list_unshared_flows(
+        &self,
+        index: usize,
+        common: &Common,
+        current_rules: &RuleSet,
+        is_included: &dyn Fn(NodeId) -> bool,
+    ) -> Vec<OpenFlow> {
+        let generation = self.open[index].generation;
+        match &self.open[index].exposure {
+            Exposure::Flows(flows) => flows
+                .iter()
+                .filter(|flow| is_flow_open(flow, generation, common))
+                .filter(|flow| is_included(flow.source) && is_included(flow.destination))
+                .cloned()
+                .collect(),
+            Exposure::Unknown { previous_rules, rules, .. } => {
+                let rule_sets = [previous_rules, rules.as_deref().unwrap_or(current_rules)];
+                let cover = find_cover(&self.open[index..], rule_sets, &common.members);
+                let pairs = list_lagging_pairs(generation, cover, common, is_included);
+                compare_verdicts(pairs, &self.open[index..], rule_sets, common)
+            }
+        }
+    }
+}
+
+fn iter_retagged(changes: &[RuleChange]) -> impl Iterator<Item = NodeId> {
+    changes.iter().filter_map(RuleChange::get_previous_identities).flat_map(|it| it.keys().copied())
+}
+
+/// Returns nodes of which each pair that lost traffic to the first of `changes` has one: the
+/// smaller side of each removed rule, and the retagged nodes. `None` stands for all nodes.
+fn find_cover(
+    changes: &[RuleChange],
+    [previous_rules, rules]: [&RuleSet; 2],
+    members: &Members,
+) -> Option<RoaringBitmap> {
+    let mut cover = RoaringBitmap::from_iter(iter_retagged(changes).map(|node_id| node_id.0));
+    let removed = previous_rules.diff(rules).removed;
+    let mut tags = HashSet::default();
+    for rule in &removed {
+        let sides = [&rule.source, &rule.destination].into_iter().filter_map(|side| match side {
+            Selector::Tag(tag) => Some((tag, members.get_tagged(tag))),
+            _ => None,
+        });
+        let (tag, nodes) = sides.min_by_key(|(_, nodes)| nodes.len())?;
+        if tags.insert(tag) {
+            cover |= nodes;
+        }
+    }
+    Some(cover)
+}
+
+/// Lists both directions of each peering that has an end in `cover`, and whose ends may both be
+/// before `generation`. The list is sorted.
+fn list_lagging_pairs(
+    generation: Generation,
+    cover: Option<RoaringBitmap>,
+    common: &Common,
+    is_included: &dyn Fn(NodeId) -> bool,
+) -> Vec<[NodeId; 2]> {
+    // Removed nodes are included: a peer that has not heard of the removal still trusts them.
+    let check_node = |node: &Node| {
+        !is_outside_audience(node, generation, common)
+            && common.members.may_enforce_older(node.id(), generation, common.now())
+            && is_included(node.id())
+    };
+    let is_lagging = |node_id| common.members.get(node_id).is_some_and(check_node);
+    let cover = cover.unwrap_or_else(|| (0..common.members.get_next_id().0).collect());
+    let cover = RoaringBitmap::from_iter(cover.iter().filter(|&index| is_lagging(NodeId(index))));
+    if cover.is_empty() {
+        return Vec::new();
+    }
+    // One pass in ID order costs less than reading the peers of a few hubs.
+    let flags = Vec::from_iter((0..common.members.get_next_id().0).map(NodeId).map(is_lagging));
+    let mut pairs = Vec::new();
+    for node_id in iter_ids(&cover) {
+        for (&peer, peering) in common.peerings.get(node_id).iter() {
+            if flags[peer.0 as usize] && { peering.created } < generation {
+                pairs.push([node_id, peer]);
+                pairs.extend((!cover.contains(peer.0)).then_some([peer, node_id]));
+            }
+        }
+    }
+    pairs.sort_unstable_by_key(|[source, destination]| {
+        u64::from(source.0) << 32 | u64::from(destination.0)
+    });
+    pairs
+}
+
+/// Lists what the first of `changes` removed from `pairs`. The others are the later changes.
+fn compare_verdicts(
+    pairs: Vec<[NodeId; 2]>,
+    changes: &[RuleChange],
+    [previous_rules, rules]: [&RuleSet; 2],
+    common: &Common,
+) -> Vec<OpenFlow> {
+    if pairs.is_empty() {
+        return Vec::new();
+    }
+    let mut classifier = Classifier::new(previous_rules.as_slice().iter().chain(rules.as_slice()));
+    let mut classes = vec![[0; 2]; common.members.get_next_id().0 as usize];
+    let mut partition = classifier.partition_nodes(&common.members);
+    iter_retagged(changes).for_each(|node_id| partition.split_off([node_id]));
+    let mut classify = partition.memoize(|node_id| {
+        let current = common.members[node_id].record.as_subject();
+        [changes, &changes[1..]].map(|changes| {
+            let retagged =
+                changes.iter().find_map(|it| it.get_previous_identities()?.get(&node_id));
+            classifier.classify(Subject {
+                identity: retagged.map_or(current.identity, Arc::as_ref),
+                ..current
+            })
+        })
+    });
+    pairs.iter().for_each(|&[node_id, _]| classes[node_id.0 as usize] = classify(node_id));
+    drop(classify);
+    let mut sets = ServiceSets::default();
+    let relations = [previous_rules, rules]
+        .map(|rules| Relations::new(&classifier, rules, |group| sets.intern_services(group)));
+    let mut removed_by_sets = HashMap::default();
+    let mut list_removed = |from: [u32; 2], to: [u32; 2]| {
+        let ids = [0, 1].map(|side| {
+            let mut ids =
+                SetIds::from_iter(relations[side].iter_between(&classifier, from[side], to[side]));
+            ids.sort_unstable();
+            ids.dedup();
+            ids
+        });
+        let services = removed_by_sets.entry(ids).or_insert_with_key(|[previous, current]| {
+            Arc::<[Service]>::from(sets.list_removed(previous, current))
+        });
+        services.clone()
+    };
+    let mut removed_by_classes: HashMap<_, Arc<[Service]>> = HashMap::default();
+    let to_flow = |[source, destination]: [NodeId; 2]| {
+        let [from, to] = [source, destination].map(|end| classes[end.0 as usize]);
+        let services =
+            removed_by_classes.entry((from, to)).or_insert_with(|| list_removed(from, to));
+        (!services.is_empty()).then(|| OpenFlow { source, destination, services: services.clone() })
+    };
+    pairs.into_iter().filter_map(to_flow).collect()
+}

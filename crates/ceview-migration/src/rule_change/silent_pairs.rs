@@ -1,0 +1,168 @@
+//! Stores the pairs of nodes on which removed traffic can still pass (R8, R9).
+//!
+//! An isolated site stays behind every change of a day. Each of its pairs is therefore stored once,
+//! and pairs that lost the same services in the same generations share one list of those.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::model::{Generation, NodeId, Service};
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::common::Common;
+use crate::{Gate, OpenFlow};
+
+/// A source and a destination.
+pub(super) type Pair = [NodeId; 2];
+
+/// What one rule change took from a pair.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Removal {
+    pub generation: Generation,
+    pub services: Arc<[Service]>,
+}
+
+/// Pairs with the same history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PairGroup {
+    /// Oldest first, and never empty. A pair that is behind one is behind all later ones.
+    removals: Arc<Vec<Removal>>,
+    pairs: Arc<Vec<Pair>>,
+    /// No pair from this index on is behind the oldest removal.
+    candidate_count: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct SilentPairs {
+    groups: Vec<PairGroup>,
+}
+
+/// Returns whether `ends` may both forward under a generation before `generation`. One updated end
+/// closes a flow (R7), and so does an end that may not forward.
+pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
+    // Version 4 forgot the peering of two revoked nodes without an acknowledgement from either.
+    let are_both_revoked = || {
+        !common.version.is_migrating()
+            && !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()))
+    };
+    common.members.may_all_enforce_older(&ends, generation, common.now())
+        && (common.peerings.get(ends[0]).contains_key(&ends[1]) || are_both_revoked())
+}
+
+/// Like [`is_pair_behind`], without the instances that are only suspected (R33).
+pub(super) fn is_pair_known_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
+    let (members, now) = (&common.members, common.now());
+    members.are_all_lagging(&ends, generation, now)
+        && is_pair_behind(ends, generation, common)
+        && !common.peerings.is_only_suspected(ends[0], ends[1], members, now)
+}
+
+impl PairGroup {
+    fn new(removals: Arc<Vec<Removal>>, pairs: Vec<Pair>) -> Self {
+        Self { removals, candidate_count: pairs.len(), pairs: Arc::new(pairs) }
+    }
+
+    pub fn removals(&self) -> &Arc<Vec<Removal>> {
+        &self.removals
+    }
+
+    /// Iterates over the pairs that are behind a removal, each with the index of the first such.
+    pub fn iter_open(&self, common: &Common) -> impl Iterator<Item = (Pair, usize)> {
+        self.pairs.iter().filter_map(|&pair| Some((pair, self.find_first_open(pair, common)?)))
+    }
+
+    fn find_first_open(&self, pair: Pair, common: &Common) -> Option<usize> {
+        let is_open = |removal: &Removal| is_pair_behind(pair, removal.generation, common);
+        if is_open(&self.removals[0]) {
+            return Some(0);
+        }
+        let has_any = self.removals.last().is_some_and(is_open);
+        has_any.then(|| self.removals.partition_point(|removal| !is_open(removal)))
+    }
+
+    /// Drops the removals that no pair is behind, and returns whether any remains. While one pair
+    /// stays behind the oldest removal, this reads only that pair.
+    fn forget_closed(&mut self, common: &Common) -> bool {
+        let is_open = |&pair: &Pair| is_pair_behind(pair, self.removals[0].generation, common);
+        if let Some(index) = self.pairs[..self.candidate_count].iter().rposition(is_open) {
+            self.candidate_count = index + 1;
+            return true;
+        }
+        let (pairs, first_indexes): (Vec<_>, Vec<_>) = self.iter_open(common).unzip();
+        let Some(first_index) = first_indexes.into_iter().min() else { return false };
+        *self = Self::new(Arc::new(self.removals[first_index..].to_vec()), pairs);
+        true
+    }
+}
+
+impl SilentPairs {
+    pub fn groups(&self) -> &[PairGroup] {
+        &self.groups
+    }
+
+    /// Returns the generation of the oldest removal that a pair was behind at the last
+    /// [`Self::forget_closed`].
+    pub fn find_oldest_removal(&self) -> Option<Generation> {
+        self.groups.iter().map(|group| group.removals[0].generation).min()
+    }
+
+    /// Returns whether a pair is behind a removal up to `last` without any suspected instance (R33).
+    pub fn has_lagging_pair(&self, last: Generation, common: &Common) -> bool {
+        self.groups.iter().any(|PairGroup { removals, pairs, .. }| {
+            let Some(newest) = removals.iter().map(|it| it.generation).rfind(|&it| it <= last)
+            else {
+                return false;
+            };
+            pairs.iter().any(|&pair| is_pair_known_behind(pair, newest, common))
+        })
+    }
+
+    /// Records that `generation`, which is newer than every stored one, removed `flows`.
+    pub fn insert(&mut self, generation: Generation, flows: &[OpenFlow], common: &Common) {
+        if flows.is_empty() {
+            return;
+        }
+        let list_open = |group: &PairGroup| Vec::from_iter(group.iter_open(common).map(|it| it.0));
+        let previous_groups = std::mem::take(&mut self.groups).into_iter();
+        let previous_groups =
+            Vec::from_iter(previous_groups.map(|it| (list_open(&it), it.removals)));
+        let known_pairs = previous_groups.iter().flat_map(|(pairs, _)| pairs);
+        let mut services_by_pair = HashMap::from_iter(known_pairs.map(|&pair| (pair, None)));
+        let mut new_pairs = Vec::new();
+        for flow in flows {
+            let (pair, services) = ([flow.source, flow.destination], Some(&flow.services));
+            match services_by_pair.get_mut(&pair) {
+                Some(known_services) => *known_services = services,
+                None => new_pairs.push((pair, services)),
+            }
+        }
+        for (pairs, removals) in &previous_groups {
+            let pairs = pairs.iter().map(|&pair| (pair, services_by_pair[&pair]));
+            self.append_groups(removals, generation, pairs);
+        }
+        self.append_groups(&Arc::default(), generation, new_pairs.into_iter());
+    }
+
+    /// Groups `pairs`, which have the history `removals`, by what `generation` took from each.
+    fn append_groups<'a>(
+        &mut self,
+        removals: &Arc<Vec<Removal>>,
+        generation: Generation,
+        pairs: impl Iterator<Item = (Pair, Option<&'a Arc<[Service]>>)>,
+    ) {
+        let mut parts: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
+        pairs.for_each(|(pair, services)| parts.entry(services).or_default().push(pair));
+        self.groups.extend(parts.into_iter().map(|(services, pairs)| {
+            let mut removals = removals.clone();
+            if let Some(services) = services.cloned() {
+                Arc::make_mut(&mut removals).push(Removal { generation, services });
+            }
+            PairGroup::new(removals, pairs)
+        }));
+    }
+
+    pub fn forget_closed(&mut self, common: &Common) {
+        self.groups.retain_mut(|group| group.forget_closed(common));
+    }
+}
