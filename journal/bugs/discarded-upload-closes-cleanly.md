@@ -80,3 +80,5 @@ its sender had read, so `upload_loss_is_reported_after_an_abort_by_the_server` i
 - When a process ends, its kernel either sends the queued data and a FIN, or discards them with a reset, as it did for 0.3.0. That reset would lose the
   [complete stream](complete-stream-discarded.md) of a sender that may have closed already, which is the same loss in the other direction.
   `upload_loss_is_reported_after_the_stop_of_the_clients_agent` is expected to fail.
+
+**Settled** for a stop: the agent now [delivers the upload](../agent-stop.md). The abort by a server remains.

@@ -40,10 +40,13 @@ pub struct AgentOptions {
 /// Runs the nodes until SIGTERM, SIGINT or a fatal error.
 pub fn run_agent(options: AgentOptions) -> anyhow::Result<()> {
     let (runtime, job_runtime) = build_runtimes(&options)?;
-    let result = runtime.block_on(run_nodes(options, job_runtime.as_ref().map(Runtime::handle)));
+    let (job_handle, mut undelivered) = (job_runtime.as_ref().map(Runtime::handle), Vec::new());
+    let result = runtime.block_on(run_nodes(options, job_handle, &mut undelivered));
     // Dropping the runtime would wait for a host name lookup that has not returned.
     runtime.shutdown_timeout(Duration::from_millis(500));
-    result
+    drop(job_runtime);
+    let delivery_result = apps::hand_over_streams(undelivered);
+    result.and(delivery_result.context("cannot deliver the unread streams"))
 }
 
 /// Drops `CAP_NET_ADMIN` unless `apps` need it, and `CAP_NET_RAW` unless `is_gateway`. The systemd
@@ -86,7 +89,11 @@ fn build_runtimes(options: &AgentOptions) -> std::io::Result<(Runtime, Option<Ru
     })
 }
 
-async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> anyhow::Result<()> {
+async fn run_nodes(
+    mut options: AgentOptions,
+    job_runtime: Option<&Handle>,
+    undelivered: &mut Vec<apps::UndeliveredStream>,
+) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // With a handler, a write past the file size limit fails instead of ending the process.
@@ -166,7 +173,7 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
         () = watch_routes(&services.nodes) => None,
     };
     if let Some(apps) = &services.apps {
-        apps.reset_connections().await;
+        *undelivered = apps.end_connections().await;
     }
     if let Some(gateway) = gateway {
         gateway.shut_down().await;

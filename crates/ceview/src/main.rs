@@ -73,6 +73,9 @@ enum Command {
         #[arg(default_value = ceview_agent::apps::DEFAULT_INTERFACE_NAME)]
         name: String,
     },
+    /// Finish the streams that a stopping agent passes on
+    #[command(hide = true, name = ceview_agent::apps::DELIVERY_COMMAND)]
+    DeliverStreams,
     /// Create, run and administer controllers
     Controller(commands::controller::Arguments),
     /// Start local clusters, and run scenarios of traffic, changes and faults
@@ -110,6 +113,7 @@ fn main() -> ExitCode {
         Command::Doctor(arguments) => commands::doctor::run(arguments, &options),
         Command::Ping(arguments) => commands::ping::run(arguments, &options),
         Command::RemoveTun { name } => ceview_agent::apps::remove_interface(&name),
+        Command::DeliverStreams => ceview_agent::apps::deliver_inherited_streams(),
         Command::Controller(arguments) => commands::controller::run(arguments, &options),
         Command::Lab(arguments) => commands::lab::run(arguments, &options),
         Command::Demo(arguments) => commands::demo::run(arguments, &options),

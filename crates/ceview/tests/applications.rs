@@ -807,7 +807,7 @@ fn response_to_a_delivered_request_ends_with_a_fin_although_its_sender_aborted()
     assert_complete_stream(&client, &response);
 }
 
-/// Known issue: the server's agent cannot tell this from the abort of a server that has read.
+/// A limit of any proxy: its kernel does not tell this from the abort of a server that has read.
 #[test]
 #[should_panic(expected = "left: (Ok(")]
 fn upload_loss_is_reported_after_an_abort_by_the_server() {
@@ -819,51 +819,77 @@ fn upload_loss_is_reported_after_an_abort_by_the_server() {
     assert_reset_replaces_fin(&client, &response);
 }
 
-/// Stops an agent while neither application has read. The client shuts down after the stop of its
-/// own agent, or before that of the server's.
-fn check_upload_loss_is_reported(stops_client_agent: bool) {
+/// Returns an upload of which the kernel takes no more from the server's agent, and `extra_length` more.
+fn send_unread_upload(mut client: &TcpStream, server: &TcpStream, extra_length: usize) -> Vec<u8> {
+    let chunks = [fill_kernel_buffers(client, server), generate_bytes(extra_length)];
+    client.write_all(&chunks[1]).unwrap();
+    chunks.concat()
+}
+
+/// Waits until the agent at the other end of `stream` has read everything, and has sent its own FIN.
+fn wait_until_closed(stream: &TcpStream) {
+    stream.shutdown(Shutdown::Write).unwrap();
+    assert_eq!((&mut &*stream).read(&mut [0]).unwrap(), 0);
+    wait_until(|| stream.peer_addr().is_err(), |&is_closed| is_closed);
+}
+
+/// No reset can follow both FINs. The upload ends in the server's agent, or still in the client's.
+#[test]
+fn upload_is_delivered_after_both_ends_have_shut_down_and_the_servers_agent_has_stopped() {
+    for extra_length in [0, 3 * STACK_BUFFER_CAPACITY / 2] {
+        let mut mesh = Mesh::start(&["tcp:7", "tcp:80"]);
+        let (client, server) = mesh.connect_to_service();
+        server.shutdown(Shutdown::Write).unwrap();
+        let upload = send_unread_upload(&client, &server, extra_length);
+        wait_until_closed(&client);
+        send_signal(mesh.server.get_pid(), Signal::TERM);
+        assert!(mesh.server.wait_for_exit().success());
+        // The unread upload holds neither the lock nor a port.
+        mesh.server.restart();
+        mesh.server.wait_until_forwarding();
+        exchange_echo(&connect_tcp(mesh.forward)).unwrap();
+        assert_complete_stream(&server, &upload);
+    }
+}
+
+#[test]
+fn finished_upload_leaves_a_stopping_client_agent() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (client, server) = mesh.connect_to_service();
+    let upload = send_unread_upload(&client, &server, 3 * STACK_BUFFER_CAPACITY);
+    drop(client);
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    wait_until(|| TcpStream::connect(mesh.socks).is_err(), |&is_refused| is_refused);
+    assert_complete_stream(&server, &upload);
+    assert!(mesh.client.wait_for_exit().success());
+}
+
+#[test]
+fn upload_loss_is_reported_after_the_stop_of_the_clients_agent() {
     let mut mesh = Mesh::start(&["tcp:80"]);
     let (mut client, mut server) = mesh.connect_to_service();
-    send_complete_stream(&server, &client);
-    // The end of the upload stays in the agent that stops.
-    let extra_length = if stops_client_agent { STACK_BUFFER_CAPACITY } else { 0 };
-    let chunks = [fill_kernel_buffers(&client, &server), generate_bytes(extra_length)];
-    client.write_all(&chunks[1]).unwrap();
-    let upload = chunks.concat();
-    let agent = if stops_client_agent {
-        &mut mesh.client
-    } else {
-        client.shutdown(Shutdown::Write).unwrap();
-        &mut mesh.server
-    };
-    // No kernel socket shows when the upload reaches the server's agent.
-    std::thread::sleep(Duration::from_secs(2));
-    send_signal(agent.get_pid(), Signal::TERM);
-    agent.wait_for_exit();
-    std::thread::sleep(READER_PAUSE);
-    let _ = client.shutdown(Shutdown::Write);
-    let result = client.read_to_end(&mut Vec::new());
+    let response = send_complete_stream(&server, &client);
+    send_unread_upload(&client, &server, 2 * STACK_BUFFER_CAPACITY);
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    mesh.client.wait_for_exit();
+    client.shutdown(Shutdown::Write).unwrap();
     let mut received = Vec::new();
-    let server_result = server.read_to_end(&mut received);
-    assert!(received == upload || server_result.is_err(), "a truncated upload ended with a FIN");
-    assert!(
-        received == upload || result.is_err() || client.take_error().unwrap().is_some(),
-        "the client got a clean close after a lost upload"
-    );
+    assert_eq!(client.read_to_end(&mut received).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    assert!(received == response);
+    assert!(server.read_to_end(&mut Vec::new()).is_err(), "a truncated upload ended with a FIN");
 }
 
-/// Known issue: the mesh connection has closed, so it carries no reset.
 #[test]
-#[should_panic(expected = "the client got a clean close after a lost upload")]
-fn upload_loss_is_reported_after_both_ends_have_shut_down() {
-    check_upload_loss_is_reported(false);
-}
-
-/// Known issue: the kernel ends the complete response of a stopped agent with a FIN.
-#[test]
-#[should_panic(expected = "the client got a clean close after a lost upload")]
-fn upload_loss_is_reported_after_the_stop_of_the_clients_agent() {
-    check_upload_loss_is_reported(true);
+fn stop_waits_neither_for_an_endless_upload_nor_for_an_idle_connection() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let [(mut client, server), _idle] = [(); 2].map(|()| mesh.connect_to_service());
+    fill_kernel_buffers(&client, &server);
+    let upload = std::thread::spawn(move || std::io::copy(&mut std::io::repeat(0), &mut client));
+    let started_at = Instant::now();
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    mesh.client.wait_for_exit();
+    assert!(started_at.elapsed() < Duration::from_secs(4), "elapsed={:?}", started_at.elapsed());
+    upload.join().unwrap().unwrap_err();
 }
 
 #[test]

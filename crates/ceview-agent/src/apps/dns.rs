@@ -69,7 +69,9 @@ fn convert_refusal(refusal: Refusal) -> ResponseCode {
 }
 
 pub(super) async fn serve(socket: UdpListener, listener: TcpListener, node: NodeHandle) {
-    let serve_tcp = serve_connections(listener, |client| serve_client(client, node.clone()));
+    let serve_tcp = serve_connections(listener, Default::default(), |client| {
+        serve_client(client, node.clone())
+    });
     tokio::join!(serve_datagrams(Arc::new(socket), &node), serve_tcp);
 }
 

@@ -34,10 +34,14 @@ pub(super) async fn forward_client(
 }
 
 /// Carries each connection of the deferred `listener` to `target` outside it, until the node stops.
-pub(super) async fn expose_port(listener: ceview_stack::TcpListener, target: HostPort) {
+pub(super) async fn expose_port(
+    listener: ceview_stack::TcpListener,
+    sockets: Sockets,
+    target: HostPort,
+) {
     let mut clients = JoinSet::new();
     while let Ok(mesh) = accept_next(listener.accept(), &mut clients).await {
-        let (mesh, target) = (MeshStream::from(mesh), target.clone());
+        let (mesh, target) = (MeshStream::new(mesh, &sockets), target.clone());
         clients.spawn(async move {
             let peer = Some(*mesh.stream.peer_addr().ip());
             let _permit = reserve_descriptor_for(peer)?;

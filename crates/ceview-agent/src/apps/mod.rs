@@ -28,6 +28,8 @@ pub use ceview_stack::{Datagram, Stack, TcpListener, TcpStream, UdpSocket};
 pub(crate) use dns::build_response as build_dns_response;
 pub use ping::{PingReply, PingRequest};
 pub use sockets::Sockets;
+pub use splice::{DELIVERY_COMMAND, deliver_inherited_streams};
+pub(crate) use splice::{UndeliveredStream, hand_over_streams};
 pub use target::{DOMAIN, parse_target};
 use tokio::task::JoinSet;
 pub use tun::{DEFAULT_INTERFACE_NAME, remove_interface};
@@ -83,11 +85,16 @@ impl Apps {
         self.sockets.is_none()
     }
 
-    /// Tells the peers that the open connections end. Call it before the node shuts down.
-    pub async fn reset_connections(&self) {
-        if let Some(sockets) = &self.sockets {
-            let _ = tokio::time::timeout(RESET_TIMEOUT, sockets.reset_connections()).await;
-        }
+    /// Sends the peers their complete streams and resets, before the node shuts down. Returns the
+    /// complete streams that local readers have yet to take.
+    pub(crate) async fn end_connections(&self) -> Vec<UndeliveredStream> {
+        let Some(sockets) = &self.sockets else { return Vec::new() };
+        sockets.stack().stop_accepting();
+        sockets.stop.finish_connections().await;
+        let _ = tokio::time::timeout(RESET_TIMEOUT, sockets.reset_connections()).await;
+        // A connection whose handshake was under way is spliced only now.
+        sockets.stop.finish_connections().await;
+        sockets.stop.take_undelivered_streams()
     }
 
     /// Sends one echo request for `ceview ping`.
@@ -106,14 +113,14 @@ fn start_proxies(
     let credentials = arguments.proxy_credentials.as_deref().map(Credentials::load).transpose()?;
     if let Some(address) = arguments.socks5 {
         let (listener, sockets) = (bind_proxy("--socks5", address, credentials)?, sockets.clone());
-        tasks.spawn(serve_connections(listener, move |client| {
+        tasks.spawn(serve_connections(listener, sockets.stop.is_stopping.clone(), move |client| {
             socks5::serve_client(client, sockets.clone(), credentials)
         }));
     }
     if let Some(address) = arguments.http_proxy {
         let (listener, sockets) =
             (bind_proxy("--http-proxy", address, credentials)?, sockets.clone());
-        tasks.spawn(serve_connections(listener, move |client| {
+        tasks.spawn(serve_connections(listener, sockets.stop.is_stopping.clone(), move |client| {
             http::serve_client(client, sockets.clone(), credentials)
         }));
     }
@@ -142,7 +149,8 @@ fn start_expose(
     let target = expose.target.clone();
     match expose.transport {
         Transport::Tcp => {
-            tasks.spawn(forward::expose_port(sockets.stack().listen_deferred(expose.port)?, target))
+            let listener = sockets.stack().listen_deferred(expose.port)?;
+            tasks.spawn(forward::expose_port(listener, sockets.clone(), target))
         }
         Transport::Udp => {
             tasks.spawn(udp_forward::expose_port(sockets.bind_udp(expose.port)?, target))
@@ -162,9 +170,11 @@ async fn start_forward(
             let listener = bind_tcp("--forward", forward.listen)?;
             // A connection inherits this, so it holds from the kernel's handshake.
             splice::reset_on_close(&listener);
-            tasks.spawn(serve_connections(listener, move |client| {
-                forward::forward_client(client, sockets.clone(), target.clone())
-            }));
+            tasks.spawn(serve_connections(
+                listener,
+                sockets.stop.is_stopping.clone(),
+                move |client| forward::forward_client(client, sockets.clone(), target.clone()),
+            ));
         }
         Transport::Udp => {
             let socket = bind_udp("--forward", forward.listen).await?;

@@ -9,6 +9,7 @@ use ceview_proto::{UdpClient, UdpListener};
 use futures::FutureExt;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
 use super::splice::reset_on_close;
 use crate::descriptors::reserve_descriptor;
@@ -35,16 +36,19 @@ pub(super) async fn bind_udp(flag: &str, address: SocketAddr) -> anyhow::Result<
 }
 
 /// Runs `serve_client` for each connection, or resets it if applications have no descriptor left.
-/// Cancelling this future closes the connections.
+/// `is_stopping` closes the listener, and cancelling this future also closes the connections.
 pub(super) async fn serve_connections<F>(
     listener: TcpListener,
+    is_stopping: CancellationToken,
     serve_client: impl Fn(TcpStream) -> F,
 ) where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
     let mut clients = JoinSet::new();
-    loop {
-        match accept_next(listener.accept(), &mut clients).await {
+    while let Some(accepted) =
+        is_stopping.run_until_cancelled(accept_next(listener.accept(), &mut clients)).await
+    {
+        match accepted {
             Ok((client, _)) => {
                 let Ok(permit) = reserve_descriptor() else {
                     reset_on_close(&client);
@@ -59,6 +63,8 @@ pub(super) async fn serve_connections<F>(
             }
         }
     }
+    drop(listener);
+    accept_next(std::future::pending(), &mut clients).await
 }
 
 /// Waits for `accept`, and meanwhile frees the tasks of `clients` that end.

@@ -3,11 +3,13 @@
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::{NodeId, NodeView};
 use ceview_stack::{Driver, Flow, SocketError, Stack, TcpListener, TcpStream, UdpSocket};
 
+use super::splice::StopState;
 use super::target::parse_target;
 use crate::{FlowRefusal, NodeHandle, PacketBatch, PacketSender, PortEvent, Refusal};
 
@@ -41,13 +43,14 @@ const MAX_BATCH_LENGTH: usize = 128;
 pub struct Sockets {
     node: NodeHandle,
     stack: Stack,
+    pub(super) stop: Arc<StopState>,
 }
 
 impl Sockets {
     /// Takes over the node's packet port, until the node stops. Call it once for each node.
     pub fn open(node: &NodeHandle) -> Self {
         let (stack, driver) = Stack::new(ceview_tunnel::DEFAULT_MTU);
-        let sockets = Self { node: node.clone(), stack };
+        let sockets = Self { node: node.clone(), stack, stop: Arc::default() };
         tokio::spawn(sockets.clone().run_driver(driver));
         sockets
     }

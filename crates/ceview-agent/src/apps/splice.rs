@@ -1,15 +1,22 @@
 //! Copies between a kernel TCP connection and a mesh connection.
 
 mod endpoint;
+mod handover;
+mod stop;
 
 use std::io::{self, ErrorKind};
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{Either, maybe_done};
 
 use self::endpoint::{Endpoint, LocalStream};
+pub use self::handover::{
+    DELIVERY_COMMAND, UndeliveredStream, deliver_inherited_streams, hand_over_streams,
+};
+pub(super) use self::stop::StopState;
 use super::Sockets;
 use super::target::HostPort;
 use crate::log_limit::log_limited;
@@ -24,11 +31,12 @@ const MAX_DISCARDED_LENGTH: usize = 64 << 20;
 pub(super) struct MeshStream {
     pub stream: ceview_stack::TcpStream,
     is_complete: bool,
+    stop: Arc<StopState>,
 }
 
-impl From<ceview_stack::TcpStream> for MeshStream {
-    fn from(stream: ceview_stack::TcpStream) -> Self {
-        Self { stream, is_complete: false }
+impl MeshStream {
+    pub fn new(stream: ceview_stack::TcpStream, sockets: &Sockets) -> Self {
+        Self { stream, is_complete: false, stop: sockets.stop.clone() }
     }
 }
 
@@ -42,7 +50,8 @@ impl Drop for MeshStream {
 
 /// Opens a connection for a proxy client, and logs a refusal, since SOCKS5 cannot carry its text.
 pub(super) async fn connect_target(sockets: &Sockets, target: &HostPort) -> io::Result<MeshStream> {
-    let result = sockets.connect(&target.host, target.port).await.map(MeshStream::from);
+    let result =
+        sockets.connect(&target.host, target.port).await.map(|it| MeshStream::new(it, sockets));
     result.inspect_err(|error| log_limited!(info, %target, reason = %error, "connection refused"))
 }
 
@@ -53,7 +62,22 @@ pub(super) async fn splice_streams(
     mut mesh: MeshStream,
 ) -> io::Result<()> {
     let local = LocalStream::new(local)?;
-    if let Err(error) = copy_streams(&local, &mesh.stream).await {
+    let stop = mesh.stop.clone();
+    let _token = stop.connections.token();
+    let (local_progress, mut backlogs) = (CopyProgress::default(), <[Backlog; 2]>::default());
+    let copy = async {
+        copy_streams(&local, &mesh.stream, &local_progress, &mut backlogs).await?;
+        // Linux aborts a closed socket whose reader pauses for some minutes, and a stop would not
+        // wait for a dropped mesh connection.
+        tokio::join!(local.wait_until_delivered(), mesh.stream.wait_until_delivered());
+        io::Result::Ok(())
+    };
+    let Some(result) = stop.is_stopping.run_until_cancelled(copy).await else {
+        Box::pin(stop.finish_connection(local, mesh, backlogs, &local_progress.has_read_data))
+            .await;
+        return Ok(());
+    };
+    if let Err(error) = result {
         local.reset();
         if is_refusal(&error) {
             let peer = mesh.stream.peer_addr();
@@ -62,9 +86,6 @@ pub(super) async fn splice_streams(
         return Err(error);
     }
     mesh.is_complete = true;
-    drop(mesh);
-    // Linux aborts a closed socket whose reader pauses for some minutes.
-    local.wait_until_delivered().await;
     local.close()
 }
 
@@ -76,6 +97,46 @@ pub(super) fn reset_on_close(stream: &impl std::os::fd::AsFd) {
     let _ = socket2::SockRef::from(stream).set_linger(Some(Duration::ZERO));
 }
 
+/// The bytes that a copy has read and not yet written. They outlast its cancellation.
+#[derive(Default)]
+struct Backlog {
+    bytes: Vec<u8>,
+    written_length: usize,
+}
+
+impl From<Vec<u8>> for Backlog {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self { bytes, written_length: 0 }
+    }
+}
+
+impl Backlog {
+    fn len(&self) -> usize {
+        self.bytes.len() - self.written_length
+    }
+
+    fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    fn append(&mut self, chunk: &[u8]) {
+        self.bytes.extend_from_slice(chunk);
+    }
+
+    fn into_bytes(mut self) -> Vec<u8> {
+        self.bytes.split_off(self.written_length)
+    }
+
+    /// Writes all bytes to `sink`, and frees them.
+    async fn write_to(&mut self, sink: &impl Endpoint) -> io::Result<()> {
+        while !self.is_empty() {
+            self.written_length += sink.write_bytes(&self.bytes[self.written_length..]).await?;
+        }
+        *self = Self::default();
+        Ok(())
+    }
+}
+
 /// What a copy has read from its source.
 #[derive(Default)]
 struct CopyProgress {
@@ -84,10 +145,15 @@ struct CopyProgress {
 }
 
 /// Returns the first failure of either connection, once the other may be reset.
-async fn copy_streams(local: &LocalStream, mesh: &ceview_stack::TcpStream) -> io::Result<()> {
-    let (local_progress, mesh_progress) = (CopyProgress::default(), CopyProgress::default());
-    let mut outbound = pin!(maybe_done(copy_stream(local, mesh, &local_progress)));
-    let mut inbound = pin!(maybe_done(copy_stream(mesh, local, &mesh_progress)));
+async fn copy_streams(
+    local: &LocalStream,
+    mesh: &ceview_stack::TcpStream,
+    local_progress: &CopyProgress,
+    [input, output]: &mut [Backlog; 2],
+) -> io::Result<()> {
+    let mesh_progress = CopyProgress::default();
+    let mut outbound = pin!(maybe_done(copy_stream(local, mesh, local_progress, input)));
+    let mut inbound = pin!(maybe_done(copy_stream(mesh, local, &mesh_progress, output)));
     let wait_for_both_ends = async {
         tokio::join!(outbound.as_mut(), inbound.as_mut());
         let results = [outbound.as_mut().output_mut(), inbound.as_mut().output_mut()];
@@ -103,13 +169,15 @@ async fn copy_streams(local: &LocalStream, mesh: &ceview_stack::TcpStream) -> io
     match &failure {
         Either::Left(error) => {
             // The peer acknowledges data before its application has read it.
-            let has_lost_input = local_progress.has_read_data.load(Ordering::Relaxed);
+            let has_lost_input = &local_progress.has_read_data;
             let has_shut_down = local_progress.has_read_fin.load(Ordering::Relaxed);
             drain_stream(mesh, error, inbound, local, has_lost_input, has_shut_down).await;
         }
         Either::Right(error) => {
             // The application may have read its input, and the mesh retransmits a FIN but no reset.
-            drain_stream(local, error, outbound, mesh, false, mesh.has_received_fin()).await;
+            let has_lost_input = &AtomicBool::new(false);
+            drain_stream(local, error, outbound, mesh, has_lost_input, mesh.has_received_fin())
+                .await;
         }
     }
     Err(failure.into_inner())
@@ -119,6 +187,7 @@ async fn copy_stream(
     source: &impl Endpoint,
     sink: &impl Endpoint,
     progress: &CopyProgress,
+    backlog: &mut Backlog,
 ) -> io::Result<()> {
     loop {
         let chunk = source.read_chunk().await?;
@@ -127,7 +196,8 @@ async fn copy_stream(
             return sink.shut_down().await;
         }
         progress.has_read_data.store(true, Ordering::Relaxed);
-        sink.write_chunk(&chunk).await?;
+        *backlog = chunk.into();
+        backlog.write_to(sink).await?;
     }
 }
 
@@ -140,7 +210,7 @@ async fn drain_stream(
     error: &io::Error,
     copy: impl Future<Output = ()>,
     sink: &impl Endpoint,
-    has_lost_input: bool,
+    has_lost_input: &AtomicBool,
     has_shut_down: bool,
 ) {
     let deliver_stream = async {
@@ -165,15 +235,39 @@ async fn drain_stream(
     }
 }
 
+/// Writes `output`, which is the rest of a mesh stream, to `local`, and returns once `local` may be reset.
+async fn deliver_output(
+    local: &LocalStream,
+    output: &mut Backlog,
+    is_complete: bool,
+    has_lost_input: &AtomicBool,
+) {
+    let deliver_stream = async {
+        if output.write_to(local).await.is_ok() && is_complete {
+            let _ = local.shut_down().await;
+        }
+        local.wait_until_delivered().await;
+    };
+    tokio::select! {
+        biased;
+        () = discard_input(local, has_lost_input) => {}
+        () = deliver_stream => {}
+        _ = local.wait_for_failure() => {}
+    }
+}
+
 /// Unblocks an application that writes before it reads. Returns after `MAX_DISCARDED_LENGTH` bytes,
 /// or at the end of a discarded stream if a later reset could not be reported.
-async fn discard_input(endpoint: &impl Endpoint, has_lost_input: bool) {
+async fn discard_input(endpoint: &impl Endpoint, has_lost_input: &AtomicBool) {
     let mut discarded_length = 0;
     while discarded_length < MAX_DISCARDED_LENGTH {
         match endpoint.read_chunk().await.map_or(0, |chunk| chunk.len()) {
-            0 if (has_lost_input || discarded_length > 0) && !endpoint.withhold_fin() => return,
+            0 if has_lost_input.load(Ordering::Relaxed) && !endpoint.withhold_fin() => return,
             0 => std::future::pending().await,
-            length => discarded_length += length,
+            length => {
+                has_lost_input.store(true, Ordering::Relaxed);
+                discarded_length += length;
+            }
         }
     }
 }

@@ -38,13 +38,19 @@ impl Stack {
         Ok(stream)
     }
 
+    /// Opens no new connection. A peer's SYN gets no answer, so its retransmission can reach the node's
+    /// next process. [`Self::reset_connections`] repeats the resets of the aborts from now on.
+    pub fn stop_accepting(&self) {
+        self.lock().tcp.is_closed = true;
+    }
+
     /// Resets every connection, opens no new one, and returns once the driver has taken the resets. Peers
     /// of a node that stops without this notice only when their next segment or keepalive goes unanswered.
     /// Each reset is sent twice: in one burst, and then paced, because the burst can overflow a queue.
     pub async fn reset_connections(&self) {
         let resets = {
             let mut state = self.lock();
-            let resets = state.tcp.build_resets();
+            let resets = state.tcp.take_resets();
             state.tcp.fail_all(&SocketError::new_stopped());
             state.outbox.wake_driver();
             resets
@@ -165,6 +171,7 @@ impl TcpStream {
     /// Discards unsent data and resets the connection.
     pub fn abort(&self) {
         let error = SocketError::new(ErrorKind::ConnectionAborted, "the connection was aborted");
+        self.stack.lock().tcp.keep_reset(self.id);
         self.update_connection(|connection| connection.abort(error));
     }
 

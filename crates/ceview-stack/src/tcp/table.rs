@@ -60,7 +60,9 @@ pub(crate) struct TcpTable {
     scheduled: VecDeque<ConnectionId>,
     timers: BTreeSet<(Instant, ConnectionId)>,
     /// The node is stopping, and would never reset a connection that opened now.
-    is_closed: bool,
+    pub(super) is_closed: bool,
+    /// The resets of the connections that were aborted since `is_closed`.
+    stop_resets: Vec<Vec<u8>>,
 }
 
 impl TcpTable {
@@ -114,8 +116,17 @@ impl TcpTable {
         }
     }
 
-    pub(super) fn build_resets(&self) -> Vec<Vec<u8>> {
-        self.entries.iter().filter_map(|(_, entry)| entry.connection.build_reset()).collect()
+    /// Keeps the reset that the abort of connection `id` is about to send, if the node is stopping.
+    pub(super) fn keep_reset(&mut self, id: ConnectionId) {
+        if self.is_closed {
+            self.stop_resets.extend(self.entries[id].connection.build_reset());
+        }
+    }
+
+    /// Returns the kept resets, and one for each open connection.
+    pub(super) fn take_resets(&mut self) -> Vec<Vec<u8>> {
+        let open = self.entries.iter().filter_map(|(_, entry)| entry.connection.build_reset());
+        std::mem::take(&mut self.stop_resets).into_iter().chain(open).collect()
     }
 
     /// Resets every connection, and opens no new ones.

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::ready;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
@@ -30,7 +31,8 @@ pub(super) trait Endpoint: Sync {
     /// Allocates for each attempt, so that an idle connection holds no buffer.
     fn read_chunk(&self) -> impl Future<Output = io::Result<Vec<u8>>> + Send;
 
-    fn write_chunk(&self, chunk: &[u8]) -> impl Future<Output = io::Result<()>> + Send;
+    /// Writes at least one of `bytes`, and returns how many. A cancelled call has written none.
+    fn write_bytes(&self, bytes: &[u8]) -> impl Future<Output = io::Result<usize>> + Send;
 
     fn shut_down(&self) -> impl Future<Output = io::Result<()>> + Send;
 
@@ -58,8 +60,8 @@ impl Endpoint for ceview_stack::TcpStream {
         .await
     }
 
-    async fn write_chunk(mut self: &Self, chunk: &[u8]) -> io::Result<()> {
-        (&mut self).write_all(chunk).await
+    async fn write_bytes(mut self: &Self, bytes: &[u8]) -> io::Result<usize> {
+        (&mut self).write(bytes).await
     }
 
     async fn shut_down(mut self: &Self) -> io::Result<()> {
@@ -93,6 +95,13 @@ pub(super) struct LocalStream {
     is_fin_withheld: AtomicBool,
 }
 
+/// What a [`LocalStream`] has done about its FIN.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct FinState {
+    is_sent: bool,
+    is_withheld: bool,
+}
+
 impl LocalStream {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         reset_on_close(&stream);
@@ -103,6 +112,22 @@ impl LocalStream {
             reported_error: SetOnce::new(),
             has_sent_fin: AtomicBool::new(false),
             is_fin_withheld: AtomicBool::new(false),
+        })
+    }
+
+    /// Takes the connection out of its runtime.
+    pub fn into_parts(self) -> io::Result<(std::net::TcpStream, FinState)> {
+        let (is_sent, is_withheld) =
+            (self.has_sent_fin.into_inner(), self.is_fin_withheld.into_inner());
+        Ok((self.stream.into_std()?, FinState { is_sent, is_withheld }))
+    }
+
+    pub fn from_parts(socket: std::net::TcpStream, fin: FinState) -> io::Result<Self> {
+        Ok(Self {
+            stream: TcpStream::from_std(socket)?,
+            reported_error: SetOnce::new(),
+            has_sent_fin: fin.is_sent.into(),
+            is_fin_withheld: fin.is_withheld.into(),
         })
     }
 
@@ -177,19 +202,20 @@ impl Endpoint for LocalStream {
         }
     }
 
-    async fn write_chunk(&self, mut chunk: &[u8]) -> io::Result<()> {
-        while !chunk.is_empty() {
-            match self.stream.writable().await.and_then(|()| self.stream.try_write(chunk)) {
-                Ok(length) => chunk = &chunk[length..],
+    async fn write_bytes(&self, bytes: &[u8]) -> io::Result<usize> {
+        loop {
+            match self.stream.writable().await.and_then(|()| self.stream.try_write(bytes)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(error) => return Err(self.record_error(error)),
+                result => return result.map_err(|error| self.record_error(error)),
             }
         }
-        Ok(())
     }
 
     /// Fails only if the FIN is withheld or the connection has failed, whose error stays pending.
     async fn shut_down(&self) -> io::Result<()> {
+        if self.has_sent_fin.load(Ordering::Relaxed) {
+            return Ok(());
+        }
         let socket = SockRef::from(&self.stream);
         // The kernel has the whole stream, and then delivers it even if this process ends.
         if self.has_unacknowledged_data() {
