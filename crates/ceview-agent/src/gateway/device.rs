@@ -60,25 +60,30 @@ impl Device {
 
     /// Sends what the node's filter has passed to the device. Returns when the node has stopped.
     pub async fn forward_inbound_packets(&self) {
-        let (mut port, mut buffer) = (self.node.open_packet_port().await, Vec::new());
+        let mut port = self.node.open_packet_port().await;
         self.node.set_listeners_bound().await;
         while let Some(event) = port.receiver.recv().await {
             match event {
-                PortEvent::Packets(batch) => {
-                    let now = Instant::now();
-                    for packet in batch.iter() {
-                        packet.clone_into(&mut buffer);
-                        if self.mapping.lock().map_to_lan(&mut buffer, now).is_some() {
-                            self.send_to_device(&buffer, now);
-                        }
-                    }
-                }
+                PortEvent::Packets(batch) => self.forward_batch(&batch, Instant::now()),
                 PortEvent::Refused(flows) => {
                     for flow in flows {
                         let (device, reason) = (self.lan_address, flow.reason);
                         log_limited!(info, %device, target = %flow.remote, %reason, "flow refused");
                     }
                 }
+            }
+        }
+    }
+
+    fn forward_batch(&self, batch: &PacketBatch, now: Instant) {
+        let map_to_lan = |packet: &mut [u8]| self.mapping.lock().map_to_lan(packet, now);
+        let mac = self.resolve_mac(&mut self.neighbor.lock(), now);
+        if let Some(mac) = mac {
+            return self.lan.send_packets(mac, batch, map_to_lan);
+        }
+        for mut packet in batch.iter().map(<[u8]>::to_vec) {
+            if map_to_lan(&mut packet).is_some() {
+                self.send_to_device(&packet, now);
             }
         }
     }
@@ -143,14 +148,19 @@ impl Device {
         }
     }
 
-    fn send_to_device(&self, packet: &[u8], now: Instant) {
-        let mut neighbor = self.neighbor.lock();
+    /// Returns the last known MAC address, and sends an ARP request if one is due.
+    fn resolve_mac(&self, neighbor: &mut Neighbor, now: Instant) -> Option<MacAddress> {
         if now >= neighbor.next_request_at {
             neighbor.next_request_at = now + ARP_RETRY_INTERVAL;
             let router = (self.lan.router_mac, self.lan.router_address);
             self.lan.send_control_frame(&build_arp_frame(router, (None, self.lan_address)));
         }
-        if let Some(mac) = neighbor.mac {
+        neighbor.mac
+    }
+
+    fn send_to_device(&self, packet: &[u8], now: Instant) {
+        let mut neighbor = self.neighbor.lock();
+        if let Some(mac) = self.resolve_mac(&mut neighbor, now) {
             return self.lan.send_packet(mac, packet);
         }
         neighbor.unresolved_packets.retain(|&(expires_at, _)| now < expires_at);

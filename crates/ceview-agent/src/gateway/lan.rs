@@ -3,6 +3,7 @@
 //! The gateway is a router in user space, with an IP address and a MAC address that the kernel does
 //! not own. So it needs no route and no firewall rule, and nothing is forwarded once it has stopped.
 
+use std::cell::RefCell;
 use std::io::{self, IoSlice, Read};
 use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
@@ -14,15 +15,19 @@ use ipnet::Ipv4Net;
 use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_int};
 use nix::sys::socket::{LinkAddr, SockaddrLike};
 use socket2::{Domain, SockFilter, Socket, Type};
-use tun_rs::{DeviceImpl, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN, VirtioNetHdr};
+use tun_rs::{DeviceImpl, GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN, VirtioNetHdr};
 
 use super::frames::{BEACON_ETHER_TYPE, BEACON_MAC, MacAddress, derive_router_mac};
+use crate::PacketBatch;
 
 /// Bounds the time until a thread notices that the gateway has stopped, or that a tick is due.
 const READ_TIMEOUT: Duration = Duration::from_millis(20);
 const SOCKET_BUFFER_SIZE: usize = 4 << 20;
 const MAX_LAN_MTU: usize = 9216;
 const HEADERS_LENGTH: usize = VIRTIO_NET_HDR_LEN + Ethernet2Header::LEN;
+const MAX_FRAME_LENGTH: usize = HEADERS_LENGTH + u16::MAX as usize;
+/// No valid offload header. A packet keeps it if it was merged into another one.
+const UNSENT_HEADER: [u8; VIRTIO_NET_HDR_LEN] = [0xff; VIRTIO_NET_HDR_LEN];
 const GSO_ECN_FLAG: u8 = 0x80;
 
 pub(super) struct Lan {
@@ -88,11 +93,52 @@ impl Lan {
         let _ = self.control_socket.send_with_flags(frame, libc::MSG_DONTWAIT);
     }
 
-    /// Drops `packet` if the interface is down, its queue is full or its MTU is smaller.
     pub fn send_packet(&self, destination: MacAddress, packet: &[u8]) {
+        self.send_frame(&[0; VIRTIO_NET_HDR_LEN], destination, packet);
+    }
+
+    /// Sends those of `packets` that `rewrite` accepts. Consecutive TCP segments share one system
+    /// call, and the kernel or the network card splits them again.
+    pub fn send_packets(
+        &self,
+        destination: MacAddress,
+        packets: &PacketBatch,
+        mut rewrite: impl FnMut(&mut [u8]) -> Option<()>,
+    ) {
+        thread_local! {
+            static SCRATCH: RefCell<(GROTable, Vec<Vec<u8>>)> = RefCell::default();
+        }
+        SCRATCH.with_borrow_mut(|(table, buffers)| {
+            // Segments are merged into the spare capacity of the first one.
+            buffers.resize_with(IDEAL_BATCH_SIZE, || Vec::with_capacity(MAX_FRAME_LENGTH));
+            let mut packets = packets.iter().peekable();
+            while packets.peek().is_some() {
+                let mut count = 0;
+                for packet in packets.by_ref().take(IDEAL_BATCH_SIZE) {
+                    buffers[count].clear();
+                    buffers[count].extend_from_slice(&UNSENT_HEADER);
+                    buffers[count].extend_from_slice(packet);
+                    count +=
+                        usize::from(rewrite(&mut buffers[count][VIRTIO_NET_HDR_LEN..]).is_some());
+                }
+                let _ = table.apply_gro(&mut buffers[..count], VIRTIO_NET_HDR_LEN, false);
+                for buffer in
+                    buffers[..count].iter_mut().filter(|it| !it.starts_with(&UNSENT_HEADER))
+                {
+                    let (offload, packet) = buffer.split_at_mut(VIRTIO_NET_HDR_LEN);
+                    if shift_offsets(offload).is_ok() {
+                        self.send_frame(offload, destination, packet);
+                    }
+                }
+            }
+        })
+    }
+
+    /// Drops `packet` if the interface is down, its queue is full or its MTU is smaller.
+    fn send_frame(&self, offload: &[u8], destination: MacAddress, packet: &[u8]) {
         let (source, ether_type) = (self.router_mac, EtherType::IPV4);
         let header = Ethernet2Header { source, destination, ether_type }.to_bytes();
-        let parts = [&[0; VIRTIO_NET_HDR_LEN][..], &header, packet].map(IoSlice::new);
+        let parts = [offload, &header, packet].map(IoSlice::new);
         let _ = self.data_socket.send_vectored_with_flags(&parts, libc::MSG_DONTWAIT);
     }
 
@@ -135,11 +181,21 @@ pub(super) struct ReceiveBuffers {
 impl ReceiveBuffers {
     pub fn new() -> Self {
         Self {
-            frame: vec![0; HEADERS_LENGTH + usize::from(u16::MAX)],
+            frame: vec![0; MAX_FRAME_LENGTH],
             packets: vec![vec![0; MAX_LAN_MTU]; IDEAL_BATCH_SIZE],
             lengths: [0; IDEAL_BATCH_SIZE],
         }
     }
+}
+
+/// Makes the offsets in the header `offload` count from the Ethernet header instead of the IP header.
+fn shift_offsets(offload: &mut [u8]) -> io::Result<()> {
+    let mut header = VirtioNetHdr::decode(offload)?;
+    if header.gso_type != 0 {
+        header.csum_start += Ethernet2Header::LEN as u16;
+        header.hdr_len += Ethernet2Header::LEN as u16;
+    }
+    header.encode(offload)
 }
 
 fn find_interface(router_address: Ipv4Addr) -> anyhow::Result<(Ipv4Net, LinkAddr)> {
