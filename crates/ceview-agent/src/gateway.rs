@@ -59,6 +59,7 @@ impl GatewayResources {
             control_source: config.control_source,
             is_metered: config.is_metered,
             waits_for_listeners: true,
+            platform: config.platform.clone(),
             ..NodeConfig::new("", None)
         };
         Ok(Self {

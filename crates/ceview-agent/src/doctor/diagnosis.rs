@@ -106,7 +106,7 @@ fn check_routes(measurements: &Measurements) -> Outcome {
     }
     match paths.clone().next() {
         None => Outcome::skipped("no controller's name resolves"),
-        Some(_) if paths.any(|path| path.source.is_some()) => {
+        Some(_) if paths.any(|path| path.source.is_some() || path.tls.is_ok()) => {
             Outcome::ok("the controllers have a route outside the tunnel")
         }
         Some(path) => Outcome::without_direct_path(

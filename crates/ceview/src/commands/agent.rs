@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use ceview_agent::apps::AppArgs;
-use ceview_agent::{AgentOptions, NodeConfig, RESERVED_FILE_COUNT};
+use ceview_agent::platform::OperatingSystem;
+use ceview_agent::{AgentOptions, HttpProxyPlatform, NodeConfig, RESERVED_FILE_COUNT};
 
 use crate::exit::Failure;
 
@@ -74,7 +75,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     raise_file_limit(node_count)?;
     ceview_agent::run_agent(AgentOptions {
-        nodes: build_configs(&arguments),
+        nodes: build_configs(&arguments)?,
         data_directory: arguments.data_directory,
         apps: arguments.apps,
         router_address: arguments.router_address,
@@ -96,7 +97,8 @@ fn raise_file_limit(node_count: u32) -> Result<(), Failure> {
     }
 }
 
-fn build_configs(arguments: &Arguments) -> Vec<NodeConfig> {
+fn build_configs(arguments: &Arguments) -> anyhow::Result<Vec<NodeConfig>> {
+    let platform = HttpProxyPlatform::wrap_from_environment(Arc::new(OperatingSystem))?;
     let names = match arguments.node_count {
         None => vec![arguments.name.clone()],
         Some(node_count) => {
@@ -112,7 +114,8 @@ fn build_configs(arguments: &Arguments) -> Vec<NodeConfig> {
         control_source: arguments.control_source,
         is_metered: arguments.is_metered,
         waits_for_listeners,
+        platform: platform.clone(),
         ..NodeConfig::new(name.to_ascii_lowercase(), token.clone())
     };
-    names.into_iter().map(build_config).collect()
+    Ok(names.into_iter().map(build_config).collect())
 }

@@ -125,6 +125,9 @@ impl Cluster {
     /// Returns a `ceview` command with the operator's credentials.
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_ceview"));
+        for name in ["HTTPS_PROXY", "https_proxy", "NO_PROXY", "no_proxy"] {
+            command.env_remove(name);
+        }
         command
             .args(arguments)
             .envs(self.lab["config"].as_str().map(|path| ("CEVIEW_CONFIG", path)));

@@ -6,6 +6,7 @@ mod carriers;
 mod containers;
 mod devices;
 mod host_routes;
+mod http_proxy;
 mod interface_limits;
 mod isolation;
 mod kernel_faults;
