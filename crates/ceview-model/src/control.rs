@@ -114,6 +114,10 @@ pub enum ControllerMessage {
         /// This controller's entry in [`ClusterInfo::controllers`], for a node behind a proxy.
         #[serde(with = "crate::encoding::added")]
         address: Option<String>,
+        /// The newest [`LeaseGrant::epoch`] of the node. A process with an older lease renews it,
+        /// because another process may have a later fencing token (R34).
+        #[serde(with = "crate::encoding::added")]
+        lease_epoch: u64,
     },
     Reject(Rejection),
     /// The node cannot replay. Unless `reason` is `NewEpoch`, it discards its lease.
@@ -310,6 +314,9 @@ pub struct LeaseGrant {
     pub duration: Duration,
     /// The node may resume from disk within this lease, and does not release it (`offline_start`).
     pub allows_offline_start: bool,
+    /// Another process may still forward with the node's keys, so this one publishes a fence (R34).
+    #[serde(with = "crate::encoding::added")]
+    pub needs_fence: bool,
 }
 
 /// The fields of a [`LeaseGrant`] that depend on the settings and on the node's tags.

@@ -7,6 +7,7 @@ mod address_report;
 mod check_request;
 pub mod control;
 pub mod encoding;
+mod fencing;
 mod gateway;
 mod ids;
 mod membership_stamp;
@@ -22,6 +23,7 @@ pub use address_report::{
     AddressReport, Binding, Dependency, DependencyKind, FlowSummary, InterfaceReport, Listener,
 };
 pub use check_request::{CheckCause, ConnectionCheckRequest};
+pub use fencing::{FencingToken, LeaseNumber};
 pub use gateway::{
     DeviceGroup, DeviceLink, GatewayAssignment, GatewayReport, GatewayStatus, format_device_name,
     parse_device_name,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Capabilities, NodeId, WireguardKey};
+use crate::{Capabilities, FencingToken, NodeId, WireguardKey};
 
 /// The attributes by which rules select a node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -202,6 +202,9 @@ pub struct Endpoints {
     /// What the agent behind these endpoints can do in a tunnel.
     #[serde(with = "crate::encoding::added")]
     pub capabilities: Capabilities,
+    /// Present while an earlier process may still forward with the node's keys (R34).
+    #[serde(with = "crate::encoding::added")]
+    pub fence: Option<Box<FencingToken>>,
 }
 
 impl Endpoints {

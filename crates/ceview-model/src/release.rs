@@ -33,9 +33,8 @@ pub enum Capability {
     /// Since 0.4.0: reads `ResyncReason::Revoked`.
     StopConfirmations = 41,
     // Address exclusions, indexes 42 to 45:
-
-    // Incarnations, indexes 46 to 49:
-
+    /// Since 0.5.0: an agent presents its fencing token to peers and relays, and checks those of peers.
+    FencingTokens = 46,
     // Restores, indexes 50 to 53:
 
     // Flows, indexes 54 to 57:
@@ -60,6 +59,7 @@ impl Capabilities {
         .with(Capability::EarlyAcks)
         .with(Capability::LostEnrollments)
         .with(Capability::KeySteps)
+        .with(Capability::FencingTokens)
         .with(Capability::IdleDrops)
         .with(Capability::StopConfirmations)
         .with(Capability::RelayVersion2)

@@ -1,6 +1,7 @@
 //! The node's side of the control protocol.
 
 mod acks;
+mod fencing;
 mod inbound;
 mod outbound;
 mod ranges;
@@ -12,8 +13,8 @@ use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{
-    Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, LockId, NodeId, NodeView,
-    Release, UpdateError, WireguardKey,
+    Endpoints, FencingToken, Generation, Head, IdentityKey, InstanceId, KeyChain, LockId, NodeId,
+    NodeView, Release, UpdateError, WireguardKey,
 };
 use ceview_tunnel::relay::NetworkFault;
 use ipnet::Ipv4Net;
@@ -104,6 +105,7 @@ pub struct ControlClient {
     key_ring: KeyRing,
     pub(crate) retired_keys: Vec<WireguardKey>,
     lease: LeaseState,
+    fencing_token: Option<FencingToken>,
     persistence: Persistence,
     phase: Phase,
     is_heartbeat_due: bool,
@@ -142,6 +144,7 @@ impl ControlClient {
             persistence.mark_header_dirty();
         }
         let epoch = persistence.persisted_head.unwrap_or_default().epoch;
+        let lease = LeaseState::restore(stored.header.lease, config.instance, config.seed, now);
         Ok(Self {
             state: stored.checkpoint,
             cluster: stored.header.cluster,
@@ -155,7 +158,8 @@ impl ControlClient {
             awaits_interface: false,
             key_ring: KeyRing::restore(stored.header.keys, epoch),
             retired_keys: stored.header.retired_keys,
-            lease: LeaseState::restore(stored.header.lease, config.instance, config.seed, now),
+            fencing_token: lease.get_token(),
+            lease,
             persistence,
             phase: Phase::Disconnected,
             is_heartbeat_due: false,
@@ -330,6 +334,7 @@ impl ControlClient {
         {
             self.key_ring.mark_persisted(newest_key);
         }
+        self.update_fencing_token();
     }
 
     /// Returns the next time after `now` at which an output or the forwarding state changes.

@@ -1,7 +1,9 @@
 //! A node's permission to forward (R17, R19).
 
+use std::ops::RangeInclusive;
+
 use ceview_model::control::{LeaseGrant, LeaseTerms};
-use ceview_model::{Generation, InstanceId};
+use ceview_model::{FencingToken, Generation, InstanceId, LeaseNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::{Millis, StopReason, to_millis};
@@ -32,6 +34,9 @@ pub struct StoredLease {
     /// A copy of the disk does not inherit the lease (R28).
     #[serde(with = "ceview_model::encoding::added")]
     instance: InstanceId,
+    /// `None` in a lease that release 0.4.0 stored.
+    #[serde(with = "ceview_model::encoding::added")]
+    token: Option<FencingToken>,
 }
 
 impl StoredLease {
@@ -57,6 +62,7 @@ pub(crate) struct Lease {
     overdue_again_at: Option<Millis>,
     duration_ms: u64,
     pub allows_offline_start: bool,
+    token: Option<FencingToken>,
 }
 
 /// The steps of obtaining the next lease. They restart with each connection.
@@ -72,6 +78,9 @@ pub(crate) struct LeaseState {
     current: Result<Lease, StopReason>,
     renewal: Renewal,
     next_request_id: u64,
+    process_id: [u8; 4],
+    /// The numbers of the grants that this process has had without a gap.
+    consecutive_grants: Option<RangeInclusive<LeaseNumber>>,
 }
 
 impl LeaseState {
@@ -81,6 +90,7 @@ impl LeaseState {
         seed: u64,
         now: ClockReading,
     ) -> Self {
+        let process_id = ((seed ^ seed >> 32) as u32).to_le_bytes();
         let stored = stored.filter(|it| [instance, InstanceId::UNKNOWN].contains(&it.instance));
         let current = stored.ok_or(StopReason::NoLease).and_then(|stored| {
             let remaining_ms = stored.get_remaining_ms(now).ok_or(StopReason::LeaseExpired)?;
@@ -91,9 +101,16 @@ impl LeaseState {
                 overdue_again_at: None,
                 duration_ms: remaining_ms,
                 allows_offline_start: true,
+                token: stored.token.map(|token| FencingToken { process_id, ..token }),
             })
         });
-        Self { current, renewal: Renewal::Idle, next_request_id: seed }
+        Self {
+            current,
+            renewal: Renewal::Idle,
+            next_request_id: seed,
+            process_id,
+            consecutive_grants: None,
+        }
     }
 
     /// Compares against `now` itself, so that a paused process cannot forward late.
@@ -117,7 +134,13 @@ impl LeaseState {
     pub fn to_stored(&self, instance: InstanceId, now: ClockReading) -> Option<StoredLease> {
         let lease = self.get_lease(now.boot_ms).ok().filter(|lease| lease.allows_offline_start)?;
         let remaining_ms = lease.expires_at - now.boot_ms;
-        Some(StoredLease { epoch: lease.epoch, saved_at: now, remaining_ms, instance })
+        Some(StoredLease {
+            epoch: lease.epoch,
+            saved_at: now,
+            remaining_ms,
+            instance,
+            token: lease.token,
+        })
     }
 
     pub fn is_requesting(&self) -> bool {
@@ -170,12 +193,22 @@ impl LeaseState {
         is_overdue
     }
 
-    /// Returns whether `grant` answers the open request.
-    pub fn handle_grant(&mut self, grant: LeaseGrant) -> bool {
-        let Renewal::Requested { request_id, asked_at, .. } = self.renewal else { return false };
+    /// Returns whether `grant`, which is from `recovery_epoch`, answers the open request.
+    pub fn handle_grant(&mut self, grant: LeaseGrant, recovery_epoch: u64) -> bool {
+        let Renewal::Requested { request_id, asked_at, .. } = self.renewal else {
+            self.handle_newest_epoch(grant.epoch);
+            return false;
+        };
         if grant.request_id != request_id {
             return false;
         }
+        let granted = LeaseNumber { recovery_epoch, lease_epoch: grant.epoch };
+        let previous = LeaseNumber { lease_epoch: grant.epoch.wrapping_sub(1), ..granted };
+        let continued = self.consecutive_grants.take().filter(|grants| *grants.end() == previous);
+        let number = continued.map_or(granted, |grants| *grants.start());
+        self.consecutive_grants = Some(number..=granted);
+        let token =
+            FencingToken { process_id: self.process_id, number, is_fence: grant.needs_fence };
         let duration_ms = to_millis(grant.duration);
         let lease = Lease {
             epoch: grant.epoch,
@@ -184,6 +217,7 @@ impl LeaseState {
             overdue_again_at: None,
             duration_ms,
             allows_offline_start: grant.allows_offline_start,
+            token: Some(token),
         };
         self.renewal = Renewal::Granted { lease, generation: grant.generation };
         true
@@ -196,6 +230,19 @@ impl LeaseState {
         if !self.is_requesting() && self.get_newest().is_some_and(is_outdated) {
             self.restart_renewal();
         }
+    }
+
+    /// Makes a renewal due if a lease with `epoch` is newer than that of this process. Peers that have
+    /// seen the token of its holder refuse this process until then (R34).
+    pub fn handle_newest_epoch(&mut self, epoch: u64) {
+        if !self.is_requesting() && self.get_newest().is_some_and(|lease| lease.epoch < epoch) {
+            self.restart_renewal();
+        }
+    }
+
+    /// Returns the token of the lease in use.
+    pub fn get_token(&self) -> Option<FencingToken> {
+        self.current.ok()?.token
     }
 
     /// Starts using a granted lease once its generation is applied. Returns whether it did.

@@ -290,6 +290,7 @@ impl Node {
         if self.client.is_lease_at_risk(now.boot_ms) {
             self.link.avoid_proxies(now.instant);
         }
+        self.check_deferral_connection(now.instant);
         self.link.handle_timeout(&mut self.client, now.instant);
         self.run_data_plane(now, output, DataPlane::handle_timeout);
         self.expire_retired_requests(now, output);
@@ -311,6 +312,7 @@ impl Node {
             link_deadline,
             self.address_reporter.poll_timeout(),
             self.saves_timestamp_at,
+            self.deferral.as_ref().map(|deferral| deferral.checks_at),
             self.retired_requests.front().map(|&(deadline, _)| deadline),
         ]
         .into_iter()
@@ -491,6 +493,11 @@ impl Node {
     }
 
     fn update_forwarding(&mut self, now: Now, output: &mut Output) {
+        if let Some(token) = self.client.get_fencing_token() {
+            self.run_unchecked(now, output, |plane, context| {
+                plane.set_fencing_token(context, token)
+            });
+        }
         let stop_reason = self.client.check_forwarding(now.boot_ms).err();
         let is_forwarding = stop_reason.is_none();
         if std::mem::replace(&mut self.is_forwarding, is_forwarding) != is_forwarding {

@@ -122,6 +122,7 @@ impl Harness {
 
     fn send_welcome(&mut self) {
         self.receive(ControllerMessage::Welcome {
+            lease_epoch: 0,
             node_id: LOCAL,
             incarnation: 1,
             peering_idle_timeout: Duration::MAX,
@@ -174,6 +175,7 @@ impl Harness {
     ) {
         let (generation, duration) = (Generation(generation), Duration::from_millis(LEASE_MS));
         self.receive(ControllerMessage::Lease(LeaseGrant {
+            needs_fence: false,
             request_id,
             epoch,
             generation,
@@ -363,6 +365,7 @@ fn controller_without_a_required_capability_gets_no_session() {
     harness.restart();
     harness.connect();
     let error = harness.client.handle_message(ControllerMessage::Welcome {
+        lease_epoch: 0,
         node_id: LOCAL,
         incarnation: 1,
         peering_idle_timeout: Duration::MAX,

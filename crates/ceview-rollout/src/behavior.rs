@@ -12,9 +12,8 @@ pub enum Behavior {
     /// Log entries and the state may have fields and variants that release 0.4.0 lacks.
     UnrestrictedLog,
     // Address exclusions:
-
-    // Incarnations:
-
+    /// A node that may have an earlier process publishes a fence, in place of getting fresh keys (R34).
+    Fences,
     // Restores:
 
     // Rule queue and policy parts:

@@ -51,10 +51,14 @@ pub enum Gate {
     FirstInstance,
     /// No change completes while a node may run a history that a restore lost (R21).
     LostHistory,
+    /// A process publishes a fence while an earlier one may forward (R34).
+    Fence,
+    /// A process renews its lease if another one has had a later lease (R34).
+    LatestLease,
 }
 
 impl Gate {
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 26] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::DroppedPeering,
@@ -79,6 +83,8 @@ impl Gate {
         Self::EarlierInstance,
         Self::FirstInstance,
         Self::LostHistory,
+        Self::Fence,
+        Self::LatestLease,
     ];
 
     /// Returns `condition`, unless a test has removed this gate.

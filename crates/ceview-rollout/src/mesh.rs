@@ -13,6 +13,7 @@ mod cut_off;
 mod deadlines;
 mod devices;
 mod enrollment;
+mod fences;
 mod format;
 mod gateways;
 mod instances;

@@ -57,6 +57,32 @@ fn has_no_backlog(simulation: &Simulation) -> bool {
 }
 
 #[test]
+fn node_that_defers_a_rule_change_leaves_a_silent_controller_within_two_seconds() -> Result<()> {
+    let mut simulation = start_mesh(2, |_| {})?;
+    simulation.flows.push(Flow::new(0, 1, 1));
+    enforce_rule_change(&mut simulation, SECOND)?;
+    simulation.converge(MINUTE)?;
+    // The node gets the idle drop of a peering in use, and a rule change, and then nothing more.
+    simulation.idle_peering(0, 1, None);
+    let head = simulation.mesh().head();
+    simulation.run_until(SECOND, |it| it.mesh().head() != head)?;
+    simulation.machines[0].uplink_blocked_until_ms = u64::MAX;
+    simulation.machines[1].uplink_blocked_until_ms = u64::MAX;
+    simulation.run_for(SECOND / 4)?;
+    let grants = [Grant::allow_all(1), Grant::allow_all(2)];
+    simulation.operate(Operation::ChangeRules(RuleChange::from_grants(grants)), None)?;
+    let generation = simulation.mesh().head().generation;
+    simulation.run_for(SECOND / 4)?;
+    let has_applied =
+        |it: &Simulation| it.machines[0].get_view().unwrap().head.generation >= generation;
+    assert!(!has_applied(&simulation), "the node has deferred nothing");
+    let index = simulation.machines[0].get_replica_index().unwrap();
+    simulation.machines[0].replica_blocked_until_ms[index] = u64::MAX;
+    simulation.machines[0].uplink_blocked_until_ms = 0;
+    simulation.run_until(2 * SECOND, has_applied)
+}
+
+#[test]
 fn metered_nodes_return_within_seconds_of_a_majority() -> Result<()> {
     for outage in [12 * SECOND, 150 * SECOND, 30 * MINUTE] {
         let mut simulation = start_mesh(5, |machine| machine.is_metered = true)?;

@@ -33,6 +33,7 @@ fn removing_any_gate_breaks_a_promise() {
             }
             Gate::EarlierInstance => ("rules-clone", "R9"),
             Gate::FirstInstance => ("rules-clone", "R28"),
+            Gate::Fence | Gate::LatestLease => ("exact-clone", "R34"),
             Gate::LostHistory => ("rules-restore", "R21"),
             Gate::Stage => ("addresses-staged", "R26"),
             Gate::Listeners | Gate::StoppedListener => ("addresses-listener", "R25"),

@@ -1,10 +1,13 @@
 //! Scripted runs in virtual time. The simulation checks P1 to P6 at each step of them.
 
+#[path = "scenarios/fences.rs"]
+mod fences;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ceview_model::ChangeId;
 use ceview_model::control::Rejection;
+use ceview_model::{Capabilities, Capability, ChangeId};
 use ceview_node::StopReason;
 use ceview_rollout::{Action, ChangeState, CutOffReason, NodeState, Settings};
 use ceview_sim::simulation::{AddressFamily, Flow, Simulation};
@@ -517,7 +520,10 @@ fn new_metered_node_leaves_a_controller_that_is_lost_before_the_first_lease() ->
 #[test]
 fn takeovers_during_a_rotation_get_fresh_keys_and_keep_those_of_offline_peers() -> Result<()> {
     for (source, destination) in [(SERVER, GATEWAY), (GATEWAY, SERVER)] {
-        let mut simulation = start_mesh()?;
+        // A takeover needs fresh keys only if an agent lacks fencing tokens.
+        let capabilities = Capabilities::SUPPORTED.without(Capability::FencingTokens);
+        let mut simulation =
+            start_mesh_with(|it| it.machines[SCANNER].capabilities = capabilities)?;
         simulation.flows.truncate(1);
         simulation.flows.push(Flow::new(source, destination, 1));
         let until_ms = simulation.now_ms() + 140_000;

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
-use ceview_model::{NodeId, Peer};
+use ceview_model::{FencingToken, NodeId, Peer};
 use ceview_wireguard::{CookieIssuer, SessionIndex};
 use foldhash::fast::FixedState;
 
@@ -15,7 +15,7 @@ use crate::path::Path;
 use crate::relay::RelayClient;
 use crate::retry_budget::RetryBudget;
 use crate::time::TimestampClock;
-use crate::tunnel::ChangeCounts;
+use crate::tunnel::{ChangeCounts, LearnedFences};
 use crate::{Config, Context, Counters, HashMap};
 
 /// Starts the unauthenticated answer to a transport message for an unknown session. The receiver
@@ -24,6 +24,9 @@ const UNKNOWN_SESSION_TYPE: [u8; 4] = [0x80, 0, 0, 0];
 
 pub(crate) struct SharedState {
     pub local_keys: LocalKeys,
+    /// That of this process. `None` until its first lease.
+    pub fencing_token: Option<FencingToken>,
+    pub learned_fences: LearnedFences,
     pub change_counts: ChangeCounts,
     pub random: RandomSource,
     pub cookies: CookieIssuer,
@@ -50,6 +53,8 @@ impl SharedState {
         let hasher = FixedState::with_seed(random.generate_value());
         Self {
             local_keys: LocalKeys::default(),
+            fencing_token: None,
+            learned_fences: LearnedFences::default(),
             change_counts: ChangeCounts::default(),
             cookies: CookieIssuer::new(random.generate_value()),
             clock: TimestampClock::new(now, config.unix_time),

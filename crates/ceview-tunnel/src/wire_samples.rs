@@ -1,6 +1,6 @@
 //! Pins the relay frames and the messages inside a tunnel, as each release sent them.
 
-use ceview_model::{Generation, NodeId, WireguardKey};
+use ceview_model::{FencingToken, Generation, LeaseNumber, NodeId, WireguardKey};
 
 use crate::relay::frame::{Binding, Frame, Header};
 use crate::tunnel::message::{Announcement, TunnelMessage};
@@ -23,6 +23,7 @@ fn every_relay_frame_has_a_sample_that_decodes_to_the_same_value() {
         (0x88, header_bytes.clone(), Frame::Presence { header, is_live: true }),
         (0x89, header_bytes.clone(), Frame::Presence { header, is_live: false }),
         (0x8a, header_bytes.clone(), Frame::NewestTimestamp(header)),
+        (0x8b, header_bytes.clone(), Frame::TokenQuery(header)),
     ];
     for frame_type in 0..=u8::MAX {
         let sample = samples.iter().find(|sample| sample.0 == frame_type);
@@ -37,7 +38,12 @@ fn every_relay_frame_has_a_sample_that_decodes_to_the_same_value() {
 fn every_tunnel_message_has_a_sample_that_decodes_to_the_same_value() {
     // Padding follows each message, and stands for the fields of later releases.
     let decode = |bytes: &[u8]| TunnelMessage::decode(&[&[1], bytes, &[0; 32]].concat());
-    let announcement = Announcement { peer_count: 300, accepts_fragments: true };
+    let announcement =
+        Announcement { peer_count: 300, accepts_fragments: true, fencing_token: None };
+    let number = LeaseNumber { recovery_epoch: 5, lease_epoch: 6 };
+    let fencing_token = Some(FencingToken { process_id: [7; 4], number, is_fence: true });
+    let expected = TunnelMessage::Ping(Announcement { fencing_token, ..announcement });
+    assert_eq!(decode(&[0, 172, 2, 1, 1, 7, 7, 7, 7, 5, 6, 1]), Some(expected));
     let samples: [(&[u8], _); _] = [
         (&[0, 172, 2, 1], TunnelMessage::Ping(announcement)),
         (&[1, 172, 2, 1], TunnelMessage::Pong(announcement)),
@@ -49,6 +55,7 @@ fn every_tunnel_message_has_a_sample_that_decodes_to_the_same_value() {
         (&[7], TunnelMessage::LatePong),
         (&[8], TunnelMessage::StallNotice),
         (&[9], TunnelMessage::FallbackNotice),
+        (&[10, 5, 6], TunnelMessage::Fenced(number)),
     ];
     for (bytes, expected) in samples {
         assert_eq!(decode(bytes), Some(expected));

@@ -113,6 +113,7 @@ impl ControlClient {
                     release,
                     lease_terms,
                     address: _,
+                    lease_epoch,
                 },
             ) => {
                 if !release.capabilities.contains_all(Capabilities::REQUIRED) {
@@ -124,6 +125,7 @@ impl ControlClient {
                 if let Some(terms) = lease_terms {
                     self.lease.handle_terms(terms);
                 }
+                self.lease.handle_newest_epoch(lease_epoch);
                 ClientEvent::Welcomed { incarnation, peering_idle_timeout }
             }
             (
@@ -171,7 +173,8 @@ impl ControlClient {
                 ClientEvent::EndpointsChanged(self.apply_endpoints(version, peers))
             }
             (Phase::Established(_), Message::Lease(grant)) => {
-                if !self.lease.handle_grant(grant) {
+                let recovery_epoch = self.view().map_or(0, |view| view.head.epoch);
+                if !self.lease.handle_grant(grant, recovery_epoch) {
                     return Ok(None);
                 }
                 self.activate_grant();
@@ -332,6 +335,7 @@ impl ControlClient {
     fn activate_grant(&mut self) {
         if let Some(applied) = self.view().map(|view| view.head.generation) {
             self.edit_lease(|lease| lease.activate_grant(applied));
+            self.update_fencing_token();
         }
     }
 

@@ -143,7 +143,8 @@ impl ControlClient {
     fn poll_endpoints(&self, sent: &mut Sent) -> Option<NodeMessage> {
         let endpoints = self.endpoints.as_deref().filter(|_| !sent.has_endpoints)?;
         sent.has_endpoints = true;
-        Some(NodeMessage::SetEndpoints(Box::new(Endpoints::clone(endpoints))))
+        let fence = self.fencing_token.filter(|token| token.is_fence).map(Box::new);
+        Some(NodeMessage::SetEndpoints(Box::new(Endpoints { fence, ..endpoints.clone() })))
     }
 
     fn poll_status(&self, sent: &mut Sent, now: Millis) -> Option<NodeMessage> {

@@ -21,6 +21,8 @@ const LATE_REPLY_TIMEOUT: Duration = Duration::from_millis(800);
 pub(super) const PROXY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A proxy must not lengthen its own timeouts by answering slowly.
 const MAX_PROXIED_ROUND_TRIP: Duration = Duration::from_millis(250);
+/// A round trip that exceeds the previous one by this much is measured again.
+const MIN_OUTLIER_EXCESS: Duration = Duration::from_millis(300);
 /// The timeout for the reply to a `Hello`, which can wait for a commit.
 const ADMISSION_REPLY_TIMEOUT: Duration = Duration::from_millis(4500);
 
@@ -68,7 +70,14 @@ pub(super) struct Liveness {
     is_probe_stale: bool,
     /// Set on a connection through a proxy: when the next heartbeat is due.
     proxied_heartbeat_at: Option<Instant>,
+    /// `confirmed_round_trip`, moved towards `last_sample`.
     round_trip_time: Duration,
+    /// Smooths the earlier samples. Each counts only as far as the next one has confirmed it, so an
+    /// answer that has waited out an outage lengthens the timeouts only until the next answer.
+    confirmed_round_trip: Duration,
+    last_sample: Duration,
+    /// When a heartbeat has to confirm an outlier, even if updates replace the regular ones.
+    resamples_at: Option<Instant>,
     /// How long the last answer took. `round_trip_time` starts from the TCP handshake, which covers only
     /// the path to a proxy, and needs several answers to converge.
     last_answer_delay: Duration,
@@ -101,6 +110,9 @@ impl Liveness {
             is_probe_stale: false,
             proxied_heartbeat_at: None,
             round_trip_time,
+            confirmed_round_trip: round_trip_time,
+            last_sample: round_trip_time,
+            resamples_at: None,
             last_answer_delay: Duration::ZERO,
             last_served: None,
             is_welcomed: false,
@@ -164,10 +176,7 @@ impl Liveness {
         }
         // The answer to a `Hello` can wait for a commit, so it is no measure of the link.
         if let Some(sent_at) = self.probe_sent_at.filter(|_| was_welcomed) {
-            // An answer that has waited out an outage must not lengthen the timeouts by seconds.
-            let sample = (now - sent_at).min(BASE_REPLY_TIMEOUT + 4 * self.round_trip_time);
-            self.round_trip_time = (self.round_trip_time * 3 + sample) / 4;
-            self.last_answer_delay = sample;
+            self.record_round_trip(now - sent_at, now);
         }
         if let Some((time, sent_at)) = self.proxied_heartbeat_at.as_mut().zip(self.probe_sent_at) {
             *time = sent_at + self.settings.interval;
@@ -189,6 +198,18 @@ impl Liveness {
             MessageKind::Other => self.check_request_deadline,
             MessageKind::Welcome | MessageKind::Head | MessageKind::Current { .. } => None,
         };
+    }
+
+    fn record_round_trip(&mut self, delay: Duration, now: Instant) {
+        // An answer that has waited out an outage must not lengthen the timeouts by seconds.
+        let sample = delay.min(BASE_REPLY_TIMEOUT + 4 * self.round_trip_time);
+        let smooth = |estimate: Duration, sample: Duration| (estimate * 3 + sample) / 4;
+        let previous_sample = std::mem::replace(&mut self.last_sample, sample);
+        self.confirmed_round_trip = smooth(self.confirmed_round_trip, previous_sample.min(sample));
+        self.round_trip_time = smooth(self.confirmed_round_trip, sample);
+        self.last_answer_delay = sample;
+        let is_outlier = sample > previous_sample + MIN_OUTLIER_EXCESS;
+        self.resamples_at = is_outlier.then(|| now + self.settings.interval);
     }
 
     /// Records that bytes of an incomplete message have arrived.
@@ -236,7 +257,10 @@ impl Liveness {
     pub fn get_heartbeat_time(&self) -> Option<Instant> {
         let direct_time = match self.probe_sent_at {
             Some(_) => self.last_sent + self.settings.interval,
-            None => self.last_sent.min(self.last_head_received) + self.settings.interval,
+            None => {
+                let time = self.last_sent.min(self.last_head_received) + self.settings.interval;
+                self.resamples_at.map_or(time, |resamples_at| resamples_at.min(time))
+            }
         };
         let regular_time = self.proxied_heartbeat_at.unwrap_or(direct_time);
         // A slow disk or link must not look like a lost link.
@@ -394,6 +418,25 @@ mod tests {
         }
         assert_eq!(timeouts[1], 2 * BASE_REPLY_TIMEOUT);
         assert!(timeouts[3] > delay, "timeouts={timeouts:?}");
+    }
+
+    #[test]
+    fn an_outage_lengthens_the_timeout_only_until_the_next_heartbeat_which_updates_do_not_replace()
+    {
+        let start = Instant::now();
+        let at = |milliseconds| start + Duration::from_millis(milliseconds);
+        let round_trip_time = Duration::from_millis(100);
+        let mut liveness = create_welcomed(false, round_trip_time, start);
+        liveness.record_probe(at(2000));
+        liveness.record_received(MessageKind::Head, at(5000));
+        liveness.record_received(MessageKind::Head, at(6500));
+        liveness.record_sent(at(6500));
+        assert_eq!(liveness.get_heartbeat_time(), Some(at(7000)));
+        liveness.record_probe(at(7000));
+        liveness.record_received(MessageKind::Head, at(7100));
+        liveness.record_probe(at(9000));
+        let expected = at(9000) + BASE_REPLY_TIMEOUT + 4 * round_trip_time;
+        assert_eq!(liveness.get_failover_time(), Some(expected));
     }
 
     #[test]

@@ -27,6 +27,8 @@ pub(super) struct Deferral {
     reassigned_names: BTreeSet<SmolStr>,
     /// `update` removes a peer that may be revoked, which must not wait for an answer.
     has_removal: bool,
+    /// When the node next tests its connection.
+    pub checks_at: Instant,
 }
 
 struct DroppedPeer {
@@ -39,13 +41,14 @@ fn build_empty_update(head: Head) -> Update {
 }
 
 impl Deferral {
-    fn new(head: Head) -> Self {
+    fn new(head: Head, now: Instant) -> Self {
         Self {
             update: build_empty_update(head),
             dropped_peers: BTreeMap::new(),
             messages: Vec::new(),
             reassigned_names: BTreeSet::new(),
             has_removal: false,
+            checks_at: now,
         }
     }
 
@@ -83,6 +86,15 @@ impl Deferral {
 }
 
 impl Node {
+    /// Tests the connection while a deferral lasts. The node holds changes that it has received, so it
+    /// must not wait for a regular heartbeat to show that no answer will come (R30).
+    pub(super) fn check_deferral_connection(&mut self, now: Instant) {
+        if let Some(deferral) = self.deferral.as_mut().filter(|it| it.checks_at <= now) {
+            deferral.checks_at = now + REQUEST_INTERVAL;
+            self.link.check_connection(&mut self.client, now);
+        }
+    }
+
     /// Returns the message to handle in place of `message`, and those to handle after it.
     pub(super) fn defer_idle_drops(
         &mut self,
@@ -95,7 +107,7 @@ impl Node {
         if let (None, ControllerMessage::Update(update)) = (&self.deferral, &message)
             && update.iter_operations().any(|it| matches!(it, Operation::RemoveIdlePeer(_)))
         {
-            self.deferral = Some(Box::new(Deferral::new(view.head)));
+            self.deferral = Some(Box::new(Deferral::new(view.head, now)));
         }
         let Some(deferral) = &mut self.deferral else { return (message, Vec::new()) };
         let empty_update = build_empty_update(view.head);
@@ -175,7 +187,7 @@ mod tests {
         for (operations, expected_count) in
             [(vec![&removal], 1), (vec![&removal, &rename], 0), (vec![&rename, &removal], 0)]
         {
-            let mut deferral = Deferral::new(view.head);
+            let mut deferral = Deferral::new(view.head, Instant::now());
             let deltas = vec![(Generation(1), operations.into_iter().cloned().collect())];
             deferral.append_update(Update { deltas, ..build_empty_update(view.head) }, &view);
             assert_eq!(deferral.dropped_peers.len(), expected_count);

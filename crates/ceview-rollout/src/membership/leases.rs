@@ -43,7 +43,7 @@ impl Members {
         node_id: NodeId,
         request_id: u64,
         head: Head,
-        now: ClusterTime,
+        (now, needs_fence): (ClusterTime, bool),
         settings: &Settings,
         observer: &mut dyn Observer,
     ) {
@@ -60,6 +60,7 @@ impl Members {
             },
             duration,
             allows_offline_start: terms.allows_offline_start,
+            needs_fence,
         };
         observer.notify(node_id, Notice::Lease { head, grant: Box::new(grant) });
     }

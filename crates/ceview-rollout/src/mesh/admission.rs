@@ -6,7 +6,7 @@ use ceview_model::{
 };
 
 use crate::{
-    Enrollment, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync, Session,
+    Enrollment, Gate, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync, Session,
     SessionOutput, TokenHash,
 };
 
@@ -119,6 +119,7 @@ impl AdmissionRequest {
             && !is_displaced
             && succession.is_none()
             && mesh.is_takeover(node, instance)
+            && !mesh.can_fence_takeover(node, self.hello.release.capabilities)
             && self.hello.release.capabilities.contains(Capability::OptionalKeys);
         let needs_keys = is_displaced || are_keys_optional;
         let key_request = key_request.or(needs_keys.then_some(mesh.head().generation));
@@ -237,6 +238,7 @@ impl AdmissionRequest {
             release: Release::CURRENT,
             lease_terms: Some(mesh.settings().get_lease_terms(&node.record.identity)),
             address: mesh.cluster.controllers.iter().find(|it| replica.has_address(it)).cloned(),
+            lease_epoch: if Gate::LatestLease.is_removed() { 0 } else { node.lease.epoch },
         });
         output.messages.push(ControllerMessage::Ranges(mesh.list_ranges()));
         let mut required_ack = mesh.head().generation;

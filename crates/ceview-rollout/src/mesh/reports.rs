@@ -84,12 +84,16 @@ impl Mesh {
                 Report::RequestLease { .. } if node.replica != Some(replica) => {}
                 Report::RequestLease { request_id } => {
                     self.common.members.forget_released_lease(node_id);
+                    let needs_fence = self.needs_fence(&self.common.members[node_id]);
+                    if !needs_fence {
+                        self.remove_fence(node_id, &mut peerings, observer);
+                    }
                     let (head, settings) = (self.head(), &self.common.settings);
                     self.common.members.grant_lease(
                         node_id,
                         *request_id,
                         head,
-                        now,
+                        (now, needs_fence),
                         settings,
                         observer,
                     );
@@ -131,6 +135,8 @@ impl Mesh {
                     uses.iter().for_each(|&old_use| self.record_old_address_use(node_id, old_use))
                 }
                 Report::SetEndpoints(endpoints) => {
+                    let fence = self.select_fence(node, endpoints.fence.as_deref());
+                    let endpoints = Endpoints { fence, ..Endpoints::clone(endpoints) };
                     self.set_endpoints(node_id, endpoints, &mut peerings, observer)
                 }
             }
@@ -162,15 +168,14 @@ impl Mesh {
         self.common.members.set_acked(node_id, acked, stored);
     }
 
-    fn set_endpoints(
+    pub(super) fn set_endpoints(
         &mut self,
         node_id: NodeId,
-        endpoints: &Endpoints,
+        mut endpoints: Endpoints,
         peerings: &mut PeeringDraft,
         observer: &mut dyn Observer,
     ) {
-        let version = self.common.members[node_id].endpoints.version;
-        let mut endpoints = Endpoints { version, ..endpoints.clone() };
+        endpoints.version = self.common.members[node_id].endpoints.version;
         endpoints.direct.truncate(Endpoints::MAX_DIRECT_COUNT);
         if endpoints == *self.common.members[node_id].endpoints {
             return;

@@ -1,6 +1,7 @@
 //! Separates the keys of an instance that takes a node over from those of the earlier one (R28).
 //!
-//! Peers and relays know a node by its WireGuard key, and would follow whichever machine spoke last.
+//! Release 0.4.0 and state version 5 have no fences (R34). Without one, peers and relays know a node
+//! only by its WireGuard key, and would follow whichever machine spoke last.
 
 use ceview_model::control::Hello;
 use ceview_model::{Generation, IdentityKey, NodeId};

@@ -1,6 +1,7 @@
 //! Copies of a node's disk (R28), and restores (R21).
 
 mod copies;
+mod fences;
 mod lost_leases;
 
 use std::time::Duration;
@@ -585,13 +586,6 @@ fn owed_rotation_is_not_enforced_before_its_node_can_come_online() {
 fn copy_that_takes_over_during_a_rotation_gets_its_own_key() {
     assert_takeover_replaces_key(0);
     assert_takeover_replaces_key(1);
-}
-
-/// A known issue: see `journal/bugs/takeover-shares-key.md`.
-#[test]
-#[should_panic(expected = "the copy has the key of the original")]
-fn copy_that_listens_on_four_keys_gets_its_own_key() {
-    assert_takeover_replaces_key(2);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use crate::fleet::{Fleet, make_keys};
 fn list_reports() -> Vec<Report> {
     let (generation, keys) = (Generation(7), make_keys(1));
     let endpoints = Endpoints {
+        fence: None,
         capabilities: Default::default(),
         version: 2,
         direct: vec!["192.0.2.1:7200".parse().unwrap()],

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use ceview_model::control::ControllerMessage;
-use ceview_model::{Head, InstanceId, WireguardKey};
+use ceview_model::{Endpoints, Head, InstanceId, LockId, WireguardKey};
 use ceview_node::{
     ClientConfig, ClientError, ClockReading, ControlClient, KeyPair, SecretKeys, StoredNode,
 };
@@ -18,12 +18,15 @@ use crate::policy::{format_name, get_initial_tag};
 #[derive(Clone, Hash)]
 pub(super) struct Agent {
     pub slot: Slot,
-    start_count: u8,
-    key_count: u8,
+    pub start_count: u8,
+    pub key_count: u8,
     pub client: ControlClient,
     pub disk: StoredNode,
     /// Every write fails, until the next start.
     pub is_disk_full: bool,
+    /// Endpoints matter only for their fence, and multiply the states. So only a node that has a copy
+    /// or starts offline reports them.
+    pub publishes_fence: bool,
     pub session: Option<Session>,
     /// What the session has sent and the client has not received.
     pub inbox: VecDeque<ControllerMessage>,
@@ -48,17 +51,38 @@ impl Agent {
             heartbeat_timeout: Duration::from_secs(10),
             seed: instance.0 * 100_000 + u64::from(start_count) * 1000,
         };
-        let client = ControlClient::restore(config, disk.clone(), read_clock(now_ms))?;
+        let mut client = ControlClient::restore(config, disk.clone(), read_clock(now_ms))?;
+        // With another lock, a clone would also make its original a suspected instance (R33), which
+        // would hide a missing `Gate::EarlierInstance`.
+        client.set_lock_id(LockId(1));
         Ok(Self {
             slot,
             start_count,
             key_count: 0,
             client,
+            publishes_fence: disk.header.lease.is_some(),
             disk,
             is_disk_full: false,
             session: None,
             inbox: VecDeque::new(),
         })
+    }
+
+    /// Starts a copy of the disk on a machine with the same hardware identifiers.
+    pub fn start_exact_clone(&self, lock_id: LockId, now_ms: u64) -> Result<Self> {
+        let start_count = self.start_count + 10 * lock_id.0 as u8;
+        let mut clone =
+            Self::start(self.slot, self.client.instance(), start_count, self.disk.clone(), now_ms)?;
+        clone.client.set_lock_id(lock_id);
+        Ok(clone)
+    }
+
+    /// Returns whether the node has a connection, and nothing to receive, store or report.
+    pub fn is_settled(&self, now_ms: u64) -> bool {
+        self.session.is_some()
+            && self.inbox.is_empty()
+            && !self.client.is_write_due(now_ms)
+            && self.client.clone().poll_message(now_ms, create_proof).is_none()
     }
 
     pub fn restart(&mut self, disk: StoredNode, now_ms: u64) -> Result<()> {
@@ -106,6 +130,9 @@ impl Agent {
             Ok(_) | Err(ClientError::Rejected(_)) => self.disconnect(),
             Err(error) => bail!("P1: slot={} refused a message: {error}", self.slot),
         }
+        if self.publishes_fence && self.client.get_fencing_token().is_some_and(|it| it.is_fence) {
+            self.client.set_endpoints(Endpoints::default());
+        }
         let owners =
             self.client.view().map(|view| view.peers.keys().copied().chain([view.local.id]));
         for owner in Vec::from_iter(owners.into_iter().flatten()) {
@@ -127,7 +154,8 @@ impl Agent {
     }
 
     pub fn handle_notice(&mut self, notice: Notice) {
-        let Some(session) = &mut self.session else { return };
+        let session = self.session.as_mut().filter(|_| !matches!(notice, Notice::Endpoints { .. }));
+        let Some(session) = session else { return };
         let mut output = SessionOutput::default();
         match session.handle_notice(notice, &mut output) {
             Ok(()) => self.inbox.extend(output.messages),

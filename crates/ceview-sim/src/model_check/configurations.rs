@@ -24,6 +24,9 @@ pub struct Budget {
     pub peering_drops: u8,
     pub peering_requests: u8,
     pub clones: u8,
+    pub exact_clones: u8,
+    /// How often an exact clone or its original can take the connection from the other.
+    pub displacements: u8,
     pub restores: u8,
     pub early_reports: u8,
     pub full_disks: u8,
@@ -212,6 +215,9 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             .with_two_faulty_nodes(),
         new("rules-failover", &close, budget!(failovers: 1, shutdowns: 1, rollbacks: 1)),
         new("rules-clone", &close, budget!(ticks: 1, clones: 1, disconnects: 1)),
+        new("exact-clone", &[], budget!(exact_clones: 1, displacements: 3)),
+        new("clone-restore", &[], budget!(clones: 1, disconnects: 1, restores: 1)),
+        new("offline-start-fence", &[], budget!(early_reports: 2, crashes: 2)).with_offline_start(),
         new("revoke-clone", &[Revoke(1)], budget!(ticks: 1, clones: 1, disconnects: 1)),
         new(
             "rules-restore",

@@ -23,6 +23,7 @@ impl State {
             controller_backup: None,
             now_ms: 0,
             has_lost_keys: false,
+            has_failed_write: false,
             clock_id: 1,
             operation_count: 0,
             budget: configuration.budget,

@@ -79,6 +79,7 @@ pub(super) struct State {
     pub now_ms: u64,
     /// A disk was rolled back or copied, so a node may have lost a key that a peer uses.
     pub has_lost_keys: bool,
+    pub has_failed_write: bool,
     pub clock_id: u64,
     pub operation_count: usize,
     pub budget: Budget,
@@ -225,5 +226,37 @@ impl State {
             oracle.check_keys_after_resyncs(&nodes)?;
         }
         oracle.check_nodes(mesh, &nodes)
+    }
+
+    /// Checks R34 between two steps: the fence of a node excludes every process but the connected one.
+    /// It excludes no process of a machine that was never copied.
+    pub fn check_fences(&self) -> Result<()> {
+        let forwarding = || {
+            let agents = self.agents.iter().enumerate();
+            agents.filter(|(_, agent)| agent.client.check_forwarding(self.now_ms).is_ok())
+        };
+        for (index, agent) in forwarding() {
+            let node = self.controller.mesh.get_node(NodeId(agent.slot as u32));
+            let fence = node.and_then(|node| node.endpoints.fence.as_ref());
+            let is_admitted = |agent: &Agent| {
+                fence
+                    .zip(agent.client.get_fencing_token())
+                    .is_none_or(|(it, token)| it.admits(&token))
+            };
+            // A failed write leaves the previous token in the lease for an offline start.
+            ensure!(
+                is_admitted(agent) || self.has_lost_keys || self.has_failed_write,
+                "R34: the fence excludes slot={index}, which has no copy"
+            );
+            let mut copies =
+                forwarding().filter(|it| it.0 != index && it.1.slot == agent.slot).peekable();
+            if copies.peek().is_some() && self.stalled.is_none() && agent.is_settled(self.now_ms) {
+                ensure!(is_admitted(agent), "R34: the fence excludes the connected slot={index}");
+                if let Some((copy, _)) = copies.find(|(_, copy)| is_admitted(copy)) {
+                    bail!("R34: slot={index} is connected, and the fence admits slot={copy}");
+                }
+            }
+        }
+        Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use ceview_model::control::{ControllerMessage, PeerTarget};
-use ceview_model::{InstanceId, NodeId};
+use ceview_model::{InstanceId, LockId, NodeId};
 use ceview_rollout::{Action, Command, Report};
 
 use super::Configuration;
@@ -56,6 +56,8 @@ pub enum Step {
     CommitStalled,
     /// A copy of the node's disk starts on another machine, which gets the next free slot.
     CloneDisk(Slot),
+    /// As `CloneDisk`, but the copy has the instance ID of the original.
+    CloneMachine(Slot),
     BackUp,
     /// The controllers start again from the backup, in a new recovery epoch.
     Restore,
@@ -94,7 +96,11 @@ impl State {
                         && is_behind
                         && agent.inbox.is_empty(),
                 ),
-                (Step::Connect(slot), !is_connected),
+                (
+                    Step::Connect(slot),
+                    !is_connected
+                        && (budget.displacements > 0 || self.find_exact_copy(slot).is_none()),
+                ),
             ]);
             if slot < configuration.faulty_node_count {
                 steps.extend([
@@ -105,6 +111,7 @@ impl State {
                     ),
                     (Step::FillDisk(slot), budget.full_disks > 0 && !agent.is_disk_full),
                     (Step::CloneDisk(slot), budget.clones > 0),
+                    (Step::CloneMachine(slot), budget.exact_clones > 0),
                     (Step::Crash(slot), budget.crashes > 0),
                     (Step::RollBackDisk(slot), budget.rollbacks > 0),
                     (Step::ShutDown(slot), budget.shutdowns > 0 && is_connected),
@@ -141,8 +148,11 @@ impl State {
             Step::CloneDisk(slot) => {
                 let (instance, disk) =
                     (InstanceId(self.agents.len() as u64), self.agents[slot].disk.clone());
-                self.agents.push(Shared::new(Agent::start(slot, instance, 0, disk, self.now_ms)?));
-                self.has_lost_keys = true;
+                self.add_clone(Agent::start(slot, instance, 0, disk, self.now_ms)?);
+            }
+            Step::CloneMachine(slot) => {
+                let lock_id = LockId(self.agents.len() as u64);
+                self.add_clone(self.agents[slot].start_exact_clone(lock_id, self.now_ms)?);
             }
             Step::BackUp => self.controller_backup = Some(self.controller.clone()),
             Step::Restore => self.restore_backup(configuration)?,
@@ -177,11 +187,30 @@ impl State {
             | Step::DelayReports(slot)
             | Step::FailOver(slot) => self.take_node_step(slot, step)?,
         }
-        self.check_invariants()
+        self.check_invariants()?;
+        self.check_fences()
+    }
+
+    fn add_clone(&mut self, clone: Agent) {
+        self.agents[clone.slot].get_mut().publishes_fence = true;
+        self.agents.push(Shared::new(Agent { publishes_fence: true, ..clone }));
+        self.has_lost_keys = true;
+    }
+
+    /// Returns the connected agent that has the node and the instance ID of `slot`.
+    fn find_exact_copy(&self, slot: Slot) -> Option<Slot> {
+        let identify = |agent: &Agent| (agent.slot, agent.client.instance());
+        let identity = identify(&self.agents[slot]);
+        self.agents.iter().position(|agent| agent.session.is_some() && identify(agent) == identity)
     }
 
     /// Checks that the connection of `slot` displaces no copy that is connected and forwarding.
     fn connect_beside_copies(&mut self, slot: Slot) -> Result<()> {
+        // A controller takes an exact copy for a new connection of the same machine, and closes the old one.
+        if let Some(copy) = self.find_exact_copy(slot) {
+            self.agents[copy].get_mut().session = None;
+            self.budget.displacements -= 1;
+        }
         let is_serving_copy = |agent: &Shared<Agent>| {
             agent.slot == self.agents[slot].slot
                 && agent.session.is_some()
@@ -244,7 +273,7 @@ impl State {
                 self.commit_reports(reports)
             }
             Step::FillDisk(_) => {
-                agent.is_disk_full = true;
+                (agent.is_disk_full, self.has_failed_write) = (true, true);
                 Ok(())
             }
             Step::Crash(_) => agent.restart(agent.disk.clone(), now_ms),
@@ -297,6 +326,7 @@ impl State {
             Step::Heartbeat(_) => &mut budget.heartbeats,
             Step::Disconnect(_) => &mut budget.disconnects,
             Step::CloneDisk(_) => &mut budget.clones,
+            Step::CloneMachine(_) => &mut budget.exact_clones,
             Step::ReportEarly(_) => &mut budget.early_reports,
             Step::FillDisk(_) => &mut budget.full_disks,
             Step::Restore => &mut budget.restores,

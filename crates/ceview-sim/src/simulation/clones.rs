@@ -1,12 +1,15 @@
 //! Second machines that run a copy of a node's disk (R28), and the operator who resolves them.
 //!
-//! A clone talks to the controllers, and its view is checked like any other. Its datagrams are lost.
+//! A clone talks to the controllers, and its view is checked like any other. It answers probes.
+
+use std::net::SocketAddr;
 
 use anyhow::Result;
 use ceview_model::InstanceId;
 use ceview_rollout::{Action, Hold, Node};
 
 use super::cluster::Proposal;
+use super::underlay::get_address_slot;
 use super::{Machine, Simulation};
 use crate::policy::format_name;
 use crate::{Operation, Slot};
@@ -16,7 +19,53 @@ pub(super) struct ClonedMachine {
     pub until_ms: u64,
 }
 
+/// A slot, or the number of slots plus an index of `Simulation::clones`.
+pub(super) type MachineIndex = usize;
+
+/// Returns the machine whose public address is `address`.
+pub(super) fn find_machine_at<'a>(
+    machines: &'a mut [Machine],
+    clones: &'a mut [ClonedMachine],
+    address: SocketAddr,
+) -> Option<&'a mut Machine> {
+    let clones = clones.iter_mut().map(|clone| &mut clone.machine);
+    let mut candidates = machines.get_mut(get_address_slot(address)).into_iter().chain(clones);
+    candidates.find(|it| it.attachment.get_public_address(it.slot) == address)
+}
+
+impl Machine {
+    pub(super) fn is_clone(&self) -> bool {
+        self.attachment.port_offset > 0
+    }
+}
+
 impl Simulation {
+    pub(super) fn get_machine(&self, index: MachineIndex) -> &Machine {
+        self.machines
+            .get(index)
+            .unwrap_or_else(|| &self.clones[index - self.machines.len()].machine)
+    }
+
+    pub(super) fn get_machine_mut(&mut self, index: MachineIndex) -> &mut Machine {
+        match index.checked_sub(self.machines.len()) {
+            Some(clone_index) => &mut self.clones[clone_index].machine,
+            None => &mut self.machines[index],
+        }
+    }
+
+    /// Returns the clone that has started last, while it runs.
+    pub fn get_newest_clone(&mut self) -> Option<&mut Machine> {
+        self.clones.last_mut().map(|clone| &mut clone.machine)
+    }
+
+    /// Like [`Self::clone_machine`], with the hardware identifiers too. The oracle cannot tell the two
+    /// machines apart, so no generation may concern the node meanwhile.
+    pub fn clone_machine_exactly(&mut self, slot: Slot, duration_ms: u64) {
+        self.clone_machine(slot, duration_ms);
+        let instance = self.machines[slot].instance;
+        self.get_newest_clone().expect("the clone has just started").instance = instance;
+    }
+
     /// Runs a copy of the disk of `slot` for `duration_ms`. The machine that the controllers take
     /// for the node by then stays, and the other one is switched off.
     pub fn clone_machine(&mut self, slot: Slot, duration_ms: u64) {
@@ -24,7 +73,8 @@ impl Simulation {
         let until_ms = self.now_ms() + duration_ms;
         let (original, mut machine) = (&mut self.machines[slot], Machine::new(slot));
         (machine.disk, machine.instance) = (original.disk.clone(), InstanceId(self.last_id));
-        machine.attachment = original.attachment.clone();
+        self.clone_count += 1;
+        machine.attachment = original.attachment.copy_with_port_offset(self.clone_count);
         (machine.unix_offset_ms, machine.clock_rate) =
             (original.unix_offset_ms, original.clock_rate);
         original.cloned_until_ms = original.cloned_until_ms.max(until_ms);
@@ -37,7 +87,9 @@ impl Simulation {
 
     pub(super) fn advance_clones(&mut self) -> Result<()> {
         let now_ms = self.now_ms();
-        for ClonedMachine { machine, .. } in &mut self.clones {
+        for clone_index in 0..self.clones.len() {
+            let (index, machine) =
+                (self.machines.len() + clone_index, &mut self.clones[clone_index].machine);
             machine.update_clock(now_ms);
             machine.advance_control(
                 &mut self.environment,
@@ -45,8 +97,9 @@ impl Simulation {
                 &mut self.servers,
                 self.step_ms,
             )?;
-            machine.advance_data_plane(now_ms);
-            machine.output.clear();
+            self.drain_output(index)?;
+            self.get_machine_mut(index).advance_data_plane(now_ms);
+            self.drain_output(index)?;
         }
         let ended = Vec::from_iter(self.clones.extract_if(.., |clone| clone.until_ms <= now_ms));
         for ClonedMachine { machine: Machine { slot, disk, instance, .. }, .. } in ended {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use ceview_model::control::{NodeMessage, PeerTarget, Rejection};
-use ceview_model::{Generation, Head, InstanceId, NodeView};
+use ceview_model::{Generation, Head, InstanceId, LockId, NodeView};
 use ceview_node::{
     ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, Header, HeartbeatSettings,
     KeyPair, LinkConfig, Node, Now, SecretKeys, StoredNode, Write,
@@ -16,6 +16,7 @@ use rand::RngExt;
 use super::INITIAL_UNIX_MS;
 use super::cluster::Cluster;
 use super::control_sockets::ControlSockets;
+use super::fences::Service;
 use super::network::{Datagram, Environment};
 use super::proxy::Servers;
 use super::underlay::{Attachment, REPLICA_COUNT, describe_cluster, get_address_slot};
@@ -64,7 +65,13 @@ pub struct Machine {
     /// The wall clock at virtual time 0.
     pub unix_offset_ms: u64,
 
+    /// The packets that the node's applications have sent or answered.
+    pub sent_packet_count: u64,
+
     pub(super) instance: InstanceId,
+    /// Identifies the running process among those of all machines.
+    pub(super) process_number: u64,
+    pub(super) service: Service,
     /// A copy of the disk runs on another machine until this time.
     pub(super) cloned_until_ms: u64,
     pub(super) token_secret: [u8; 32],
@@ -81,7 +88,7 @@ pub struct Machine {
     write_blocked_until_ms: u64,
     /// When the node first applied an update or a snapshot after the end of a control fault.
     pub(super) resumed_at_ms: u64,
-    pub(super) slot: Slot,
+    pub slot: Slot,
     epoch: Instant,
     /// Until this time, only input makes the process do anything.
     wakeup_ms: u64,
@@ -112,7 +119,10 @@ impl Machine {
             applied_ranges: Vec::new(),
             snapshot_count: 0,
             disk: StoredNode::default(),
+            sent_packet_count: 0,
             instance: InstanceId(1),
+            process_number: 0,
+            service: Service::default(),
             cloned_until_ms: 0,
             token_secret: get_token_secret(get_initial_tag(slot)),
             clock: ClockReading::default(),
@@ -171,12 +181,15 @@ impl Machine {
             (until_ms, until_ms);
     }
 
+    /// Returns the time until which the process exchanges no control messages.
+    pub(super) fn get_link_fault_end_ms(&self) -> u64 {
+        let blocked_until_ms = self.uplink_blocked_until_ms.max(self.downlink_blocked_until_ms);
+        blocked_until_ms.max(self.down_until_ms).max(self.paused_until_ms)
+    }
+
     /// Returns the time until which a fault keeps the node from following the controllers.
     pub(super) fn get_control_fault_end_ms(&self) -> u64 {
-        let blocked_until_ms = self.uplink_blocked_until_ms.max(self.downlink_blocked_until_ms);
-        blocked_until_ms
-            .max(self.down_until_ms)
-            .max(self.paused_until_ms)
+        self.get_link_fault_end_ms()
             .max(self.write_blocked_until_ms)
             .max(self.locked_out_at_ms)
             .max(self.get_clone_fault_end_ms())
@@ -245,6 +258,7 @@ impl Machine {
     /// Hands the node a packet from an application.
     pub(super) fn send_packet(&mut self, packet: &[u8]) {
         let now = self.get_now();
+        self.sent_packet_count += 1;
         if let Some(process) = &mut self.process {
             if self.is_hostile {
                 #[expect(
@@ -378,7 +392,10 @@ impl Machine {
             heartbeat_timeout: HeartbeatSettings::new(self.is_metered).timeout,
             seed: environment.random.random(),
         };
+        (self.process_number, self.service) = (config.seed, Service::default());
         let mut client = ControlClient::restore(config, self.disk.clone(), self.clock)?;
+        let port_offset = u64::from(self.attachment.port_offset);
+        client.set_lock_id(LockId(port_offset << 32 | (self.clock.boot_id as u64 + 1)));
         if client.view().is_none() {
             client.set_cluster(describe_cluster().into());
         }

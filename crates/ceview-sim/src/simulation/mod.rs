@@ -8,6 +8,7 @@ mod clones;
 mod cluster;
 mod control_sockets;
 mod faults;
+mod fences;
 mod fleet;
 mod machine;
 mod network;
@@ -71,6 +72,7 @@ pub struct Simulation {
     /// What the invariants depend on, as of their last check.
     checked_state: Vec<u64>,
     clones: Vec<ClonedMachine>,
+    clone_count: u16,
     restored_at_ms: Option<u64>,
     last_id: u64,
     delivery_count: u64,
@@ -106,6 +108,7 @@ impl Simulation {
             versions_by_slot: vec![0; node_count],
             checked_state: Vec::new(),
             clones: Vec::new(),
+            clone_count: 0,
             restored_at_ms: None,
             last_id: 2,
             delivery_count: 0,
@@ -309,6 +312,7 @@ impl Simulation {
             }
         }
         self.advance_clones()?;
+        self.record_services();
         self.check_invariants()?;
         self.check_availability()?;
         self.check_removals()?;

@@ -4,8 +4,8 @@
 
 mod uplinks;
 
+use ceview_model::IdentityKey;
 use ceview_model::control::ControllerMessage;
-use ceview_model::{IdentityKey, InstanceId};
 use ceview_node::DialFailure;
 
 use self::uplinks::Uplinks;
@@ -43,7 +43,7 @@ pub struct ProxyFault {
 
 struct Session {
     slot: Slot,
-    instance: InstanceId,
+    is_from_clone: bool,
     replica_index: usize,
     to_client: SharedStream,
     to_replica: SharedStream,
@@ -114,7 +114,7 @@ impl Proxy {
         );
         self.sessions.push(Session {
             slot: client.slot,
-            instance: client.instance,
+            is_from_clone: client.is_clone(),
             replica_index: replica.index,
             to_client: to_client.clone(),
             to_replica,
@@ -176,9 +176,7 @@ impl Session {
         let (mut to_client, mut to_replica) =
             (self.to_client.borrow_mut(), self.to_replica.borrow_mut());
         let can_receive = now_ms >= proxy.downlink_blocked_until_ms;
-        if can_receive
-            && (client.instance != self.instance || now_ms >= client.uplink_blocked_until_ms)
-        {
+        if can_receive && (self.is_from_clone || now_ms >= client.uplink_blocked_until_ms) {
             to_client.to_controller.transmit_bytes(usize::MAX, now_ms);
         }
         if can_receive && proxy.can_reach_replica(self.replica_index, now_ms) {

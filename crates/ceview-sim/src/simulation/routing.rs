@@ -7,10 +7,10 @@ use ceview_model::ConnectionCheckRequest;
 use ceview_tunnel::relay::Hop;
 use ceview_tunnel::{Output, StreamCommand, Transmit};
 
+use super::clones::{MachineIndex, find_machine_at};
 use super::network::Datagram;
 use super::underlay::{get_address_slot, list_controller_addresses};
 use super::{PacketKind, Simulation};
-use crate::Slot;
 
 impl Simulation {
     pub(super) fn advance_replicas(&mut self) -> Result<()> {
@@ -38,9 +38,10 @@ impl Simulation {
                 let has_departed = departures.flatten().count() > 0;
                 let is_check_request =
                     transmit.iter_datagrams().any(ConnectionCheckRequest::has_type);
-                let machine = self.machines.get(get_address_slot(transmit.destination));
+                let machine =
+                    find_machine_at(&mut self.machines, &mut self.clones, transmit.destination);
                 let is_blocked =
-                    machine.is_some_and(|it| !it.can_reach_replica(index, self.now_ms()));
+                    machine.is_some_and(|it| !it.can_reach_replica(index, self.environment.now_ms));
                 if has_departed && !(is_check_request && is_blocked) {
                     self.route_transmit(source, transmit)?;
                 }
@@ -50,12 +51,11 @@ impl Simulation {
     }
 
     /// A connection has the machine's public address, and is open whenever tunnel traffic passes.
-    pub(super) fn route_frames_to_relays(&mut self, slot: Slot, output: &Output) {
-        let (machine, due_ms) = (&self.machines[slot], self.environment.now_ms + 1);
-        let source = Hop::Tls(machine.attachment.get_public_address(slot));
-        for (relay, frame) in
-            iter_frames(output).filter(|_| due_ms > machine.tunnel_egress_blocked_until_ms)
-        {
+    pub(super) fn route_frames_to_relays(&mut self, index: MachineIndex, output: &Output) {
+        let (machine, due_ms) = (self.get_machine(index), self.environment.now_ms + 1);
+        let source = Hop::Tls(machine.attachment.get_public_address(machine.slot));
+        let can_send = due_ms > machine.tunnel_egress_blocked_until_ms;
+        for (relay, frame) in iter_frames(output).filter(|_| can_send) {
             let mut replicas = self.servers.replicas.iter_mut().enumerate();
             if let Some((_, replica)) =
                 replicas.find(|it| list_controller_addresses(it.0).contains(&relay))
@@ -69,9 +69,7 @@ impl Simulation {
         let due_ms = self.environment.now_ms + 1;
         for (address, frame) in iter_frames(output) {
             let source = Hop::Tls(self.servers.replicas[replica_index].get_source_address(address));
-            let machine = self.machines.get_mut(get_address_slot(address));
-            if let Some(machine) =
-                machine.filter(|it| it.attachment.get_public_address(it.slot) == address)
+            if let Some(machine) = find_machine_at(&mut self.machines, &mut self.clones, address)
                 && due_ms > machine.tunnel_ingress_blocked_until_ms.max(machine.paused_until_ms)
             {
                 machine.inbox.push(Datagram { source, due_ms, bytes: frame.into() });
@@ -94,10 +92,8 @@ impl Simulation {
             relays.find(|it| list_controller_addresses(it.0).contains(&destination))
         {
             Some(&mut replica.inbox)
-        } else if let Some(machine) = self
-            .machines
-            .get_mut(get_address_slot(destination))
-            .filter(|it| it.attachment.get_public_address(it.slot) == destination)
+        } else if let Some(machine) =
+            find_machine_at(&mut self.machines, &mut self.clones, destination)
         {
             let is_reachable = machine.attachment.is_reachable_from(source, now_ms)
                 && now_ms >= machine.tunnel_ingress_blocked_until_ms.max(machine.paused_until_ms);
@@ -105,7 +101,7 @@ impl Simulation {
         } else if self
             .machines
             .get(get_address_slot(destination))
-            .is_some_and(|it| it.attachment.get_local_address(it.slot) == destination)
+            .is_some_and(|it| it.attachment.can_connect_to(destination))
         {
             None
         } else {

@@ -5,7 +5,8 @@ use std::net::SocketAddrV4;
 use anyhow::{Result, bail, ensure};
 use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
 
-use super::{RECOVERY_TIMEOUT_MS, Simulation};
+use super::clones::MachineIndex;
+use super::{Machine, RECOVERY_TIMEOUT_MS, Simulation};
 use crate::Slot;
 use crate::oracle::is_member;
 use crate::policy::format_name;
@@ -74,11 +75,19 @@ struct Probe {
     sent_ms: u64,
     /// The oldest version of the rules that was in force when this packet was sent.
     oldest_version: u64,
+    /// The `process_number` of the machine that sent this packet.
+    process_number: u64,
 }
 
 impl Probe {
     fn to_packet(self, source: SocketAddrV4, destination: SocketAddrV4) -> Vec<u8> {
-        let fields = [self.flow, self.is_reply.into(), self.sent_ms, self.oldest_version];
+        let fields = [
+            self.flow,
+            self.is_reply.into(),
+            self.sent_ms,
+            self.oldest_version,
+            self.process_number,
+        ];
         let mut packet = Vec::new();
         PacketBuilder::ipv4(source.ip().octets(), destination.ip().octets(), 64)
             .udp(source.port(), destination.port())
@@ -95,12 +104,14 @@ impl Probe {
         else {
             return Ok(None);
         };
-        let (&[flow, is_reply, sent_ms, oldest_version], []) = udp.payload().as_chunks() else {
+        let (&[flow, is_reply, sent_ms, oldest_version, process_number], []) =
+            udp.payload().as_chunks()
+        else {
             bail!("P3: a payload has {} bytes", udp.payload().len());
         };
-        let [flow, is_reply, sent_ms, oldest_version] =
-            [flow, is_reply, sent_ms, oldest_version].map(u64::from_le_bytes);
-        let probe = Self { flow, is_reply: is_reply != 0, sent_ms, oldest_version };
+        let [flow, is_reply, sent_ms, oldest_version, process_number] =
+            [flow, is_reply, sent_ms, oldest_version, process_number].map(u64::from_le_bytes);
+        let probe = Self { flow, is_reply: is_reply != 0, sent_ms, oldest_version, process_number };
         let source = SocketAddrV4::new(ip.header().source_addr(), udp.source_port());
         let destination = SocketAddrV4::new(ip.header().destination_addr(), udp.destination_port());
         ensure!(
@@ -129,8 +140,14 @@ impl Simulation {
             self.flows[index].next_probe_ms = now_ms + self.probe_interval_ms;
             if let Some((source, destination)) = self.flows[index].addresses {
                 let oldest_version = *self.cluster.oracle.get_versions_in_force().start() as u64;
-                let probe =
-                    Probe { flow: index as u64, is_reply: false, sent_ms: now_ms, oldest_version };
+                let process_number = self.machines[slot].process_number;
+                let probe = Probe {
+                    flow: index as u64,
+                    is_reply: false,
+                    sent_ms: now_ms,
+                    oldest_version,
+                    process_number,
+                };
                 self.machines[slot].send_packet(&probe.to_packet(source, destination));
             }
         }
@@ -153,12 +170,13 @@ impl Simulation {
         ))
     }
 
-    /// Empties the output of `slot`: sends its datagrams, and answers its probes.
-    pub(super) fn drain_output(&mut self, slot: Slot) -> Result<()> {
-        while !self.machines[slot].output.is_empty() {
-            let mut output = std::mem::take(&mut self.machines[slot].output);
+    /// Empties the output of a machine: sends its datagrams, and answers its probes.
+    pub(super) fn drain_output(&mut self, index: MachineIndex) -> Result<()> {
+        let (slot, now_ms) = (self.get_machine(index).slot, self.now_ms());
+        while !self.get_machine(index).output.is_empty() {
+            let mut output = std::mem::take(&mut self.get_machine_mut(index).output);
             for transmit in output.iter_transmits() {
-                let (machine, now_ms) = (&mut self.machines[slot], self.environment.now_ms);
+                let machine = self.get_machine_mut(index);
                 if now_ms >= machine.tunnel_egress_blocked_until_ms
                     && !machine.attachment.is_udp_blocked
                 {
@@ -167,26 +185,34 @@ impl Simulation {
                     self.route_transmit(source, transmit)?;
                 }
             }
-            self.route_frames_to_relays(slot, &output);
+            self.route_frames_to_relays(index, &output);
             for packet in output.iter_packets() {
-                self.handle_delivery(slot, packet)?;
+                self.handle_delivery(index, packet)?;
             }
             output
                 .events
                 .iter()
                 .for_each(|event| self.environment.trace(|| format!("n{slot} {event:?}")));
-            if self.machines[slot].output.is_empty() {
+            if self.get_machine(index).output.is_empty() {
                 output.clear();
-                self.machines[slot].output = output;
+                self.get_machine_mut(index).output = output;
             }
         }
         Ok(())
     }
 
-    fn handle_delivery(&mut self, slot: Slot, packet: &[u8]) -> Result<()> {
+    fn handle_delivery(&mut self, index: MachineIndex, packet: &[u8]) -> Result<()> {
         let Some((probe, source, destination)) = Probe::from_packet(packet)? else { return Ok(()) };
         let (now_ms, oracle) = (self.environment.now_ms, &self.cluster.oracle);
-        let flow = &mut self.flows[probe.flow as usize];
+        let (receiver, flow) = (self.get_machine(index), &self.flows[probe.flow as usize]);
+        let (slot, process_number) = (receiver.slot, receiver.process_number);
+        let sender = self.iter_all_machines().find(|it| it.process_number == probe.process_number);
+        if let Some(sender) = sender {
+            self.check_fence(sender, receiver)?;
+            self.check_fence(receiver, sender)?;
+        }
+        // The rules that a clone enforces are checked on its view, and not on its packets.
+        let has_clone = receiver.is_clone() || sender.is_some_and(Machine::is_clone);
         // A stale address can have a new owner, whose own rules then decide.
         let key = (flow.source, if probe.is_reply { flow.destination } else { slot }, flow.port);
         // Only its peer's filter stops a hostile sender, and `Oracle::check_nodes` checks that filter.
@@ -207,14 +233,17 @@ impl Simulation {
         let is_from_lost_history = self.restored_at_ms.is_some_and(|restored_at_ms| {
             probe.sent_ms <= restored_at_ms || is_lost(key.0) || is_lost(key.1)
         });
-        let is_exempt =
-            is_from_lost_history || key.0 == key.1 || (is_revoked(key.0) && is_revoked(key.1));
+        let is_exempt = is_from_lost_history
+            || has_clone
+            || key.0 == key.1
+            || (is_revoked(key.0) && is_revoked(key.1));
         let versions = oldest_version..=oracle.get_newest_version();
         ensure!(
             is_exempt || oracle.iter_verdicts(versions.clone(), key).any(|is_allowed| is_allowed),
             "P2: n{slot} received {probe:?} of flow={key:?}, which versions={versions:?} deny"
         );
         self.delivery_count += 1;
+        let flow = &mut self.flows[probe.flow as usize];
         if probe.is_reply && flow.addresses == Some((destination, source)) {
             let gap_ms = now_ms - flow.last_reply_ms.replace(now_ms).unwrap_or(0);
             flow.max_gap_ms = flow.max_gap_ms.max(if flow.is_established { gap_ms } else { 0 });
@@ -223,9 +252,8 @@ impl Simulation {
         } else if !probe.is_reply && slot == flow.destination {
             flow.last_delivered_ms = Some(probe.sent_ms);
             let oldest_version = *oracle.get_versions_in_force().start() as u64;
-            self.machines[slot].send_packet(
-                &Probe { is_reply: true, oldest_version, ..probe }.to_packet(destination, source),
-            );
+            let reply = Probe { is_reply: true, oldest_version, process_number, ..probe };
+            self.get_machine_mut(index).send_packet(&reply.to_packet(destination, source));
         }
         Ok(())
     }

@@ -78,31 +78,44 @@ pub struct Attachment {
     pub downlink_bytes_per_second: Option<u64>,
     /// What the machine measures to each controller.
     pub round_trips_ms: [u64; REPLICA_COUNT],
+    /// Added to the tunnel's port. A clone has the IP address of its slot, and a port of its own.
+    pub(super) port_offset: u16,
     /// When the machine last sent to each address.
     mappings: BTreeMap<SocketAddr, u64>,
 }
 
 impl Attachment {
+    fn get_port(&self) -> u16 {
+        TUNNEL_PORT + self.port_offset
+    }
+
+    /// Returns the same kind of attachment for another machine.
+    pub(super) fn copy_with_port_offset(&self, port_offset: u16) -> Self {
+        Self { port_offset, mappings: BTreeMap::new(), ..self.clone() }
+    }
+
     pub(super) fn get_listen_address(&self) -> SocketAddr {
         match self.family {
-            AddressFamily::Ipv4 => (Ipv4Addr::UNSPECIFIED, TUNNEL_PORT).into(),
-            AddressFamily::Ipv6 => (Ipv6Addr::UNSPECIFIED, TUNNEL_PORT).into(),
+            AddressFamily::Ipv4 => (Ipv4Addr::UNSPECIFIED, self.get_port()).into(),
+            AddressFamily::Ipv6 => (Ipv6Addr::UNSPECIFIED, self.get_port()).into(),
         }
     }
 
     /// The machines behind a NAT share one LAN for TCP.
     pub(super) fn can_connect_to(&self, address: SocketAddr) -> bool {
         let slot = get_address_slot(address);
-        address == self.get_public_address(slot) || address == self.get_local_address(slot)
+        [self.get_public_address(slot), self.get_local_address(slot)]
+            .iter()
+            .any(|it| it.ip() == address.ip())
     }
 
     pub(super) fn get_local_address(&self, slot: Slot) -> SocketAddr {
         let network = if self.is_behind_nat { PRIVATE_NETWORK } else { PUBLIC_NETWORK };
-        (self.family.build_ip(network, slot), TUNNEL_PORT).into()
+        (self.family.build_ip(network, slot), self.get_port()).into()
     }
 
     pub(super) fn get_public_address(&self, slot: Slot) -> SocketAddr {
-        (self.family.build_ip(PUBLIC_NETWORK, slot), TUNNEL_PORT).into()
+        (self.family.build_ip(PUBLIC_NETWORK, slot), self.get_port()).into()
     }
 
     pub(super) fn record_sent(&mut self, destination: SocketAddr, now_ms: u64) {

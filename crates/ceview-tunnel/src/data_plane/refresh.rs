@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use ceview_model::NodeId;
+use ceview_model::{FencingToken, NodeId};
 
 use super::{Context, DataPlane};
 use crate::tunnel::LocalChange;
@@ -21,6 +21,16 @@ pub(super) struct RefreshSweep {
 }
 
 impl DataPlane {
+    /// Sets what this process presents to peers and relays (R34). It is cheap when nothing has changed.
+    pub fn set_fencing_token(&mut self, context: &mut Context<'_>, token: FencingToken) {
+        if self.shared.fencing_token.replace(token) != Some(token) {
+            self.shared.relays.set_fencing_token(token);
+            self.announce_local_change(LocalChange::FencingToken);
+            self.sweep_tunnels(context);
+            self.poll_relays(context);
+        }
+    }
+
     /// [`Self::sweep_tunnels`] has to follow.
     pub(super) fn announce_local_change(&mut self, change: LocalChange) {
         self.shared.change_counts.record_change(change);

@@ -21,6 +21,7 @@ const PRESENCE_QUERY: u32 = 0x87;
 const LIVE: u32 = 0x88;
 const NOT_LIVE: u32 = 0x89;
 const NEWEST_TIMESTAMP: u32 = 0x8a;
+const TOKEN_QUERY: u32 = 0x8b;
 
 const BINDING_SIZE: usize = 62;
 const TAG_OFFSET: usize = 20;
@@ -40,8 +41,8 @@ pub(crate) enum Frame<'a> {
         nonce: u64,
         binding: Binding,
     },
-    /// Updates the sender's address and passes `payload` on. Without a payload it is a keepalive if
-    /// the sender is the destination, and otherwise asks the destination for one.
+    /// Updates the sender's address and passes `payload` on. If the sender is the destination, it is a
+    /// keepalive, whose payload can be a fencing token. Otherwise an empty payload asks for a keepalive.
     Forward {
         header: Header,
         payload: &'a [u8],
@@ -61,6 +62,8 @@ pub(crate) enum Frame<'a> {
     },
     /// Has the timestamp that a frame has to exceed to move the node to another address.
     NewestTimestamp(Header),
+    /// Returns the header of a frame, and asks for a keepalive with the sender's fencing token (R34).
+    TokenQuery(Header),
 }
 
 /// What a tag covers besides the header and the node's address.
@@ -175,6 +178,10 @@ impl Header {
         self.encode(NEWEST_TIMESTAMP)
     }
 
+    pub fn encode_token_query(&self) -> [u8; HEADER_SIZE] {
+        self.encode(TOKEN_QUERY)
+    }
+
     pub fn encode_delivery(&self) -> [u8; DELIVERY_HEADER_SIZE] {
         concatenate(&[&DELIVERY.to_le_bytes(), &self.source.0.to_le_bytes()])
     }
@@ -232,6 +239,7 @@ impl<'a> Frame<'a> {
                 Self::Presence { header: Header::decode(bytes)?, is_live: frame_type == LIVE }
             }
             NEWEST_TIMESTAMP => Self::NewestTimestamp(Header::decode(bytes)?),
+            TOKEN_QUERY => Self::TokenQuery(Header::decode(bytes)?),
             _ => return None,
         })
     }

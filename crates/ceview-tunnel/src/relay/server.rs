@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::{Endpoints, Keys, NodeId, WireguardKey};
+use ceview_model::{Capability, Endpoints, FencingToken, Keys, NodeId, WireguardKey};
 use smallvec::SmallVec;
 
 use super::Hop;
@@ -69,6 +69,8 @@ struct Location {
     hop: Hop,
     timestamp: u64,
     last_received_at: Instant,
+    /// What the process at `hop` has presented.
+    token: Option<FencingToken>,
 }
 
 impl RelayServer {
@@ -94,8 +96,8 @@ impl RelayServer {
         self.handle_frame(directory, Hop::Udp(sender), datagram, now, output);
     }
 
-    /// Writes at most one frame to `output`, which is no longer than `frame`. Returns the node that
-    /// `frame` authenticates.
+    /// Writes at most one frame to `output`, which is no longer than `frame`, and a `TokenQuery` to an
+    /// authenticated sender. Returns the node that `frame` authenticates.
     pub fn handle_frame(
         &mut self,
         directory: &mut impl RelayDirectory,
@@ -118,7 +120,8 @@ impl RelayServer {
             | Frame::Refusal(_)
             | Frame::Delivery { .. }
             | Frame::Presence { .. }
-            | Frame::NewestTimestamp(_) => return None,
+            | Frame::NewestTimestamp(_)
+            | Frame::TokenQuery(_) => return None,
         };
         let scope = payload.map_or(TagScope::PresenceQuery, TagScope::Payload);
         let Some(key_index) = self.authenticate(directory, sender.get_address(), &header, scope)
@@ -129,8 +132,14 @@ impl RelayServer {
             return None;
         };
         let is_keepalive = header.destination == header.source;
-        let Location { hop, timestamp, .. } = self.update_location(sender, &header, now);
-        if hop != sender && (is_keepalive || timestamp - header.timestamp >= REORDER_WINDOW_NANOS) {
+        let token = payload.filter(|_| is_keepalive).and_then(|it| postcard::from_bytes(it).ok());
+        let location = self
+            .check_fence(directory, sender, (&header, token), output)
+            .then(|| self.update_location(sender, &header, token, now));
+        if let Some(Location { hop, timestamp, .. }) = location
+            && hop != sender
+            && (is_keepalive || timestamp - header.timestamp >= REORDER_WINDOW_NANOS)
+        {
             // The frame is a replay, or the node has restarted with an earlier clock. Only the node
             // can answer with a later timestamp.
             let key = self.clients[&header.source].frame_keys[key_index].1.as_ref()?;
@@ -283,16 +292,55 @@ impl RelayServer {
         })
     }
 
+    /// Returns whether a frame may move or renew the location of its source. While that node has a
+    /// fence, only a frame with an admitted `token` moves it, and any other sender is asked for one (R34).
+    fn check_fence(
+        &mut self,
+        directory: &mut impl RelayDirectory,
+        sender: Hop,
+        (header, token): (&Header, Option<FencingToken>),
+        output: &mut Output,
+    ) -> bool {
+        let Some(endpoints) = directory.get_endpoints(header.source) else { return true };
+        let has_tokens = endpoints.capabilities.contains(Capability::FencingTokens);
+        let Some(fence) = endpoints.fence.as_ref().filter(|_| has_tokens) else { return true };
+        let location = &mut self.clients.entry(header.source).or_default().location;
+        let is_admitted = |location: &Location| location.token.is_some_and(|it| fence.admits(&it));
+        match token {
+            Some(token) if fence.admits(&token) => {
+                location.take_if(|location| !is_admitted(location));
+                true
+            }
+            Some(_) => {
+                location.take_if(|location| location.hop == sender && !is_admitted(location));
+                false
+            }
+            None if location.is_some_and(|it| it.hop == sender && is_admitted(&it)) => true,
+            // A location from before the fence stays until the answer, or until it expires.
+            None => {
+                output.send_frame(sender, &header.encode_token_query());
+                false
+            }
+        }
+    }
+
     /// Moves the node to `sender` if `header` is its newest. Returns where the node is then.
-    fn update_location(&mut self, sender: Hop, header: &Header, now: Instant) -> Location {
-        let timestamp = header.timestamp;
-        if let Some(location) = self.find_location(header.source, now)
+    fn update_location(
+        &mut self,
+        sender: Hop,
+        header: &Header,
+        token: Option<FencingToken>,
+        now: Instant,
+    ) -> Location {
+        let (timestamp, previous) = (header.timestamp, self.find_location(header.source, now));
+        if let Some(location) = previous
             && location.timestamp >= timestamp
             && now < location.last_received_at + REBOOT_TIME
         {
             return location;
         }
-        let location = Location { hop: sender, timestamp, last_received_at: now };
+        let token = token.or(previous.filter(|it| it.hop == sender).and_then(|it| it.token));
+        let location = Location { hop: sender, timestamp, last_received_at: now, token };
         self.clients.entry(header.source).or_default().location = Some(location);
         location
     }

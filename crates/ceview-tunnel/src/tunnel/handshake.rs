@@ -7,7 +7,7 @@ use ceview_wireguard::{Cipher, Cookie, CookieReply, Initiator, Response, Timesta
 use super::reachability::Arrival;
 use super::session::PathScope;
 use super::session::{Attempt, INITIATION_REUSE_TIME, Session, State};
-use super::{Tunnel, TunnelContext};
+use super::{Refusal, Tunnel, TunnelContext};
 use crate::DropReason;
 use crate::handshake::{AnsweredInitiation, InitiationDigest, Job, ReceivedResponse};
 use crate::local_keys::StaticKeys;
@@ -97,6 +97,9 @@ impl Tunnel {
         keys: StaticKeys,
         answered: AnsweredInitiation,
     ) {
+        if self.refusal == Some(Refusal::Fenced) {
+            return;
+        }
         let (path, digest) = (answered.received.path, answered.received.digest);
         let index = context.shared.allocate_index(context.peer.record.id);
         let (response, cipher) = answered.responder.into_session(index);

@@ -1,6 +1,6 @@
 //! The messages that the two ends of a tunnel exchange inside it.
 
-use ceview_model::Generation;
+use ceview_model::{FencingToken, Generation, LeaseNumber};
 use serde::{Deserialize, Serialize};
 
 /// The first byte of a message. It is no IP version, so plain WireGuard discards the message and
@@ -10,7 +10,7 @@ const FORMAT_VERSION: u8 = 0x01;
 /// The first byte of a message between the two connection trackers, which is handled like a packet.
 pub(crate) const FLOW_MESSAGE_PREFIX: u8 = 0x02;
 
-pub(super) const MAX_MESSAGE_SIZE: usize = 32;
+pub(super) const MAX_MESSAGE_SIZE: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum TunnelMessage {
@@ -41,6 +41,8 @@ pub(crate) enum TunnelMessage {
     StallNotice,
     /// The sender has left a direct path that brought it no answer, for the relay of this message.
     FallbackNotice,
+    /// The sender has closed this session, and admits only tokens from this number on (R34).
+    Fenced(LeaseNumber),
 }
 
 /// What one end says about itself. Padding makes a field that the sender lacks read as zero.
@@ -49,6 +51,7 @@ pub(crate) struct Announcement {
     /// The end with the higher count initiates later handshakes (R13).
     pub peer_count: u32,
     pub accepts_fragments: bool,
+    pub fencing_token: Option<FencingToken>,
 }
 
 impl TunnelMessage {

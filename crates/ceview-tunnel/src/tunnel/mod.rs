@@ -4,6 +4,7 @@
 //! beside the old one, takes over once it is confirmed, and lets the old one drain
 //! (`journal/key-overlap.md`).
 
+mod fencing;
 mod handshake;
 mod key_choice;
 mod lateness;
@@ -21,6 +22,7 @@ use std::time::{Duration, Instant};
 use ceview_model::{Generation, Peer};
 use ceview_wireguard::{SessionIndex, get_datagram_size};
 
+pub(crate) use fencing::LearnedFences;
 pub(crate) use key_choice::get_replaced_key;
 use message::{Announcement, TunnelMessage};
 use path_mtu::{PathMtu, SAFE_DATAGRAM_SIZE};
@@ -51,6 +53,17 @@ pub(crate) struct TunnelContext<'a, 'b> {
     pub peer: &'b Peer,
 }
 
+/// Why the peer exchanges no packets with the local process.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Refusal {
+    /// The peer's claim that the local node is cut off holds until the local view reaches this epoch
+    /// and generation. A peer whose key is retired meanwhile could not repeat it.
+    CutOff { epoch: u64, generation: Generation },
+    /// The peer knows a later process of the local node. That holds until the local fencing token, or
+    /// the keys of either end, change.
+    Fenced,
+}
+
 #[derive(Default)]
 pub(crate) struct Tunnel {
     sessions: Vec<Session>,
@@ -66,12 +79,13 @@ pub(crate) struct Tunnel {
     local_peer_count: u32,
     remote_peer_count: Option<u32>,
     last_packet_at: Option<Instant>,
-    /// The peer's claim that the local node is cut off holds until the local view reaches this epoch
-    /// and generation. A peer whose key is retired meanwhile could not repeat it.
-    refused_until: Option<(u64, Generation)>,
+    refusal: Option<Refusal>,
+    /// Whether the peer has a fence, as of the last [`Self::apply_fence`].
+    has_fence: bool,
     /// What [`Self::refresh`] has seen, and has yet to see.
     change_counts: ChangeCounts,
     has_new_remote_keys: bool,
+    endpoints_version: Option<u64>,
     /// Something happened that can bring the result of [`Self::poll`] forward.
     needs_poll: bool,
 }
@@ -82,7 +96,7 @@ impl Tunnel {
         self.sessions.is_empty()
             && !self.schedule.is_queued()
             && !self.is_active(now)
-            && self.refused_until.is_none()
+            && self.refusal.is_none()
     }
 
     pub fn needs_poll(&self) -> bool {
@@ -90,12 +104,17 @@ impl Tunnel {
     }
 
     pub fn can_send(&self, now: Instant) -> bool {
-        self.find_sending_index(now).is_some()
+        self.find_sending_index(now).is_some() && self.get_path().is_some()
     }
 
     pub fn is_refused(&self, context: &Context<'_>) -> bool {
         let head = context.view.head;
-        self.refused_until.is_some_and(|peer_head| (head.epoch, head.generation) < peer_head)
+        self.refusal.is_some_and(|refusal| match refusal {
+            Refusal::CutOff { epoch, generation } => {
+                (head.epoch, head.generation) < (epoch, generation)
+            }
+            Refusal::Fenced => true,
+        })
     }
 
     pub fn get_path(&self) -> Option<Path> {
@@ -169,7 +188,7 @@ impl Tunnel {
             deadline.record(self.get_activity_end().filter(|&end| end > deadline.now));
         }
         if !self.is_refused(context.node) {
-            self.refused_until = None;
+            self.refusal = None;
         }
         self.needs_poll = false;
     }
@@ -198,7 +217,11 @@ impl Tunnel {
     /// Returns the session for outgoing packets: one that the peer has not lost, if possible a
     /// confirmed one, and of those the newest.
     fn find_sending_index(&self, now: Instant) -> Option<usize> {
-        let usable = self.sessions.iter().enumerate().filter(|(_, session)| session.can_send(now));
+        let usable = self
+            .sessions
+            .iter()
+            .enumerate()
+            .filter(|(_, session)| session.can_send(now) && self.is_identified(session));
         let best = usable.max_by_key(|(_, session)| {
             (!session.is_suspect, session.is_confirmed(), session.keyed_order)
         });
@@ -235,7 +258,8 @@ impl Tunnel {
     /// Returns the announcement for a message that is about to be sent.
     fn create_announcement(&mut self, context: &TunnelContext<'_, '_>) -> Announcement {
         self.local_peer_count = context.node.view.peers.len() as u32;
-        Announcement { peer_count: self.local_peer_count, accepts_fragments: true }
+        let fencing_token = context.shared.fencing_token;
+        Announcement { peer_count: self.local_peer_count, accepts_fragments: true, fencing_token }
     }
 
     fn record_announcement(&mut self, announcement: Announcement) {

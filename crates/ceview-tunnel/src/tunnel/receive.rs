@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 use ceview_model::Capability;
 use ceview_wireguard::{SessionIndex, TransportHeader, TransportKeys};
 
+use super::fencing::Clearance;
 use super::message::{TunnelMessage, is_ip_packet};
 use super::reachability::Arrival;
 use super::session::{CONFIRMATION_TIMEOUT, REJECT_AFTER_TIME, State};
-use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
+use super::{MAX_RETRY_INTERVAL, Refusal, Tunnel, TunnelContext};
 use crate::path::Path;
 use crate::{DropReason, Event, Output};
 
@@ -79,7 +80,13 @@ impl Tunnel {
         let message = TunnelMessage::decode(plaintext);
         let is_late = session.lateness.record_counter(header.get_counter(), now);
 
-        self.needs_poll |= std::mem::take(&mut session.is_suspect);
+        let clearance = self.check_fence(context, index, path, message)?;
+        let index = self.find_index(header.receiver_index).ok_or(DropReason::UnknownSession)?;
+        if let Some(notice) = message.filter(|_| clearance == Clearance::NoticeOnly) {
+            self.handle_message(context, index, path, notice);
+            return Ok(Plaintext::Handled);
+        }
+        self.needs_poll |= std::mem::take(&mut self.sessions[index].is_suspect);
         // The less busy end keeps its backoff, because its peer may only be overloaded (R31).
         if self.reachability.is_peer_absent() && self.is_busier_end(context) {
             self.schedule.restart_failed_upgrade();
@@ -134,7 +141,7 @@ impl Tunnel {
         }
         let Some(length) = packet_length else { return Ok(Plaintext::Handled) };
         self.record_activity(now);
-        self.refused_until = None;
+        self.refusal = None;
         if context.shared.relays.needs_stall_reports() {
             self.needs_poll |= self.reachability.watch_stream(now);
         }
@@ -240,9 +247,10 @@ impl Tunnel {
             }
             TunnelMessage::DeferUpgrade => self.schedule.defer_upgrade(context.node.now),
             TunnelMessage::RequestUpgrade => self.schedule.restart_failed_upgrade(),
+            TunnelMessage::Fenced(number) => self.handle_fenced_notice(context, number),
             TunnelMessage::CutOff { epoch, generation } => {
                 let now = context.node.now;
-                self.refused_until = Some((epoch, generation));
+                self.refusal = Some(Refusal::CutOff { epoch, generation });
                 self.remove_sessions(context.shared, |_| true);
                 self.schedule.postpone(now + MAX_RETRY_INTERVAL);
                 // A notice from an older view concerns a cut-off that a resync has ended.

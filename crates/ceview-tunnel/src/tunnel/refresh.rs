@@ -1,6 +1,6 @@
 //! Lets a tunnel find out what has changed since it last ran.
 
-use super::{Tunnel, TunnelContext};
+use super::{Refusal, Tunnel, TunnelContext};
 
 /// A change that concerns every tunnel of a node.
 #[derive(Clone, Copy)]
@@ -8,11 +8,12 @@ pub(crate) enum LocalChange {
     Keys,
     Address,
     ForwardingStopped,
+    FencingToken,
 }
 
 /// Indexed by [`LocalChange`].
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct ChangeCounts([u32; 3]);
+pub(crate) struct ChangeCounts([u32; 4]);
 
 impl ChangeCounts {
     pub fn record_change(&mut self, change: LocalChange) {
@@ -27,6 +28,10 @@ impl Tunnel {
 
     /// Must precede every other use of the tunnel. It is cheap when nothing has changed.
     pub fn refresh(&mut self, context: &mut TunnelContext<'_, '_>) {
+        let version = context.peer.endpoints.version;
+        if self.endpoints_version.replace(version) != Some(version) {
+            self.apply_fence(context);
+        }
         let current = context.shared.change_counts;
         if self.change_counts == current && !self.has_new_remote_keys {
             return;
@@ -37,8 +42,13 @@ impl Tunnel {
         if has_changed(LocalChange::ForwardingStopped) {
             self.close(context.shared);
         }
-        if std::mem::take(&mut self.has_new_remote_keys) || has_changed(LocalChange::Keys) {
+        let has_new_keys =
+            std::mem::take(&mut self.has_new_remote_keys) || has_changed(LocalChange::Keys);
+        if has_new_keys {
             self.handle_keys_change(context);
+        }
+        if has_new_keys || has_changed(LocalChange::FencingToken) {
+            self.refusal.take_if(|refusal| *refusal == Refusal::Fenced);
         }
         if has_changed(LocalChange::Address) {
             self.handle_path_change(context.node.now);

@@ -8,6 +8,7 @@ use ceview_wireguard::{
 };
 
 use super::TunnelContext;
+use super::fencing::RemoteProcess;
 use super::lateness::LatenessFilter;
 use super::message::{MAX_MESSAGE_SIZE, TunnelMessage};
 use crate::handshake::InitiationDigest;
@@ -87,6 +88,7 @@ pub(super) struct Session {
     pub cipher: Option<Cipher>,
     pub lateness: LatenessFilter,
     pub keys: StaticKeys,
+    pub remote_process: RemoteProcess,
     pub state: State,
     /// When the handshake started, and later when it derived the transport keys.
     pub created_at: Instant,
@@ -114,6 +116,7 @@ impl Session {
             cipher: None,
             lateness: LatenessFilter::default(),
             keys,
+            remote_process: RemoteProcess::Unknown,
             state,
             created_at: context.node.now,
             started_order: order,

@@ -1,6 +1,7 @@
 //! Drives data planes through their public interface, on a simulated network in virtual time.
 
 mod addresses;
+mod fencing;
 mod filter;
 mod floods;
 mod handshakes;

@@ -66,6 +66,7 @@ fn build_sample() -> Write {
     let to = Head { generation: Generation(1), ..Head::default() };
     let deltas = vec![(to.generation, [Operation::SetCutOff(NodeId(2), true)].into())];
     let endpoints = Endpoints {
+        fence: None,
         capabilities: Default::default(),
         version: 3,
         direct: vec![([127, 0, 0, 1], 9).into()],

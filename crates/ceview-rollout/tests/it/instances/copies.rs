@@ -5,7 +5,7 @@ use ceview_model::control::{ControllerMessage, IdentityProof, KeyOffer, ResyncRe
 use super::*;
 
 /// Admits a process of the server that has `keys`, and offers `fresh_keys` if it is asked for any.
-fn connect_process(
+pub(super) fn connect_process(
     fleet: &mut Fleet,
     (instance, lock_id): (u64, u64),
     keys: PublicKeys,
@@ -191,20 +191,6 @@ fn removal_waits_for_the_original_of_a_copy_without_a_lock() {
     assert!(!is_complete, "the copy has acknowledged for the original");
 }
 
-/// A known issue: such a copy looks like a reboot after a power loss, which must keep its keys.
-#[test]
-#[should_panic(expected = "the copy has the key of the original")]
-fn copy_with_the_instance_id_of_the_original_gets_its_own_key() {
-    let [keys, fresh_keys] = [0, 1].map(get_server_keys);
-    let mut fleet = build_site();
-    connect_process(&mut fleet, (1, 1), keys, fresh_keys).unwrap();
-    fleet.take_offline("server");
-    connect_process(&mut fleet, (1, 2), keys, fresh_keys).unwrap();
-    fleet.run_for(SETTLE_TIME);
-    let key = fleet.get_record("server").keys.active();
-    assert_ne!(key, keys.wireguard, "the copy has the key of the original");
-}
-
 #[test]
 fn a_process_renews_the_lease_that_its_copy_released() {
     let [keys, fresh_keys] = [0, 1].map(get_server_keys);
@@ -381,19 +367,6 @@ fn a_restore_keeps_the_stops_of_revoked_peers() {
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
     fleet.run_for(SETTLE_TIME);
     assert_ne!(fleet.get_state(id), ChangeState::Queued, "two stopped peers hold the queue");
-}
-
-/// A known issue: see `journal/bugs/takeover-shares-key.md`.
-#[test]
-#[should_panic(expected = "the copy is not asked for keys")]
-fn copy_that_runs_the_previous_release_gets_its_own_key() {
-    let mut fleet = build_site();
-    fleet.take_offline("server");
-    let hello = Hello { release: Release::default(), ..build_hello(2, 0) };
-    let request = AdmissionRequest::new(hello, get_server_keys(0).identity);
-    let Admission::Resync { message, .. } = request.admit(&fleet.mesh, REPLICA) else { panic!() };
-    let ControllerMessage::ResyncRequired { key_request, .. } = message else { panic!() };
-    assert!(key_request.is_some(), "the copy is not asked for keys");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Result, bail};
 use ceview_model::control::{ControllerMessage, NodeMessage};
-use ceview_model::{IdentityKey, InstanceId, NodeId};
+use ceview_model::{IdentityKey, NodeId};
 use ceview_rollout::{Refusal, Report, SessionEnd};
 use ceview_session::{
     BatchItem, CloseReason, Connection, Mailbox, MailboxClosed, Negotiation, NegotiationStep,
@@ -55,7 +55,7 @@ enum Phase {
 #[derive(Clone, Copy)]
 pub(in crate::simulation) struct Origin {
     slot: Slot,
-    instance: InstanceId,
+    is_from_clone: bool,
     pub route: Route,
 }
 
@@ -64,7 +64,7 @@ impl From<&Machine> for Origin {
         let remote_address = machine.attachment.get_public_address(machine.slot).ip();
         Self {
             slot: machine.slot,
-            instance: machine.instance,
+            is_from_clone: machine.is_clone(),
             route: Route { remote_address, proxy: None },
         }
     }
@@ -74,7 +74,7 @@ pub(super) struct Socket {
     pub id: SocketId,
     pub commit_outcome: Option<Result<(), Refusal>>,
     slot: Slot,
-    instance: InstanceId,
+    is_from_clone: bool,
     route: Route,
     stream: SharedStream,
     sender: TcpSender,
@@ -130,7 +130,7 @@ impl Socket {
 impl Replica {
     pub fn accept_stream(
         &mut self,
-        Origin { slot, instance, route }: Origin,
+        Origin { slot, is_from_clone, route }: Origin,
         tls_key: IdentityKey,
         stream: SharedStream,
         now_ms: u64,
@@ -140,7 +140,7 @@ impl Replica {
             id: self.next_socket_id,
             commit_outcome: None,
             slot,
-            instance,
+            is_from_clone,
             route,
             waker: Arc::new(SocketWaker(self.next_socket_id, self.woken_sockets.0.clone())).into(),
             sender: TcpSender::default(),
@@ -166,7 +166,7 @@ impl Replica {
         for index in indexes {
             let socket = &mut sockets[index];
             let machine = &machines[socket.slot];
-            let is_from_clone = machine.instance != socket.instance;
+            let is_from_clone = socket.is_from_clone;
             let is_blocked = now_ms < machine.uplink_blocked_until_ms
                 || !machine.can_reach_replica(self.index, now_ms);
             if is_from_clone || !is_blocked {

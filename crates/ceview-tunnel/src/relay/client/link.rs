@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use ceview_model::{Keys, NodeId, NodeView, WireguardKey};
+use ceview_model::{FencingToken, Keys, NodeId, NodeView, WireguardKey};
 
 use super::liveness::{KeepaliveFailure, Liveness};
 use super::route::{FIRST_QUERY_INTERVAL, Route, RouteOptions, RouteSelector};
@@ -93,6 +93,8 @@ pub(super) struct Link {
     last_used_at: Instant,
     /// Holds until the next frame.
     is_keepalive_expedited: bool,
+    /// A `TokenQuery` is unanswered.
+    is_token_requested: bool,
 }
 
 impl Link {
@@ -118,6 +120,7 @@ impl Link {
             last_sent_at: None,
             last_used_at: now,
             is_keepalive_expedited: false,
+            is_token_requested: false,
         }
     }
 
@@ -183,6 +186,22 @@ impl Link {
             if !self.has_version_2 {
                 self.selector.request_answer(now, Duration::ZERO);
             }
+        }
+    }
+
+    /// Answers a `TokenQuery`, if one is open.
+    pub fn send_requested_token(
+        &mut self,
+        context: &mut Context<'_>,
+        clock: &mut TimestampClock,
+        token: &FencingToken,
+    ) {
+        if std::mem::take(&mut self.is_token_requested) {
+            let bytes = postcard::to_vec(token).expect("a token serializes infallibly");
+            let node_id = context.view.local.id;
+            self.send_payload(context, clock, node_id, bytes.len(), |it| {
+                it.copy_from_slice(&bytes)
+            });
         }
     }
 
@@ -395,6 +414,10 @@ impl Link {
                     self.liveness.record_answer(None, now);
                 }
                 self.record_delivery(self.selector.get_hop(), now);
+                true
+            }
+            Frame::TokenQuery(header) if self.has_sent(&header) => {
+                self.is_token_requested = true;
                 true
             }
             Frame::NewestTimestamp(header)

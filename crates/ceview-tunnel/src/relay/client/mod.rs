@@ -13,7 +13,7 @@ mod waiting;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use ceview_model::{Capabilities, Capability, Endpoints, Keys, NodeId, Peer};
+use ceview_model::{Capabilities, Capability, Endpoints, FencingToken, Keys, NodeId, Peer};
 
 use super::{Frame, Hop};
 use crate::local_keys::LocalKeys;
@@ -74,6 +74,7 @@ pub(crate) struct RelayClient {
     links: Vec<Link>,
     /// What was last announced, or `None` before the first `set_underlay`.
     endpoints: Option<Endpoints>,
+    fencing_token: Option<FencingToken>,
     has_moved: bool,
     needs_lookup: bool,
     lookup_requested_at: Option<Instant>,
@@ -104,6 +105,7 @@ impl RelayClient {
             socket_backlog_at: None,
             links: Vec::new(),
             endpoints: None,
+            fencing_token: None,
             has_moved: false,
             needs_lookup: false,
             lookup_requested_at: None,
@@ -132,7 +134,16 @@ impl RelayClient {
     /// Closes every link, and sends nothing until the next [`Self::set_underlay`].
     pub fn stop_links(&mut self, context: &mut Context<'_>) {
         self.links.iter_mut().for_each(|link| link.selector.close_stream(context.output));
-        *self = Self::new(self.nonce_key);
+        *self = Self { fencing_token: self.fencing_token, ..Self::new(self.nonce_key) };
+    }
+
+    pub fn set_fencing_token(&mut self, token: FencingToken) {
+        self.fencing_token = Some(token);
+        // A relay may have refused the previous token, and asks again after the next frame.
+        if token.is_fence {
+            self.links.iter_mut().for_each(Link::expedite_keepalive);
+        }
+        self.needs_poll |= !self.links.is_empty();
     }
 
     /// Returns whether `peer` publishes a relay address that this node has not resolved. Names can
@@ -541,6 +552,7 @@ impl RelayClient {
         let endpoints = Endpoints {
             capabilities: Capabilities::SUPPORTED,
             version: 0,
+            fence: None,
             direct: local_addresses.copied().chain(public_address).collect(),
             relay: self.home.filter(|_| needs_relay),
         };

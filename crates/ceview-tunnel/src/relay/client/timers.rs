@@ -133,6 +133,7 @@ impl RelayClient {
                 backlog_delay,
             };
             link.is_standby = Some(relay) == self.standby.relay;
+            self.fencing_token.inspect(|token| link.send_requested_token(context, clock, token));
             link.poll(context, clock, &mut deadline, &self.nonce_key, keepalive_interval, options);
             true
         });

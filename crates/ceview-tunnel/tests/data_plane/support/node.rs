@@ -90,6 +90,7 @@ impl Node {
                 version: 1,
                 direct: vec![socket_address],
                 relay: None,
+                fence: None,
             }),
             nat: None,
             is_on_lan: false,

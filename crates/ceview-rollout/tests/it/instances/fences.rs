@@ -1,0 +1,80 @@
+//! When a node has a fence, and when a takeover needs fresh keys instead (R34).
+
+use super::copies::connect_process;
+use super::*;
+
+/// Returns [`build_site`] with a scanner whose agent has `capabilities`.
+fn build_site_with_scanner(capabilities: Capabilities) -> Fleet {
+    let mut fleet = build_site();
+    let release = Box::new(Release { capabilities, ..Release::CURRENT });
+    fleet.report("scanner", Report::Identify { instance: InstanceId(1), release });
+    fleet
+}
+
+/// Requests a lease for the server, and returns the token that it gives a new process.
+fn request_token(fleet: &mut Fleet) -> FencingToken {
+    fleet.notices.clear();
+    fleet.report("server", Report::RequestLease { request_id: 1 });
+    let grant = fleet.notices.iter().find_map(|(_, notice)| match notice {
+        Notice::Lease { grant, .. } => Some(grant),
+        _ => None,
+    });
+    let grant = grant.expect("the server gets a lease");
+    let number = LeaseNumber { recovery_epoch: fleet.mesh.head().epoch, lease_epoch: grant.epoch };
+    FencingToken { process_id: [grant.epoch as u8; 4], number, is_fence: grant.needs_fence }
+}
+
+/// Reports endpoints of the server with `fence`, and returns the fence that its peers get.
+fn report_fence(fleet: &mut Fleet, fence: Option<FencingToken>) -> Option<FencingToken> {
+    let endpoints = Endpoints { fence: fence.map(Box::new), ..Endpoints::default() };
+    fleet.report("server", Report::SetEndpoints(endpoints.into()));
+    let view = fleet.mesh.build_view(fleet.get_id("scanner"));
+    view.peers[&fleet.get_id("server")].endpoints.fence.as_deref().copied()
+}
+
+#[test]
+fn any_number_of_copies_get_fences_and_no_keys_while_a_peer_is_offline() {
+    let [keys, fresh_keys] = [0, 1].map(get_server_keys);
+    let mut fleet = build_site_with_scanner(Capabilities::SUPPORTED);
+    connect_process(&mut fleet, (1, 1), keys, fresh_keys).unwrap();
+    assert!(!request_token(&mut fleet).is_fence);
+    fleet.take_offline("scanner");
+    let mut previous: Option<FencingToken> = None;
+    // Every other copy has the instance ID of the one before it.
+    for lock_id in 2..40u64 {
+        fleet.take_offline("server");
+        connect_process(&mut fleet, (lock_id.div_ceil(2), lock_id), keys, fresh_keys).unwrap();
+        let token = request_token(&mut fleet);
+        let fence = report_fence(&mut fleet, Some(token).filter(|it| it.is_fence));
+        assert_eq!(fence, Some(token), "lock_id={lock_id}");
+        assert!(previous.replace(token).is_none_or(|previous| !token.admits(&previous)));
+        assert_eq!(fleet.get_record("server").keys, Keys::Single(keys.wireguard));
+    }
+}
+
+#[test]
+fn takeover_gets_fresh_keys_if_a_peer_lacks_fencing_tokens() {
+    let [keys, fresh_keys] = [0, 1].map(get_server_keys);
+    let mut fleet =
+        build_site_with_scanner(Capabilities::SUPPORTED.without(Capability::FencingTokens));
+    fleet.take_offline("server");
+    connect_process(&mut fleet, (2, 2), keys, fresh_keys).unwrap();
+    assert_eq!(fleet.get_record("server").keys.active(), fresh_keys.wireguard);
+}
+
+#[test]
+fn fence_moves_only_forward_to_a_granted_lease_and_ends_with_the_earlier_process() {
+    let [keys, fresh_keys] = [0, 1].map(get_server_keys);
+    let mut fleet = build_site_with_scanner(Capabilities::SUPPORTED);
+    connect_process(&mut fleet, (1, 1), keys, fresh_keys).unwrap();
+    let original = request_token(&mut fleet);
+    connect_process(&mut fleet, (1, 2), keys, fresh_keys).unwrap();
+    let fence = request_token(&mut fleet);
+    let number = LeaseNumber { lease_epoch: fence.number.lease_epoch + 1, ..fence.number };
+    for reported in [Some(fence), None, Some(original), Some(FencingToken { number, ..fence })] {
+        assert_eq!(report_fence(&mut fleet, reported), Some(fence), "reported={reported:?}");
+    }
+    confirm_down(&mut fleet, "server~earlier");
+    assert!(!request_token(&mut fleet).is_fence);
+    assert_eq!(report_fence(&mut fleet, None), None);
+}
