@@ -77,3 +77,5 @@ returns when that node counts as offline, after up to 10 s and not 2 s. The live
 held the queue. In a mesh of up to 32 nodes that rule was small enough to be peered ahead of use, so gateways
 that had never exchanged a packet were peers, and R8 rightly waited for them. An allow-all rule now peers
 nothing ahead of use. Such a mesh needs a controller for each first contact, as a larger one always did.
+
+From state version 6, [fewer changes wait](queue-blockers.md).

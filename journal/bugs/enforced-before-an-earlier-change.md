@@ -17,3 +17,5 @@ after 14 ms and named no node, while the server was `live` and refused the first
 **Still open.** A second model tester let the server miss the first change while offline, which was then `enforced`. While it loads its backlog, it is
 `live`, and a change that does not affect it names it but does not wait. Waiting would make every returning node delay every rule change, and was not
 tried. The expected failure is `a_policy_waits_for_a_returned_node_outside_its_audience`.
+
+**Settled** from state version 6: see [what `enforced` claims](../wait-predictions.md).

@@ -46,6 +46,7 @@ export interface Change {
   message: string | null;
   audience_count: number;
   is_aborting: boolean;
+  is_provisional: boolean;
   held_node_count: number;
   saved_unix_ms: number;
   enforced_unix_ms: number | null;
@@ -60,6 +61,8 @@ export interface ChangeDetail extends Change {
   stragglers: Stragglers;
   open_flows: { source: string; destination: string; services: string[]; until_unix_ms: number }[];
   open_flow_count: number;
+  suspected_flow_count: number;
+  remedies: { command: string; purpose: string }[];
   cut_off_nodes: string[];
   cut_off_count: number;
   old_keys: { node: string; peer: string | null }[];
@@ -83,6 +86,8 @@ export interface Stragglers {
     awaited: string;
     since_unix_ms: number;
     until_unix_ms: number;
+    cut_off_unix_ms: number | null;
+    cut_off_by: number | null;
     error: string | null;
   }[];
 }

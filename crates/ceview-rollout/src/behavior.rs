@@ -17,7 +17,14 @@ pub enum Behavior {
     // Restores:
 
     // Rule queue and policy parts:
-
+    /// A removal waits only for flows that can pass and that the rules still deny (R8, R9).
+    ExactRemovedFlows,
+    /// A rule change is `enforced` only once its live nodes have the earlier ones too (P5).
+    EnforcedBacklogs,
+    /// A rule change that waits only for suspected instances is marked as provisional (R33).
+    ProvisionalChanges,
+    /// The removal of a node that has stopped cleanly waits for no offline peer (R8).
+    TrustedStops,
     // Sites and devices:
 }
 

@@ -119,7 +119,8 @@ pub enum Report {
     // Restores:
 
     // Rule queue and policy parts:
-
+    /// Precedes the admission of a node with an admission barrier, and ends that (R8).
+    Return,
     // Sites and devices:
     /// From a node with `--gateway`, which enrolls its devices with the token of `token_hash`.
     Gateway {
@@ -323,7 +324,8 @@ pub enum Action {
     // Restores:
 
     // Rule queue and policy parts:
-
+    /// Starts a queued rule change and those before it, although removed flows can pass (R9).
+    StartChange(ChangeId),
     // Sites and devices:
     /// `ImportInventory`, with `devices` among its rows.
     ImportDevices {

@@ -78,10 +78,18 @@ impl Common {
     /// Returns whether a change with `deadline` need not wait any longer for acknowledgements of the
     /// retire step `generation`. No node is cut off for those, so the wait ends by itself (R18).
     pub fn is_retirement_settled(&self, generation: Generation, deadline: ClusterTime) -> bool {
-        let is_overdue =
-            |emitted_at| self.now() >= deadline.max(emitted_at + self.settings.step_timeout);
+        let is_overdue = |emitted_at| self.now() >= self.get_retirement_end(emitted_at, deadline);
         self.is_enforced(generation)
             || self.generations.get_emitted_at(generation).is_some_and(is_overdue)
+    }
+
+    /// Returns when a change with `deadline` stops waiting for a retire step from `emitted_at`.
+    pub fn get_retirement_end(
+        &self,
+        emitted_at: ClusterTime,
+        deadline: ClusterTime,
+    ) -> ClusterTime {
+        deadline.max(emitted_at + self.settings.step_timeout)
     }
 
     pub fn insert_node(&mut self, node: Node) {

@@ -7,6 +7,14 @@ pub enum Gate {
     RemovedFlows,
     /// A serial rule change waits for that (R9).
     PreviousRuleChange,
+    /// Queued changes start in one generation only if the last two allow all current flows (R9).
+    SkippedRuleChanges,
+    /// A node with a barrier receives no generation until its return is committed (R8).
+    AdmissionBarrier,
+    /// Only a node that has stopped is removed without its offline peers (R8).
+    StoppedNode,
+    /// `enforced` waits for the live nodes that lack an earlier rule change (P5).
+    EnforcedBacklog,
     /// A dropped peering counts until both ends have acknowledged the drop (R2).
     DroppedPeering,
     /// A node switches its address after it has acknowledged the accept step (R14).
@@ -58,9 +66,13 @@ pub enum Gate {
 }
 
 impl Gate {
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 30] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
+        Self::SkippedRuleChanges,
+        Self::AdmissionBarrier,
+        Self::StoppedNode,
+        Self::EnforcedBacklog,
         Self::DroppedPeering,
         Self::AddressAccepted,
         Self::Stage,

@@ -152,6 +152,11 @@ impl GenerationLog {
         self.history.pending.get(&generation).map_or(&EMPTY, |pending| &pending.nodes)
     }
 
+    /// Returns a generation before which [`Self::get_pending`] has no node.
+    pub fn find_oldest_pending(&self) -> Option<Generation> {
+        self.history.pending.keys().next().copied()
+    }
+
     /// Returns when `generation` was emitted, if a node has yet to acknowledge it.
     pub fn get_emitted_at(&self, generation: Generation) -> Option<ClusterTime> {
         let pending = self.history.pending.get(&generation)?;

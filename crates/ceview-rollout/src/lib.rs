@@ -57,7 +57,9 @@ pub use mesh::{
 pub use observer::{Notice, Observer};
 pub use peering::FormerPeerings;
 pub use policy_store::{PolicyStep, PolicyVersion, VersionEntry, VersionState};
-pub use progress::{Hold, OldKey, OpenFlow, PendingResponse, Progress, ResponseKind, StepProgress};
+pub use progress::{
+    Hold, OldKey, OpenFlow, PendingResponse, Progress, ResponseKind, StepProgress, Wait,
+};
 pub use refusal::{Refusal, RefusalKind};
 pub use renumber::{OldAddressEntry, OldAddressKind, UnreportedReason};
 pub use retired_ranges::RetiredRange;

@@ -36,6 +36,7 @@ mod sessions;
 mod sweep;
 mod tokens;
 mod upgrade;
+mod waits;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;

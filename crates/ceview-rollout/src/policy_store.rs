@@ -5,7 +5,6 @@ mod history;
 mod holder_index;
 mod texts;
 
-use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use ceview_model::{ChangeId, Identity, NodeId, Rule, RuleDelta, RuleSet, Subject};
@@ -18,6 +17,7 @@ use self::holder_index::HolderIndex;
 pub(crate) use self::texts::{TextId, TextLog};
 use crate::invariant::ensure;
 use crate::membership::Members;
+use crate::rule_change::RuleQueue;
 use crate::{CompiledPolicy, InvariantError, PolicyEdit, Refusal};
 
 /// The text of a mesh that has no policy yet, which denies everything.
@@ -48,7 +48,7 @@ pub(crate) struct PolicyStore {
     /// The newest rule change that has started.
     current_id: ChangeId,
     current_text: TextId,
-    queue: VecDeque<QueuedRuleChange>,
+    queue: RuleQueue,
     /// The policy that the queue leaves, if a change in it has rules.
     saved: Option<CompiledPolicy>,
     /// Increases with each event that outdates a prepared [`PolicyEdit`].
@@ -87,7 +87,7 @@ impl PolicyStore {
             current,
             current_id,
             current_text: texts.get_newest_id(),
-            queue: VecDeque::new(),
+            queue: RuleQueue::default(),
             saved: None,
             revision: 0,
             texts,
@@ -115,7 +115,7 @@ impl PolicyStore {
         (self.current, self.holder_index) = (policy, Arc::default());
     }
 
-    pub fn queue(&self) -> &VecDeque<QueuedRuleChange> {
+    pub fn queue(&self) -> &RuleQueue {
         &self.queue
     }
 
@@ -233,21 +233,29 @@ impl PolicyStore {
         true
     }
 
-    /// Dequeues the oldest change, and makes its policy the current one. `members` still have the
-    /// identities that it replaces.
-    pub fn start_next(&mut self, members: &Members) -> Option<QueuedRuleChange> {
-        let queued = self.queue.pop_front()?;
-        (self.current_id, self.current_text) = (queued.id, queued.version.text);
-        if let Some(delta) = &queued.rules {
+    /// Lets the queued change `id` and those before it overlap, and returns whether it is queued.
+    pub fn release_queued(&mut self, id: ChangeId) -> bool {
+        self.queue.release(id)
+    }
+
+    /// Dequeues the `count` oldest changes, and makes the policy that they leave the current one.
+    /// `members` still have the identities that they replace.
+    pub fn start_oldest(&mut self, count: usize, members: &Members) -> Vec<QueuedRuleChange> {
+        let started = Vec::from_iter(self.queue.drain(..count));
+        let last = started.last().expect("count is positive");
+        (self.current_id, self.current_text) = (last.id, last.version.text);
+        let deltas = Vec::from_iter(started.iter().filter_map(|queued| queued.rules.as_deref()));
+        if !deltas.is_empty() {
             let is_last = self.iter_queued_deltas().next().is_none();
             let policy = self.saved.take_if(|_| is_last).unwrap_or_else(|| {
-                self.current.apply_edit(self.texts.build_text(self.current_text), delta)
+                let text = self.texts.build_text(self.current_text);
+                self.current.apply_edit(text, &RuleDelta::merge_all(&deltas))
             });
             self.set_current(policy);
             self.revision += 1;
         }
-        self.append_version(self.to_version(&queued, members));
-        Some(queued)
+        started.iter().for_each(|queued| self.append_version(self.to_version(queued, members)));
+        started
     }
 
     /// Returns this store with the literals of the current and queued policies translated (R10).

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, NodeId, Service};
+use ceview_model::{ChangeId, Generation, NodeId, Service};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterTime;
+use crate::{ClusterTime, CutOffReason};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
@@ -15,7 +15,8 @@ pub struct Progress {
     pub hold: Option<Hold>,
     /// The nodes that the change waits for, each with its oldest pending response, in ID order.
     pub pending_responses: Vec<PendingResponse>,
-    /// What a rule change or revocation denies and can still flow, whichever change removed it (R9).
+    /// What a rule change or revocation denies and can still flow, whichever change removed it. For a
+    /// queued rule change, the flows that keep it queued (R9).
     pub open_flows: Vec<OpenFlow>,
     /// The nodes of a rotation whose old key still gives access (R12).
     pub old_keys: Vec<OldKey>,
@@ -83,6 +84,16 @@ impl PendingResponse {
     }
 }
 
+/// How a wait for one node ends if that node stays silent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wait {
+    pub ends_at: ClusterTime,
+    /// When and why the node is cut off, by any change. That ends no wait for its lease.
+    pub cut_off: Option<(ClusterTime, CutOffReason)>,
+    /// The current instance of the node has answered (R28).
+    pub is_for_earlier_instance: bool,
+}
+
 /// Removed traffic between two nodes that are both leased and have not acknowledged the removal.
 /// It closes when either acknowledges, or when the earlier of their leases expires.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +102,12 @@ pub struct OpenFlow {
     pub destination: NodeId,
     /// Empty if `source` is revoked, and so has whatever access the view of `destination` gives it.
     pub services: Arc<[Service]>,
+    /// The newest generation that denied a part of the flow.
+    #[serde(skip)]
+    pub generation: Generation,
+    /// The flow needs an instance that is only suspected (R33).
+    #[serde(skip)]
+    pub is_suspected: bool,
 }
 
 impl OpenFlow {

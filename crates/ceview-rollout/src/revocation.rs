@@ -21,11 +21,20 @@ pub(crate) type RevokedPeers = BTreeSet<(ChangeId, NodeId)>;
 pub(crate) struct Revocations {
     open: OpenRevocations,
     revoked_peers: RevokedPeers,
+    /// The revocations whose node had stopped, and is not assumed to be hostile.
+    #[serde(with = "ceview_model::encoding::added")]
+    stopped: BTreeSet<ChangeId>,
 }
 
 impl Revocations {
     pub fn insert(&mut self, id: ChangeId, node_id: NodeId, generation: Generation) {
         self.open.insert(id, (node_id, generation));
+    }
+
+    /// Lets revocation `id` complete once it is enforced: its node runs no more, so no peer can have a
+    /// flow with it.
+    pub fn mark_stopped(&mut self, id: ChangeId) {
+        self.stopped.insert(id);
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = ChangeId> {
@@ -40,7 +49,7 @@ impl Revocations {
     /// not stop it from accepting their nodes until it has confirmed its stop, or lost its lease.
     pub fn keep_awaiting_peer(&mut self, peer: NodeId, common: &Common) {
         for (&id, &(revoked, _)) in &self.open {
-            if may_accept_revoked(peer, revoked, common) {
+            if !self.stopped.contains(&id) && may_accept_revoked(peer, revoked, common) {
                 self.revoked_peers.insert((id, peer));
             }
         }
@@ -80,12 +89,23 @@ impl Revocations {
             })
     }
 
-    /// Returns whether no peer can accept the node of revocation `id` any more.
-    pub fn remove_if_finished(&mut self, id: ChangeId, common: &Common) -> bool {
+    /// Returns whether no peer can have a flow with the node of revocation `id` any more.
+    pub fn remove_if_finished(&mut self, id: ChangeId, is_enforced: bool, common: &Common) -> bool {
         let (revoked, _) = self.open[&id];
-        common.peerings.get(revoked).is_empty()
-            && self.iter_revoked_peers(id).next().is_none()
-            && self.open.remove(&id).is_some()
+        let is_finished = is_enforced && self.stopped.contains(&id)
+            || common.peerings.get(revoked).is_empty()
+                && self.iter_revoked_peers(id).next().is_none();
+        if is_finished {
+            self.open.remove(&id);
+            self.stopped.remove(&id);
+        }
+        is_finished
+    }
+
+    /// Returns whether revocation `id` has open flows, and each needs a suspected instance (R33).
+    pub fn awaits_only_suspects(&self, id: ChangeId, common: &Common) -> bool {
+        let mut flows = self.iter_flows(id, common).peekable();
+        flows.peek().is_some() && flows.all(|flow| flow.is_suspected)
     }
 
     /// Lists the peers that may still accept traffic from the revoked node.
@@ -93,6 +113,8 @@ impl Revocations {
         let (revoked, generation) = self.open[&id];
         let since = common.generations.get_emitted_at(generation).unwrap_or(common.now());
         let peers = common.peerings.get(revoked).keys().copied();
+        let is_stopped = self.stopped.contains(&id);
+        let peers = peers.filter(|peer| !is_stopped || common.members.reachable().contains(peer.0));
         let peers = BTreeSet::from_iter(peers.chain(self.iter_revoked_peers(id))).into_iter();
         peers.map(|peer| PendingResponse::new(peer, ResponseKind::Ack, since)).collect()
     }
@@ -107,7 +129,7 @@ impl Revocations {
     /// revoked earlier at a peer that is revoked too.
     pub fn list_flows_of(&self, id: ChangeId, common: &Common) -> Vec<OpenFlow> {
         let earlier = self.revoked_peers.range(..(id, NodeId(0)));
-        let earlier = earlier.map(|(id, peer)| build_flow(self.open[id].0, *peer));
+        let earlier = earlier.map(|(id, peer)| self.build_flow(*id, *peer, false));
         let own = self.open.contains_key(&id).then(|| self.iter_flows(id, common));
         own.into_iter().flatten().chain(earlier).collect()
     }
@@ -115,8 +137,16 @@ impl Revocations {
     fn iter_flows(&self, id: ChangeId, common: &Common) -> impl Iterator<Item = OpenFlow> {
         let (revoked, _) = self.open[&id];
         let peers = common.peerings.get(revoked).keys().copied();
-        let peers = peers.filter(move |&peer| may_accept_revoked(peer, revoked, common));
-        peers.chain(self.iter_revoked_peers(id)).map(move |peer| build_flow(revoked, peer))
+        let may_run = !self.stopped.contains(&id);
+        let peers = peers.filter(move |&peer| may_run && may_accept_revoked(peer, revoked, common));
+        let flows = peers
+            .map(move |peer| self.build_flow(id, peer, !common.is_peering_in_use(peer, revoked)));
+        flows.chain(self.iter_revoked_peers(id).map(move |peer| self.build_flow(id, peer, false)))
+    }
+
+    fn build_flow(&self, id: ChangeId, peer: NodeId, is_suspected: bool) -> OpenFlow {
+        let (source, generation) = self.open[&id];
+        OpenFlow { source, destination: peer, services: [].into(), generation, is_suspected }
     }
 
     pub fn check_invariants(&self, common: &Common) -> Result<(), InvariantError> {
@@ -128,10 +158,6 @@ impl Revocations {
         }
         Ok(())
     }
-}
-
-fn build_flow(revoked: NodeId, peer: NodeId) -> OpenFlow {
-    OpenFlow { source: revoked, destination: peer, services: [].into() }
 }
 
 fn may_accept_revoked(peer: NodeId, revoked: NodeId, common: &Common) -> bool {

@@ -1,10 +1,13 @@
 //! Holds each rule change open while a removed flow can pass (R6-R9).
 
+mod barriers;
 mod drafts;
-
 mod flow_index;
+mod forecast;
 mod open_flows;
+mod queue;
 mod rule_edits;
+mod service_lookup;
 mod silent_pairs;
 
 use std::collections::BTreeMap;
@@ -13,17 +16,23 @@ use std::sync::Arc;
 use ceview_model::{ChangeId, Generation, Identity, NodeId, RuleSet, Subject};
 use serde::{Deserialize, Serialize};
 
+use self::barriers::Barriers;
 pub(crate) use self::drafts::draft_readdressed_rules;
 use self::drafts::{changes_relations, draft_retags, draft_rule_edits};
 pub(crate) use self::flow_index::OpenFlowIndex;
+pub(crate) use self::forecast::list_offline_pairs;
+use self::queue::QueueReview;
+pub(crate) use self::queue::{Blocker, RuleQueue};
 use self::rule_edits::draft_reclassified_rules;
 pub(crate) use self::rule_edits::list_holders;
 use self::silent_pairs::SilentPairs;
+use crate::clock::SWEEP_INTERVAL;
 use crate::common::Common;
 use crate::generations::Draft;
 use crate::invariant::ensure;
 use crate::node_map::iter_ids;
 use crate::policy_store::QueuedRuleChange;
+use crate::{Behavior, Observer};
 use crate::{ClusterTime, Gate, InvariantError, OpenFlow, PendingResponse, ResponseKind};
 
 type Identities = BTreeMap<NodeId, Arc<Identity>>;
@@ -35,6 +44,9 @@ pub(crate) struct RuleChange {
     pub generation: Generation,
     pub started_at: ClusterTime,
     exposure: Exposure,
+    /// Only a suspected instance can pass what this change or an earlier one removed (R33).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_provisional: bool,
 }
 
 /// The traffic that a change removed and that may still flow.
@@ -54,6 +66,10 @@ enum Exposure {
 }
 
 impl RuleChange {
+    fn is_searched(&self) -> bool {
+        matches!(self.exposure, Exposure::Flows(_))
+    }
+
     /// Returns `None` once the change has been searched.
     fn get_previous_identities(&self) -> Option<&Identities> {
         match &self.exposure {
@@ -69,6 +85,12 @@ pub(crate) struct RuleChanges {
     open: Vec<RuleChange>,
     #[serde(with = "ceview_model::encoding::added")]
     silent_pairs: SilentPairs,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub barriers: Barriers,
+    #[serde(with = "ceview_model::encoding::added")]
+    review: Option<QueueReview>,
+    #[serde(with = "ceview_model::encoding::added")]
+    next_provisional_check_at: ClusterTime,
 }
 
 impl RuleChanges {
@@ -81,68 +103,96 @@ impl RuleChanges {
         let oldest_removal = self.silent_pairs.find_oldest_removal();
         let is_closed = |change: &&RuleChange| {
             Gate::RemovedFlows.is_open(
-                matches!(change.exposure, Exposure::Flows(_))
+                change.is_searched()
                     && oldest_removal.is_none_or(|oldest| change.generation < oldest),
             )
         };
         self.iter().take_while(is_closed).count()
     }
 
-    /// Like [`Self::count_closed`], but a flow that needs a suspected instance counts as closed (R33).
-    pub fn count_known_closed(&self, common: &Common) -> usize {
-        let closed_count = self.count_closed();
-        let remaining = &self.open[closed_count..];
-        let searched_count =
-            remaining.iter().take_while(|it| it.get_previous_identities().is_none()).count();
-        let is_closed =
-            |it: &RuleChange| !self.silent_pairs.has_lagging_pair(it.generation, common);
-        closed_count + remaining[..searched_count].partition_point(is_closed)
+    /// Marks the changes that have become provisional. That can read every pair, so it is done once in
+    /// each [`SWEEP_INTERVAL`], and whenever `is_urgent` is set.
+    pub fn mark_provisional(&mut self, is_urgent: bool, common: &Common) {
+        if !common.version.supports(Behavior::ProvisionalChanges)
+            || !is_urgent && common.now() < self.next_provisional_check_at
+        {
+            return;
+        }
+        self.next_provisional_check_at = common.now() + SWEEP_INTERVAL;
+        for change in self.open.iter_mut().skip_while(|change| change.is_provisional) {
+            let mut lagging = self.silent_pairs.iter_lagging_pairs(change.generation, common);
+            if !change.is_searched() || lagging.next().is_some() {
+                return;
+            }
+            change.is_provisional = true;
+        }
     }
 
-    /// Returns whether [`Self::count_known_closed`] counts every change, with one pass over the pairs.
-    pub fn are_known_flows_closed(&self, common: &Common) -> bool {
-        self.count_closed() == self.open.len()
-            || self.iter().all(|it| it.get_previous_identities().is_none())
-                && !self.silent_pairs.has_lagging_pair(common.generations.head().generation, common)
+    pub fn find_open(&self, id: ChangeId) -> Option<&RuleChange> {
+        Some(&self.open[self.open.binary_search_by_key(&id, |change| change.id).ok()?])
     }
 
-    /// Opens the change that replaces `previous_rules` with `rules`, and returns its generation.
-    /// The flag says whether it relates or separates nodes, so that peerings have to follow.
-    pub fn draft_start(
+    /// Opens the changes of `started`, which replace `previous_rules` with `rules`, and publishes their
+    /// one generation. Only the last of them can retag. The flag says whether they relate or separate
+    /// nodes, so that peerings have to follow.
+    pub fn start_changes(
         &mut self,
-        queued: &QueuedRuleChange,
+        started: &[QueuedRuleChange],
         previous_rules: Arc<RuleSet>,
         rules: &RuleSet,
-        common: &Common,
-    ) -> (Draft, bool) {
+        common: &mut Common,
+        observer: &mut dyn Observer,
+    ) -> (Generation, bool) {
+        let (last, skipped) = started.split_last().expect("a change starts");
         let mut draft = Draft::default();
-        let identities = draft_retags(&mut draft, &queued.retags, common);
+        let identities = draft_retags(&mut draft, &last.retags, common);
         let delta = previous_rules.diff(rules);
+        let has_retags = !identities.is_empty();
         draft_rule_edits(&mut draft, &delta, common, identities.keys().copied());
-        if !identities.is_empty() {
+        if has_retags {
             let subjects = identities.iter().map(|(&node_id, &identity)| {
                 let previous = common.members[node_id].record.as_subject();
                 ([node_id], previous, Subject { identity, ..previous })
             });
             draft_reclassified_rules(&mut draft, [&previous_rules, rules], &delta, subjects);
         }
-        let affects_peerings =
-            !identities.is_empty() || changes_relations(&delta, &previous_rules, rules);
+        let affects_peerings = has_retags || changes_relations(&delta, &previous_rules, rules);
+        if (has_retags || !delta.added.is_empty())
+            && common.version.supports(Behavior::ExactRemovedFlows)
+            && self.iter().all(RuleChange::is_searched)
+        {
+            self.barriers.insert_offline_pairs(
+                &previous_rules,
+                &self.silent_pairs,
+                common,
+                observer,
+            );
+        }
         if let Some(RuleChange { exposure: Exposure::Unknown { rules, .. }, .. }) =
             self.open.last_mut()
         {
             *rules = Some(previous_rules.clone());
         }
-        let exposure = if delta.removed.is_empty() && identities.is_empty() {
+        let exposure = if delta.removed.is_empty() && !has_retags {
             Exposure::Flows(Arc::default())
         } else {
             let get_previous = |id| (id, common.members[id].record.identity.clone());
             let previous_identities = Arc::new(identities.into_keys().map(get_previous).collect());
             Exposure::Unknown { previous_rules, previous_identities, rules: None }
         };
-        let (generation, started_at) = (common.generations.get_next_generation(), common.now());
-        self.open.push(RuleChange { id: queued.id, generation, started_at, exposure });
-        (draft, affects_peerings)
+        let (generation, started_at) = (common.publish(draft, observer), common.now());
+        let skipped = skipped.iter().map(|queued| (queued.id, Exposure::Flows(Arc::default())));
+        self.open.extend(skipped.chain([(last.id, exposure)]).map(|(id, exposure)| RuleChange {
+            id,
+            generation,
+            started_at,
+            exposure,
+            is_provisional: false,
+        }));
+        if has_retags || self.silent_pairs.has_service_of(&delta.added) {
+            self.forget_allowed_flows(rules, common);
+        }
+        (generation, affects_peerings)
     }
 
     pub fn remove_oldest(&mut self) {
@@ -159,10 +209,9 @@ impl RuleChanges {
         common: &Common,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> Vec<PendingResponse> {
-        let Ok(index) = self.open.binary_search_by_key(&id, |change| change.id) else {
+        let Some(&RuleChange { generation, started_at, .. }) = self.find_open(id) else {
             return Vec::new();
         };
-        let RuleChange { generation, started_at, .. } = self.open[index];
         let covered_ends = flows.list_ends(generation, covers_earlier);
         let reachable = common.generations.get_pending(generation) & common.members.reachable();
         let build_response = |node_id: NodeId| {
@@ -181,7 +230,7 @@ impl RuleChanges {
         for (earlier, later) in self.iter().zip(self.iter().skip(1)) {
             let id = earlier.id;
             ensure!(
-                id < later.id && earlier.generation < later.generation,
+                id < later.id && earlier.generation <= later.generation,
                 "rule change {id} is out of order"
             );
             ensure!(

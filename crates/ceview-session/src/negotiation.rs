@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use ceview_model::control::{ControllerMessage, Hello, IdentityProof, NodeMessage, Rejection};
 use ceview_model::{IdentityKey, NodeId, ProxyListener};
-use ceview_rollout::{Admission, AdmissionRequest, Refusal, Resync};
+use ceview_rollout::{Admission, AdmissionRequest, Refusal, Report, Resync};
 
 use crate::connection::NodeOptions;
 use crate::{BatchItem, CloseReason, Connection, Route};
@@ -101,6 +101,9 @@ impl Negotiation {
                 NegotiationStep::CatchUp
             }
             Admission::Reject(rejection) => NegotiationStep::Reject(rejection),
+            Admission::Return(node_id) => {
+                NegotiationStep::Commit(BatchItem::Report(node_id, Report::Return))
+            }
             Admission::Enroll(enrollment) => {
                 NegotiationStep::Commit(BatchItem::Enrollment(Box::new(enrollment)))
             }

@@ -162,10 +162,7 @@ fn check_mesh(mesh: &Mesh, seed: u64) {
             progress.steps.iter().all(|step| step.done_count <= step.total_count),
             "seed={seed}: {progress:?}"
         );
-        progress
-            .pending_responses
-            .iter()
-            .for_each(|response| _ = mesh.get_response_deadline(change.id, response));
+        mesh.predict_waits(change.id, &progress);
         // The API looks these nodes up, and panics if one was deleted.
         let awaited = progress.pending_responses.iter().map(|response| response.node_id);
         let ends = progress.open_flows.iter().flat_map(|flow| [flow.source, flow.destination]);

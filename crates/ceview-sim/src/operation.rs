@@ -35,6 +35,8 @@ pub enum Operation {
     Rotate(Option<Slot>),
     /// Aborts the newest open change of this kind.
     Abort(ChangeKind),
+    /// Starts the oldest queued rule change, although removed flows can pass.
+    StartQueued,
     Revoke(Slot),
     ConfirmDown(Slot),
     Other(Action),
@@ -149,6 +151,9 @@ impl Operation {
             }
             Self::Abort(kind) => {
                 Action::Abort(mesh.iter_open_changes().rfind(|change| change.kind == *kind)?.id)
+            }
+            Self::StartQueued => {
+                Action::StartChange(mesh.iter_open_changes().find(|it| it.generation.is_none())?.id)
             }
             Self::Revoke(slot) => Action::Revoke(format_name(*slot)),
             Self::ConfirmDown(slot) => Action::ConfirmDown(format_name(*slot)),

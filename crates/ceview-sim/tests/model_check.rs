@@ -24,6 +24,10 @@ fn removing_any_gate_breaks_a_promise() {
         let (name, expected_violation) = match gate {
             Gate::RemovedFlows => ("rules", "P2"),
             Gate::PreviousRuleChange => ("rules-serial", "P2"),
+            Gate::SkippedRuleChanges => ("rules-queued-rollback", "P2"),
+            Gate::AdmissionBarrier => ("rules-unreceived", "passes both ends"),
+            Gate::StoppedNode => ("remove", "accepts the revoked"),
+            Gate::EnforcedBacklog => ("rules-backlog", "P5"),
             Gate::RevokedEnds => ("rules-revoke", "P2"),
             Gate::DroppedPeering => ("rules-peering", "P2"),
             Gate::LeaseOutlivesCutOff => ("rules-deadline", "P2"),

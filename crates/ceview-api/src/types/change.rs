@@ -59,6 +59,10 @@ pub struct Change {
     /// `enforced`.
     #[serde(default)]
     pub held_node_count: u64,
+    /// The change is `enforced`, and waits only for copies and old disks of nodes that the cluster has
+    /// never seen and cannot rule out. It holds no queue.
+    #[serde(default)]
+    pub is_provisional: bool,
     pub saved_unix_ms: u64,
     pub started_unix_ms: Option<u64>,
     /// A rule change that completes past a silent node gets this time later, once that node has
@@ -84,9 +88,15 @@ pub struct ChangeDetail {
     pub hold: Option<Hold>,
     pub stragglers: Stragglers,
     /// What a rule change or revocation denies and can still flow, whichever change first removed
-    /// it. Cut to the request's `limit`.
+    /// it. For a queued rule change, the flows that keep it queued. Cut to the request's `limit`.
     pub open_flows: Vec<OpenFlow>,
     pub open_flow_count: u64,
+    /// Those of them that need a copy or an old disk which is only suspected. They are listed last.
+    #[serde(default)]
+    pub suspected_flow_count: u64,
+    /// The commands that end or explain the wait.
+    #[serde(default)]
+    pub remedies: Vec<Remedy>,
     /// The nodes that the deadline has cut off, cut to the request's `limit`.
     #[serde(default)]
     pub cut_off_nodes: Vec<String>,
@@ -100,6 +110,13 @@ pub struct ChangeDetail {
     /// The nodes that a rule change or revocation affects and that have not acknowledged it, also
     /// once it is complete. Null from a controller before release 0.4.0.
     pub lagging_nodes: Option<LaggingNodes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Remedy {
+    pub command: String,
+    /// What the command does, or when it is safe.
+    pub purpose: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -178,9 +195,13 @@ pub struct Straggler {
     /// `ack`, `new_keys`, `confirmation` or `stored_range`.
     pub awaited: String,
     pub since_unix_ms: u64,
-    /// When the change stops waiting: at the node's cut-off or at the end of its lease. It is in the
-    /// year 9999 if a restore has made that unknown.
+    /// When the change stops waiting if the node stays silent. A rule change or revocation waits for the
+    /// end of its lease, also after a cut-off. It is in the year 9999 if a restore has made that unknown.
     pub until_unix_ms: u64,
+    /// When the node is cut off if it stays silent. Null if it is cut off already.
+    pub cut_off_unix_ms: Option<u64>,
+    /// The change whose deadline does that. Null if the end of the node's lease does.
+    pub cut_off_by: Option<u64>,
     /// Why the node cannot apply generations or reach peers, if it has said so.
     pub error: Option<String>,
 }

@@ -17,6 +17,9 @@ pub struct Preview {
     pub audience_count: u64,
     /// The open rule change behind which this one would queue.
     pub queued_behind: Option<u64>,
+    /// The rule change removes a flow between offline nodes, so later ones would queue behind it.
+    #[serde(default)]
+    pub holds_queue: bool,
     /// The open changes that the request would complete, or start from the queue.
     #[serde(default)]
     pub released_changes: Vec<u64>,

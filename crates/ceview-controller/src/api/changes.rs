@@ -9,7 +9,7 @@ use ceview_api::{
     PageQuery, ReadQuery, WaitQuery, WriteQuery,
 };
 use ceview_model::ChangeId;
-use ceview_rollout::{self as rollout, Action, Mesh};
+use ceview_rollout::{self as rollout, Action, Behavior, Mesh};
 use utoipa_axum::routes;
 
 use super::auth::Caller;
@@ -29,6 +29,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(get_change))
         .routes(routes!(wait_for_change))
         .routes(routes!(abort_change))
+        .routes(routes!(start_change))
         .routes(routes!(approve_cut_off))
         .routes(routes!(set_deadline))
 }
@@ -99,6 +100,18 @@ async fn wait_for_change(
     responses((status = OK, body = Outcome)))]
 async fn abort_change(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
     submission.submit_bodiless(Action::Abort(id)).await
+}
+
+/// Start a queued rule change and those before it, although flows that they deny can still pass
+#[utoipa::path(post, path = "/v1/changes/{id}/start", tag = "changes", params(("id" = u64, Path), WriteQuery),
+    responses((status = OK, body = Outcome)))]
+async fn start_change(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
+    submission.ensure_no_body()?;
+    let prepare = move |mesh: &Mesh| {
+        mesh.format_version().require(Behavior::UnrestrictedLog, "starting a queued change")?;
+        Ok(Action::StartChange(id).into())
+    };
+    submission.submit(prepare).await
 }
 
 /// Let a change's deadline cut off more than 100 nodes and more than half the fleet

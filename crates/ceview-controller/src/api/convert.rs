@@ -83,6 +83,7 @@ pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
         audience_count: change.audience_count,
         is_aborting: change.is_aborting && change.state != rollout::ChangeState::Aborted,
         held_node_count: mesh.count_held_nodes(change.id),
+        is_provisional: mesh.is_provisional(change),
         saved_unix_ms: change.saved_unix_ms,
         started_unix_ms: change.started_unix_ms,
         enforced_unix_ms: change.enforced_unix_ms,

@@ -191,9 +191,16 @@ fn add_change_metrics(registry: &mut Registry, mesh: &Mesh, open_changes: &[Chan
         );
     };
     add("open_changes", "Changes that have not ended", &|kind| iter_open(kind).count() as f64);
-    add("oldest_open_change_age_seconds", "Time since the oldest open change was saved", &|kind| {
-        get_age(iter_open(kind).next())
-    });
+    add(
+        "provisional_changes",
+        "Open changes that wait only for suspected copies or old disks",
+        &|kind| iter_open(kind).filter(|it| it.is_provisional).count() as f64,
+    );
+    add(
+        "oldest_open_change_age_seconds",
+        "Time since the oldest open change that is not provisional was saved",
+        &|kind| get_age(iter_open(kind).find(|it| !it.is_provisional)),
+    );
     add(
         "oldest_unenforced_change_age_seconds",
         "Time since the oldest change that is not enforced was saved",

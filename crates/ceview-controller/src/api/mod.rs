@@ -36,6 +36,7 @@ mod preview;
 mod progress;
 mod ranges;
 mod reader;
+mod remedies;
 mod request_metrics;
 mod retirement;
 mod scan_permits;

@@ -5,12 +5,13 @@ use ceview_api::{
 };
 use ceview_model::{RuleSet, Selector, Service, Subject};
 use ceview_policy::{self as policy, Policy, RuleMatch};
-use ceview_rollout::{ChangeKind, Mesh, Node, Refusal};
+use ceview_rollout::{Mesh, Node, Refusal};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
 use super::convert::{get_node_state, resolve_node};
 use super::extract::Query;
+use super::progress::list_flow_notes;
 use super::reader::Reader;
 
 const MAX_FLOW_CHANGE_COUNT: usize = 1000;
@@ -104,10 +105,8 @@ fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, R
     };
     let states = [source, destination].map(|node| (node.name(), get_node_state(mesh, node)));
     let absent = states.into_iter().filter(|&(_, state)| state != NodeState::Live);
-    let open_changes = mesh.iter_open_changes().filter(|change| change.kind == ChangeKind::Policy);
-    let notes = absent.map(|(name, state)| format!("{name} is {state}")).chain(
-        open_changes.take(3).map(|it| format!("rule change {} is still {}", it.id, it.state)),
-    );
+    let notes = absent.map(|(name, state)| format!("{name} is {state}"));
+    let notes = notes.chain(list_flow_notes(mesh, [source, destination], protocol, port));
     Ok(Explanation {
         is_allowed,
         source: source.name().to_string(),

@@ -5,9 +5,10 @@ use ceview_api::{
     Straggler, Stragglers, UNKNOWN_END_UNIX_MS,
 };
 use ceview_model::{ChangeId, NodeId, Service};
-use ceview_rollout::{self as rollout, Mesh, PendingResponse, Progress, format_examples};
+use ceview_rollout::{self as rollout, Mesh, PendingResponse, Progress, Wait, format_examples};
 
 use super::convert::get_node_state;
+use super::remedies::list_remedies;
 
 /// `limit` bounds the lists of stragglers and flows, but not their counts.
 pub fn describe_progress(
@@ -32,18 +33,20 @@ pub fn describe_progress(
             .map(get_name)
             .or_else(|| it.has_lost_peer.then(|| rollout::Node::LOST_NODES_NAME.into())),
     });
+    let awaited = list_awaited_nodes(mesh, id, progress);
+    let hold = progress.hold.map(|hold| describe_hold(mesh, id, hold));
+    let (suspected_flows, known_flows): (Vec<_>, Vec<_>) =
+        progress.open_flows.iter().partition(|flow| flow.is_suspected);
+    let flows = known_flows.iter().chain(&suspected_flows).take(limit);
     ChangeDetail {
+        remedies: list_remedies(mesh, &change, hold.as_ref(), &awaited, &progress.open_flows),
         change,
         steps: steps.collect(),
-        hold: progress.hold.map(|hold| describe_hold(mesh, id, hold)),
-        stragglers: describe_stragglers(mesh, id, &progress.pending_responses, limit),
-        open_flows: progress
-            .open_flows
-            .iter()
-            .take(limit)
-            .map(|it| describe_flow(mesh, id, it))
-            .collect(),
+        hold,
+        stragglers: describe_stragglers(mesh, awaited, limit),
+        open_flows: flows.map(|flow| describe_flow(mesh, flow)).collect(),
         open_flow_count: progress.open_flows.len() as u64,
+        suspected_flow_count: suspected_flows.len() as u64,
         cut_off_nodes: cut_off_nodes().take(limit).map(ToString::to_string).collect(),
         cut_off_count: cut_off_nodes().count() as u64,
         old_keys: old_keys.collect(),
@@ -77,11 +80,11 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
     };
     match hold {
         rollout::Hold::EarlierChange(earlier) => {
-            let responses = mesh.get_progress(earlier).pending_responses;
+            let awaited = list_awaited_nodes(mesh, earlier, &mesh.get_progress(earlier));
             let message = format!("change {earlier} is still open");
             Hold {
                 change: Some(earlier.0),
-                until_unix_ms: describe_stragglers(mesh, earlier, &responses, 0)
+                until_unix_ms: describe_stragglers(mesh, awaited, 0)
                     .until_unix_ms
                     .filter(|&time| time != UNKNOWN_END_UNIX_MS),
                 ..build(
@@ -154,27 +157,50 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
     }
 }
 
-fn describe_stragglers(
-    mesh: &Mesh,
+/// A node, or an earlier instance of it, that a change waits for.
+pub struct AwaitedNode<'a> {
+    pub node: &'a rollout::Node,
+    pub response: PendingResponse,
+    pub wait: Wait,
+    until_unix_ms: u64,
+}
+
+impl AwaitedNode<'_> {
+    pub fn get_name(&self) -> String {
+        match self.wait.is_for_earlier_instance {
+            true => self.node.get_earlier_instance_name(),
+            false => self.node.get_unique_name(),
+        }
+    }
+}
+
+/// The longest-waiting node is first.
+fn list_awaited_nodes<'a>(
+    mesh: &'a Mesh,
     id: ChangeId,
-    responses: &[PendingResponse],
-    limit: usize,
-) -> Stragglers {
-    let mut stragglers =
-        Stragglers { total_count: responses.len() as u64, ..Stragglers::default() };
+    progress: &Progress,
+) -> Vec<AwaitedNode<'a>> {
     let is_removal = mesh.get_change(id).is_ok_and(|change| {
         matches!(change.kind, rollout::ChangeKind::Policy | rollout::ChangeKind::Revocation)
     });
-    let get_expiry = |response: &PendingResponse| match is_removal
-        && mesh.has_unknown_lease(get_known_node(mesh, response.node_id))
-    {
-        true => UNKNOWN_END_UNIX_MS,
-        false => mesh.to_unix_ms(mesh.get_response_deadline(id, response)),
-    };
-    for response in responses {
+    let waits = progress.pending_responses.iter().zip(mesh.predict_waits(id, progress));
+    let mut awaited = Vec::from_iter(waits.map(|(&response, wait)| {
         let node = get_known_node(mesh, response.node_id);
+        let until_unix_ms = match is_removal && mesh.has_unknown_lease(node) {
+            true => UNKNOWN_END_UNIX_MS,
+            false => mesh.to_unix_ms(wait.ends_at),
+        };
+        AwaitedNode { node, response, wait, until_unix_ms }
+    }));
+    awaited.sort_by_key(|it| (it.response.since, it.node.name()));
+    awaited
+}
+
+fn describe_stragglers(mesh: &Mesh, awaited: Vec<AwaitedNode<'_>>, limit: usize) -> Stragglers {
+    let mut stragglers = Stragglers { total_count: awaited.len() as u64, ..Stragglers::default() };
+    for &AwaitedNode { node, until_unix_ms, .. } in &awaited {
         stragglers.live_count += u64::from(get_node_state(mesh, node) == NodeState::Live);
-        stragglers.until_unix_ms = stragglers.until_unix_ms.max(Some(get_expiry(response)));
+        stragglers.until_unix_ms = stragglers.until_unix_ms.max(Some(until_unix_ms));
         for tag in &node.record.identity.tags {
             match stragglers.count_by_tag.get_mut(tag.as_str()) {
                 Some(count) => *count += 1,
@@ -182,37 +208,33 @@ fn describe_stragglers(
             }
         }
     }
-    let mut oldest_first: Vec<_> = responses.iter().collect();
-    oldest_first.sort_by_cached_key(|response| {
-        (response.since, get_known_node(mesh, response.node_id).name())
-    });
-    let to_straggler = |response: &PendingResponse| {
-        let node = get_known_node(mesh, response.node_id);
-        Straggler {
-            name: describe_instance(mesh, id, node).0,
-            state: get_node_state(mesh, node),
-            awaited: response.kind.to_string(),
-            since_unix_ms: mesh.to_unix_ms(response.since),
-            until_unix_ms: get_expiry(response),
-            error: node.status.error.as_deref().map(String::from),
-        }
+    let to_straggler = |awaited: &AwaitedNode<'_>| Straggler {
+        name: awaited.get_name(),
+        state: get_node_state(mesh, awaited.node),
+        awaited: awaited.response.kind.to_string(),
+        since_unix_ms: mesh.to_unix_ms(awaited.response.since),
+        until_unix_ms: awaited.until_unix_ms,
+        cut_off_unix_ms: awaited.wait.cut_off.map(|(time, _)| mesh.to_unix_ms(time)),
+        cut_off_by: match awaited.wait.cut_off {
+            Some((_, rollout::CutOffReason::Deadline(id))) => Some(id.0),
+            _ => None,
+        },
+        error: awaited.node.status.error.as_deref().map(String::from),
     };
-    stragglers.nodes = oldest_first.into_iter().take(limit).map(to_straggler).collect();
+    stragglers.nodes = awaited.iter().take(limit).map(to_straggler).collect();
     stragglers
 }
 
-/// Returns the name and the lease end, in Unix milliseconds, of the instance of `node` that change `id` waits for.
-fn describe_instance(mesh: &Mesh, id: ChangeId, node: &rollout::Node) -> (String, u64) {
-    match mesh.find_earlier_instance_hold(id, node) {
-        Some(lease_end) => (node.get_earlier_instance_name(), mesh.to_unix_ms(lease_end)),
-        None if mesh.has_unknown_lease(node) => (node.get_unique_name(), UNKNOWN_END_UNIX_MS),
-        None => (node.get_unique_name(), mesh.to_unix_ms(node.lease.expires_at)),
-    }
-}
-
-fn describe_flow(mesh: &Mesh, id: ChangeId, flow: &rollout::OpenFlow) -> OpenFlow {
-    let [source, destination] = [flow.source, flow.destination]
-        .map(|end| describe_instance(mesh, id, get_known_node(mesh, end)));
+fn describe_flow(mesh: &Mesh, flow: &rollout::OpenFlow) -> OpenFlow {
+    // The name and the lease end of the instance that lacks the removal.
+    let [source, destination] = [flow.source, flow.destination].map(|end| {
+        let node = get_known_node(mesh, end);
+        match mesh.find_earlier_lease_end(node, flow.generation) {
+            Some(lease_end) => (node.get_earlier_instance_name(), mesh.to_unix_ms(lease_end)),
+            None if mesh.has_unknown_lease(node) => (node.get_unique_name(), UNKNOWN_END_UNIX_MS),
+            None => (node.get_unique_name(), mesh.to_unix_ms(node.lease.expires_at)),
+        }
+    });
     let (services, until_unix_ms) = match flow.is_from_revoked_node() {
         true => (vec!["*".into()], destination.1),
         false => {
@@ -220,4 +242,34 @@ fn describe_flow(mesh: &Mesh, id: ChangeId, flow: &rollout::OpenFlow) -> OpenFlo
         }
     };
     OpenFlow { source: source.0, destination: destination.0, services, until_unix_ms }
+}
+
+/// Says how the open rule changes bear on one flow, whose verdict is that of the newest started one.
+pub fn list_flow_notes(
+    mesh: &Mesh,
+    ends: [&rollout::Node; 2],
+    protocol: u8,
+    port: u16,
+) -> Vec<String> {
+    let changes = || mesh.iter_open_changes().filter(|it| it.kind == rollout::ChangeKind::Policy);
+    let mut notes = Vec::new();
+    if let Some(newest) = changes().rfind(|change| change.generation.is_some()) {
+        let is_end = |node_id| ends.iter().any(|end| end.id() == node_id);
+        let flows = mesh.predict_open_flows(newest.id, is_end).into_iter().filter(|flow| {
+            [flow.source, flow.destination] == ends.map(rollout::Node::id)
+                && flow.services.iter().any(|service| service.contains(protocol, port))
+        });
+        notes.extend(flows.map(|flow| describe_flow(mesh, &flow)).map(|flow| {
+            format!(
+                "the flow can still pass, because {} and {} lack its removal (`ceview change show {}`)",
+                flow.source, flow.destination, newest.id
+            )
+        }));
+    }
+    let mut queued = changes().filter(|it| it.generation.is_none()).map(|it| it.id).peekable();
+    if queued.peek().is_some() {
+        let ids = format_examples(queued, ", ");
+        notes.push(format!("this verdict does not include the queued rule changes: {ids}"));
+    }
+    notes
 }

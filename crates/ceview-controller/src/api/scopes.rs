@@ -41,18 +41,19 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
         | Action::Revert { .. }
         | Action::ApproveRetire(_) => &[Renumber],
         Action::RotateKeys { .. } => &[Keys],
-        Action::Abort(id) | Action::SetDeadline { id, .. } => match mesh.get_change(*id).ok()?.kind
-        {
-            ChangeKind::Policy if mesh.is_queued_retag(*id) => &[Nodes],
-            // Otherwise a token for rules could cancel a queued quarantine.
-            ChangeKind::Policy if !mesh.list_future_identities(&[]).ok()?.is_empty() => {
-                &[Policy, Nodes]
+        Action::Abort(id) | Action::StartChange(id) | Action::SetDeadline { id, .. } => {
+            match mesh.get_change(*id).ok()?.kind {
+                ChangeKind::Policy if mesh.is_queued_retag(*id) => &[Nodes],
+                // Otherwise a token for rules could cancel a queued quarantine.
+                ChangeKind::Policy if !mesh.list_future_identities(&[]).ok()?.is_empty() => {
+                    &[Policy, Nodes]
+                }
+                ChangeKind::Policy => &[Policy],
+                ChangeKind::Renumber => &[Renumber],
+                ChangeKind::KeyRotation => &[Keys],
+                ChangeKind::Revocation => &[Nodes],
             }
-            ChangeKind::Policy => &[Policy],
-            ChangeKind::Renumber => &[Renumber],
-            ChangeKind::KeyRotation => &[Keys],
-            ChangeKind::Revocation => &[Nodes],
-        },
+        }
         Action::CreateToken { token, .. } => list_for_token(token)?,
         Action::RevokeToken(id) => {
             list_for_token(mesh.iter_tokens().find(|it| it.0.to_id() == *id)?.1)?

@@ -217,6 +217,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             warnings.extend(mesh.check_deadline_against_leases(&action));
             let request = Request { message: message.clone(), ..Request::new(key, &actor, action) };
             let request = mesh.prepare_request(request)?;
+            warnings.extend(mesh.check_queue_hold(&request.action));
             max_opened.map(|count| check_opened_pairs(mesh, &request.action, count)).transpose()?;
             Ok((request, warnings))
         };

@@ -46,6 +46,7 @@ export function renderProgress(change, tagLimit) {
     change.ended_unix_ms !== null && renderRest(change.old_keys, change.old_key_count),
     renderCutOffNodes(change),
     renderRest(change.cut_off_nodes, change.cut_off_count),
+    renderRemedies(change),
   ];
   return renderCard(title, content, aside);
 }
@@ -57,8 +58,7 @@ function renderCause({ hold, stragglers }) {
       createElement("b", "Waiting: "),
       hold.message,
       hold.until_unix_ms !== null && [". This ends ", renderTime(hold.until_unix_ms)],
-      ". ",
-      hold.command && createElement("code", hold.command),
+      ".",
     ]);
   }
   if (stragglers.total_count === 0) return null;
@@ -68,8 +68,7 @@ function renderCause({ hold, stragglers }) {
     absentCount > 0 && [
       `, ${formatCount(absentCount)} not live. The wait ends at the latest `,
       renderTime(stragglers.until_unix_ms),
-      ". For a machine that is powered off: ",
-      createElement("code", "ceview node confirm-down NAME"),
+      ".",
     ],
   ]);
 }
@@ -108,27 +107,60 @@ function renderStragglers({ total_count, count_by_tag, nodes }, tagLimit) {
     formatLabel(node.awaited),
     renderTime(node.since_unix_ms),
     renderTime(node.until_unix_ms),
+    [renderTime(node.cut_off_unix_ms), node.cut_off_by !== null && ` by #${node.cut_off_by}`],
   ]);
   return createElement("div.stragglers", [
     renderTable(["Stragglers by tag", "", ">Nodes"], tagRows, "The stragglers have no tags."),
-    renderTable(["Awaited longest", "State", "Response", "Since", "Wait ends"], nodeRows, ""),
+    renderTable(
+      ["Awaited longest", "State", "Response", "Since", "Wait ends", "Cut off"],
+      nodeRows,
+      "",
+    ),
   ]);
 }
 
 /** @param {ChangeDetail} change */
-function renderOpenFlows({ open_flows, open_flow_count }) {
-  if (open_flow_count === 0) return null;
-  const rows = open_flows.map((flow) => [
+function renderOpenFlows({ state, open_flows, open_flow_count, suspected_flow_count }) {
+  const knownCount = open_flow_count - suspected_flow_count;
+  const effect = state === "queued" ? " and hold the queue" : "";
+  return [
+    knownCount > 0 &&
+      renderFlows(
+        `${formatQuantity(knownCount, "removed flow")} can still pass${effect}`,
+        ": the nodes lack the removal.",
+        open_flows.slice(0, knownCount),
+      ),
+    suspected_flow_count > 0 &&
+      renderFlows(
+        `${formatQuantity(suspected_flow_count, "removed flow")} could pass only on a copy or an old disk`,
+        ", which the cluster cannot rule out.",
+        open_flows.slice(knownCount),
+      ),
+  ];
+}
+
+/**
+ * @param {string} summary
+ * @param {string} cause
+ * @param {ChangeDetail["open_flows"]} flows
+ */
+function renderFlows(summary, cause, flows) {
+  const rows = flows.map((flow) => [
     renderNodeLink(flow.source),
     renderNodeLink(flow.destination),
     createElement("code", flow.services.join(", ")),
     renderTime(flow.until_unix_ms),
   ]);
-  const summary = `${formatQuantity(open_flow_count, "removed flow")} can still pass`;
   return [
-    createElement("p.cause", [createElement("b", summary), ": the nodes lack the change."]),
+    createElement("p.cause", [createElement("b", summary), cause]),
     renderTable(["Source", "Destination", "Services", "Closes"], rows, ""),
   ];
+}
+
+/** @param {ChangeDetail} change */
+function renderRemedies({ remedies }) {
+  const rows = remedies.map(({ command, purpose }) => [createElement("code", command), purpose]);
+  return rows.length > 0 && renderTable(["Next command", "Purpose"], rows, "");
 }
 
 /** @param {ChangeDetail} change */

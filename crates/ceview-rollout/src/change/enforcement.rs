@@ -3,17 +3,21 @@
 //! In a fleet that churns, some node has always just returned and not caught up. A change therefore
 //! waits for every reachable node only during its first `step_timeout`. From then on it waits for
 //! its cohort: the nodes that were reachable at that time, and have been ever since.
+//!
+//! A policy also has the rules of earlier changes, which a node that has returned can lack. A rule
+//! change waits for those of such nodes that were reachable at its start.
 
 use std::collections::BTreeMap;
 
 use ceview_model::{ChangeId, Generation};
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
 use super::ChangeLog;
 use crate::common::Common;
 use crate::invariant::ensure;
-use crate::{ChangeKind, ChangeState, ClusterTime, InvariantError};
+use crate::node_map::iter_ids;
+use crate::{Behavior, ChangeKind, ChangeState, ClusterTime, Gate, InvariantError};
 
 /// Bounds the work for a live node that never acknowledges. Beyond this count, the oldest complete
 /// rule changes get no `enforced` time.
@@ -35,6 +39,25 @@ enum Enforcement {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Enforcements {
     by_change: BTreeMap<ChangeId, Enforcement>,
+    #[serde(with = "ceview_model::encoding::added")]
+    backlogs: BTreeMap<ChangeId, Backlog>,
+}
+
+/// The nodes that lacked an earlier rule change when one started, and have been reachable since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Backlog {
+    nodes: RoaringBitmap,
+    /// That of the previous rule change.
+    generation: Generation,
+}
+
+impl Backlog {
+    fn is_acked(&self, common: &Common) -> bool {
+        iter_ids(&(&self.nodes & common.members.reachable())).all(|node_id| {
+            let oldest = common.generations.iter_unacked(&common.members[node_id]).next();
+            oldest.is_none_or(|oldest| oldest > self.generation)
+        })
+    }
 }
 
 impl Enforcements {
@@ -43,8 +66,29 @@ impl Enforcements {
         self.by_change.insert(id, Enforcement::AllReachable { until });
     }
 
+    /// Makes the rule change `id`, which has just started, wait for the reachable nodes that lack an
+    /// earlier one.
+    pub fn insert_backlog(&mut self, id: ChangeId, changes: &ChangeLog, common: &Common) {
+        let oldest_pending = common.generations.find_oldest_pending();
+        let Some(oldest) =
+            oldest_pending.filter(|_| common.version.supports(Behavior::EnforcedBacklogs))
+        else {
+            return;
+        };
+        let earlier = changes.iter().rev().filter(|it| it.id < id && it.kind == ChangeKind::Policy);
+        let generations = Vec::from_iter(
+            earlier.filter_map(|change| change.generation).take_while(|&it| it >= oldest),
+        );
+        let pending = generations.iter().map(|&it| common.generations.get_pending(it));
+        let nodes = pending.union() & common.members.reachable();
+        if !Gate::EnforcedBacklog.is_open(nodes.is_empty()) {
+            self.backlogs.insert(id, Backlog { nodes, generation: generations[0] });
+        }
+    }
+
     /// Returns whether change `id` was being tracked.
     pub fn remove(&mut self, id: ChangeId) -> bool {
+        self.backlogs.remove(&id);
         self.by_change.remove(&id).is_some()
     }
 
@@ -103,18 +147,19 @@ impl Enforcements {
     ) -> bool {
         let change = changes.get(id);
         let generation = change.generation.expect("the change has started");
-        // A policy has the rules of earlier changes too, which a node outside its audience can lack.
         let mut earlier = self.by_change.range(..id).map(|(&id, _)| changes.get(id));
 
         self.have_awaited_nodes_acked(id, generation, common)
             && is_previous_enforced
             && earlier.all(|it| it.kind != ChangeKind::Policy)
+            && self.backlogs.get(&id).is_none_or(|backlog| backlog.is_acked(common))
     }
 
     /// Forms the cohorts that are due, and removes unreachable nodes from the others.
     pub fn update_cohorts(&mut self, common: &Common) {
         let (last_wave, reachable) =
             (common.generations.head().generation, common.members.reachable());
+        self.backlogs.values_mut().for_each(|backlog| backlog.nodes &= reachable);
         for enforcement in self.by_change.values_mut() {
             match enforcement {
                 Enforcement::AllReachable { until } if common.now() < *until => {}

@@ -117,26 +117,9 @@ impl Responsiveness {
         self.by_node.remove(node_id);
     }
 
-    /// Returns the nodes that have been unresponsive for at least `duration`.
-    pub fn list_unresponsive(&self, duration: Duration, common: &Common) -> RoaringBitmap {
-        let has_lasted = |status: &Status| match *status {
-            Status::Unresponsive { since } => common.now() >= since + duration,
-            Status::Recovering { .. } => false,
-        };
-        self.by_node.iter().filter(|(_, status)| has_lasted(status)).map(|(id, _)| id.0).collect()
-    }
-
-    /// Returns the nodes whose grace periods have ended. `silent_nodes` is as in [`Self::update`].
-    pub fn list_past_grace(
-        &self,
-        silent_nodes: &[(NodeId, ClusterTime)],
-        common: &Common,
-    ) -> RoaringBitmap {
-        let may_be_moving = silent_nodes
-            .iter()
-            .filter(|&&(_, start)| common.now() < start + get_min_silence(common));
-        self.list_unresponsive(common.settings.grace, common)
-            - RoaringBitmap::from_iter(may_be_moving.map(|(node_id, _)| node_id.0))
+    pub fn list_unresponsive(&self) -> RoaringBitmap {
+        let nodes = self.by_node.iter().filter(|it| matches!(it.1, Status::Unresponsive { .. }));
+        nodes.map(|(node_id, _)| node_id.0).collect()
     }
 
     /// Returns when the grace period of `node` ends, if it does not respond from now on.

@@ -74,14 +74,19 @@ impl ServiceSets {
         ids.iter().flat_map(|&id| self.sets[id as usize].iter().copied()).collect()
     }
 
-    /// Lists the services that one of the sets `previous` has and none of `current` has. Of more than
-    /// [`MAX_LISTED_COUNT`] ranges, only some are listed.
-    pub fn list_removed(&mut self, previous: &[u32], current: &[u32]) -> Vec<Service> {
+    /// Lists the services that one of the sets `previous` has and none of `current` has, in at most
+    /// `max_count` ranges. The flag says that none was left out.
+    pub fn list_removed(
+        &mut self,
+        previous: &[u32],
+        current: &[u32],
+        max_count: usize,
+    ) -> (Vec<Service>, bool) {
         let get_set = |id: u32| &self.disjoint_sets[id as usize];
         let (large, small): (SetIds, SetIds) =
             current.iter().copied().partition(|&id| get_set(id).len() > MAX_LISTED_COUNT);
         let small = self.list_services(&small);
-        let mut removed = Vec::new();
+        let (mut removed, mut is_complete) = (Vec::new(), true);
         for &id in previous.iter().filter(|id| !current.contains(id)) {
             let remainder = self.remainders.entry((id, large.clone())).or_insert_with(|| {
                 let overlaps =
@@ -89,9 +94,14 @@ impl ServiceSets {
                 subtract_services(get_set(id).clone(), overlaps.collect())
             });
             let denied = subtract_services(list_protocols(remainder), small.clone());
-            removed.extend(intersect_services(&denied, remainder).take(MAX_LISTED_COUNT));
+            let mut services = intersect_services(&denied, remainder);
+            removed.extend(services.by_ref().take(max_count));
+            is_complete &= services.next().is_none();
         }
-        subtract_services(removed, Vec::new()).into_iter().take(MAX_LISTED_COUNT).collect()
+        let mut removed = subtract_services(removed, Vec::new());
+        is_complete &= removed.len() <= max_count;
+        removed.truncate(max_count);
+        (removed, is_complete)
     }
 }
 
@@ -155,9 +165,10 @@ mod tests {
             let (previous, current) = ids.split_at(2);
             let expected = &list_ports(&sets.list_services(previous))
                 - &list_ports(&sets.list_services(current));
-            let removed = sets.list_removed(previous, current);
+            let (removed, is_complete) = sets.list_removed(previous, current, MAX_LISTED_COUNT);
             let actual = list_ports(&removed);
             assert!(actual.is_subset(&expected), "seed={seed}");
+            assert!(!is_complete || actual == expected, "seed={seed}");
             assert!(actual.len() >= expected.len().min(MAX_LISTED_COUNT), "seed={seed}");
         }
     }

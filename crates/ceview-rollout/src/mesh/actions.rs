@@ -124,6 +124,10 @@ impl Mesh {
                 self.abort_change(*id, request, observer)?;
                 (Some(*id), format!("abort change {id}"))
             }
+            &Action::StartChange(id) => {
+                self.release_rule_change(id)?;
+                (Some(id), format!("start change {id} while removed flows can pass"))
+            }
             Action::Advance { id, selection } => {
                 let subject = self.advance_nodes(*id, selection)?;
                 (Some(*id), format!("advance {subject} in change {id}"))

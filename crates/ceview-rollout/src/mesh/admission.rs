@@ -30,6 +30,8 @@ pub enum Admission {
     /// Send `message`, commit what [`AdmissionRequest::handle_resync`] makes of the answer, then
     /// ask again.
     Resync { node_id: NodeId, resync: Box<Resync>, message: ControllerMessage },
+    /// Commit [`Report::Return`] for the node, then ask again.
+    Return(NodeId),
     /// Send the message, pass the answer to [`AdmissionRequest::handle_key_chain`], then ask again.
     RequestKeyChain(ControllerMessage),
     /// Final only if this replica is up to date. Otherwise catch up, then ask again (R4).
@@ -222,6 +224,9 @@ impl AdmissionRequest {
         replay: Option<Update>,
         replica: ReplicaId,
     ) -> Admission {
+        if mesh.has_admission_barrier(node.id()) {
+            return Admission::Return(node.id());
+        }
         let mut output = SessionOutput::default();
         let (instance, release) = (self.hello.instance, &self.hello.release);
         if (instance, release) != (node.instances.current(), &node.release) {

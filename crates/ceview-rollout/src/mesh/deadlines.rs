@@ -32,27 +32,11 @@ struct Sweep {
     /// The nodes whose grace periods have ended.
     past_grace: RoaringBitmap,
     /// The unresponsive nodes with an earlier instance, which no cut-off stops (R28).
-    duplicated: Vec<NodeId>,
+    duplicated: RoaringBitmap,
     flows: OpenFlowIndex,
 }
 
 impl Mesh {
-    /// Returns when and why the active node `node_id` is cut off if it stays silent.
-    pub fn predict_cut_off(&self, node_id: NodeId) -> Option<(ClusterTime, CutOffReason)> {
-        let node = self.get_node(node_id).filter(|node| node.is_active())?;
-        let mut earliest = (node.cut_off_at, CutOffReason::LeaseExpired);
-        for (id, response) in self.list_responses_of(node_id) {
-            let change = self.changes.get(id);
-            if (!change.is_cut_off_held || change.is_cut_off_approved)
-                && let Some(time) = self.get_cut_off_time(id, &response)
-                && time < earliest.0
-            {
-                earliest = (time, CutOffReason::Deadline(id));
-            }
-        }
-        Some(earliest)
-    }
-
     /// Returns a warning if leases end, and so cut off silent nodes, before the deadline of `action`.
     pub fn check_deadline_against_leases(&self, action: &Action) -> Option<String> {
         let deadline = match action {
@@ -78,14 +62,14 @@ impl Mesh {
         ))
     }
 
-    /// Returns when change `id` cuts off the node that owes `response`, unless it answers.
+    /// Returns when `change` cuts off the node that owes `response`, unless it answers. The sweep and
+    /// every displayed time use this.
     pub(super) fn get_cut_off_time(
         &self,
-        id: ChangeId,
+        change: &Change,
         response: &PendingResponse,
     ) -> Option<ClusterTime> {
         let node = self.get_node(response.node_id).filter(|node| node.is_active())?;
-        let change = self.changes.find_open(id).ok().filter(|_| !self.is_deadline_suspended(id))?;
         let deadline = self.deadlines.get_deadline(change, response)?;
         let grace_end = self.predict_grace_end(node);
         Some(
@@ -143,7 +127,7 @@ impl Mesh {
         if ids.is_empty() {
             return;
         }
-        let sweep = self.build_sweep(silent_nodes);
+        let sweep = self.build_sweep();
         for id in ids {
             let (late_nodes, unresponsive_count) = self.find_late_nodes(id, &sweep);
             self.cut_off_late_nodes(id, &late_nodes, unresponsive_count, observer);
@@ -165,7 +149,7 @@ impl Mesh {
     }
 
     /// Returns whether a cut-off would gain change `id` nothing, because it has to wait anyway.
-    fn is_deadline_suspended(&self, id: ChangeId) -> bool {
+    pub(super) fn is_deadline_suspended(&self, id: ChangeId) -> bool {
         let renumber = self.renumber.as_ref().filter(|renumber| renumber.id() == id);
         let is_waiting = renumber.is_some_and(|it| it.awaits_operator_or_drain(&self.common));
         !Gate::SuspendedDeadline.is_open(!is_waiting)
@@ -179,13 +163,16 @@ impl Mesh {
         }
     }
 
-    fn build_sweep(&self, silent_nodes: &[(NodeId, ClusterTime)]) -> Sweep {
+    fn build_sweep(&self) -> Sweep {
         let (now, responsiveness) = (self.now(), &self.deadlines.responsiveness);
-        let unresponsive = responsiveness.list_unresponsive(Duration::ZERO, &self.common);
-        let past_grace = responsiveness.list_past_grace(silent_nodes, &self.common);
+        let unresponsive = responsiveness.list_unresponsive();
+        let past_grace =
+            RoaringBitmap::from_iter(unresponsive.iter().filter(|&index| {
+                now >= self.predict_grace_end(&self.common.members[NodeId(index)])
+            }));
         let has_earlier_instance =
-            |&id: &NodeId| self.common.members[id].get_earlier_lease_end(now).is_some();
-        let duplicated = iter_ids(&unresponsive).filter(has_earlier_instance).collect();
+            |&index: &u32| self.common.members[NodeId(index)].get_earlier_lease_end(now).is_some();
+        let duplicated = unresponsive.iter().filter(has_earlier_instance).collect();
         let overdue = self.iter_open_changes().filter(|change| now >= change.deadline);
         let newest = overdue.filter_map(|change| self.get_awaited_generation(change)).max();
         let flows = match newest.filter(|_| !past_grace.is_empty()) {
@@ -203,36 +190,36 @@ impl Mesh {
         if self.now() < change.deadline || sweep.past_grace.is_empty() && !may_lack_keys {
             return (RoaringBitmap::new(), 0);
         }
-        let mut key_grace_ends = Vec::new();
+        let (mut late, mut keyless) = (RoaringBitmap::new(), RoaringBitmap::new());
         let mut awaited = match self.get_awaited_generation(change) {
             // Thousands of rule changes can wait for one site, so none builds its list of responses.
+            // All of its ends have the change's deadline, so only their grace periods differ.
             Some(generation) => {
                 let mut ends = sweep.flows.list_ends(generation, self.deadlines.is_explicit(id));
-                for node in sweep.duplicated.iter().map(|&node_id| &self.common.members[node_id]) {
-                    if self.find_earlier_instance_hold(id, node).is_some() {
-                        ends.remove(node.id().0);
-                    }
-                }
+                self.remove_earlier_instances(id, &sweep.duplicated, &mut ends);
+                late = &ends & &sweep.past_grace;
                 ends
             }
             None => {
-                let is_due = |response: &&PendingResponse| {
-                    self.deadlines.get_deadline(change, response).is_some_and(|it| self.now() >= it)
-                };
-                let responses = self.list_responses_among(id, &sweep.flows, &|_| true);
-                let due = Vec::from_iter(responses.iter().filter(is_due));
-                key_grace_ends.extend(
-                    due.iter().filter_map(|it| Some((it.node_id.0, self.get_key_grace_end(it)?))),
-                );
-                due.iter().map(|response| response.node_id.0).collect()
+                let mut awaited = RoaringBitmap::new();
+                for response in self.list_responses_among(id, &sweep.flows, &|_| true) {
+                    let has_passed = |time: Option<_>| time.is_some_and(|it| self.now() >= it);
+                    if has_passed(self.deadlines.get_deadline(change, &response)) {
+                        let index = response.node_id.0;
+                        awaited.insert(index);
+                        keyless.extend(self.get_key_grace_end(&response).map(|_| index));
+                        late.extend(
+                            has_passed(self.get_cut_off_time(change, &response)).then_some(index),
+                        );
+                    }
+                }
+                awaited
             }
         };
         // An earlier change may have cut a node off in this sweep.
         awaited &= self.common.members.active();
-        let (mut late, mut failing) =
-            (&awaited & &sweep.past_grace, &awaited & &sweep.unresponsive);
-        failing.extend(key_grace_ends.iter().map(|&(index, _)| index));
-        late.extend(key_grace_ends.iter().filter(|it| self.now() >= it.1).map(|&(index, _)| index));
+        late &= &awaited;
+        let mut failing = &awaited & &sweep.unresponsive | keyless;
         if late.is_empty() {
             return (late, failing.len());
         }
@@ -245,6 +232,21 @@ impl Mesh {
         };
         failing.extend(awaited.iter().filter(is_silent));
         (late, failing.len())
+    }
+
+    /// Takes those of `candidates` out of `ends` for which change `id` awaits only an earlier instance,
+    /// which no cut-off stops (R28).
+    pub(super) fn remove_earlier_instances(
+        &self,
+        id: ChangeId,
+        candidates: &RoaringBitmap,
+        ends: &mut RoaringBitmap,
+    ) {
+        for node in iter_ids(candidates).map(|node_id| &self.common.members[node_id]) {
+            if self.find_earlier_instance_hold(id, node).is_some() {
+                ends.remove(node.id().0);
+            }
+        }
     }
 
     /// Counts the nodes that the deadline of change `id` has cut off, and that have not resynced.

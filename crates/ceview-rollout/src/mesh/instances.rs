@@ -137,21 +137,6 @@ impl Mesh {
         iter_ids(self.common.members.recovery().unconfirmed()).map(|id| &self.common.members[id])
     }
 
-    /// Iterates over the nodes that may run a lost history, and have a peer that may too. Its rules
-    /// are unknown, so any flow of such a pair counts as one that the restore removed (R9).
-    pub(super) fn iter_lost_flow_ends(&self) -> impl Iterator<Item = NodeId> {
-        let (members, recovery) = (&self.common.members, self.common.members.recovery());
-        let is_lagging = move |ends: [NodeId; 2]| {
-            recovery.awaited().contains(ends[1].0)
-                && members.are_all_lagging(&ends, recovery.first_generation(), self.now())
-        };
-
-        iter_ids(recovery.awaited()).filter(move |node_id| {
-            let mut peers = self.common.peerings.get(*node_id).keys();
-            peers.any(|&peer| is_lagging([*node_id, peer]))
-        })
-    }
-
     /// If change `id` waits for `node` only because of an earlier instance, returns until when.
     pub fn find_earlier_instance_hold(&self, id: ChangeId, node: &Node) -> Option<ClusterTime> {
         let change = self.get_change(id).ok()?;

@@ -2,13 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use ceview_model::{ChangeId, Generation, NodeId};
 use roaring::MultiOps;
 
+use crate::events::format_quantity;
 use crate::node_map::iter_ids;
-use crate::rule_change::OpenFlowIndex;
-use crate::{Change, ChangeKind, ChangeState, Mesh, Node, OpenFlow};
+use crate::rule_change::{OpenFlowIndex, list_offline_pairs};
+use crate::{
+    Action, Change, ChangeKind, ChangeState, Mesh, Node, OpenFlow, format_duration, format_examples,
+};
 
 impl Mesh {
     /// Lists the flows that stay open after change `id` if every node acknowledges it, except those
@@ -22,6 +26,39 @@ impl Mesh {
         let mut flows = self.list_open_flows(change, &self.index_flows_of(change, &is_absent));
         flows.retain(|flow| is_absent(flow.destination));
         flows
+    }
+
+    /// Returns a warning if the prepared `action` is a rule change that will keep later ones queued,
+    /// because it removes a flow between two offline nodes.
+    pub fn check_queue_hold(&self, action: &Action) -> Option<String> {
+        let Action::ApplyPolicy(request) = action else { return None };
+        let removes_rules = request.edit.as_ref().is_some_and(|it| !it.rules.removed.is_empty());
+        if self.settings().is_overlapping || !removes_rules && request.retags.is_empty() {
+            return None;
+        }
+        let pairs = Some(list_offline_pairs(&self.common)).filter(|it| !it.is_empty())?;
+        let old_retags = Vec::from_iter(self.list_queued_identities());
+        let new_retags = Vec::from_iter(self.list_future_identities(&request.retags).ok()?);
+        let (old_rules, new_rules) =
+            (&self.get_saved_policy().1.rules, self.build_rules_after(request));
+        let versions = [(&**old_rules, &old_retags[..]), (&*new_rules, &new_retags[..])];
+        let pairs = self.rule_changes.select_losing_pairs(pairs, versions, &self.common);
+        let pairs =
+            Vec::from_iter(pairs.iter().map(|pair| pair.map(|end| &self.common.members[end])));
+        let end = pairs
+            .iter()
+            .map(|ends| ends[0].lease.expires_at.min(ends[1].lease.expires_at))
+            .max()?;
+        let names = pairs.iter().map(|[from, to]| format!("{} -> {}", from.name(), to.name()));
+        Some(format!(
+            "this change holds the queue for up to {}: it removes a flow between {} of offline nodes \
+             ({}), and later rule changes wait until one end of each returns",
+            format_duration(Duration::from_mins(
+                end.duration_since(self.now()).as_secs().div_ceil(60)
+            )),
+            format_quantity(pairs.len(), "pair"),
+            format_examples(names, ", "),
+        ))
     }
 
     /// Lists the nodes that the rule change or revocation `id` affects, and that have not

@@ -145,7 +145,7 @@ impl Mesh {
     /// Estimates how many rules the queued retags will give their nodes.
     fn count_rules_of_queued_retags(&self) -> usize {
         let (mut identities, mut retag_counts) = (BTreeMap::new(), HashMap::default());
-        for queued in self.policies.queue() {
+        for queued in self.policies.queue().iter() {
             for selector in self.list_new_selectors(&mut identities, &queued.retags) {
                 *retag_counts.entry(selector).or_insert(0) += 1;
             }

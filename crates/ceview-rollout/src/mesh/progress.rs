@@ -1,13 +1,15 @@
 //! Collects the progress of an open change from the part that runs it.
 
-use ceview_model::{ChangeId, Generation, NodeId};
+use std::collections::BTreeSet;
+
+use ceview_model::{ChangeId, Generation, NodeId, RuleSet};
 use roaring::RoaringBitmap;
 
 use crate::node_map::iter_ids;
-use crate::rule_change::OpenFlowIndex;
+use crate::rule_change::{Blocker, OpenFlowIndex};
 use crate::{
-    Change, ChangeKind, ChangeState, ClusterTime, Hold, Mesh, PendingResponse, Progress,
-    ResponseKind, StepProgress,
+    Change, ChangeKind, ChangeState, Hold, Mesh, PendingResponse, Progress, ResponseKind,
+    StepProgress,
 };
 
 impl Mesh {
@@ -33,14 +35,16 @@ impl Mesh {
                 total_count,
             }]
         };
+        let mut unsynced = self.common.members.recovery().awaited().clone();
         match change.kind {
+            ChangeKind::Policy if change.state == ChangeState::Queued => {
+                progress.steps = enforce_step();
+                unsynced = self.add_queue_blockers(&mut progress);
+            }
             ChangeKind::Policy => {
                 progress.steps = enforce_step();
-                let is_queued = change.state == ChangeState::Queued;
-                let index =
-                    if is_queued { self.rule_changes.count_known_closed(&self.common) } else { 0 };
-                let cause = self.rule_changes.iter().nth(index).filter(|it| it.id < id);
-                progress.hold = cause.map(|it| Hold::EarlierChange(it.id));
+                let oldest = self.rule_changes.iter().next().filter(|it| it.id < id);
+                progress.hold = oldest.map(|it| Hold::EarlierChange(it.id));
             }
             ChangeKind::Renumber => {
                 progress.steps = self.get_open_renumber().list_steps(&self.common);
@@ -56,16 +60,12 @@ impl Mesh {
             }
             ChangeKind::Revocation => progress.steps = enforce_step(),
         }
-        let unsynced = &match (change.state, change.kind) {
-            (ChangeState::Queued, ChangeKind::Policy) if progress.hold.is_none() => {
-                self.iter_lost_flow_ends().map(|node_id| node_id.0).collect()
-            }
-            (ChangeState::Queued, _) => RoaringBitmap::new(),
-            _ => self.common.members.recovery().awaited().clone(),
-        };
+        if change.state == ChangeState::Queued && change.kind != ChangeKind::Policy {
+            unsynced.clear();
+        }
         if !unsynced.is_empty() {
             progress.hold.get_or_insert(Hold::LostHistory { node_count: unsynced.len() });
-            let nodes = iter_ids(unsynced).filter_map(|node_id| self.get_node(node_id));
+            let nodes = iter_ids(&unsynced).filter_map(|node_id| self.get_node(node_id));
             progress.pending_responses.extend(nodes.map(|node| PendingResponse {
                 node_id: node.id(),
                 kind: ResponseKind::Ack,
@@ -86,22 +86,51 @@ impl Mesh {
         progress
     }
 
-    /// Returns when change `id` stops waiting for `response`: at the node's cut-off, or at the
-    /// end of its lease for the kinds of change that count leases.
-    pub fn get_response_deadline(&self, id: ChangeId, response: &PendingResponse) -> ClusterTime {
-        let (node, change) = (&self.common.members[response.node_id], self.changes.get(id));
-        if let Some(lease_end) = self.find_earlier_instance_hold(id, node) {
-            return lease_end;
+    /// Adds what keeps the rule changes queued, and returns the nodes that do so because of a restore.
+    fn add_queue_blockers(&self, progress: &mut Progress) -> RoaringBitmap {
+        let queue = self.policies.queue();
+        let (mut ends, mut unsynced, mut generations) =
+            (RoaringBitmap::new(), RoaringBitmap::new(), BTreeSet::new());
+        for blocker in queue.list_blockers(&self.rule_changes, &self.common) {
+            match blocker {
+                Blocker::Unsearched { generation } => _ = generations.insert(generation),
+                Blocker::RemovedFlow { pair, generation } => {
+                    ends.extend(pair.map(|end| end.0));
+                    generations.insert(generation);
+                }
+                Blocker::LostHistory(node_id) => _ = unsynced.insert(node_id.0),
+            }
         }
-        let counts_leases = matches!(change.kind, ChangeKind::Policy | ChangeKind::Revocation);
-        if counts_leases && node.replica.is_none() {
-            return self.common.members.get_lease_end(node);
-        }
-        if response.kind == ResponseKind::StoredRange {
-            return change.deadline;
-        }
-        let cut_off_at = self.get_cut_off_time(id, response);
-        cut_off_at.map_or(node.cut_off_at, |at| at.min(node.cut_off_at))
+        let Some(&last) = generations.last() else { return unsynced };
+        let flows = queue.index_blocking_flows(&self.rule_changes, &self.common);
+        // No pair of a blocker is behind a later removal than `last`.
+        progress.open_flows = flows.list_flows(last, &self.common, &RuleSet::default());
+        progress.open_flows.retain(|flow| !flow.is_suspected);
+        let mut started = self.rule_changes.iter();
+        let cause = started.find(|it| !flows.list_ends(it.generation, false).is_empty());
+        progress.hold = cause.map(|it| Hold::EarlierChange(it.id));
+        let since = cause.map_or(self.now(), |it| it.started_at);
+        progress.pending_responses.extend(
+            iter_ids(&ends).map(|end| {
+                PendingResponse::new(end, ResponseKind::Ack, since).exempt_from_deadline()
+            }),
+        );
+        unsynced
+    }
+
+    /// Returns whether `change` is enforced, and waits only for suspected instances (R33).
+    pub fn is_provisional(&self, change: &Change) -> bool {
+        change.state == ChangeState::Enforced
+            && self.has_lost_history_ended()
+            && match change.kind {
+                ChangeKind::Policy => {
+                    self.rule_changes.find_open(change.id).is_some_and(|it| it.is_provisional)
+                }
+                ChangeKind::Revocation => {
+                    self.revocations.awaits_only_suspects(change.id, &self.common)
+                }
+                ChangeKind::Renumber | ChangeKind::KeyRotation => false,
+            }
     }
 
     /// Lists the open changes that wait for `node_id`.
@@ -122,7 +151,7 @@ impl Mesh {
     }
 
     /// Lists what the open changes need from `node_id`, and reads only its own peerings for that.
-    pub(super) fn list_responses_of(&self, node_id: NodeId) -> Vec<(ChangeId, PendingResponse)> {
+    fn list_responses_of(&self, node_id: NodeId) -> Vec<(ChangeId, PendingResponse)> {
         let peers = self.common.peerings.get(node_id).keys();
         let scope: RoaringBitmap = peers.chain([&node_id]).map(|id| id.0).collect();
         // A flow between two revoked nodes outlives their peering.

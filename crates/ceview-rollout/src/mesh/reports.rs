@@ -29,6 +29,7 @@ impl Mesh {
                 }
                 // Resyncs have their own pass, since they change who receives a generation.
                 Report::Offline | Report::Resync(_) => {}
+                Report::Return => self.rule_changes.barriers.remove_node(node_id),
                 _ if !node.is_active() => {}
                 // These overwrite, so a replica that the node has left must not deliver them late.
                 Report::Status(_)

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use ceview_model::{ChangeId, NodeId};
+use ceview_model::{ChangeId, Generation, NodeId};
 use smol_str::SmolStr;
 
 use crate::generations::Draft;
 use crate::membership::Membership;
-use crate::{ChangeKind, ChangeState, Mesh, Node, Observer, Refusal};
+use crate::{Behavior, ChangeKind, ChangeState, CutOffReason, Gate, Mesh, Node, Observer, Refusal};
 
 impl Mesh {
     pub(super) fn revoke_node(
@@ -60,6 +60,9 @@ impl Mesh {
     ) -> ChangeId {
         let id = self.save_change(ChangeKind::Revocation, actor, description, deadline);
         self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
+        if membership == Membership::Removed && self.has_stopped_cleanly(node_id) {
+            self.revocations.mark_stopped(id);
+        }
         self.revocations.keep_awaiting_peer(node_id, &self.common);
         self.deactivate_node(node_id, membership, observer);
         if membership == Membership::Removed {
@@ -80,6 +83,19 @@ impl Mesh {
         self.prepeering.request(self.now());
         self.remove_device_or_gateway(node_id, observer);
         id
+    }
+
+    /// Returns whether the member `node_id` has given up its lease, and no copy or old disk of it can
+    /// hold one. An operator revokes a node that may be hostile, which can lie about that.
+    fn has_stopped_cleanly(&self, node_id: NodeId) -> bool {
+        let (node, now) = (&self.common.members[node_id], self.now());
+        self.common.version.supports(Behavior::TrustedStops)
+            && node.is_member()
+            && node.membership != Membership::CutOff(CutOffReason::ConfirmedDown)
+            && Gate::StoppedNode.is_open(
+                node.lease.is_released
+                    && !self.common.members.may_enforce_older(node_id, Generation(u64::MAX), now),
+            )
     }
 
     /// Returns the removed node whose unique name is `name`, or else one that was called `name` and
@@ -114,8 +130,9 @@ impl Mesh {
             {
                 self.mark_enforced(id);
             }
+            let is_enforced = self.changes.get(id).state >= ChangeState::Enforced;
             if self.has_lost_history_ended()
-                && self.revocations.remove_if_finished(id, &self.common)
+                && self.revocations.remove_if_finished(id, is_enforced, &self.common)
             {
                 self.mark_ended(id);
             }

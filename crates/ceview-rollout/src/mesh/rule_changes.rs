@@ -121,48 +121,49 @@ impl Mesh {
         Ok(())
     }
 
+    pub(super) fn release_rule_change(&mut self, id: ChangeId) -> Result<(), Refusal> {
+        let change = self.changes.find(id)?;
+        if self.policies.release_queued(id) {
+            return Ok(());
+        }
+        Err(Refusal::conflict(match change.kind {
+            ChangeKind::Policy => format!("change {id} is {}, not queued", change.state),
+            kind => format!("change {id} has kind={kind}, and only a rule change can be started"),
+        }))
+    }
+
+    /// Returns whether no replica may send `node_id` a generation before its return is committed.
+    pub(super) fn has_admission_barrier(&self, node_id: NodeId) -> bool {
+        !Gate::AdmissionBarrier
+            .is_open(!self.rule_changes.barriers.contains_node(node_id, &self.common))
+    }
+
     pub(super) fn advance_rule_changes(&mut self, observer: &mut dyn Observer) {
         let mut cost = 0;
         loop {
-            let rules = &self.policies.current().rules;
-
-            if !self.may_overlap() && !self.policies.queue().is_empty() {
+            let (queue, rules) = (self.policies.queue(), &self.policies.current().rules);
+            if !queue.is_empty() && !queue.may_overlap(&self.common) {
                 self.rule_changes.search_open_flows(&self.common, rules);
             } else {
                 self.rule_changes.search_due_changes(&self.common, rules);
             }
             self.settle_rule_changes();
-            if !self.may_start_rule_change() || cost >= MAX_START_COST {
+            if cost >= MAX_START_COST {
                 return;
             }
-            self.start_rule_change(observer);
+            match self.rule_changes.count_startable(&self.policies, &self.common) {
+                0 => return,
+                count => self.start_rule_changes(count, observer),
+            }
             cost += self.policies.current().rules.as_slice().len()
                 + self.common.members.by_name().len();
         }
     }
 
-    fn may_start_rule_change(&self) -> bool {
-        let are_flows_closed = || {
-            // A node that has not resynced holds the queue only with a peer (R21).
-            self.rule_changes.are_known_flows_closed(&self.common)
-                && self.iter_lost_flow_ends().next().is_none()
-        };
-        !self.policies.queue().is_empty()
-            && (self.may_overlap() || Gate::PreviousRuleChange.is_open(are_flows_closed()))
-    }
-
-    /// Returns whether the oldest queued change may start while removed flows can pass (R9).
-    fn may_overlap(&self) -> bool {
-        let queue = self.policies.queue();
-        // Changes start in saved order, so one that asks to overlap releases those before it.
-        queue.iter().any(|queued| queued.is_overlapping)
-            || self.settings().is_overlapping && queue.front().is_some_and(|it| !it.is_serial)
-    }
-
     /// Forgets closed flows, and advances the state of each running change.
     fn settle_rule_changes(&mut self) {
         self.rule_changes.forget_closed_flows(&self.common);
-        let mut is_enforced = true;
+        let (mut is_enforced, mut has_newly_enforced) = (true, false);
         let mut may_complete = self.has_lost_history_ended();
         let closed_count = self.rule_changes.count_closed();
         let changes = Vec::from_iter(self.rule_changes.iter().map(|it| (it.id, it.started_at)));
@@ -176,6 +177,7 @@ impl Mesh {
                 )
             {
                 self.mark_enforced(id);
+                has_newly_enforced = true;
             }
             is_enforced = self.changes.get(id).enforced_unix_ms.is_some();
             may_complete &=
@@ -185,6 +187,7 @@ impl Mesh {
                 self.mark_ended(id);
             }
         }
+        self.rule_changes.mark_provisional(has_newly_enforced, &self.common);
     }
 
     /// R8 needs no ack from a node that has just gone silent, and so still counts as live. A silent
@@ -198,21 +201,25 @@ impl Mesh {
             && members.find_oldest_report().is_none_or(|it| it >= due_at && it > started_at)
     }
 
-    fn start_rule_change(&mut self, observer: &mut dyn Observer) {
+    fn start_rule_changes(&mut self, count: usize, observer: &mut dyn Observer) {
         let previous_rules = self.policies.current().rules.clone();
-        let queued =
-            self.policies.start_next(&self.common.members).expect("a rule change is queued");
+        let started = self.policies.start_oldest(count, &self.common.members);
         // A retag is how an operator corrects an imported row.
-        for (node_id, identity) in queued.retags.iter() {
+        for (node_id, identity) in started.iter().flat_map(|queued| queued.retags.iter()) {
             if self.common.members[*node_id].membership == Membership::Reserved {
                 self.tokens.record_import(identity);
             }
         }
         let rules = &self.policies.current().rules;
-        let (draft, affects_peerings) =
-            self.rule_changes.draft_start(&queued, previous_rules, rules, &self.common);
-        let generation = self.common.publish(draft, observer);
-        self.mark_started(queued.id, generation);
+        let (generation, affects_peerings) = self.rule_changes.start_changes(
+            &started,
+            previous_rules,
+            rules,
+            &mut self.common,
+            observer,
+        );
+        started.iter().for_each(|queued| self.mark_started(queued.id, generation));
+        self.enforcements.insert_backlog(started[0].id, &self.changes, &self.common);
         if affects_peerings {
             self.prepeering.invalidate(self.now());
         }

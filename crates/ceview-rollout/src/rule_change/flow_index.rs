@@ -8,7 +8,7 @@ use ceview_model::{Generation, NodeId, RuleSet, Service, subtract_services};
 use roaring::RoaringBitmap;
 
 use super::RuleChanges;
-use super::silent_pairs::{Pair, Removal, is_pair_known_behind};
+use super::silent_pairs::{Pair, Removal, SilentPairs, is_pair_known_behind};
 use crate::OpenFlow;
 use crate::classes::MAX_LISTED_COUNT;
 use crate::common::Common;
@@ -33,17 +33,13 @@ impl Part {
         let ends = pairs.iter().flatten().map(|end| end.0).collect();
         Self { removals, first_index, first_known_index, pairs, ends }
     }
+}
 
-    /// Returns the removals from index `start` that precede `generation`, and that of `generation`.
-    fn split_removals(
-        &self,
-        start: usize,
-        generation: Generation,
-    ) -> (&[Removal], Option<&Removal>) {
-        let open = &self.removals[start..];
-        let (earlier, rest) = open.split_at(open.partition_point(|it| it.generation < generation));
-        (earlier, rest.first().filter(|removal| removal.generation == generation))
-    }
+/// Returns those of `removals` that precede `generation`, and that of `generation`.
+fn split_removals(removals: &[Removal], generation: Generation) -> (&[Removal], Option<&Removal>) {
+    let (earlier, rest) =
+        removals.split_at(removals.partition_point(|it| it.generation < generation));
+    (earlier, rest.first().filter(|removal| removal.generation == generation))
 }
 
 /// The open flows at one moment. Building it reads each pair once, however many changes are open.
@@ -60,14 +56,38 @@ impl RuleChanges {
         rules: &RuleSet,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> OpenFlowIndex {
+        let OpenFlowIndex(mut parts) = OpenFlowIndex::new(&self.silent_pairs, common, is_included);
+        let changes = self.iter().enumerate();
+        for (index, change) in changes.filter(|(_, it)| generations.contains(&it.generation)) {
+            let mut pairs_by_services: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
+            for (pair, services) in self.list_unshared_flows(index, common, rules, is_included) {
+                let known_index =
+                    usize::from(!is_pair_known_behind(pair, change.generation, common));
+                pairs_by_services.entry((services, known_index)).or_default().push(pair);
+            }
+            parts.extend(pairs_by_services.into_iter().map(|((services, known_index), pairs)| {
+                let removal = Removal::new(change.generation, services);
+                Part::new(Arc::new(vec![removal]), [0, known_index], pairs)
+            }));
+        }
+        OpenFlowIndex(parts)
+    }
+}
+
+impl OpenFlowIndex {
+    pub(super) fn new(
+        pairs: &SilentPairs,
+        common: &Common,
+        is_included: &dyn Fn(NodeId) -> bool,
+    ) -> Self {
         let mut parts = Vec::new();
-        let needs_suspect = |pair, generation| !is_pair_known_behind(pair, generation, common);
-        for group in self.silent_pairs.groups() {
+        for group in pairs.groups() {
             let mut pairs_by_index: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
             for (pair, first_index) in group.iter_open(common) {
                 if pair.into_iter().all(is_included) {
-                    let open = &group.removals()[first_index..];
-                    let count = open.partition_point(|it| needs_suspect(pair, it.generation));
+                    let needs_suspect =
+                        |it: &Removal| !is_pair_known_behind(pair, it.generation, common);
+                    let count = group.removals()[first_index..].partition_point(needs_suspect);
                     pairs_by_index
                         .entry([first_index, first_index + count])
                         .or_default()
@@ -77,31 +97,17 @@ impl RuleChanges {
             let to_part = |(index, pairs)| Part::new(group.removals().clone(), index, pairs);
             parts.extend(pairs_by_index.into_iter().map(to_part));
         }
-        let changes = self.iter().enumerate();
-        for (index, change) in changes.filter(|(_, it)| generations.contains(&it.generation)) {
-            let mut pairs_by_services: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
-            for flow in self.list_unshared_flows(index, common, rules, is_included) {
-                let pair = [flow.source, flow.destination];
-                let known_index = usize::from(needs_suspect(pair, change.generation));
-                pairs_by_services.entry((flow.services, known_index)).or_default().push(pair);
-            }
-            parts.extend(pairs_by_services.into_iter().map(|((services, known_index), pairs)| {
-                let removal = Removal { generation: change.generation, services };
-                Part::new(Arc::new(vec![removal]), [0, known_index], pairs)
-            }));
-        }
-        OpenFlowIndex(parts)
+        Self(parts)
     }
-}
 
-impl OpenFlowIndex {
     /// Returns the ends of the flows that `generation` removed, and if `includes_earlier` is set,
     /// also of those that earlier generations removed. Omits a flow that needs a suspected instance,
     /// which no cut-off would stop (R33).
     pub fn list_ends(&self, generation: Generation, includes_earlier: bool) -> RoaringBitmap {
         let mut ends = RoaringBitmap::new();
         for part in &self.0 {
-            let (earlier, own) = part.split_removals(part.first_known_index, generation);
+            let (earlier, own) =
+                split_removals(&part.removals[part.first_known_index..], generation);
             if own.is_some() || includes_earlier && !earlier.is_empty() {
                 ends |= &part.ends;
             }
@@ -116,42 +122,57 @@ impl OpenFlowIndex {
     }
 
     /// Lists what `generation` removed, and what earlier ones removed unless the current `rules`
-    /// allow it again, in the order of the pairs.
+    /// allow it again, in the order of the pairs. What needs a suspected instance is a flow of its own.
     pub fn list_flows(
         &self,
         generation: Generation,
         common: &Common,
         rules: &RuleSet,
     ) -> Vec<OpenFlow> {
-        let mut services_by_pair: BTreeMap<Pair, Vec<Service>> = BTreeMap::new();
+        let mut flows: BTreeMap<(Pair, bool), (Vec<Service>, Generation)> = BTreeMap::new();
         for part in &self.0 {
-            let (earlier, own) = part.split_removals(part.first_index, generation);
-            // A list that was cut short cannot show that all of its services are allowed again.
-            let mut is_truncated = earlier.iter().any(|it| it.services.len() >= MAX_LISTED_COUNT);
-            let earlier = earlier.iter().flat_map(|removal| removal.services.iter().copied());
-            let earlier = merge_services(earlier.collect());
-            is_truncated |= earlier.len() >= MAX_LISTED_COUNT;
-            for &pair in &part.pairs {
-                let mut services = earlier.clone();
-                if !services.is_empty() {
-                    let [from, to] = pair.map(|end| common.members[end].record.as_subject());
-                    let denied = subtract_services(earlier.clone(), rules.list_services(from, to));
-                    if !(denied.is_empty() && is_truncated) {
-                        services = denied;
+            let suspected = &part.removals[part.first_index..part.first_known_index];
+            let known = &part.removals[part.first_known_index..];
+            for (removals, is_suspected) in [(known, false), (suspected, true)] {
+                let (earlier, own) = split_removals(removals, generation);
+                let Some(newest) = own.or(earlier.last()) else { continue };
+                // A list that was cut short cannot show that all of its services are allowed again.
+                let mut is_truncated =
+                    earlier.iter().any(|it| it.services.len() >= MAX_LISTED_COUNT);
+                let earlier = earlier.iter().flat_map(|removal| removal.services.iter().copied());
+                let earlier = merge_services(earlier.collect());
+                is_truncated |= earlier.len() >= MAX_LISTED_COUNT;
+                let own = own.into_iter().flat_map(|it| it.services.iter().take(MAX_LISTED_COUNT));
+                for &pair in &part.pairs {
+                    let mut services = earlier.clone();
+                    if !services.is_empty() {
+                        let [from, to] = pair.map(|end| common.members[end].record.as_subject());
+                        let denied =
+                            subtract_services(earlier.clone(), rules.list_services(from, to));
+                        if !(denied.is_empty() && is_truncated) {
+                            services = denied;
+                        }
                     }
-                }
-                services.extend(own.into_iter().flat_map(|it| it.services.iter().copied()));
-                if !services.is_empty() {
-                    services_by_pair.entry(pair).or_default().append(&mut services);
+                    services.extend(own.clone());
+                    if !services.is_empty() {
+                        let flow = flows.entry((pair, is_suspected)).or_default();
+                        flow.0.append(&mut services);
+                        flow.1 = flow.1.max(newest.generation);
+                    }
                 }
             }
         }
-        let to_flow = |([source, destination], services): (Pair, _)| OpenFlow {
-            source,
-            destination,
-            services: merge_services(services).into(),
-        };
-        services_by_pair.into_iter().map(to_flow).collect()
+        let to_flow =
+            |(([source, destination], is_suspected), (services, generation)): ((Pair, _), _)| {
+                OpenFlow {
+                    source,
+                    destination,
+                    services: merge_services(services).into(),
+                    generation,
+                    is_suspected,
+                }
+            };
+        flows.into_iter().map(to_flow).collect()
     }
 }
 

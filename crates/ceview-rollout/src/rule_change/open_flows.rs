@@ -3,21 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{Generation, NodeId, RuleSet, Selector, Service, Subject};
+use ceview_model::{Generation, NodeId, RuleSet, Selector, Subject};
 use foldhash::{HashMap, HashSet};
 use roaring::RoaringBitmap;
 
+use super::service_lookup::ServiceLookup;
+use super::silent_pairs::{Pair, RemovedServices};
 use super::{Exposure, RuleChange, RuleChanges};
-use crate::classes::{Classifier, Relations, ServiceSets, SetIds};
+use crate::classes::{Classifier, MAX_LISTED_COUNT, Relations, ServiceSets, SetIds};
 use crate::common::Common;
 use crate::membership::Members;
 use crate::node_map::iter_ids;
-use crate::{Node, OpenFlow};
+use crate::{Behavior, Node};
 
 /// How long the search waits for live nodes, whose acks each shorten it.
 const SEARCH_DELAY: Duration = Duration::from_millis(500);
 /// Each change that waits for its search holds two rule sets.
 const MAX_UNSEARCHED_COUNT: usize = 4;
+/// If a pair loses more port ranges than this, no later change counts as allowing them again.
+const MAX_STORED_RANGE_COUNT: usize = 256;
 
 /// Returns whether `node` has not acknowledged `generation` only because it was empty for it.
 fn is_outside_audience(node: &Node, generation: Generation, common: &Common) -> bool {
@@ -30,8 +34,7 @@ impl RuleChanges {
     /// Searches the changes for which more acknowledgements would not shorten the search much.
     /// `rules` are the current ones.
     pub fn search_due_changes(&mut self, common: &Common, rules: &RuleSet) {
-        let mut remaining_count =
-            self.iter().filter(|it| it.get_previous_identities().is_some()).count();
+        let mut remaining_count = self.iter().filter(|it| !it.is_searched()).count();
         self.search_while(common, rules, |change| {
             remaining_count -= 1;
             remaining_count >= MAX_UNSEARCHED_COUNT
@@ -52,16 +55,31 @@ impl RuleChanges {
         rules: &RuleSet,
         mut is_due: impl FnMut(&RuleChange) -> bool,
     ) {
+        let mut is_replaced = false;
         for index in 0..self.open.len() {
-            if let Exposure::Unknown { .. } = self.open[index].exposure {
-                if !is_due(&self.open[index]) {
-                    return;
-                }
-                let flows = self.list_unshared_flows(index, common, rules, &|_| true);
-                let generation = self.open[index].generation;
-                self.silent_pairs.insert(generation, &flows, common);
-                self.open[index].exposure = Exposure::Flows(Arc::default());
+            if self.open[index].is_searched() {
+                continue;
             }
+            if !is_due(&self.open[index]) {
+                break;
+            }
+            let flows = self.list_unshared_flows(index, common, rules, &|_| true);
+            self.silent_pairs.insert(self.open[index].generation, &flows, common);
+            self.open[index].exposure = Exposure::Flows(Arc::default());
+            is_replaced |= !flows.is_empty() && index + 1 < self.open.len();
+        }
+        if is_replaced {
+            self.forget_allowed_flows(rules, common);
+        }
+    }
+
+    /// Forgets the removed flows that the current `rules` allow again.
+    pub(super) fn forget_allowed_flows(&mut self, rules: &RuleSet, common: &Common) {
+        if common.version.supports(Behavior::ExactRemovedFlows)
+            && !self.silent_pairs.groups().is_empty()
+        {
+            let lookup = ServiceLookup::new(rules, &[], common);
+            self.silent_pairs = self.silent_pairs.subtract_allowed(lookup, common);
         }
     }
 
@@ -77,7 +95,7 @@ impl RuleChanges {
         common: &Common,
         current_rules: &RuleSet,
         is_included: &dyn Fn(NodeId) -> bool,
-    ) -> Vec<OpenFlow> {
+    ) -> Vec<(Pair, RemovedServices)> {
         let generation = self.open[index].generation;
         match &self.open[index].exposure {
             Exposure::Flows(_) => Vec::new(),
@@ -85,7 +103,9 @@ impl RuleChanges {
                 let rule_sets = [previous_rules, rules.as_deref().unwrap_or(current_rules)];
                 let cover = find_cover(&self.open[index..], rule_sets, &common.members);
                 let pairs = list_lagging_pairs(generation, cover, common, is_included);
-                compare_verdicts(pairs, &self.open[index..], rule_sets, common)
+                let mut flows = compare_verdicts(pairs, &self.open[index..], rule_sets, common);
+                self.barriers.restrict_flows(&mut flows, common);
+                flows
             }
         }
     }
@@ -161,7 +181,7 @@ fn compare_verdicts(
     changes: &[RuleChange],
     [previous_rules, rules]: [&RuleSet; 2],
     common: &Common,
-) -> Vec<OpenFlow> {
+) -> Vec<(Pair, RemovedServices)> {
     if pairs.is_empty() {
         return Vec::new();
     }
@@ -195,16 +215,19 @@ fn compare_verdicts(
             ids
         });
         let services = removed_by_sets.entry(ids).or_insert_with_key(|[previous, current]| {
-            Arc::<[Service]>::from(sets.list_removed(previous, current))
+            let is_exact = common.version.supports(Behavior::ExactRemovedFlows);
+            let max_count = if is_exact { MAX_STORED_RANGE_COUNT } else { MAX_LISTED_COUNT };
+            let (services, is_complete) = sets.list_removed(previous, current, max_count);
+            RemovedServices { services: services.into(), is_complete: is_exact && is_complete }
         });
         services.clone()
     };
-    let mut removed_by_classes: HashMap<_, Arc<[Service]>> = HashMap::default();
-    let to_flow = |[source, destination]: [NodeId; 2]| {
-        let [from, to] = [source, destination].map(|end| classes[end.0 as usize]);
-        let services =
+    let mut removed_by_classes: HashMap<_, RemovedServices> = HashMap::default();
+    let to_flow = |pair: Pair| {
+        let [from, to] = pair.map(|end| classes[end.0 as usize]);
+        let removed =
             removed_by_classes.entry((from, to)).or_insert_with(|| list_removed(from, to));
-        (!services.is_empty()).then(|| OpenFlow { source, destination, services: services.clone() })
+        (!removed.services.is_empty()).then(|| (pair, removed.clone()))
     };
     pairs.into_iter().filter_map(to_flow).collect()
 }

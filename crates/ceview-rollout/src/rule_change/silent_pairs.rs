@@ -6,21 +6,49 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{Generation, NodeId, Service};
+use ceview_model::{Generation, NodeId, Rule, Service, subtract_services};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+use super::service_lookup::ServiceLookup;
+use crate::Gate;
 use crate::common::Common;
-use crate::{Gate, OpenFlow};
 
 /// A source and a destination.
-pub(super) type Pair = [NodeId; 2];
+pub(crate) type Pair = [NodeId; 2];
 
-/// What one rule change took from a pair.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The services that a search found a pair to have lost.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct RemovedServices {
+    pub services: Arc<[Service]>,
+    /// Otherwise the pair may have lost further services, so the flow closes only by an
+    /// acknowledgement or the end of a lease.
+    pub is_complete: bool,
+}
+
+/// What one rule change took from a pair, and no later one gave back.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Removal {
     pub generation: Generation,
     pub services: Arc<[Service]>,
+    /// As in [`RemovedServices`].
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_complete: bool,
+}
+
+impl Removal {
+    pub fn new(generation: Generation, removed: RemovedServices) -> Self {
+        Self { generation, services: removed.services, is_complete: removed.is_complete }
+    }
+
+    /// Returns what is left of this removal once `allowed` is allowed again.
+    fn subtract_allowed(&self, allowed: &[Service]) -> Option<Self> {
+        if !self.is_complete {
+            return Some(self.clone());
+        }
+        let services = subtract_services(self.services.to_vec(), allowed.to_vec());
+        (!services.is_empty()).then(|| Self { services: services.into(), ..*self })
+    }
 }
 
 /// Pairs with the same history.
@@ -105,19 +133,56 @@ impl SilentPairs {
         self.groups.iter().map(|group| group.removals[0].generation).min()
     }
 
-    /// Returns whether a pair is behind a removal up to `last` without any suspected instance (R33).
-    pub fn has_lagging_pair(&self, last: Generation, common: &Common) -> bool {
-        self.groups.iter().any(|PairGroup { removals, pairs, .. }| {
-            let Some(newest) = removals.iter().map(|it| it.generation).rfind(|&it| it <= last)
-            else {
-                return false;
-            };
-            pairs.iter().any(|&pair| is_pair_known_behind(pair, newest, common))
+    /// Iterates over the pairs that are behind a removal up to `last` without any suspected instance
+    /// (R33), each with the generation of the newest such removal.
+    pub fn iter_lagging_pairs(
+        &self,
+        last: Generation,
+        common: &Common,
+    ) -> impl Iterator<Item = (Pair, Generation)> {
+        self.groups.iter().flat_map(move |PairGroup { removals, pairs, .. }| {
+            let newest = removals.iter().map(|it| it.generation).rfind(|&it| it <= last);
+            let pairs = newest.into_iter().flat_map(|it| pairs.iter().map(move |&pair| (pair, it)));
+            pairs.filter(|&(pair, generation)| is_pair_known_behind(pair, generation, common))
         })
     }
 
+    /// Returns whether one of `rules` has a service that some pair has lost.
+    pub fn has_service_of(&self, rules: &[Rule]) -> bool {
+        let removals = self.groups.iter().flat_map(|group| group.removals.iter());
+        let lost = Vec::from_iter(removals.flat_map(|removal| removal.services.iter().copied()));
+        let offered = rules.iter().map(|rule| rule.service).collect();
+        !lost.is_empty()
+            && subtract_services(lost.clone(), offered) != subtract_services(lost, Vec::new())
+    }
+
+    /// Returns these pairs without the services that `lookup` allows on them. A change that denies
+    /// such a service again finds the pair by its own search.
+    pub fn subtract_allowed(&self, mut lookup: ServiceLookup<'_>, common: &Common) -> Self {
+        let mut pairs_by_removals: BTreeMap<Vec<Removal>, Vec<Pair>> = BTreeMap::new();
+        for group in &self.groups {
+            let mut pairs_by_classes: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
+            for (pair, _) in group.iter_open(common) {
+                pairs_by_classes.entry(lookup.classify(pair)).or_default().push(pair);
+            }
+            for mut pairs in pairs_by_classes.into_values() {
+                let allowed = lookup.list_services(pairs[0]);
+                let removals = group.removals.iter().filter_map(|it| it.subtract_allowed(allowed));
+                pairs_by_removals.entry(removals.collect()).or_default().append(&mut pairs);
+            }
+        }
+        pairs_by_removals.remove(&Vec::new());
+        let to_group = |(removals, pairs)| PairGroup::new(Arc::new(removals), pairs);
+        Self { groups: pairs_by_removals.into_iter().map(to_group).collect() }
+    }
+
     /// Records that `generation`, which is newer than every stored one, removed `flows`.
-    pub fn insert(&mut self, generation: Generation, flows: &[OpenFlow], common: &Common) {
+    pub fn insert(
+        &mut self,
+        generation: Generation,
+        flows: &[(Pair, RemovedServices)],
+        common: &Common,
+    ) {
         if flows.is_empty() {
             return;
         }
@@ -128,8 +193,7 @@ impl SilentPairs {
         let known_pairs = previous_groups.iter().flat_map(|(pairs, _)| pairs);
         let mut services_by_pair = HashMap::from_iter(known_pairs.map(|&pair| (pair, None)));
         let mut new_pairs = Vec::new();
-        for flow in flows {
-            let (pair, services) = ([flow.source, flow.destination], Some(&flow.services));
+        for (pair, services) in flows.iter().map(|(pair, services)| (*pair, Some(services))) {
             match services_by_pair.get_mut(&pair) {
                 Some(known_services) => *known_services = services,
                 None => new_pairs.push((pair, services)),
@@ -147,14 +211,14 @@ impl SilentPairs {
         &mut self,
         removals: &Arc<Vec<Removal>>,
         generation: Generation,
-        pairs: impl Iterator<Item = (Pair, Option<&'a Arc<[Service]>>)>,
+        pairs: impl Iterator<Item = (Pair, Option<&'a RemovedServices>)>,
     ) {
         let mut parts: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
         pairs.for_each(|(pair, services)| parts.entry(services).or_default().push(pair));
         self.groups.extend(parts.into_iter().map(|(services, pairs)| {
             let mut removals = removals.clone();
             if let Some(services) = services.cloned() {
-                Arc::make_mut(&mut removals).push(Removal { generation, services });
+                Arc::make_mut(&mut removals).push(Removal::new(generation, services));
             }
             PairGroup::new(removals, pairs)
         }));

@@ -119,9 +119,7 @@ fn a_policy_is_not_enforced_while_a_live_node_lacks_a_rule_from_an_earlier_chang
     assert!(fleet.mesh.list_lagging_nodes(id).iter().map(|it| it.name()).eq(["server-1"]));
 }
 
-/// A known issue: see `journal/bugs/enforced-before-an-earlier-change.md`.
 #[test]
-#[should_panic(expected = "a live node lacks a rule of an enforced policy")]
 fn a_policy_waits_for_a_returned_node_outside_its_audience() {
     let mut fleet = Fleet::new(&["server-1", "scanner-1", "camera-1", "recorder-1"]);
     fleet.take_offline("server-1");
@@ -132,6 +130,8 @@ fn a_policy_waits_for_a_returned_node_outside_its_audience() {
     let id = fleet.apply_grants(&[ONLY_HTTPS[0], ("tag:camera", "tag:recorder", "tcp:554")]);
     fleet.run_for(SECOND);
     assert!(!is_enforced(&fleet, id), "a live node lacks a rule of an enforced policy");
+    fleet.bring_online("server-1");
+    assert!(is_enforced(&fleet, id));
 }
 
 #[test]

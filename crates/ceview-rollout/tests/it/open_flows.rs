@@ -40,9 +40,6 @@ fn a_later_change_names_an_earlier_removal_unless_it_is_allowed_again() {
     assert_eq!(list_open_flows(&fleet, repetition), ["scanner-1 server-1 tcp:22"]);
     let rollback = allow_services(&mut fleet, &["tcp:22", "tcp:443"], None);
     assert!(list_open_flows(&fleet, rollback).is_empty());
-    assert_eq!(fleet.list_awaited(rollback), ["server-1", "scanner-1"]);
-
-    fleet.bring_online("server-1");
     let states = [removal, repetition, rollback].map(|id| fleet.get_state(id));
     assert_eq!(states, [ChangeState::Complete; 3]);
 }

@@ -278,9 +278,9 @@ fn an_unstored_range_holds_the_switch_until_it_is_stored_or_the_deadline() {
         fleet.run_for(Duration::from_secs(30));
         assert!(matches!(fleet.get_record("server-1").addresses, Addresses::Accepting { .. }));
         assert_eq!(fleet.list_awaited(id), ["server-1"]);
-        let response = fleet.mesh.get_progress(id).pending_responses[0];
+        let waits = fleet.mesh.predict_waits(id, &fleet.mesh.get_progress(id));
         let expected_end = fleet.mesh.get_change(id).unwrap().deadline;
-        assert_eq!(fleet.mesh.get_response_deadline(id, &response), expected_end);
+        assert_eq!(waits[0].ends_at, expected_end);
         report_range(&mut fleet, !is_stored);
         fleet.run_for(Duration::from_secs(if is_stored { 5 } else { 35 }));
         assert_eq!(fleet.get_state(id), ChangeState::Complete);

@@ -40,7 +40,7 @@ fn block_removal() -> (Fleet, ChangeId, ChangeId) {
     fleet.run_for(Duration::from_secs(1));
     fleet.take_offline("scanner-1");
     let removal = fleet.apply_grants(ONLY_HTTPS);
-    let next = fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:1-1000")]);
+    let next = fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:23-1000")]);
     assert_eq!(fleet.get_state(removal), ChangeState::Enforced);
     assert_eq!(fleet.get_state(next), ChangeState::Queued);
     (fleet, removal, next)

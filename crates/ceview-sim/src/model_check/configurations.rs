@@ -3,10 +3,10 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use ceview_rollout::{ChangeKind, Settings};
+use ceview_rollout::{Action, ChangeKind, Settings};
 use ipnet::Ipv4Net;
 
-use crate::policy::{format_tag, get_initial_tag};
+use crate::policy::{format_name, format_tag, get_initial_tag};
 use crate::{Grant, Operation, RuleChange, Selector, ServiceState, Slot};
 
 /// How often each kind of optional step can occur in one schedule.
@@ -184,6 +184,43 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             "rules-mixed-order",
             &[allow_ports(&[1]), order_ports(&[2], false), order_ports(&[], true)],
             budget!(disconnects: 2),
+        )
+        .with_two_faulty_nodes(),
+        // The second change is the rollback of the first.
+        new(
+            "rules-rollback",
+            &[allow_ports(&[1]), allow_ports(&[1, 2]), allow_ports(&[1]), allow_ports(&[])],
+            budget!(disconnects: 2),
+        )
+        .with_two_faulty_nodes()
+        .with_serial_order(),
+        // Only the last change allows all that can pass while the first one is open.
+        new(
+            "rules-queued-rollback",
+            &[allow_ports(&[1]), allow_ports(&[]), allow_ports(&[2]), allow_ports(&[1, 2])],
+            budget!(disconnects: 2),
+        )
+        .with_two_faulty_nodes()
+        .with_serial_order(),
+        new(
+            "rules-unreceived",
+            &[allow_ports(&[1]), allow_ports(&[1, 2]), allow_ports(&[1])],
+            budget!(disconnects: 3),
+        )
+        .with_two_faulty_nodes()
+        .with_serial_order(),
+        new(
+            "rules-start",
+            &[allow_ports(&[1]), allow_ports(&[]), StartQueued],
+            budget!(disconnects: 2),
+        )
+        .with_two_faulty_nodes()
+        .with_serial_order(),
+        new("rules-backlog", &[allow_ports(&[1]), allow_ports(&[1])], budget!(disconnects: 1)),
+        new(
+            "remove",
+            &[Other(Action::Remove(format_name(1)))],
+            budget!(ticks: 1, disconnects: 1, shutdowns: 1),
         )
         .with_two_faulty_nodes(),
         new("rules-hub", &move_access(), budget!(disconnects: 2))

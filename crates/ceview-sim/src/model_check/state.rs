@@ -153,7 +153,7 @@ impl State {
             bail!("the first message is not Hello");
         };
         let mut request = AdmissionRequest::new(*hello, tls_key);
-        for _ in 0..2 {
+        for _ in 0..3 {
             let agent = self.agents[slot].get_mut();
             match request.admit(&self.controller.mesh, REPLICA) {
                 Admission::Accept(session, SessionOutput { mut messages, reports }) => {
@@ -174,6 +174,9 @@ impl State {
                     return agent.receive(ControllerMessage::Reject(rejection));
                 }
                 Admission::RequestKeyChain(_) => bail!("slot={slot} has over 16 rotations"),
+                Admission::Return(node_id) => {
+                    self.commit_reports(vec![(node_id, Report::Return)])?
+                }
                 Admission::Enroll(enrollment) => {
                     drop(self.commit(Command::Enroll(vec![enrollment]), None)?)
                 }

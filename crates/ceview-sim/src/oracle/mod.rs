@@ -40,6 +40,10 @@ struct Member {
     joined: Generation,
     /// The newest version that started before the node was revoked.
     last_version: usize,
+    /// The node was a member after the last entry, and had released its lease.
+    has_released_lease: bool,
+    /// It was removed in that state, so its removal claims only that it runs no more.
+    is_removed_after_stop: bool,
 }
 
 /// What the `enforced` time of a started rule change will claim.
@@ -50,6 +54,8 @@ struct EnforcementClaim {
     exempts_from_ms: u64,
     /// The nodes that have been disconnected or without a lease since then.
     exempt_nodes: BTreeSet<NodeId>,
+    /// The same since the start. These nodes may lack the rules of earlier changes.
+    returning_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -120,6 +126,10 @@ impl Oracle {
             if let (&Reply::Operated(Ok(outcome)), None) = (&reply, first_outcome) {
                 self.outcomes.insert(request.idempotency_key, outcome);
                 self.queued.extend(outcome.zip(operation.get_rule_change().cloned()));
+                if let Operation::StartQueued = operation {
+                    let queued = self.queued.iter_mut().filter(|it| Some(it.0) == outcome);
+                    queued.for_each(|(_, change)| change.is_overlapping = true);
+                }
                 if let (Some(id), &Operation::Rotate(slot)) = (outcome, operation) {
                     self.exposed_keys.record_rotation(mesh, id, slot);
                 }
@@ -219,9 +229,11 @@ impl Oracle {
 
     fn follow_enforcement(&mut self, mesh: &Mesh) {
         let now = mesh.now();
-        for claim in self.unenforced.iter_mut().filter(|claim| now.0 >= claim.exempts_from_ms) {
-            let absent = mesh.iter_nodes().filter(|it| it.replica.is_none() || !it.is_leased(now));
-            claim.exempt_nodes.extend(absent.map(|node| node.id()));
+        let absent = mesh.iter_nodes().filter(|it| it.replica.is_none() || !it.is_leased(now));
+        let absent = Vec::from_iter(absent.map(|node| node.id()));
+        for claim in &mut self.unenforced {
+            claim.returning_nodes.extend(&absent);
+            claim.exempt_nodes.extend(absent.iter().filter(|_| now.0 >= claim.exempts_from_ms));
         }
         let is_enforced = |claim: &mut EnforcementClaim| {
             let change = mesh.get_change(self.versions[claim.version].id);
@@ -239,7 +251,7 @@ impl Oracle {
             || self.queued.iter().any(|queued| queued.1.is_overlapping);
         let (id, change) = self.queued.remove(0);
         let previous = &self.versions[self.get_newest_version()];
-        ensure!(generation > previous.generation, "P1: change={id} started before an earlier one");
+        ensure!(generation >= previous.generation, "P1: change={id} started before an earlier one");
         let rules = Rc::new(previous.rules.apply_change(&change));
         if !is_released {
             self.oldest_version = self.get_newest_version();
@@ -249,6 +261,7 @@ impl Oracle {
             version: self.get_newest_version(),
             exempts_from_ms: (mesh.now() + mesh.settings().step_timeout).0,
             exempt_nodes: BTreeSet::new(),
+            returning_nodes: BTreeSet::new(),
         });
         Ok(())
     }
@@ -258,9 +271,12 @@ impl Oracle {
         for (&node_id, member) in &mut self.members {
             let node = mesh.get_node(node_id);
             member.is_active &= node.is_some_and(|node| node.is_active());
-            if node.is_some_and(|node| node.is_member()) {
+            if let Some(node) = node.filter(|node| node.is_member()) {
                 member.last_version = last_version;
+                member.has_released_lease = node.lease.is_released;
             } else {
+                member.is_removed_after_stop |= std::mem::take(&mut member.has_released_lease)
+                    && mesh.iter_removed_nodes().any(|removed| removed.id() == node_id);
                 self.revocations
                     .entry(node_id)
                     .or_insert(ChangeId(previous_change.0 + 1)..=self.last_change);
@@ -274,6 +290,7 @@ impl Oracle {
                     incarnation: node.incarnation,
                     joined: mesh.head().generation,
                     last_version,
+                    ..Member::default()
                 };
             }
         }
@@ -282,10 +299,16 @@ impl Oracle {
     /// Returns whether a complete revocation of `revoked` claims that `peer` refuses it. It does if
     /// `peer` was a member when it started.
     fn must_refuse(&self, peer: NodeId, revoked: NodeId) -> bool {
-        self.revocations.get(&revoked).is_some_and(|ids| {
-            !self.open_states.keys().any(|id| ids.contains(id))
+        self.find_complete_revocation(revoked).is_some_and(|ids| {
+            !self.members[&revoked].is_removed_after_stop
                 && self.revocations.get(&peer).is_none_or(|own_ids| own_ids.start() > ids.end())
         })
+    }
+
+    /// Returns the changes that the entry which revoked `node_id` saved, once all of them have ended.
+    fn find_complete_revocation(&self, node_id: NodeId) -> Option<&RangeInclusive<ChangeId>> {
+        let ids = self.revocations.get(&node_id);
+        ids.filter(|ids| !self.open_states.keys().any(|id| ids.contains(id)))
     }
 
     /// Returns whether the newest started policy or a queued one selects `slot` by its name.

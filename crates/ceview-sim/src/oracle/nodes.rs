@@ -68,6 +68,13 @@ impl Oracle {
             self.check_forwarding_node(mesh, node)?;
             for other in forwarding() {
                 if let (Some(remote), Some(local)) = (node.get_peer(other), other.get_peer(node)) {
+                    let other_id = other.view.local.id;
+                    ensure!(
+                        !self.members[&other_id].is_removed_after_stop
+                            || self.find_complete_revocation(other_id).is_none()
+                            || !is_member(mesh, &node.view.local),
+                        "P2: node={other_id} was removed as stopped, and has a tunnel with a member"
+                    );
                     for flow in self.check_rules(mesh, node, remote, other, local)? {
                         for end in [node, other] {
                             let key = (end.view.local.id, end.client.instance());
@@ -144,12 +151,15 @@ impl Oracle {
                         matches(own_version..=own_version),
                         "P6: {name} has is_allowed={is_allowed} for flow={flow:?}, unlike version={own_version}"
                     );
-                    // `enforced` speaks of the flows that the change itself opens or closes.
-                    for version in claims.clone().map(|claim| claim.version) {
+                    // Of a node that has just returned, `enforced` claims only the flows that the
+                    // change itself opens or closes.
+                    for claim in claims.clone() {
+                        let version = claim.version;
                         ensure!(
                             !is_member(mesh, peer)
                                 || matches(version..=self.get_newest_version())
-                                || !matches(version - 1..=version - 1),
+                                || claim.returning_nodes.contains(&state.id())
+                                    && !matches(version - 1..=version - 1),
                             "P5: version={version} is enforced, but not for flow={flow:?} on the live node {name}"
                         );
                     }
@@ -212,6 +222,10 @@ impl Oracle {
         peer: NodeId,
     ) -> Result<()> {
         let Some(ids) = self.revocations.get(&peer) else { return Ok(()) };
+        if self.members[&peer].is_removed_after_stop {
+            // `check_nodes` fails instead if that node runs after its removal is complete.
+            return Ok(());
+        }
         let open_ids = self.open_states.keys().filter(|id| ids.contains(id));
         let mut flows = open_ids.flat_map(|&id| mesh.get_progress(id).open_flows);
         ensure!(

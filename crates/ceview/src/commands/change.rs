@@ -55,6 +55,12 @@ pub enum Arguments {
         #[command(flatten)]
         submit: SubmitArguments,
     },
+    /// Start a queued rule change and those before it, although flows that they deny can still pass
+    Start {
+        id: u64,
+        #[command(flatten)]
+        submit: SubmitArguments,
+    },
     /// Switch nodes in a renumber with --staged; --node also overrides that node's listeners
     Advance {
         id: u64,
@@ -121,6 +127,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             wait_for_abort_and_print(options, client, change, submit.wait, submit.wait_timeout)
                 .await
         }),
+        Arguments::Start { id, submit } => {
+            submit_change(options, &Operation::StartChange(id), submit)
+        }
         Arguments::Advance { id, selection, submit } => {
             submit_change(options, &Operation::AdvanceRenumber(id, selection.into()), submit)
         }

@@ -1,8 +1,8 @@
 //! Renders a change: its state, its steps, and what it waits for.
 
 use ceview_api::{
-    Change, ChangeDetail, ChangeState, HoldKind, LaggingNodes, NodeState, OldKey, OpenFlow, Step,
-    Straggler, Stragglers, UNKNOWN_END_UNIX_MS,
+    Change, ChangeDetail, ChangeState, LaggingNodes, OldKey, OpenFlow, Remedy, Step, Straggler,
+    Stragglers, UNKNOWN_END_UNIX_MS,
 };
 
 use super::format::{
@@ -18,6 +18,7 @@ pub fn format_state(change: &Change) -> String {
     match change.state {
         _ if change.is_aborting => "aborting".into(),
         ChangeState::Enforced if change.held_node_count > 0 => "staged".into(),
+        _ if change.is_provisional => "provisional".into(),
         state => state.to_string(),
     }
 }
@@ -66,11 +67,11 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
         render_hold(detail),
         render_stragglers("Waits for", &detail.stragglers),
         render_suspended_deadline(detail),
-        render_open_flows("Can still flow", &detail.open_flows, detail.open_flow_count),
+        render_remaining_flows(detail),
         render_lagging_nodes(detail),
         render_old_keys(detail),
         render_cut_offs(detail),
-        render_next_steps(detail),
+        render_remedies(&detail.remedies),
     ];
     join_sections(sections)
 }
@@ -142,24 +143,43 @@ pub fn render_lagging_nodes(ChangeDetail { change, lagging_nodes, .. }: &ChangeD
     }
 }
 
-/// Says which pairs of the open change `cause` keep rule change `id` queued, and what releases it.
-/// If a restore is the cause, `cause` is the queued change itself.
-pub fn render_queue_cause(id: u64, cause: &ChangeDetail) -> String {
-    let mut steps = Vec::from_iter(suggest_confirm_down(&cause.stragglers));
-    steps.extend(list_queue_commands(id));
-    if cause.change.id == id {
-        return format!(
-            "change {id} is queued, and starts once no two peers can run the rules that a restore lost\n{}{}",
-            render_stragglers("Waits for", &cause.stragglers),
-            render_commands(steps),
-        );
-    }
-    format!(
-        "change {id} is queued behind change {}, and starts once no flow that it removed can pass\n{}{}",
-        cause.change.id,
-        render_open_flows("Can still flow", &cause.open_flows, cause.open_flow_count),
-        render_commands(steps),
-    )
+/// Says which pairs keep a rule change queued, and what releases it.
+pub fn render_queue_cause(detail: &ChangeDetail) -> String {
+    let id = detail.change.id;
+    let cause = match detail.hold.as_ref().and_then(|hold| hold.change) {
+        Some(earlier) => format!(
+            "change {id} is queued behind change {earlier}, and starts once one end of each pair below is back\n{}",
+            render_remaining_flows(detail),
+        ),
+        None => format!(
+            "change {id} is queued, and starts once no two peers can run the rules that a restore lost\n{}",
+            render_stragglers("Waits for", &detail.stragglers),
+        ),
+    };
+    cause + &render_remedies(&detail.remedies)
+}
+
+/// Renders the open flows, and apart from them those that need a suspected instance.
+fn render_remaining_flows(detail: &ChangeDetail) -> String {
+    let (known, suspected) = split_open_flows(detail);
+    let heading = match detail.change.state {
+        ChangeState::Queued => "Can still flow and hold the queue",
+        _ => "Can still flow",
+    };
+    join_sections([
+        render_open_flows(heading, known, detail.open_flow_count - detail.suspected_flow_count),
+        render_flow_table(
+            "Could flow only if a copy or an old disk runs, which the cluster cannot rule out",
+            suspected,
+            detail.suspected_flow_count,
+        ),
+    ])
+}
+
+/// Returns the listed flows that need no suspected instance, and those that do.
+pub fn split_open_flows(detail: &ChangeDetail) -> (&[OpenFlow], &[OpenFlow]) {
+    let known_count = detail.open_flow_count - detail.suspected_flow_count;
+    detail.open_flows.split_at(detail.open_flows.len().min(known_count as usize))
 }
 
 fn render_suspended_deadline(ChangeDetail { change, stragglers, .. }: &ChangeDetail) -> String {
@@ -202,7 +222,11 @@ pub fn render_stragglers(heading: &str, stragglers: &Stragglers) -> String {
             node.error.as_ref().map_or(node.state.to_string(), |error| format!("failing: {error}"));
         let (since, until) =
             (format_relative(node.since_unix_ms), format_wait_end(node.until_unix_ms));
-        [node.name.clone(), node.awaited.clone(), since, until, state]
+        let cut_off = node.cut_off_unix_ms.map_or("-".into(), |unix_ms| {
+            let cause = node.cut_off_by.map(|id| format!(" by change {id}"));
+            format_relative(unix_ms) + &cause.unwrap_or_default()
+        });
+        [node.name.clone(), node.awaited.clone(), since, until, cut_off, state]
     };
     let end = match until_unix_ms {
         UNKNOWN_END_UNIX_MS => "each has resynced or is confirmed down".into(),
@@ -212,7 +236,7 @@ pub fn render_stragglers(heading: &str, stragglers: &Stragglers) -> String {
         "{heading} {}, until {end}\n{}{}{by_tag}",
         count_stragglers(stragglers),
         indent(&format_table(
-            ["NODE", "AWAITED", "SINCE", "WAIT ENDS", "STATE"],
+            ["NODE", "AWAITED", "SINCE", "WAIT ENDS", "CUT OFF", "STATE"],
             stragglers.nodes.iter().map(to_row)
         )),
         format_omitted(stragglers.nodes.len(), stragglers.total_count),
@@ -220,6 +244,10 @@ pub fn render_stragglers(heading: &str, stragglers: &Stragglers) -> String {
 }
 
 pub fn render_open_flows(heading: &str, flows: &[OpenFlow], total_count: u64) -> String {
+    render_flow_table(&format!("{heading}, because these nodes lack a removal"), flows, total_count)
+}
+
+fn render_flow_table(heading: &str, flows: &[OpenFlow], total_count: u64) -> String {
     if total_count == 0 {
         return String::new();
     }
@@ -230,7 +258,7 @@ pub fn render_open_flows(heading: &str, flows: &[OpenFlow], total_count: u64) ->
     let table =
         format_table(["SOURCE", "DESTINATION", "SERVICES", "LEASE ENDS"], flows.iter().map(to_row));
     let omitted = format_omitted(flows.len(), total_count);
-    format!("{heading}, because these nodes lack the change\n{}{omitted}", indent(&table))
+    format!("{heading}\n{}{omitted}", indent(&table))
 }
 
 pub fn render_old_keys(ChangeDetail { old_keys, old_key_count, .. }: &ChangeDetail) -> String {
@@ -261,59 +289,10 @@ fn render_cut_offs(ChangeDetail { cut_off_nodes, cut_off_count, .. }: &ChangeDet
     format!("Its deadline cut off {}\n{names}{omitted}", format_quantity(*cut_off_count, "node"))
 }
 
-/// A command, and when or why to run it.
-type Suggestion = (String, &'static str);
-
-fn suggest_confirm_down(stragglers: &Stragglers) -> Option<Suggestion> {
-    let suffix = ceview_rollout::Node::EARLIER_INSTANCE_SUFFIX;
-    if let Some(node) = stragglers.nodes.iter().find(|node| node.name.ends_with(suffix)) {
-        let condition = "only if no copy or old disk of it runs, or will start offline";
-        return Some((format!("ceview node confirm-down {}", node.name), condition));
-    }
-    let node = stragglers.nodes.iter().find(|node| node.state != NodeState::Live)?;
-    Some((format!("ceview node confirm-down {}", node.name), "only if it is certainly powered off"))
-}
-
-/// A rollback to the newest version changes nothing, and its `--overlap` releases the whole queue.
-fn list_queue_commands(id: u64) -> [Suggestion; 2] {
-    let release = format!("ceview policy rollback {id} --if-match {id} --overlap");
-    [
-        (release, "start the queue now, while those flows can pass"),
-        (format!("ceview change abort {id}"), "drop it"),
-    ]
-}
-
-fn render_commands(suggestions: Vec<Suggestion>) -> String {
-    if suggestions.is_empty() {
+fn render_remedies(remedies: &[Remedy]) -> String {
+    if remedies.is_empty() {
         return String::new();
     }
-    let rows = suggestions.into_iter().map(|(command, purpose)| [command, format!("# {purpose}")]);
+    let rows = remedies.iter().map(|it| [it.command.clone(), format!("# {}", it.purpose)]);
     format!("Next\n{}", indent(&format_columns(rows)))
-}
-
-fn render_next_steps(detail: &ChangeDetail) -> String {
-    let ChangeDetail { change, hold, stragglers, .. } = detail;
-    let (id, mut steps) = (change.id, Vec::new());
-    let mut add = |command: String, purpose: &'static str| steps.push((command, purpose));
-    if let Some((kind, Some(command))) = hold.as_ref().map(|hold| (hold.kind, hold.command.clone()))
-    {
-        if matches!(kind, HoldKind::RetireApproval | HoldKind::Listeners) && !change.is_aborting {
-            add(format!("ceview change old-addresses {id}"), "see who still uses old addresses");
-        }
-        let purpose = match kind {
-            HoldKind::EarlierChange => "see what that one waits for",
-            HoldKind::Listeners => "only if those services may become unreachable",
-            HoldKind::LostHistory => "only if every such node has stopped, or there is none",
-            _ => "let it go on",
-        };
-        add(command, purpose);
-    }
-    if let Some((command, purpose)) = suggest_confirm_down(stragglers) {
-        add(command, purpose);
-    }
-    let mut members = stragglers.nodes.iter().filter(|node| node.state != NodeState::Revoked);
-    if let Some(node) = members.find(|node| node.error.is_some()) {
-        add(format!("ceview node show {}", node.name), "see why it is failing");
-    }
-    render_commands(steps)
 }

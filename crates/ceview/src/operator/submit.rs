@@ -81,7 +81,7 @@ pub struct RuleChangeArguments {
     /// Refuse if the change opens flows for more pairs of nodes than this
     #[arg(long, value_name = "COUNT")]
     max_opened: Option<u64>,
-    /// On a terminal, do not ask before ending connections that are in use, or restoring tags
+    /// On a terminal, do not ask before ending connections that are in use, holding the queue, or restoring tags
     #[arg(long, short)]
     yes: bool,
     #[command(flatten)]
@@ -177,7 +177,9 @@ pub fn submit_change(
             return wait_for_advance_and_print(options, client, change, arguments.wait_timeout)
                 .await;
         }
-        note_saved(&change);
+        if !matches!(operation, Operation::StartChange(_)) {
+            note_saved(&change);
+        }
         wait_and_print(options, client, change, arguments.wait, arguments.wait_timeout).await
     })
 }
@@ -245,10 +247,11 @@ pub fn submit_action(
     })
 }
 
-/// Asks whether to go on if `operation` may end connections in use, or is a rollback that retags.
+/// Asks whether to go on if `operation` may end connections in use, will hold the queue, or is a
+/// rollback that retags.
 async fn confirm_impact(client: &Client, operation: &Operation) -> anyhow::Result<()> {
     let Outcome { preview, warnings, .. } = client.preview(operation).await?;
-    let Preview { impact, retag_count, old_address_uses, stragglers, .. } =
+    let Preview { impact, retag_count, old_address_uses, stragglers, holds_queue, .. } =
         preview.filter(|it| !it.is_unchanged).unwrap_or_default();
     if let Some(uses) = old_address_uses {
         let stragglers = render_stragglers("Completion would wait for", &stragglers);
@@ -258,7 +261,7 @@ async fn confirm_impact(client: &Client, operation: &Operation) -> anyhow::Resul
     }
     let impact = impact.filter(|it| it.group_count + count_unknown_pairs(it) > 0);
     let restores_tags = retag_count > 0 && matches!(operation, Operation::RollBackPolicy(_));
-    if impact.is_none() && !restores_tags {
+    if impact.is_none() && !restores_tags && !holds_queue {
         return Ok(());
     }
     warnings.iter().for_each(|warning| warn(warning));

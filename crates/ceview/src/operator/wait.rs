@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::change_text::{
     format_state, render_headline, render_lagging_nodes, render_old_keys, render_open_flows,
-    render_queue_cause, render_steps, summarize_wait,
+    render_queue_cause, render_steps, split_open_flows, summarize_wait,
 };
 use super::format::format_quantity;
 use crate::exit::Failure;
@@ -167,15 +167,15 @@ pub async fn warn_of_remaining_access(client: &Client, change: &Change) -> Resul
             "change {id} is {state}, but the access that remains is unknown: {error}"
         ))
     })?;
-    if detail.open_flow_count > 0 {
-        let flows = format_quantity(detail.open_flow_count, "flow");
+    let flow_count = detail.open_flow_count - detail.suspected_flow_count;
+    if flow_count > 0 {
+        let flows = format_quantity(flow_count, "flow");
         warn(&format!(
             "change {id} has not closed {flows}; `ceview change list --open` has the changes that \
              wait, and `ceview change show ID` the remedies"
         ));
         note(
-            render_open_flows("Can still flow", &detail.open_flows, detail.open_flow_count)
-                .trim_end(),
+            render_open_flows("Can still flow", split_open_flows(&detail).0, flow_count).trim_end(),
         );
     }
     let lagging_nodes = render_lagging_nodes(&detail);
@@ -236,16 +236,12 @@ pub async fn note_queue_cause(client: &Client, change: &Change) {
     if (change.kind, change.state) != (ChangeKind::Policy, ChangeState::Queued) {
         return;
     }
-    let fetch_cause = async {
-        let detail = client.get_change(change.id, 0).await.ok()?;
-        let hold = detail.hold.filter(|_| detail.change.state == ChangeState::Queued)?;
-        client.get_change(hold.change.unwrap_or(change.id), MAX_QUEUE_FLOW_COUNT).await.ok()
-    };
-    if let Ok(Some(cause)) = tokio::time::timeout(QUEUE_QUERY_TIMEOUT, fetch_cause).await
-        && cause.change.state < ChangeState::Complete
-        && (cause.change.id != change.id || cause.change.state == ChangeState::Queued)
+    let query = client.get_change(change.id, MAX_QUEUE_FLOW_COUNT);
+    if let Ok(Ok(detail)) = tokio::time::timeout(QUEUE_QUERY_TIMEOUT, query).await
+        && detail.change.state == ChangeState::Queued
+        && detail.hold.is_some()
     {
-        note(render_queue_cause(change.id, &cause).trim_end());
+        note(render_queue_cause(&detail).trim_end());
     }
 }
 

@@ -195,6 +195,10 @@ impl Cluster {
         });
     }
 
+    pub fn scrape_metrics(&self) -> String {
+        self.controllers.scrape_metrics()
+    }
+
     pub fn signal_agent(&self, name: &str, signal: Signal) {
         send_signal(self.agents.borrow()[name].get_pid(), signal);
     }

@@ -242,8 +242,12 @@ fn check_and_completions_need_no_cluster() {
 fn a_queued_change_names_the_pairs_that_hold_it_and_the_commands_that_release_it() {
     let cluster = Cluster::start_with_nodes();
     ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
-    cluster.apply_grants(&[], "");
-    let release = "policy rollback 4 --if-match 4 --overlap";
+    cluster.write_file("policy.hujson", render_policy(&[]));
+    assert!(!cluster.run_on_terminal("policy apply policy.hujson", "n\n"));
+    assert_eq!(cluster.get_json("policy apply policy.hujson --dry-run")["holds_queue"], true);
+    let stderr = cluster.run("policy apply policy.hujson").stderr;
+    assert_contains(&stderr, &["this change holds the queue", "scanner -> server"]);
+    let release = "change start 4";
     for (line, expected_status, expected) in [
         ("node tag server spare --wait saved", 0, "ceview change abort 3"),
         ("node tag scanner spare --wait-timeout 2500ms", 3, release),
@@ -252,11 +256,63 @@ fn a_queued_change_names_the_pairs_that_hold_it_and_the_commands_that_release_it
         assert_eq!(output.status, expected_status, "{output:?}");
         assert_contains(
             &output.stderr,
-            &["queued behind change 2", "tcp:443", "ceview node confirm-down s", expected],
+            &[
+                "queued behind change 2",
+                "tcp:443",
+                "ceview node confirm-down s",
+                "ceview policy rollback 1",
+                expected,
+            ],
         );
     }
+    assert_contains(
+        &cluster.run_expecting_success("change show 4"),
+        &["hold the queue", "scanner  server", "rollback 1", release, "ceview change abort 4"],
+    );
+    assert_contains(
+        &cluster.run_expecting_success("policy explain scanner server 443"),
+        &["denied", "can still pass, because scanner and server", "queued rule changes: 3, 4"],
+    );
     assert_eq!(cluster.get_json(release)["state"], "enforced");
     assert_eq!(cluster.get_json("node show scanner")["tags"], json!(["tag:spare"]));
+    cluster.refuse(release, 1, "change 4 is enforced, not queued");
+
+    assert_eq!(cluster.get_json("policy rollback 1 --wait complete")["state"], "complete");
+    let notes = cluster.get_json("policy explain scanner server 443")["notes"].take();
+    assert_eq!(notes, json!(["scanner is offline", "server is offline"]));
+}
+
+#[test]
+fn a_wait_for_suspected_disks_is_provisional_and_raises_no_warning_or_alert() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.run_expecting_success("settings set offline_start_tags=tag:scanner,tag:server");
+    let grants = ["tcp:443", "tcp:8443"].map(|service| ("tag:scanner", "tag:server", service));
+    cluster.apply_grants(&grants, "");
+    ["scanner", "server"].iter().for_each(|it| cluster.start_agent(it, &format!("--tag {it}"), ""));
+    wait_until("the two are peered", || cluster.get_json("node show server")["peer_count"] == 1);
+    for (id, grants) in [(2, &grants[..1]), (3, &[grants[0], ("tag:a", "tag:b", "tcp:1")])] {
+        cluster.write_file("policy.hujson", render_policy(grants));
+        let output = cluster.run("policy apply policy.hujson");
+        assert_contains(&output.stdout, &[&format!("change {id} provisional")]);
+        assert!(!output.stderr.contains("Can still flow"), "{output:?}");
+        assert_contains(
+            &cluster.run_expecting_success(&format!("change show {id}")),
+            &[
+                "only if a copy or an old disk",
+                "scanner~earlier  server~earlier",
+                "nodes~suspected",
+            ],
+        );
+    }
+    assert_contains(
+        &cluster.scrape_metrics(),
+        &[
+            r#"ceview_provisional_changes{kind="policy"} 2.0"#,
+            r#"ceview_oldest_open_change_age_seconds{kind="policy"} 0.0"#,
+        ],
+    );
+    let output = cluster.run_expecting_success("node confirm-down nodes~suspected");
+    assert_contains(&output, &["end the wait of 2 changes: 2, 3"]);
 }
 
 #[test]

@@ -17,6 +17,7 @@ fn build_body(template: &str) -> Value {
     match template.strip_prefix("/v1/").unwrap() {
         "authority/retire"
         | "changes/{id}/abort"
+        | "changes/{id}/start"
         | "changes/{id}/approve-cut-off"
         | "changes/{id}/approve-retire"
         | "controllers/{id}/lead"

@@ -28,8 +28,8 @@ fn removal_after_a_restore_waits_for_the_lease_of_a_lost_tag() {
         });
         let id = remove_after_restore(&mut fleet, *remove_access);
         assert!(!is_complete_after(&mut fleet, id, 3 * LEASE));
-        let responses = fleet.mesh.get_progress(id).pending_responses;
-        assert!(fleet.mesh.get_response_deadline(id, &responses[0]) > fleet.mesh.now());
+        let waits = fleet.mesh.predict_waits(id, &fleet.mesh.get_progress(id));
+        assert!(waits[0].ends_at > fleet.mesh.now());
         remedy(&mut fleet);
         assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
     }

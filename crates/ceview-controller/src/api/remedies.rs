@@ -1,0 +1,133 @@
+//! Lists the commands that end or explain the wait of a change, for the command line and the page.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use ceview_api::{Change, ChangeKind, ChangeState, Hold, HoldKind, NodeState, Remedy};
+use ceview_rollout::{self as rollout, Behavior, Mesh, Node, OpenFlow};
+
+use super::convert::get_node_state;
+use super::progress::AwaitedNode;
+
+fn build_remedy(command: String, purpose: impl Into<String>) -> Remedy {
+    Remedy { command, purpose: purpose.into() }
+}
+
+pub fn list_remedies(
+    mesh: &Mesh,
+    change: &Change,
+    hold: Option<&Hold>,
+    awaited: &[AwaitedNode<'_>],
+    flows: &[OpenFlow],
+) -> Vec<Remedy> {
+    let mut remedies = hold.map(|hold| list_hold_remedies(change, hold)).unwrap_or_default();
+    remedies.extend(list_node_remedies(mesh, change, awaited, flows));
+    if change.kind == ChangeKind::Policy && change.state < ChangeState::Complete {
+        remedies.extend(list_queue_remedies(mesh, change, hold, flows));
+    }
+    remedies
+}
+
+fn list_hold_remedies(change: &Change, hold: &Hold) -> Vec<Remedy> {
+    let Some(command) = hold.command.clone() else { return Vec::new() };
+    let purpose = match hold.kind {
+        HoldKind::EarlierChange => "see what that one waits for",
+        HoldKind::Listeners => "only if those services may become unreachable",
+        HoldKind::LostHistory => "only if every such node has stopped, or there is none",
+        _ => "let it go on",
+    };
+    let keeps_old_addresses =
+        matches!(hold.kind, HoldKind::RetireApproval | HoldKind::Listeners) && !change.is_aborting;
+    let listing = keeps_old_addresses.then(|| {
+        let command = format!("ceview change old-addresses {}", change.id);
+        build_remedy(command, "see who still uses old addresses")
+    });
+    listing.into_iter().chain([build_remedy(command, purpose)]).collect()
+}
+
+/// Of the nodes that could be confirmed down, this names the one that is an end of the most `flows`.
+fn list_node_remedies(
+    mesh: &Mesh,
+    change: &Change,
+    awaited: &[AwaitedNode<'_>],
+    flows: &[OpenFlow],
+) -> Vec<Remedy> {
+    let mut flow_counts = HashMap::new();
+    for end in flows.iter().flat_map(|flow| [flow.source, flow.destination]) {
+        *flow_counts.entry(end).or_insert(0) += 1;
+    }
+    let find_name = |is_candidate: &dyn Fn(&&AwaitedNode<'_>) -> bool| {
+        let candidates = awaited.iter().filter(is_candidate);
+        candidates
+            .min_by_key(|it| Reverse(flow_counts.get(&it.node.id())))
+            .map(AwaitedNode::get_name)
+    };
+    let get_state = |awaited: &AwaitedNode<'_>| get_node_state(mesh, awaited.node);
+    let names = [
+        (
+            find_name(&|it| !it.wait.is_for_earlier_instance && get_state(it) != NodeState::Live),
+            "only if it is certainly powered off",
+        ),
+        (
+            find_name(&|it| it.wait.is_for_earlier_instance),
+            "only if no copy or old disk of it runs, or will start offline",
+        ),
+        (
+            change.is_provisional.then(|| Node::SUSPECTED_INSTANCES_NAME.into()),
+            "only if that is true of every node",
+        ),
+    ];
+    let confirmations = names.into_iter().filter_map(|(name, purpose)| {
+        Some(build_remedy(format!("ceview node confirm-down {}", name?), purpose))
+    });
+    let mut members = awaited.iter().filter(|it| get_state(it) != NodeState::Revoked);
+    let failing = members.find(|it| it.node.status.error.is_some()).map(|it| {
+        build_remedy(format!("ceview node show {}", it.node.name()), "see why it is failing")
+    });
+    confirmations.chain(failing).collect()
+}
+
+/// Lists the ways out of the queue for the open rule change `change`, which is in it or holds it.
+fn list_queue_remedies(
+    mesh: &Mesh,
+    change: &Change,
+    hold: Option<&Hold>,
+    flows: &[OpenFlow],
+) -> Vec<Remedy> {
+    let is_queued = change.state == ChangeState::Queued;
+    if !is_queued && flows.iter().all(|flow| flow.is_suspected || flow.is_from_revoked_node()) {
+        return Vec::new();
+    }
+    let rule_changes =
+        || mesh.iter_changes().rev().filter(|it| it.kind == rollout::ChangeKind::Policy);
+    let mut remedies = Vec::new();
+    let removal_id = hold.and_then(|hold| hold.change).or((!is_queued).then_some(change.id));
+    if let Some(removal_id) = removal_id
+        && let Some(previous) =
+            rule_changes().find(|it| it.id.0 < removal_id && it.generation.is_some())
+    {
+        remedies.push(build_remedy(
+            format!("ceview policy rollback {}", previous.id),
+            format!("allow those flows again; this undoes change {removal_id} and every later one"),
+        ));
+    }
+    let newest_id = mesh.get_saved_policy().0;
+    if mesh.get_change(newest_id).is_ok_and(|newest| newest.state == rollout::ChangeState::Queued) {
+        let id = if is_queued { change.id } else { newest_id.0 };
+        remedies.push(match mesh.format_version().supports(Behavior::UnrestrictedLog) {
+            true => build_remedy(
+                format!("ceview change start {id}"),
+                format!("start the queue up to change {id}, while those flows can pass"),
+            ),
+            // A rollback to the newest version changes nothing, and its `--overlap` releases the queue.
+            false => build_remedy(
+                format!("ceview policy rollback {newest_id} --if-match {newest_id} --overlap"),
+                "start the whole queue, while those flows can pass",
+            ),
+        });
+    }
+    remedies.extend(
+        is_queued.then(|| build_remedy(format!("ceview change abort {}", change.id), "drop it")),
+    );
+    remedies
+}

@@ -1,0 +1,57 @@
+//! Finds the services that a rule set allows on many pairs of nodes, once for each pair of classes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ceview_model::{Identity, NodeId, RuleSet, Service, subtract_services};
+use foldhash::HashMap;
+
+use super::silent_pairs::Pair;
+use crate::classes::Classifier;
+use crate::common::Common;
+use crate::membership::{Members, Membership};
+
+pub(super) struct ServiceLookup<'a> {
+    rules: &'a RuleSet,
+    members: &'a Members,
+    identities: BTreeMap<NodeId, Arc<Identity>>,
+    classifier: Classifier<'a>,
+    classes: HashMap<NodeId, u32>,
+    services_by_classes: HashMap<[u32; 2], Arc<[Service]>>,
+}
+
+impl<'a> ServiceLookup<'a> {
+    /// Evaluates `rules` on the nodes as `retags` leave them. Of two retags of one node, the last counts.
+    pub fn new(rules: &'a RuleSet, retags: &[(NodeId, Arc<Identity>)], common: &'a Common) -> Self {
+        // A retag of a node that was removed while it was queued has no effect.
+        let retags =
+            retags.iter().filter(|it| common.members[it.0].membership != Membership::Removed);
+        Self {
+            rules,
+            members: &common.members,
+            identities: retags.cloned().collect(),
+            classifier: Classifier::new(rules.as_slice()),
+            classes: HashMap::default(),
+            services_by_classes: HashMap::default(),
+        }
+    }
+
+    /// Returns a key that pairs share only if the rules allow the same services on them.
+    pub fn classify(&mut self, pair: Pair) -> [u32; 2] {
+        pair.map(|end| {
+            *self.classes.entry(end).or_insert_with(|| {
+                self.classifier.classify(self.members[end].to_subject(&self.identities))
+            })
+        })
+    }
+
+    /// Lists the allowed services of `pair`, sorted and disjoint.
+    pub fn list_services(&mut self, pair: Pair) -> &Arc<[Service]> {
+        let classes = self.classify(pair);
+        self.services_by_classes.entry(classes).or_insert_with(|| {
+            let [source, destination] =
+                pair.map(|end| self.members[end].to_subject(&self.identities));
+            subtract_services(self.rules.list_services(source, destination), Vec::new()).into()
+        })
+    }
+}

@@ -1,0 +1,266 @@
+//! A rule change waits only while a flow can pass that neither its old nor its new rules allow (R9).
+
+use std::time::Duration;
+
+use ceview_model::control::Hello;
+use ceview_model::{ChangeId, Identity};
+use ceview_rollout::*;
+
+use crate::fleet::{Fleet, REPLICA};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Returns [`Fleet::new_site`] with `server-1` and `scanner-1` offline.
+fn build_isolated_site() -> Fleet {
+    let mut fleet = Fleet::new_site();
+    ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+    fleet
+}
+
+fn build_request(fleet: &Fleet, ports: &[u16]) -> Action {
+    let services = Vec::from_iter(ports.iter().map(|port| format!("tcp:{port}")));
+    let grants = Vec::from_iter(services.iter().map(|it| ("tag:scanner", "tag:server", &**it)));
+    Action::ApplyPolicy(fleet.make_policy_request(&grants))
+}
+
+fn allow_ports(fleet: &mut Fleet, ports: &[u16]) -> ChangeId {
+    let id = fleet.submit(build_request(fleet, ports));
+    fleet.run_for(SECOND);
+    id
+}
+
+fn retag_scanner(fleet: &mut Fleet, tag: &str) -> ChangeId {
+    let retags = vec![Identity { name: "scanner-1".into(), tags: vec![tag.into()], user: None }];
+    let id = fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..Default::default() }));
+    fleet.run_for(SECOND);
+    id
+}
+
+fn list_open_services(fleet: &Fleet, id: ChangeId) -> Vec<String> {
+    let flows = fleet.mesh.get_progress(id).open_flows;
+    flows.iter().flat_map(|flow| flow.services.iter().map(ToString::to_string)).collect()
+}
+
+fn release_lease(fleet: &mut Fleet, name: &str) {
+    let epoch = fleet.mesh.find_node(name).unwrap().lease.epoch;
+    fleet.report(name, Report::ReleaseLease { epoch });
+    fleet.take_offline(name);
+}
+
+#[test]
+fn the_rollback_of_a_held_removal_starts_at_once_and_a_second_removal_holds_again() {
+    let mut fleet = build_isolated_site();
+    let removal = allow_ports(&mut fleet, &[443]);
+    assert_eq!(fleet.get_state(removal), ChangeState::Enforced);
+    let ids =
+        [removal, allow_ports(&mut fleet, &[22, 443]), allow_ports(&mut fleet, &[22, 80, 443])];
+    assert_eq!(ids.map(|id| fleet.get_state(id)), [ChangeState::Complete; 3]);
+
+    let second_removal = allow_ports(&mut fleet, &[443]);
+    assert_eq!(list_open_services(&fleet, second_removal), ["tcp:22"]);
+    let next = allow_ports(&mut fleet, &[443, 444]);
+    assert_eq!(fleet.get_state(next), ChangeState::Queued);
+}
+
+#[test]
+fn a_partial_rollback_waits_and_names_only_the_flows_that_it_still_denies() {
+    let mut fleet = build_isolated_site();
+    let removal = allow_ports(&mut fleet, &[1]);
+    let id = allow_ports(&mut fleet, &[22]);
+    assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::EarlierChange(removal)));
+    assert_eq!(list_open_services(&fleet, id), ["tcp:443"]);
+    assert_eq!(fleet.list_awaited(id), ["server-1", "scanner-1"]);
+    fleet.bring_online("server-1");
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+}
+
+#[test]
+fn the_rollback_of_a_retag_starts_at_once() {
+    let mut fleet = build_isolated_site();
+    let ids = ["tag:spare", "tag:scanner"].map(|tag| retag_scanner(&mut fleet, tag));
+    assert_eq!(ids.map(|id| fleet.get_state(id)), [ChangeState::Complete; 2]);
+}
+
+#[test]
+fn a_rollback_of_more_port_ranges_than_are_stored_waits() {
+    for (range_count, expected_state) in [(256, ChangeState::Complete), (257, ChangeState::Queued)]
+    {
+        let mut fleet = Fleet::new_site();
+        let ports = Vec::from_iter((0..=range_count).map(|index| 1000 + 2 * index));
+        allow_ports(&mut fleet, &ports);
+        ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+        allow_ports(&mut fleet, &ports[..1]);
+        // The last port is the one that a truncated list lacks.
+        let id = allow_ports(&mut fleet, &ports[..257]);
+        assert_eq!(fleet.get_state(id), expected_state, "range_count={range_count}");
+    }
+}
+
+#[test]
+fn a_rollback_behind_queued_changes_starts_them_in_its_own_generation() {
+    let mut fleet = build_isolated_site();
+    allow_ports(&mut fleet, &[443]);
+    let queued = [&[443, 80][..], &[80]].map(|ports| allow_ports(&mut fleet, ports));
+    assert_eq!(queued.map(|id| fleet.get_state(id)), [ChangeState::Queued; 2]);
+    let rollback = allow_ports(&mut fleet, &[22, 443]);
+    let generation = fleet.mesh.get_change(rollback).unwrap().generation;
+    for id in [queued[0], queued[1], rollback] {
+        let change = fleet.mesh.get_change(id).unwrap();
+        assert_eq!((change.state, change.generation), (ChangeState::Complete, generation));
+    }
+    assert_eq!(fleet.get_view("scanner-2").rules.as_slice().len(), 2);
+}
+
+#[test]
+fn a_queue_stays_held_if_its_last_two_changes_deny_a_current_flow() {
+    let mut fleet = build_isolated_site();
+    let ids = [&[443][..], &[80], &[22, 80]].map(|ports| allow_ports(&mut fleet, ports));
+    assert_eq!(fleet.get_state(ids[2]), ChangeState::Queued, "tcp:443 can pass");
+}
+
+#[test]
+fn a_rule_that_an_offline_pair_never_received_holds_nothing() {
+    let mut fleet = build_isolated_site();
+    let ids = [&[22, 80, 443][..], &[22, 443]].map(|ports| allow_ports(&mut fleet, ports));
+    assert_eq!(ids.map(|id| fleet.get_state(id)), [ChangeState::Complete; 2]);
+    allow_ports(&mut fleet, &[22, 80, 443]);
+    let id = allow_ports(&mut fleet, &[443]);
+    assert_eq!(list_open_services(&fleet, id), ["tcp:22"]);
+}
+
+#[test]
+fn a_node_with_a_barrier_gets_no_generation_until_its_return_is_committed() {
+    let mut fleet = build_isolated_site();
+    let node_id = fleet.get_id("scanner-1");
+    fleet.notices.clear();
+    allow_ports(&mut fleet, &[22, 80, 443]);
+    let first_notice = fleet.notices.iter().find(|it| it.0 == node_id).map(|it| &it.1);
+    assert_eq!(first_notice, Some(&Notice::Readmit));
+
+    let hello = Hello { head: Some(fleet.get_view("scanner-1").head), ..Hello::default() };
+    let key = fleet.mesh.iter_identity_keys(node_id).next().unwrap();
+    let request = AdmissionRequest::new(hello, key);
+    assert!(matches!(request.admit(&fleet.mesh, REPLICA), Admission::Return(_)));
+    fleet.report("scanner-1", Report::Return);
+    assert!(matches!(request.admit(&fleet.mesh, REPLICA), Admission::Accept(..)));
+
+    // The node may now have the rule, although no report says that it is online.
+    let id = allow_ports(&mut fleet, &[22, 443]);
+    assert_eq!(list_open_services(&fleet, id), ["tcp:80"]);
+}
+
+#[test]
+fn a_restore_ends_every_barrier() {
+    let mut fleet = build_isolated_site();
+    allow_ports(&mut fleet, &[22, 80, 443]);
+    fleet.freeze("scanner-2");
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    let Action::ApplyPolicy(request) = build_request(&fleet, &[22, 443]) else { unreachable!() };
+    let id = fleet.submit(Action::ApplyPolicy(PolicyRequest { is_overlapping: true, ..request }));
+    assert_eq!(list_open_services(&fleet, id), ["tcp:80"; 2]);
+}
+
+#[test]
+fn starting_a_queued_change_releases_those_before_it_and_none_after() {
+    let mut fleet = build_isolated_site();
+    let ids = [&[443][..], &[443, 1], &[443, 2], &[443, 3]].map(|it| allow_ports(&mut fleet, it));
+    assert_eq!(fleet.submit(Action::StartChange(ids[2])), ids[2]);
+    let is_queued = ids.map(|id| fleet.get_state(id) == ChangeState::Queued);
+    assert_eq!(is_queued, [false, false, false, true]);
+    let refusal = fleet.operate(Action::StartChange(ids[2])).unwrap_err();
+    assert!(refusal.message.ends_with("is enforced, not queued"), "{refusal:?}");
+}
+
+#[test]
+fn a_request_is_warned_exactly_if_it_will_hold_the_queue() {
+    let mut fleet = build_isolated_site();
+    allow_ports(&mut fleet, &[22, 80, 443]);
+    for (ports, holds_queue) in
+        [(&[22, 80, 81, 443][..], false), (&[22, 443], false), (&[443], true)]
+    {
+        let request = Request::new(0, "test", build_request(&fleet, ports));
+        let action = fleet.mesh.prepare_request(request).unwrap().action;
+        let warning = fleet.mesh.check_queue_hold(&action);
+        assert_eq!(warning.is_some_and(|it| it.contains("scanner-1 -> server-1")), holds_queue);
+        let id = allow_ports(&mut fleet, ports);
+        assert_eq!(fleet.get_state(id) != ChangeState::Complete, holds_queue, "ports={ports:?}");
+    }
+}
+
+#[test]
+fn a_wait_for_suspected_disks_is_provisional_and_names_no_current_instance() {
+    let mut fleet = Fleet::new_site();
+    let tags = ["tag:scanner".into(), "tag:server".into()];
+    fleet.edit_settings(|settings| settings.offline_start_tags = tags.into());
+    ["server-1", "scanner-1", "scanner-2"].iter().for_each(|name| fleet.bring_online(name));
+    let removal = fleet.submit(build_request(&fleet, &[443]));
+    // This change affects none of the three nodes, so they do not acknowledge it.
+    fleet.frozen.extend(fleet.views.keys());
+    let grants = [("tag:scanner", "tag:server", "tcp:443"), ("tag:a", "tag:b", "tcp:1")];
+    for id in [removal, fleet.apply_grants(&grants)] {
+        assert!(fleet.mesh.is_provisional(fleet.mesh.get_change(id).unwrap()), "id={id}");
+        let progress = fleet.mesh.get_progress(id);
+        assert_eq!(Vec::from_iter(progress.open_flows.iter().map(|it| it.is_suspected)), [true; 2]);
+        let waits = fleet.mesh.predict_waits(id, &progress);
+        assert_eq!(Vec::from_iter(waits.iter().map(|it| it.is_for_earlier_instance)), [true; 3]);
+    }
+
+    ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+    fleet.bring_online("scanner-2");
+    let id = allow_ports(&mut fleet, &[1]);
+    let change = fleet.mesh.get_change(id).unwrap();
+    assert_eq!((change.state, fleet.mesh.is_provisional(change)), (ChangeState::Enforced, false));
+}
+
+#[test]
+fn only_the_removal_of_a_cleanly_stopped_node_needs_no_offline_peer() {
+    type Prepare = fn(&mut Fleet);
+    let test_cases: [(&str, Prepare, ChangeState); 5] = [
+        ("stopped", |fleet| release_lease(fleet, "scanner-1"), ChangeState::Complete),
+        ("silent", |fleet| fleet.take_offline("scanner-1"), ChangeState::Enforced),
+        (
+            "confirmed down",
+            |fleet| {
+                fleet.take_offline("scanner-1");
+                fleet.operate(Action::ConfirmDown("scanner-1".into())).unwrap();
+            },
+            ChangeState::Enforced,
+        ),
+        (
+            "revoked",
+            |fleet| {
+                release_lease(fleet, "scanner-1");
+                fleet.submit(Action::Revoke("scanner-1".into()));
+            },
+            ChangeState::Enforced,
+        ),
+        (
+            "can start offline",
+            |fleet| {
+                fleet.edit_settings(|it| it.offline_start_tags = ["tag:scanner".into()].into());
+                fleet.bring_online("scanner-1");
+                release_lease(fleet, "scanner-1");
+            },
+            ChangeState::Enforced,
+        ),
+    ];
+    for (name, prepare, expected_state) in test_cases {
+        for is_replaced in [false, true] {
+            let mut fleet = Fleet::new_site();
+            fleet.take_offline("server-1");
+            prepare(&mut fleet);
+            if is_replaced {
+                let token_hash =
+                    fleet.create_token(TokenScope::Replace { name: "scanner-1".into() });
+                fleet.enroll_with("scanner-1", token_hash).unwrap();
+            } else {
+                fleet.submit(Action::Remove("scanner-1".into()));
+            }
+            let id = fleet.mesh.iter_changes().next_back().unwrap().id;
+            assert_eq!(fleet.get_state(id), expected_state, "{name} is_replaced={is_replaced}");
+            let next = allow_ports(&mut fleet, &[22, 80, 443]);
+            let has_flows = !fleet.mesh.get_progress(next).open_flows.is_empty();
+            assert_eq!(has_flows, expected_state != ChangeState::Complete, "{name}");
+        }
+    }
+}

@@ -1,0 +1,72 @@
+# What holds the queue of rule changes
+
+## Problem
+
+In 0.4.0 any removal between two offline peers held every later rule change for up to a day. In a model's trial with one warehouse offline,
+the rollback of that removal queued too. So did the removal of a rule that was added after both ends had gone offline. In neither case can a
+flow pass that the rules deny. `overlap` avoids the wait, but [breaks P2](bugs/overlap-by-default.md).
+
+The condition is now that of P2 itself: a change waits only while a flow can pass that neither its old nor its new rules allow.
+`RuleQueue::list_blockers` lists the reasons. The gate reads its first item, and `change show` reads all.
+
+## Flows that a later change allows again
+
+| option | objection |
+|---|---|
+| Treat `policy rollback` specially | A reverted commit that is applied as a file is the same change, and a rollback may restore only a part |
+| Keep each removal, and compare it with the current rules in the gate | The removal stays open for a day although nothing denied can pass, and all later changes complete after it. The gate also runs for each log entry |
+| Subtract what a change allows from the stored removals when it starts | Chosen. A later removal finds the pair again by its own search, because the pair is still behind |
+
+The gate has to know the result before the change starts, which takes the next rule set. That is computed once for each state of the queue,
+and not at all if the change adds no service that a pair has lost.
+
+A stored removal had at most 16 port ranges, which was enough for display. A first guess was that a list of fewer is complete. It is not:
+each rule's ranges are cut to 16 before they are merged, and one wide range can swallow them. A removal now says whether its list is complete,
+and holds up to 256 ranges. One that is not complete, or that version 5 stored, closes only by an acknowledgement or the end of a lease.
+
+## A rollback behind queued changes
+
+By the time that someone rolls back, other changes have usually queued. They cannot start first, and P1 forbids overtaking them.
+
+| option | objection |
+|---|---|
+| Start them all in one entry, each with its generation | A node can apply one of them alone, and pass a flow that only this one allows |
+| Start them in one generation whenever the last one allows the removed flows | Only two rule sets are in force, but the older one is not the last change's old one. A flow that a queued change removed would pass for a moment after a later change has started, which the history checker rightly reports |
+| The same, if the last two changes together also allow the current rules | Chosen. It holds under both readings of "old", so the checker is unchanged. A `policy rollback` meets it unless a queued change retags, or removes what the held one added |
+
+A file that restores the held rule and keeps another team's queued removal therefore still waits. Policy parts are the remedy for that.
+
+## Rules that a pair never received
+
+An acknowledgement is only a lower bound. A node that is offline in the state may have been admitted by a replica whose report was lost, and
+have every generation.
+
+| option | objection |
+|---|---|
+| Assume that a node has nothing from after its `offline_since` | Wrong, for that reason |
+| Send no generation to any node until its `Online` is committed | Every reconnection waits for a commit, and none works without a majority |
+| Remember the generation that added each rule | A rule is not a flow. After `tcp:1-100` is replaced by `tcp:1-50`, the second is new and its flows are not |
+| Remember the services that each change added to each pair, and trust one offline end | That end may be the one that never lost the service, while the other acknowledged a removal and then received it back |
+| Set an admission barrier for both ends, and store once what the pair can pass | Chosen. It needs no history of rules, and retags and renumbers need no special case |
+
+A barrier closes the sessions of both nodes before the generation is published. An admission then commits `Report::Return` first. Only the ends of a
+peering that is offline on both sides get one, so a truck whose hubs are up never does.
+
+## Cleanly stopped nodes
+
+A node that had released its lease held no rule change, but its removal waited for every offline peer, and each later apply warned of the pair.
+`node remove` and a replacement now trust the release if the node was not revoked or confirmed down, and has no earlier or suspected instance.
+The peers get the same generation as before; only the claim differs. `node revoke` still assumes a hostile node.
+
+## Suspected disks
+
+With `offline_start_tags`, an old disk can start for a whole lease, so `complete` cannot be claimed earlier. A new value of `state` would break
+clients that order the states, so `provisional` is a flag that the command line and the page show as a state, like `staged`.
+
+A later change named such a node without `~earlier`, because it compared the node's acknowledgement with its own generation, which the node had no
+reason to acknowledge. Each flow now carries the generation that removed it.
+
+## Checks
+
+The oracle's P2 check is unchanged. The model check has six more configurations. It fails without the condition on a whole queue, without the
+barrier, and if any removed node counts as stopped.
