@@ -32,3 +32,5 @@ the node, which P3 protects, so it holds the address until it is closed. `socket
 A model tester dialed a userspace node's own old address after its switch. The retirement reset that connection, as in release 0.3.0. Its source is the new
 address, and only a packet with equal addresses stays local after a retirement. Using the dialed address as the source should fix it, and was not tried for
 lack of time. `connection_to_the_own_old_address_survives_its_retirement` is expected to fail.
+
+**Settled** for userspace nodes: a flow to one of the node's own addresses now has that address as its source, and the test passes.

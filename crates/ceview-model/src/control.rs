@@ -335,10 +335,30 @@ pub enum PeerTarget {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Display, Serialize, Deserialize)]
 pub enum PeeringRefusal {
     /// Also the answer for a node that does not exist, which a node must not be able to tell.
-    #[display("denied by policy")]
+    #[display("denied by policy, or no such node")]
     DeniedByPolicy,
     #[display("address retired")]
     AddressRetired,
+    /// The rules relate the requester to the node, which an inventory has only reserved.
+    #[display("peer not enrolled")]
+    NotEnrolled,
+    /// The rules relate the requester to the node, which is revoked.
+    #[display("peer revoked")]
+    Revoked,
+}
+
+impl PeeringRefusal {
+    /// Returns the refusal that an agent with `capabilities` can read.
+    pub fn downgrade(self, capabilities: crate::Capabilities) -> Self {
+        match self {
+            Self::NotEnrolled | Self::Revoked
+                if !capabilities.contains(crate::Capability::MembershipRefusals) =>
+            {
+                Self::DeniedByPolicy
+            }
+            refusal => refusal,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Display, Serialize, Deserialize)]

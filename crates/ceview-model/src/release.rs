@@ -38,7 +38,8 @@ pub enum Capability {
     // Restores, indexes 50 to 53:
 
     // Flows, indexes 54 to 57:
-
+    /// Since 0.5.0: reads `PeeringRefusal::NotEnrolled` and `PeeringRefusal::Revoked`.
+    MembershipRefusals = 54,
     // Sites and devices, indexes 58 to 61:
 }
 
@@ -62,6 +63,7 @@ impl Capabilities {
         .with(Capability::FencingTokens)
         .with(Capability::IdleDrops)
         .with(Capability::StopConfirmations)
+        .with(Capability::MembershipRefusals)
         .with(Capability::RelayVersion2)
         .with(Capability::OptionalKeys);
 

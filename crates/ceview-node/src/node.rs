@@ -427,9 +427,9 @@ impl Node {
                         .for_each(|&peer_id| plane.handle_endpoints_change(context, peer_id));
                 })
             }
-            ClientEvent::PeeringRefused { target: PeerTarget::Name(ref name), .. } => {
+            ClientEvent::PeeringRefused { target: PeerTarget::Name(ref name), reason } => {
                 self.run_data_plane(now, output, |plane, context| {
-                    plane.handle_name_refusal(context, name)
+                    plane.handle_name_refusal(context, name, reason)
                 });
             }
             ClientEvent::PeeringRefused { target: PeerTarget::Address(address), reason } => {

@@ -31,9 +31,20 @@ pub enum StopReason {
 /// Why a peer cannot be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Refusal {
-    /// Also the answer for a node that does not exist.
+    /// The node's own rules deny the flow.
     #[error("denied by policy")]
     DeniedByPolicy,
+    /// A controller does not tell a node whether one that the rules hide from it exists.
+    #[error("denied by policy, or no such node")]
+    UnknownPeer,
+    #[error("peer not enrolled; an inventory has reserved it, and its agent has yet to join")]
+    PeerNotEnrolled,
+    #[error("peer revoked")]
+    PeerRevoked,
+    #[error("peering lost; no controller has renewed it with the same node")]
+    PeeringLost,
+    #[error("the peer no longer has the connection")]
+    ConnectionGone,
     #[error("address retired")]
     AddressRetired,
     #[error("peer cut off")]
@@ -46,9 +57,23 @@ pub enum Refusal {
 
 impl From<PeeringRefusal> for Refusal {
     fn from(refusal: PeeringRefusal) -> Self {
-        match refusal {
-            PeeringRefusal::DeniedByPolicy => Self::DeniedByPolicy,
-            PeeringRefusal::AddressRetired => Self::AddressRetired,
+        RefusalReason::from(refusal).into()
+    }
+}
+
+impl From<RefusalReason> for Refusal {
+    fn from(reason: RefusalReason) -> Self {
+        match reason {
+            RefusalReason::DeniedByPolicy => Self::DeniedByPolicy,
+            RefusalReason::UnknownPeer => Self::UnknownPeer,
+            RefusalReason::PeerNotEnrolled => Self::PeerNotEnrolled,
+            RefusalReason::PeerRevoked => Self::PeerRevoked,
+            RefusalReason::PeeringLost => Self::PeeringLost,
+            RefusalReason::ConnectionGone => Self::ConnectionGone,
+            RefusalReason::AddressRetired => Self::AddressRetired,
+            RefusalReason::PeerCutOff => Self::PeerCutOff,
+            RefusalReason::LocalCutOff => StopReason::CutOff.into(),
+            RefusalReason::LocalRevoked => StopReason::Revoked.into(),
         }
     }
 }
@@ -64,12 +89,7 @@ pub struct FlowRefusal {
 
 impl From<ceview_tunnel::FlowRefusal> for FlowRefusal {
     fn from(refusal: ceview_tunnel::FlowRefusal) -> Self {
-        let reason = match refusal.reason {
-            RefusalReason::DeniedByPolicy => Refusal::DeniedByPolicy,
-            RefusalReason::AddressRetired => Refusal::AddressRetired,
-            RefusalReason::PeerCutOff => Refusal::PeerCutOff,
-            RefusalReason::LocalCutOff => StopReason::CutOff.into(),
-        };
+        let reason = refusal.reason.into();
         Self { protocol: refusal.protocol, local: refusal.local, remote: refusal.remote, reason }
     }
 }

@@ -168,6 +168,7 @@ impl Session {
                 output.messages.push(ControllerMessage::GatewayAssignment(assignment))
             }
             Notice::PeeringRefused { target, reason } => {
+                let reason = reason.downgrade(self.capabilities);
                 output.messages.push(ControllerMessage::PeeringRefused { target, reason });
             }
             Notice::Presence(replica) if replica == Some(self.replica) => self.is_present = true,

@@ -23,6 +23,7 @@ pub struct Stack {
 
 pub(crate) struct State {
     pub address: Option<Ipv4Addr>,
+    pub local_addresses: Vec<Ipv4Addr>,
     pub is_stopped: bool,
     pub outbox: Outbox,
     pub reassembler: Reassembler,
@@ -35,6 +36,7 @@ impl Stack {
     pub(crate) fn without_driver(mtu: usize) -> Self {
         let state = State {
             address: None,
+            local_addresses: Vec::new(),
             is_stopped: false,
             outbox: Outbox::new(mtu),
             reassembler: Reassembler::default(),
@@ -55,6 +57,19 @@ impl Stack {
         self.lock().address = Some(address);
     }
 
+    /// Sets all addresses of the node. A new flow to one of them also has it as its source, so its
+    /// packets stay in the stack after the node has lost that address.
+    pub fn set_local_addresses(&self, addresses: impl IntoIterator<Item = Ipv4Addr>) {
+        let local_addresses = &mut self.lock().local_addresses;
+        local_addresses.clear();
+        local_addresses.extend(addresses);
+    }
+
+    /// Returns the source address of a new flow to `destination`.
+    pub fn select_source(&self, destination: Ipv4Addr) -> io::Result<Ipv4Addr> {
+        self.lock().select_source(destination)
+    }
+
     /// Sends one echo request and returns the round-trip time. The caller applies a timeout.
     pub async fn ping(&self, destination: Ipv4Addr, payload_length: usize) -> io::Result<Duration> {
         if payload_length > MAX_ECHO_PAYLOAD_LENGTH {
@@ -65,7 +80,7 @@ impl Stack {
         let sent_at = Instant::now();
         let reply = {
             let state = &mut *self.lock();
-            let source = state.get_address()?;
+            let source = state.select_source(destination)?;
             state.echoes.send_request(source, destination, payload_length, &mut state.outbox)
         };
         let received_at = reply.await.map_err(|_| SocketError::new_stopped())??;
@@ -80,6 +95,11 @@ impl Stack {
 impl State {
     pub fn ensure_running(&self) -> io::Result<()> {
         if self.is_stopped { Err(SocketError::new_stopped().into()) } else { Ok(()) }
+    }
+
+    pub fn select_source(&self, destination: Ipv4Addr) -> io::Result<Ipv4Addr> {
+        let address = self.get_address()?;
+        Ok(if self.local_addresses.contains(&destination) { destination } else { address })
     }
 
     pub fn get_address(&self) -> io::Result<Ipv4Addr> {

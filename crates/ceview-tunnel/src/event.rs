@@ -52,12 +52,29 @@ pub enum RefusalReason {
     PeerCutOff,
     #[display("this node is cut off")]
     LocalCutOff,
+    /// A controller has refused the peering, and does not tell which of the two holds.
+    #[display("denied by policy, or no such node")]
+    UnknownPeer,
+    #[display("peer not enrolled")]
+    PeerNotEnrolled,
+    #[display("peer revoked")]
+    PeerRevoked,
+    #[display("this node is revoked")]
+    LocalRevoked,
+    /// The view has lost the peer, and no controller has renewed the peering with the same node.
+    #[display("peering lost")]
+    PeeringLost,
+    /// The peer has answered a keepalive with a reset.
+    #[display("the peer no longer has the connection")]
+    ConnectionGone,
 }
 
 impl From<PeeringRefusal> for RefusalReason {
     fn from(refusal: PeeringRefusal) -> Self {
         match refusal {
-            PeeringRefusal::DeniedByPolicy => Self::DeniedByPolicy,
+            PeeringRefusal::DeniedByPolicy => Self::UnknownPeer,
+            PeeringRefusal::NotEnrolled => Self::PeerNotEnrolled,
+            PeeringRefusal::Revoked => Self::PeerRevoked,
             PeeringRefusal::AddressRetired => Self::AddressRetired,
         }
     }
@@ -106,7 +123,13 @@ define_drop_reasons! {
 impl From<RefusalReason> for DropReason {
     fn from(reason: RefusalReason) -> Self {
         match reason {
-            RefusalReason::DeniedByPolicy => Self::EgressDenied,
+            RefusalReason::DeniedByPolicy
+            | RefusalReason::UnknownPeer
+            | RefusalReason::PeerRevoked
+            | RefusalReason::LocalRevoked => Self::EgressDenied,
+            RefusalReason::PeerNotEnrolled
+            | RefusalReason::PeeringLost
+            | RefusalReason::ConnectionGone => Self::NoSession,
             RefusalReason::AddressRetired => Self::AddressRetired,
             RefusalReason::PeerCutOff | RefusalReason::LocalCutOff => Self::CutOff,
         }

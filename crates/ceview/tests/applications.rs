@@ -251,8 +251,8 @@ fn refusals_name_their_reason() {
     exchange_echo(&connect_through_socks(mesh.socks, "server", 7).unwrap()).unwrap();
     let test_cases = [
         ("server", 80, SOCKS_NOT_ALLOWED, "403", "denied by policy"),
-        ("no-such-node", 7, SOCKS_NOT_ALLOWED, "403", "denied by policy"),
-        ("10.10.200.1", 7, SOCKS_NOT_ALLOWED, "403", "denied by policy"),
+        ("no-such-node", 7, SOCKS_NOT_ALLOWED, "403", "denied by policy, or no such node"),
+        ("10.10.200.1", 7, SOCKS_NOT_ALLOWED, "403", "denied by policy, or no such node"),
         ("server", 9, SOCKS_CONNECTION_REFUSED, "502", "refused the connection"),
         ("example.com", 7, SOCKS_NETWORK_UNREACHABLE, "400", "not an IPv4 address, a node name"),
     ];
@@ -275,6 +275,35 @@ fn refusals_name_their_reason() {
     mesh.client.wait_for_status(|status| status["peers"][0]["is_cut_off"] == true);
     assert_eq!(connect_through_socks(mesh.socks, "server", 7).err(), Some(SOCKS_HOST_UNREACHABLE));
     assert!(mesh.read_http_refusal("server:7").ends_with("peer cut off\n"));
+}
+
+#[test]
+fn allowed_flow_to_a_reserved_or_revoked_node_is_not_blamed_on_the_policy() {
+    let mesh = Mesh::start(&["tcp:7", "tcp:80"]);
+    let path = mesh.cluster.get_path("inventory.csv");
+    let rows = "name,address,tags\nspare,10.10.9.1,tag:server\nhidden,10.10.9.2,tag:payroll\n";
+    std::fs::write(&path, rows).unwrap();
+    mesh.cluster.run_ok(&["inventory", "import", path.to_str().unwrap()]);
+    for host in ["spare", "10.10.9.1"] {
+        assert_eq!(connect_through_socks(mesh.socks, host, 7).err(), Some(SOCKS_HOST_UNREACHABLE));
+        let response = mesh.read_http_refusal(&format!("{host}:7"));
+        assert!(
+            response.contains("peer not enrolled") && !response.contains("policy"),
+            "{response}"
+        );
+    }
+    assert_eq!(mesh.read_http_refusal("hidden:7"), mesh.read_http_refusal("absent:7"));
+
+    let (client, _server) = mesh.connect_to_service();
+    mesh.cluster.submit_change(&["node", "revoke", "server"], "complete");
+    assert_eq!(read_array::<1>(&client).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    assert!(mesh.read_http_refusal("server:7").ends_with("peer revoked\n"));
+    let is_stop = |line: &&str| line.contains("connection stopped");
+    for (agent, expected) in [(&mesh.client, "peer revoked"), (&mesh.server, "revoked")] {
+        let find_line = || agent.read_log().lines().find(is_stop).map(str::to_owned);
+        let line = wait_until(find_line, Option::is_some).unwrap();
+        assert!(line.contains(expected) && !line.contains("policy"), "{line}");
+    }
 }
 
 #[test]
@@ -412,9 +441,7 @@ fn response_survives_a_reset_before_the_agent_has_seen_the_connection_open() {
     assert_complete_stream(&client, b"421 busy");
 }
 
-/// Known issue: the connection's source is the new address, so it does not count as local.
 #[test]
-#[should_panic(expected = "the retirement ended the connection")]
 fn connection_to_the_own_old_address_survives_its_retirement() {
     let cluster = Cluster::start(1);
     let socks = allocate_address();

@@ -63,7 +63,10 @@ impl Directory for NodeHandle {
 
 fn convert_refusal(refusal: Refusal) -> ResponseCode {
     match refusal {
-        Refusal::DeniedByPolicy | Refusal::AddressRetired => ResponseCode::NXDomain,
+        Refusal::UnknownPeer
+        | Refusal::PeerNotEnrolled
+        | Refusal::PeerRevoked
+        | Refusal::AddressRetired => ResponseCode::NXDomain,
         _ => ResponseCode::ServFail,
     }
 }

@@ -11,7 +11,7 @@ use ceview_stack::{Driver, Flow, SocketError, Stack, TcpListener, TcpStream, Udp
 
 use super::splice::StopState;
 use super::target::parse_target;
-use crate::{FlowRefusal, NodeHandle, PacketBatch, PacketSender, PortEvent, Refusal};
+use crate::{FlowRefusal, NodeHandle, PacketBatch, PacketSender, PortEvent, Refusal, StopReason};
 
 /// The most packets that one wakeup of the node encrypts.
 const MAX_BATCH_LENGTH: usize = 128;
@@ -23,9 +23,9 @@ const MAX_BATCH_LENGTH: usize = 128;
 ///
 /// | [`ErrorKind`] | reason |
 /// |---|---|
-/// | `PermissionDenied` | denied by policy, or no such node |
+/// | `PermissionDenied` | denied by policy, no such node, or peer revoked |
 /// | `AddrNotAvailable` | address retired |
-/// | `HostUnreachable` | peer cut off |
+/// | `HostUnreachable` | peer cut off or not enrolled, or peering lost |
 /// | `NetworkDown` | this node has no lease, is cut off or has stopped |
 /// | `ConnectionRefused` | nothing listens on the port |
 ///
@@ -139,6 +139,7 @@ impl Sockets {
         let state = self.node.state.borrow();
         if let Some(addresses) = state.addresses {
             self.stack.set_address(addresses.active());
+            self.stack.set_local_addresses(addresses.iter());
         }
     }
 
@@ -178,7 +179,8 @@ fn handle_event(driver: &mut Driver, event: PortEvent) {
         PortEvent::Refused(refusals) => {
             for FlowRefusal { protocol, local, remote, reason } in refusals {
                 let flow = Flow { protocol, source: local, destination: remote };
-                let is_permanent = !matches!(reason, Refusal::PeeringTimeout | Refusal::Stopped(_));
+                let is_permanent = reason == StopReason::Revoked.into()
+                    || !matches!(reason, Refusal::PeeringTimeout | Refusal::Stopped(_));
                 driver.handle_refusal(flow, convert_refusal(reason), is_permanent);
             }
         }
@@ -198,9 +200,14 @@ async fn send_packets(sender: &PacketSender, packets: &mut Vec<Vec<u8>>) {
 
 fn convert_refusal(refusal: Refusal) -> SocketError {
     let kind = match refusal {
-        Refusal::DeniedByPolicy => ErrorKind::PermissionDenied,
+        Refusal::DeniedByPolicy | Refusal::UnknownPeer | Refusal::PeerRevoked => {
+            ErrorKind::PermissionDenied
+        }
+        Refusal::ConnectionGone => ErrorKind::ConnectionReset,
         Refusal::AddressRetired => ErrorKind::AddrNotAvailable,
-        Refusal::PeerCutOff => ErrorKind::HostUnreachable,
+        Refusal::PeerCutOff | Refusal::PeerNotEnrolled | Refusal::PeeringLost => {
+            ErrorKind::HostUnreachable
+        }
         Refusal::PeeringTimeout => ErrorKind::TimedOut,
         Refusal::Stopped(_) => ErrorKind::NetworkDown,
     };

@@ -90,7 +90,8 @@ pub(super) async fn splice_streams(
 }
 
 fn is_refusal(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::HostUnreachable)
+    use ErrorKind::{HostUnreachable, NetworkDown, PermissionDenied};
+    matches!(error.kind(), PermissionDenied | HostUnreachable | NetworkDown)
 }
 
 pub(super) fn reset_on_close(stream: &impl std::os::fd::AsFd) {

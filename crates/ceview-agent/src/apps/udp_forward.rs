@@ -47,7 +47,7 @@ pub(super) async fn forward_port(listener: UdpListener, sockets: Sockets, target
             let remote = SocketAddrV4::new(sockets.resolve(&target.host).await?, target.port);
             let mesh = sockets.bind_udp(0)?;
             mesh.connect(remote)?;
-            let flow = &mesh.open_flow(sockets.stack().get_address()?, remote);
+            let flow = &mesh.open_flow(sockets.stack().select_source(*remote.ip())?, remote);
             let (mesh, listener) = (&mesh, &listener);
             relay_datagrams(
                 flow,

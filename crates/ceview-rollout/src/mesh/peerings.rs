@@ -7,6 +7,7 @@ use ceview_model::{Generation, Keys, NodeId, Operation, Peer};
 use foldhash::HashMap;
 
 use crate::generations::Draft;
+use crate::membership::Membership;
 use crate::{FormerPeerings, Mesh, Observer};
 
 /// A generation that adds and drops peerings.
@@ -71,11 +72,15 @@ impl Mesh {
         let is_related = |&peer: &NodeId| {
             let peer = &self.common.members[peer];
             peer.id() != requester
-                && peer.is_member()
                 && rules.relates(node.record.as_subject(), peer.record.as_subject())
         };
         if let Some(peer) = node_id.filter(is_related) {
-            return Ok(peer);
+            match self.common.members[peer].membership {
+                Membership::Active | Membership::CutOff(_) => return Ok(peer),
+                Membership::Reserved => return Err(PeeringRefusal::NotEnrolled),
+                Membership::Revoked => return Err(PeeringRefusal::Revoked),
+                Membership::Removed => {}
+            }
         }
         // A retired address reveals no more than its successor does.
         if let &PeerTarget::Address(address) = target

@@ -29,7 +29,8 @@ impl Stack {
         }
         let stream = {
             let state = &mut *self.lock();
-            let id = state.tcp.connect(state.get_address()?, remote, state.outbox.mtu)?;
+            let id =
+                state.tcp.connect(state.select_source(*remote.ip())?, remote, state.outbox.mtu)?;
             state.outbox.wake_driver();
             TcpStream { stack: self.clone(), id, tuple: state.tcp.get_connection(id).tuple }
         };

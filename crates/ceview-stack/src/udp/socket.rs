@@ -67,7 +67,7 @@ impl UdpSocket {
 
     fn set_connection(&self, remote: SocketAddrV4) -> io::Result<()> {
         let mut state = self.stack.lock();
-        let local_address = state.get_address()?;
+        let local_address = state.select_source(*remote.ip())?;
         state.udp.get_binding(self.port).connection = Some((local_address, remote));
         Ok(())
     }
@@ -149,7 +149,7 @@ impl UdpSocket {
             let message = format!("payload_length={length} exceeds {max_length}");
             return Err(io::Error::new(ErrorKind::InvalidInput, message));
         }
-        let current_address = state.get_address()?;
+        let current_address = state.select_source(*remote.ip())?;
         if state.outbox.is_full() {
             return Err(ErrorKind::WouldBlock.into());
         }

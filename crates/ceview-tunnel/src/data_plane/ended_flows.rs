@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 
 use crate::filter::{DATAGRAM_TIMEOUT, Filter};
 use crate::packet::{Packet, Payload};
-use crate::{Context, HashMap};
+use crate::{Context, HashMap, RefusalReason};
 
 /// The peer and the expiry of each flow, by protocol, local end and remote end.
 pub(super) struct EndedFlows(HashMap<(u8, SocketAddrV4, SocketAddrV4), (NodeId, Instant)>);
@@ -27,9 +27,10 @@ impl EndedFlows {
         peer_id: NodeId,
         filter: &Filter,
         former_addresses: &[Ipv4Addr],
+        reason: RefusalReason,
     ) {
         let now = context.now;
-        filter.reset_all(now, context.output, |flow| {
+        filter.reset_all(now, context.output, reason, |flow| {
             if !former_addresses.contains(flow.remote.ip()) {
                 return;
             }

@@ -11,6 +11,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ceview_model::control::PeeringRefusal;
 use ceview_model::{Identity, NodeId, NodeRecord};
 use smallvec::SmallVec;
 
@@ -19,7 +20,7 @@ use super::{Context, DataPlane, PeerState};
 use crate::filter::{ConnectionTracker, Filter, FlowEnds, FlowMatch};
 use crate::packet::Packet;
 use crate::packet_queue::PacketQueue;
-use crate::{DropReason, Event, HashMap};
+use crate::{DropReason, Event, HashMap, RefusalReason};
 
 /// The connections are reset if no controller has answered within this time.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -115,21 +116,26 @@ impl Suspensions {
 
 impl DataPlane {
     /// Resets the connections that wait for a peering with the node `name`.
-    pub fn handle_name_refusal(&mut self, context: &mut Context<'_>, name: &str) {
+    pub fn handle_name_refusal(
+        &mut self,
+        context: &mut Context<'_>,
+        name: &str,
+        refusal: PeeringRefusal,
+    ) {
         if let Some(&peer_id) = self.suspensions.by_name.get(name)
             && self.suspensions.peers[&peer_id].is_requested_by_name
         {
-            self.reset_suspended_flows(context, peer_id);
+            self.reset_suspended_flows(context, peer_id, refusal.into());
         }
     }
 
-    /// Ends every flow, also a suspended one, because the node will not forward again.
+    /// Ends every flow, also a suspended one, because the node is revoked.
     pub fn reset_all_flows(&mut self, context: &mut Context<'_>) {
         for peer_id in
             Vec::from_iter(self.peers.keys().chain(self.suspensions.peers.keys()).copied())
         {
-            self.reset_peer(context, peer_id);
-            self.reset_suspended_flows(context, peer_id);
+            self.reset_peer(context, peer_id, RefusalReason::LocalRevoked);
+            self.reset_suspended_flows(context, peer_id, RefusalReason::LocalRevoked);
         }
     }
 
@@ -157,15 +163,20 @@ impl DataPlane {
                 self.suspensions.deadlines.push_back((next_deadline, peer_id));
                 self.peerings.request(context, peer.request_address);
             } else {
-                self.reset_suspended_flows(context, peer_id);
+                self.reset_suspended_flows(context, peer_id, RefusalReason::PeeringLost);
             }
         }
     }
 
-    fn reset_suspended_flows(&mut self, context: &mut Context<'_>, peer_id: NodeId) {
+    fn reset_suspended_flows(
+        &mut self,
+        context: &mut Context<'_>,
+        peer_id: NodeId,
+        reason: RefusalReason,
+    ) {
         let Some(mut peer) = self.suspensions.take_peer(peer_id) else { return };
         let former_addresses = &peer.addresses[..peer.former_count];
-        self.ended_flows.end_flows(context, peer_id, &peer.filter, former_addresses);
+        self.ended_flows.end_flows(context, peer_id, &peer.filter, former_addresses, reason);
         peer.filter.tracker.close(&mut self.flow_store, peer_id, context.now);
         let drop_count = peer.outbound.take_packets().len();
         self.shared.counters.count_drops(DropReason::NoSession, drop_count);
@@ -223,11 +234,11 @@ impl DataPlane {
     pub(super) fn resume_flows(&mut self, context: &mut Context<'_>, record: &NodeRecord) -> bool {
         let previous = self.suspensions.peers.get(&record.id).map(|peer| &peer.last_record);
         if context.view.head.epoch > 0 && previous.is_some_and(|it| is_another_node(it, record)) {
-            self.reset_suspended_flows(context, record.id);
+            self.reset_suspended_flows(context, record.id, RefusalReason::PeeringLost);
         }
         let suspended = self.suspensions.take_peer(record.id);
         if let Some(&replaced) = self.suspensions.by_name.get(record.identity.name.as_str()) {
-            self.reset_suspended_flows(context, replaced);
+            self.reset_suspended_flows(context, replaced, RefusalReason::PeeringLost);
         }
         for address in record.addresses.iter() {
             self.suspensions.request_by_name(context, address);

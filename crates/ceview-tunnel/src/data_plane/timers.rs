@@ -10,7 +10,7 @@ use crate::filter::FilterContext;
 use crate::packet_queue::QUEUE_TIMEOUT;
 use crate::time::Deadline;
 use crate::tunnel::{LocalChange, TunnelContext, get_replaced_key};
-use crate::{DropReason, Event};
+use crate::{DropReason, Event, RefusalReason};
 
 /// Bounds the time of one `handle_timeout` call on a hub.
 const MAX_PEERS_PER_TIMEOUT: usize = 256;
@@ -150,7 +150,8 @@ impl DataPlane {
         let can_forward = self.can_forward(view);
         let Some(state) = self.peers.get_mut(&peer_id) else { return };
         let Some(peer) = view.peers.get(&peer_id) else {
-            return self.reset_peer(context, peer_id);
+            // The flows of a peer that the rules still relate have been suspended.
+            return self.reset_peer(context, peer_id, RefusalReason::DeniedByPolicy);
         };
         if !can_forward {
             state.tunnel.close(&mut self.shared);
@@ -226,9 +227,20 @@ impl DataPlane {
     }
 
     /// Ends the flows and the tunnel of the former peer `peer_id`.
-    pub(super) fn reset_peer(&mut self, context: &mut Context<'_>, peer_id: NodeId) {
+    pub(super) fn reset_peer(
+        &mut self,
+        context: &mut Context<'_>,
+        peer_id: NodeId,
+        reason: RefusalReason,
+    ) {
         if let Some(state) = self.peers.get(&peer_id) {
-            self.ended_flows.end_flows(context, peer_id, &state.filter, &state.former_addresses);
+            self.ended_flows.end_flows(
+                context,
+                peer_id,
+                &state.filter,
+                &state.former_addresses,
+                reason,
+            );
             self.remove_peer(context, peer_id);
         }
     }

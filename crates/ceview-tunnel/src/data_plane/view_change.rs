@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use ceview_model::{EditedServices, NodeId, NodeRecord, ViewChange};
 
 use super::{Context, DataPlane};
+use crate::RefusalReason;
 use crate::tunnel::{LocalChange, TunnelContext, get_replaced_key};
 
 /// A record before and after a view change. `None` marks a node that is not a peer.
@@ -56,7 +57,7 @@ impl DataPlane {
 
         for edit in edits.iter().take_while(|_| change.has_new_epoch) {
             if edit.previous.zip(edit.current).is_some_and(|(old, new)| is_another_node(old, new)) {
-                self.reset_peer(context, edit.id);
+                self.reset_peer(context, edit.id, RefusalReason::PeeringLost);
             }
         }
 

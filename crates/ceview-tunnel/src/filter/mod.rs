@@ -50,7 +50,7 @@ pub(crate) use version::RuleVersion;
 
 use crate::packet::{Packet, Payload, Port, Segment, SegmentKind};
 use crate::time::Backoff;
-use crate::{Event, Output};
+use crate::{Event, Output, RefusalReason};
 
 /// For an adopted connection until its first segment. The agent probes 480,000 in this time.
 const ADOPTED_TIMEOUT: Duration = Duration::from_secs(20 * 60);
@@ -316,6 +316,15 @@ fn continue_flow(
     }
     if is_allowed && direction == Direction::Inbound && flow.is_socket_gone(context.now) {
         return Err(Denial::ConnectionGone);
+    }
+    // A stateful firewall can drop the reset, so the driver learns of it too.
+    if is_allowed
+        && direction == Direction::Inbound
+        && matches!(kind, SegmentKind::Tcp(tcp) if flow.tcp.is_keepalive_refused(tcp))
+    {
+        output
+            .events
+            .push(Event::FlowRefused(flow.to_refusal(ports, RefusalReason::ConnectionGone)));
     }
     flow.observe(context.now, direction, kind);
     // The caller answers a refused outbound packet itself.

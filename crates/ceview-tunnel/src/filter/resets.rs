@@ -64,12 +64,13 @@ impl Filter {
         &self,
         now: Instant,
         output: &mut Output,
+        reason: RefusalReason,
         mut record_flow: impl FnMut(FlowRefusal),
     ) {
         for (ports, flow) in self.tracker.flows.iter().filter(|(_, flow)| flow.expires_at > now) {
-            flow.report_end(output, ports, RefusalReason::DeniedByPolicy);
+            flow.report_end(output, ports, reason);
             if ports.protocol != TCP {
-                record_flow(flow.to_refusal(ports, RefusalReason::DeniedByPolicy));
+                record_flow(flow.to_refusal(ports, reason));
             }
         }
     }

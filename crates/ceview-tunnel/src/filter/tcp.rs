@@ -64,6 +64,13 @@ impl TcpState {
             })
     }
 
+    /// Returns whether the inbound `segment` is the reset with which a peer answers such a keepalive.
+    pub fn is_keepalive_refused(&self, segment: &TcpFields) -> bool {
+        self.needs_keepalive
+            && segment.is_reset
+            && self.local_numbers.is_some_and(|(_, expected)| segment.sequence == expected)
+    }
+
     /// Returns the timeout of the entry after `segment`.
     pub fn observe(&mut self, direction: Direction, segment: &TcpFields) -> Duration {
         if segment.is_opening() {

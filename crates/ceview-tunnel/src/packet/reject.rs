@@ -95,11 +95,16 @@ fn build_reset(flow: &FlowRefusal, sequence: u32, acknowledgment: u32) -> Vec<u8
 
 fn build_unreachable(flow: &FlowRefusal, quote: &[u8]) -> Vec<u8> {
     let code = match flow.reason {
-        RefusalReason::DeniedByPolicy => DestUnreachableHeader::FilterProhibited,
+        RefusalReason::DeniedByPolicy | RefusalReason::UnknownPeer | RefusalReason::PeerRevoked => {
+            DestUnreachableHeader::FilterProhibited
+        }
         // Unlike "host unreachable", these codes make a connected socket on Linux fail.
         RefusalReason::AddressRetired => DestUnreachableHeader::HostUnknown,
-        RefusalReason::PeerCutOff => DestUnreachableHeader::HostProhibited,
-        RefusalReason::LocalCutOff => DestUnreachableHeader::Isolated,
+        RefusalReason::PeerCutOff
+        | RefusalReason::PeerNotEnrolled
+        | RefusalReason::PeeringLost
+        | RefusalReason::ConnectionGone => DestUnreachableHeader::HostProhibited,
+        RefusalReason::LocalCutOff | RefusalReason::LocalRevoked => DestUnreachableHeader::Isolated,
     };
     let builder =
         PacketBuilder::ipv4(flow.remote.ip().octets(), flow.local.ip().octets(), TIME_TO_LIVE)

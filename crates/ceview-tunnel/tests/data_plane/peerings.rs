@@ -91,7 +91,7 @@ fn removed_peer_is_refused_and_its_connections_are_reset() {
                 let Some(Event::PeeringNeededByName(peer)) = context.output.events.pop() else {
                     panic!("no request by name follows the refusal")
                 };
-                data_plane.handle_name_refusal(context, &peer.name);
+                data_plane.handle_name_refusal(context, &peer.name, PeeringRefusal::DeniedByPolicy);
             })
         },
         |network| network.run_for(seconds(31)),

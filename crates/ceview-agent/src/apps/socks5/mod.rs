@@ -176,7 +176,7 @@ impl Association {
         let own_socket = own_socket.as_ref();
         let name_watch = &NameWatch::new(&self.sockets, &target.host, address).await?;
         let (local, remote) =
-            (self.sockets.stack().get_address()?, SocketAddrV4::new(address, target.port));
+            (self.sockets.stack().select_source(address)?, SocketAddrV4::new(address, target.port));
         let flow = &own_socket.unwrap_or(&self.mesh).open_flow(local, remote);
         let receive_reply = || async move {
             match own_socket {
