@@ -37,3 +37,5 @@ A model tester enrolled a node again that a restore had lost. Its empty director
 
 **Cost.** A machine that comes from another mesh, or missed a release, keeps that range closed until `range release`. After a reboot or `remove-tun`, an empty
 directory is a new machine, which never knew the range.
+
+**Settled** by [exclusions](../address-exclusions.md), which also lists what remains.

@@ -93,3 +93,5 @@ An application's query before the first probe's answer also makes that peering, 
 queries until the agent's own request was not tried.
 
 **Test.** `a_resolver_that_is_a_node_is_reached_without_a_peering_and_stays_closed_after_its_revocation`.
+
+**Settled** by [exclusions](../address-exclusions.md), which also lists what remains.

@@ -47,3 +47,5 @@ Nothing refuses a controller that takes a node's address by a restore, its confi
 A model tester showed a worse result for a node that got a separate peer address under 0.3.0. Once it peers with `--tun` nodes on the other controllers'
 machines, Raft enters the tunnel and the majority is lost, so the node can no longer be moved. `no_peering_takes_the_peer_address_of_a_controller`
 is expected to fail. Refusing that peering, or announcing peer addresses to agents, was not tried, for lack of time.
+
+**Settled** by [exclusions](../address-exclusions.md), which also lists what remains.

@@ -36,3 +36,5 @@ address, and a model tester got each of these from the upgrade alone, with no di
 
 That was no better than the bug, so it was undone. Refusing the rule change was not built: a carrier's subnet on one truck would block an ordinary
 `policy apply`, and a machine that joins the subnet later would still leak.
+
+**Settled** by [exclusions](../address-exclusions.md), which also lists what remains.

@@ -1,14 +1,14 @@
 //! What handles and packet ports ask a node's task to do.
 
-use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
+use std::task::Poll;
 
 use ceview_model::control::PeerTarget;
 use ceview_node::{Node, Refusal};
 use tokio::sync::oneshot;
 
-use crate::apps::Interface;
-use crate::task::PortQueue;
+use crate::apps::tun::{KernelSnapshot, NodeSnapshot};
+use crate::task::{InterfaceState, PortQueue};
 use crate::{AgentError, PacketBatch, StatusReport, doctor};
 
 type NodeReader = Box<dyn FnOnce(&Node) + Send>;
@@ -20,8 +20,9 @@ pub(crate) enum Command {
     OpenPort(Box<PortQueue>),
     Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),
     ReadNode(NodeReader),
-    AttachInterface(Box<Interface>),
-    RefreshInterface(BTreeSet<Ipv4Addr>, oneshot::Sender<Option<bool>>),
+    AttachInterface(Box<InterfaceState>),
+    TakeInterfaceSnapshot(oneshot::Sender<Poll<Option<Box<NodeSnapshot>>>>),
+    FinishInterfaceUpdate(Result<Box<KernelSnapshot>, smol_str::SmolStr>),
     Fail(Box<AgentError>),
     GetStatus(oneshot::Sender<StatusReport>),
     GetDoctorSubject(oneshot::Sender<doctor::Subject>),

@@ -24,7 +24,7 @@ pub enum AgentError {
     Bind { address: SocketAddr, cause: String },
     #[error("name={name}: {rejection}")]
     Rejected { name: SmolStr, rejection: Rejection },
-    #[error("cannot use the --tun interface any more: {0}")]
+    #[error("cannot use the --tun interface: {0}")]
     Interface(String),
     #[error("name={name} has stopped")]
     Stopped { name: SmolStr },

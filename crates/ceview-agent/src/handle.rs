@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::task::Poll;
 
 use ceview_model::control::PeerTarget;
 use ceview_model::{Addresses, NodeId};
 use ceview_node::{Node, Refusal, StopReason};
 use smol_str::SmolStr;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use crate::apps::Interface;
+use crate::apps::tun::{KernelSnapshot, NodeSnapshot};
 use crate::command::Command;
-use crate::task::PortQueue;
+use crate::task::{InterfaceState, PortQueue};
 use crate::{AgentError, PacketPort, PacketSender, StatusReport, doctor};
 
 const PORT_QUEUE_LENGTH: usize = 256;
@@ -85,19 +86,32 @@ impl NodeHandle {
         self.request(build_command).await.ok()
     }
 
-    pub(crate) async fn attach_interface(&self, interface: Interface) {
-        self.send_command(Command::AttachInterface(Box::new(interface))).await;
+    /// The node signals `update_request` whenever the kernel has to follow it.
+    pub(crate) async fn attach_interface(
+        &self,
+        update_request: Arc<Notify>,
+        inherited_ranges: BTreeSet<ipnet::Ipv4Net>,
+    ) {
+        let state = InterfaceState::new(update_request, inherited_ranges);
+        self.send_command(Command::AttachInterface(Box::new(state))).await;
     }
 
-    /// Repairs the kernel interface, which exempts the addresses of `controllers`. Returns whether
-    /// it needs frequent refreshes: in a renumber, with a retired address, or after an error.
-    pub(crate) async fn refresh_interface(&self, controllers: BTreeSet<Ipv4Addr>) -> bool {
+    /// Returns `None` if the node has no view, or has stopped.
+    pub(crate) async fn take_interface_snapshot(&self) -> Option<NodeSnapshot> {
         loop {
-            let reply = self.request(|reply| Command::RefreshInterface(controllers.clone(), reply));
-            if let Some(is_busy) = reply.await.unwrap_or(Some(false)) {
-                return is_busy;
+            if let Poll::Ready(snapshot) =
+                self.request(Command::TakeInterfaceSnapshot).await.ok()?
+            {
+                return snapshot.map(|snapshot| *snapshot);
             }
         }
+    }
+
+    pub(crate) async fn finish_interface_update(
+        &self,
+        result: Result<Box<KernelSnapshot>, SmolStr>,
+    ) {
+        self.send_command(Command::FinishInterfaceUpdate(result)).await;
     }
 
     pub(crate) async fn stop_with_error(&self, error: AgentError) {

@@ -14,6 +14,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::apps::tun::bypass::{get_socket_mark, mark_socket, resolve_outside_tunnel};
 pub use crate::store::WriteResult;
 use crate::udp::TunnelSocket;
 pub use crate::udp::{DatagramSocket, ReceiveBuffer};
@@ -79,11 +80,13 @@ impl Platform for OperatingSystem {
         address: SocketAddr,
         previous_port: u16,
     ) -> io::Result<Box<dyn DatagramSocket>> {
-        Ok(Box::new(TunnelSocket::bind(address, previous_port)?))
+        let socket = TunnelSocket::bind(address, previous_port)?;
+        get_socket_mark().map_or(Ok(()), |mark| socket.set_mark(mark))?;
+        Ok(Box::new(socket))
     }
 
     fn resolve_host<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
-        Box::pin(ceview_proto::resolve_host(address))
+        Box::pin(ceview_proto::resolve_host_with_fallback(address, resolve_outside_tunnel))
     }
 
     fn connect_tcp(
@@ -94,6 +97,7 @@ impl Platform for OperatingSystem {
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
         Box::pin(async move {
             let socket = ceview_proto::create_tcp_socket(remote)?;
+            mark_socket(&socket)?;
             socket.set_nodelay(true)?;
             let segment_size = if remote.is_ipv4() { segment_size } else { SegmentSize::Full };
             ceview_proto::set_segment_size(&socket, segment_size)?;
@@ -112,6 +116,7 @@ impl Platform for OperatingSystem {
         let backlog = ceview_proxy::MAX_STREAM_COUNT as u32;
         let listener = ceview_proto::bind_tcp_listener(address, backlog)?;
         ceview_proto::configure_node_socket(&listener)?;
+        mark_socket(&listener)?;
         Ok(Box::new(listener))
     }
 

@@ -98,6 +98,10 @@ async fn run_nodes(
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // With a handler, a write past the file size limit fails instead of ending the process.
     drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
+    if let Some(name) = &options.apps.tun {
+        apps::tun::bypass::enable_bypass(name)
+            .with_context(|| format!("cannot create --tun {name:?}, which needs CAP_NET_ADMIN"))?;
+    }
     let host = Host::open_with_job_runtime(&options.data_directory, job_runtime)?;
     let backoff =
         options.nodes.first().map(|node| RestartBackoff::load(host.data_directory(), node));

@@ -8,6 +8,7 @@ use crate::NodeHandle;
 
 /// A node that cannot enroll must not delay the boot for longer.
 const ADDRESS_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Does nothing unless systemd has asked for the notification.
 pub(crate) fn notify_ready() {
@@ -20,9 +21,10 @@ pub(crate) fn notify_ready() {
 /// its disk, and so needs no controller.
 pub(crate) async fn notify_when_bindable(node: NodeHandle) {
     let wait_for_addresses = async {
-        let _ = node.watch_state().wait_for(|state| state.addresses.is_some()).await;
-        // The task publishes an address in the same turn in which it configures the interface.
-        node.read_node(|_| ()).await
+        let is_bindable = |address| std::net::UdpSocket::bind((address, 0)).is_ok();
+        while !node.get_state().addresses.is_some_and(|it| it.iter().all(is_bindable)) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     };
     let _ = tokio::time::timeout(ADDRESS_TIMEOUT, wait_for_addresses).await;
     notify_ready();

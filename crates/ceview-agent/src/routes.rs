@@ -4,7 +4,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, OwnedFd};
 
-pub(crate) use ceview_proto::{bind_unspecified, find_source_address};
+pub(crate) use ceview_proto::bind_unspecified;
 use nix::sys::socket::{
     AddressFamily, MsgFlags, NetlinkAddr, SockFlag, SockProtocol, SockType, bind, recv, socket,
 };
@@ -12,6 +12,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use crate::NodeHandle;
+pub(crate) use crate::apps::tun::bypass::find_source_address;
 
 const GROUPS: libc::c_int = libc::RTMGRP_IPV4_IFADDR
     | libc::RTMGRP_IPV4_ROUTE

@@ -20,7 +20,6 @@ use std::time::Instant;
 
 use ceview_node::{Node, Now};
 use ceview_tunnel::Output;
-use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Sleep;
 
@@ -28,11 +27,11 @@ use self::bulk::BulkDetector;
 use self::commands::Lookup;
 use self::crypto::HandshakeJobs;
 use self::inbox::Inbox;
+pub(crate) use self::interface::InterfaceState;
 use self::packets::DriverDrops;
 pub(crate) use self::port_queue::PortQueue;
 use self::receive::ReceiveState;
 use self::send_queues::SendQueues;
-use crate::apps::Interface;
 use crate::clock::{read_clocks, read_now};
 use crate::command::Command;
 use crate::control::ControlSockets;
@@ -116,9 +115,7 @@ pub struct NodeTask {
     syn_captures: Vec<crate::doctor::SynCapture>,
     lookups: Vec<Lookup>,
     started_at: Instant,
-    interface: Option<Box<Interface>>,
-    /// Why the kernel interface differs from the view.
-    interface_error: Option<SmolStr>,
+    interface: Option<Box<InterfaceState>>,
     handshake_jobs: HandshakeJobs,
     drops: DriverDrops,
     is_connected: bool,
@@ -165,7 +162,6 @@ impl NodeTask {
             lookups: Vec::new(),
             started_at: now,
             interface: None,
-            interface_error: None,
             handshake_jobs: HandshakeJobs::default(),
             drops: DriverDrops::default(),
             is_connected: false,
@@ -328,6 +324,7 @@ impl NodeTask {
             self.log_problem(cause);
         }
         self.node.handle_write_result(result, now);
+        self.check_range_storage();
         if let Some(head) =
             self.node.client().persisted_head().filter(|&head| previous_head != Some(head))
         {

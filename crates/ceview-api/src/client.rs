@@ -274,6 +274,10 @@ impl Client {
         self.get("/v1/retired-ranges", &DetailQuery { limit: Some(limit) }).await
     }
 
+    pub async fn list_exclusions(&self, limit: usize) -> Result<crate::ExclusionList, ClientError> {
+        self.get("/v1/exclusions", &DetailQuery { limit: Some(limit) }).await
+    }
+
     pub async fn get_overview(&self) -> Result<Overview, ClientError> {
         self.get("/v1/overview", &()).await
     }

@@ -93,6 +93,28 @@ pub struct InterfaceReport {
     /// The range of the node's new address is not on its disk, which holds its switch.
     #[serde(with = "crate::encoding::added")]
     pub has_unstored_range: bool,
+    /// The kernel and the disk have no exclusion that [`Exclusions::revision`] has withdrawn.
+    #[serde(with = "crate::encoding::added")]
+    pub exclusion_revision: u64,
+}
+
+/// The prefixes in which no node has an address, and which therefore stay outside the tunnel (R27).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Exclusions {
+    /// Increases when a prefix is withdrawn.
+    pub revision: u64,
+    pub prefixes: BTreeSet<Ipv4Net>,
+}
+
+/// Iterates over `network` and each network that contains it, the longest prefix first.
+pub fn iter_supernets(network: Ipv4Net) -> impl Iterator<Item = Ipv4Net> {
+    std::iter::successors(Some(network), Ipv4Net::supernet)
+}
+
+impl Exclusions {
+    pub fn contains(&self, network: Ipv4Net) -> bool {
+        iter_supernets(network).any(|prefix| self.prefixes.contains(&prefix))
+    }
 }
 
 impl InterfaceReport {
@@ -154,10 +176,37 @@ pub struct Listener {
 }
 
 /// Addresses outside the mesh that a machine has to reach.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize,
+)]
+#[display("{kind} {network}")]
 pub struct Dependency {
     pub kind: DependencyKind,
     pub network: Ipv4Net,
+}
+
+impl Dependency {
+    /// A subnet with a prefix of this length has at most two hosts.
+    const POINT_TO_POINT_PREFIX_LENGTH: u8 = 30;
+
+    /// Returns whether a machine with the dependencies `all` loses a destination if it routes `range`
+    /// into the tunnel. It needs no route to its own address or to a next hop.
+    pub fn is_captured_by(self, range: Ipv4Net, all: &[Self]) -> bool {
+        let Self { kind, network } = self;
+        let is_gateway =
+            |it: &Self| it.kind == DependencyKind::Gateway && network.contains(&it.network);
+        range.contains(&network)
+            && match kind {
+                DependencyKind::Controller | DependencyKind::Resolver | DependencyKind::Route => {
+                    true
+                }
+                DependencyKind::Gateway | DependencyKind::Endpoint => false,
+                DependencyKind::Subnet => {
+                    network.prefix_len() < Self::POINT_TO_POINT_PREFIX_LENGTH
+                        || !all.iter().any(is_gateway)
+                }
+            }
+    }
 }
 
 #[derive(

@@ -194,6 +194,8 @@ pub enum ControllerMessage {
     ResolverIsNode(Ipv4Addr),
     /// Follows each change of the assignment, and each `Gateway` that names another revision.
     GatewayAssignment(Arc<crate::GatewayAssignment>),
+    /// Replaces the node's exclusions. From state version 6, it precedes each `Ranges` that needs it.
+    Exclusions(Arc<crate::Exclusions>),
 }
 
 impl ControllerMessage {

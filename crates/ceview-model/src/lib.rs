@@ -20,7 +20,8 @@ mod usage;
 mod view;
 
 pub use address_report::{
-    AddressReport, Binding, Dependency, DependencyKind, FlowSummary, InterfaceReport, Listener,
+    AddressReport, Binding, Dependency, DependencyKind, Exclusions, FlowSummary, InterfaceReport,
+    Listener, iter_supernets,
 };
 pub use check_request::{CheckCause, ConnectionCheckRequest};
 pub use fencing::{FencingToken, LeaseNumber};

@@ -33,6 +33,9 @@ pub enum Capability {
     /// Since 0.4.0: reads `ResyncReason::Revoked`.
     StopConfirmations = 41,
     // Address exclusions, indexes 42 to 45:
+    /// Since 0.5.0: a kernel interface follows [`crate::Exclusions`].
+    Exclusions = 42,
+    // Incarnations, indexes 46 to 49:
     /// Since 0.5.0: an agent presents its fencing token to peers and relays, and checks those of peers.
     FencingTokens = 46,
     // Restores, indexes 50 to 53:
@@ -57,6 +60,7 @@ impl Capabilities {
         .with(Capability::CheckRequests);
     /// The capabilities of this program.
     pub const SUPPORTED: Self = Self::REQUIRED
+        .with(Capability::Exclusions)
         .with(Capability::EarlyAcks)
         .with(Capability::LostEnrollments)
         .with(Capability::KeySteps)

@@ -310,7 +310,7 @@ impl Node {
             client_deadline,
             data_plane_deadline,
             link_deadline,
-            self.address_reporter.poll_timeout(),
+            self.address_reporter.poll_timeout().filter(|_| !self.client.awaits_interface),
             self.saves_timestamp_at,
             self.deferral.as_ref().map(|deferral| deferral.checks_at),
             self.retired_requests.front().map(|&(deadline, _)| deadline),

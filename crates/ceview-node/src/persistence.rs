@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use ceview_model::control::{ClusterInfo, OldAddressUse};
 use ceview_model::{
-    Endpoints, Head, NodeId, NodeView, Operation, Update, UpdateError, WireguardKey,
+    Endpoints, Exclusions, Head, NodeId, NodeView, Operation, Update, UpdateError, WireguardKey,
 };
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
@@ -38,7 +38,7 @@ pub struct Header {
     /// Those of `ranges` that no controller of the current recovery epoch has named.
     #[serde(with = "ceview_model::encoding::added")]
     pub lost_ranges: BTreeSet<Ipv4Net>,
-    /// The machine's resolvers that are or were nodes.
+    /// The machine's resolvers that are or were nodes. Empty once the node has `exclusions`.
     #[serde(with = "ceview_model::encoding::added")]
     pub node_resolvers: BTreeSet<Ipv4Addr>,
     /// `cluster` also has the trust anchors of a token that may belong to another mesh.
@@ -50,6 +50,9 @@ pub struct Header {
     /// The uses of old addresses that no controller is known to have committed.
     #[serde(with = "ceview_model::encoding::added")]
     pub old_address_uses: Vec<OldAddressUse>,
+    /// `None` until a controller with state version 6 has sent them.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub exclusions: Option<Arc<Exclusions>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -155,8 +158,10 @@ pub(crate) struct Persistence {
     /// The disk may hold a lease, under which a restarted node would forward from the stored view.
     pub may_hold_lease: bool,
     pub stored_ranges: Arc<[Ipv4Net]>,
+    pub stored_exclusions: Option<Arc<Exclusions>>,
     /// Those of the last header that a write has started with.
     written_ranges: Arc<[Ipv4Net]>,
+    written_exclusions: Option<Arc<Exclusions>>,
     is_header_dirty: bool,
     /// The next write is a checkpoint, which makes `pending_log` unnecessary.
     needs_checkpoint: bool,
@@ -177,6 +182,8 @@ impl Persistence {
             may_hold_lease: stored.header.lease.is_some(),
             stored_ranges: stored.header.ranges.clone(),
             written_ranges: stored.header.ranges.clone(),
+            stored_exclusions: stored.header.exclusions.clone(),
+            written_exclusions: stored.header.exclusions.clone(),
             is_header_dirty: false,
             needs_checkpoint: false,
             pending_log: Vec::new(),
@@ -234,6 +241,7 @@ impl Persistence {
         self.may_hold_lease |= has_lease;
         if let Some(header) = &header {
             self.written_ranges = header.ranges.clone();
+            self.written_exclusions = header.exclusions.clone();
         }
         self.in_flight = Some(InFlight {
             head: checkpoint.map(|checkpoint| checkpoint.view.head),
@@ -265,6 +273,7 @@ impl Persistence {
         if write.has_header {
             self.may_hold_lease = write.has_lease;
             self.stored_ranges = self.written_ranges.clone();
+            self.stored_exclusions = self.written_exclusions.clone();
         }
         Some(write)
     }

@@ -656,16 +656,23 @@ fn a_new_range_is_unstored_until_a_write_succeeds() {
     assert!(!harness.client.has_unstored_range());
 }
 
-/// A known issue: see `journal/bugs/clear-text-for-forgotten-range.md`.
 #[test]
-#[should_panic(expected = "the new range is not routed")]
-fn a_new_range_survives_a_reboot_with_a_full_disk() {
-    let (mut harness, ranges) =
-        (Harness::start(false), build_ranges(&["10.10.0.0/16", "100.64.0.0/10"]));
-    harness.receive(ControllerMessage::Ranges(ranges.clone()));
-    harness.fail_write();
+fn a_withdrawal_is_reported_only_once_the_disk_lacks_the_exclusion() {
+    let mut harness = Harness::start(false);
+    let send_exclusions = |harness: &mut Harness, revision, prefixes: &[&str]| {
+        let prefixes = build_ranges(prefixes).iter().copied().collect();
+        let exclusions = ceview_model::Exclusions { revision, prefixes };
+        harness.receive(ControllerMessage::Exclusions(exclusions.into()));
+    };
+    send_exclusions(&mut harness, 1, &["10.10.5.0/24"]);
+    harness.persist();
+    send_exclusions(&mut harness, 1, &["10.10.5.0/24", "10.10.6.0/24"]);
+    assert_eq!(harness.client.get_stored_exclusion_revision(), 1);
+    send_exclusions(&mut harness, 2, &["10.10.6.0/24"]);
+    assert_eq!(harness.client.get_stored_exclusion_revision(), 0);
+    harness.persist();
     harness.restart();
-    assert!(harness.client.get_ranges().contains(&ranges[1]), "the new range is not routed");
+    assert_eq!(harness.client.get_stored_exclusion_revision(), 2);
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub use relay_tls::{
     FrameQueue, FrameSender, MAX_UNSENT_BYTES, RelayAcceptor, RelayStream, SEGMENT_PROBE,
     create_frame_queue,
 };
-pub use resolver::{are_lookups_succeeding, resolve_host, resolve_or_use_cache};
+pub use resolver::{resolve_host, resolve_host_with_fallback, resolve_or_use_cache};
 pub use secret_file::{
     create_private_directory, inherit_file_owner, replace_secret_file, write_secret_file,
 };

@@ -21,7 +21,6 @@ type Answer = Result<Vec<SocketAddr>, Arc<io::Error>>;
 struct Entry {
     /// From the last lookup that succeeded.
     addresses: Option<Vec<SocketAddr>>,
-    has_last_lookup_failed: bool,
     /// The lookup in progress, which all callers share.
     lookup: Option<watch::Receiver<Option<Answer>>>,
 }
@@ -30,9 +29,20 @@ static ENTRIES: Mutex<BTreeMap<String, Entry>> = Mutex::new(BTreeMap::new());
 
 /// Returns the current addresses of `host_and_port`, however long the lookup takes.
 pub async fn resolve_host(host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
+    resolve_host_with_fallback(host_and_port, |_| None).await
+}
+
+/// Like [`resolve_host`], but calls `fallback`, which may block, if the system's resolver fails.
+pub async fn resolve_host_with_fallback(
+    host_and_port: &str,
+    fallback: fn(&str) -> Option<Vec<SocketAddr>>,
+) -> io::Result<Vec<SocketAddr>> {
+    let look_up = move |name: &str| {
+        name.to_socket_addrs().map(Vec::from_iter).or_else(|error| fallback(name).ok_or(error))
+    };
     match host_and_port.parse() {
         Ok(address) => Ok(vec![address]),
-        Err(_) => run_lookup(host_and_port, |name| Ok(name.to_socket_addrs()?.collect())).await,
+        Err(_) => run_lookup(host_and_port, look_up).await,
     }
 }
 
@@ -46,13 +56,6 @@ pub async fn resolve_or_use_cache(
     let Some(cached) = cached else { return lookup.await };
     let current = tokio::time::timeout(CURRENT_ANSWER_TIMEOUT, lookup).await;
     Ok(current.ok().and_then(Result::ok).unwrap_or(cached))
-}
-
-/// Returns whether a name has been resolved, and no name's last lookup has failed.
-pub fn are_lookups_succeeding() -> bool {
-    let entries = ENTRIES.lock();
-    entries.values().any(|entry| entry.addresses.is_some())
-        && !entries.values().any(|entry| entry.has_last_lookup_failed)
 }
 
 /// Waits for the lookup of `name` that is in progress, or starts one that calls `look_up`.
@@ -70,7 +73,7 @@ async fn run_lookup(
                 let mut entries = ENTRIES.lock();
                 let entry = entries.entry(name).or_default();
                 let addresses = answer.clone().ok().or(entry.addresses.take());
-                *entry = Entry { addresses, has_last_lookup_failed: answer.is_err(), lookup: None };
+                *entry = Entry { addresses, lookup: None };
                 sender.send_replace(Some(answer));
             })?;
             lookup.insert(receiver).clone()
@@ -114,7 +117,6 @@ mod tests {
             assert_eq!(&resolve_or_use_cache(NAME, lookup).await.unwrap(), expected);
             let is_success = result.is_ok();
             assert_eq!(finish_lookup(sender, result).await.is_ok(), is_success);
-            assert_eq!(are_lookups_succeeding(), is_success);
         }
     }
 }

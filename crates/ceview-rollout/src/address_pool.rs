@@ -61,8 +61,17 @@ impl NetworkSet {
         self.0.get(index).copied().filter(|network| network.contains(&address))
     }
 
+    /// Counts the `addresses` that are not in the set.
+    pub fn count_outside(&self, addresses: Range<u32>) -> u32 {
+        let count_inside = |network: &Ipv4Net| {
+            let end = network.broadcast().to_bits().saturating_add(1).min(addresses.end);
+            end.saturating_sub(network.network().to_bits().max(addresses.start))
+        };
+        addresses.end - addresses.start - self.0.iter().map(count_inside).sum::<u32>()
+    }
+
     /// Iterates over the `addresses` that are not in the set, and skips each network in one step.
-    fn iter_outside(&self, mut addresses: Range<u32>) -> impl Iterator<Item = Ipv4Addr> {
+    pub fn iter_outside(&self, mut addresses: Range<u32>) -> impl Iterator<Item = Ipv4Addr> {
         std::iter::from_fn(move || {
             loop {
                 let address = Ipv4Addr::from_bits(addresses.next()?);
@@ -88,7 +97,8 @@ pub(crate) fn validate_range(range: Ipv4Net) -> Result<(), Refusal> {
     }
     if matches!(range.network().octets(), [0 | 127 | 224.., ..]) {
         let message = format!("range {range} is reserved for loopback, multicast or broadcast");
-        return Err(Refusal::invalid(message).with_help("use a private range or 100.64.0.0/10"));
+        return Err(Refusal::invalid(message)
+            .with_help("use a private range that none of your networks uses"));
     }
     Ok(())
 }
@@ -134,6 +144,17 @@ impl AddressPool {
     /// Iterates over the addresses that have an owner, in ascending order.
     pub fn iter_owned(&self) -> impl Iterator<Item = Ipv4Addr> {
         self.owners.keys().copied()
+    }
+
+    pub fn iter_owners(&self, network: Ipv4Net) -> impl Iterator<Item = (Ipv4Addr, NodeId)> {
+        self.owners.range(network.network()..=network.broadcast()).map(|(&it, &owner)| (it, owner))
+    }
+
+    /// Returns an address in `network` that is quarantined, or that a retained plan has retired.
+    pub fn find_former_address(&self, network: Ipv4Net) -> Option<Ipv4Addr> {
+        let freed = self.quarantine.range(network.network()..=network.broadcast()).map(|it| *it.0);
+        let retired = self.iter_retired_plans().flat_map(|(_, plan)| plan.iter_moves());
+        freed.chain(retired.map(|(old, _)| old)).find(|address| network.contains(address))
     }
 
     pub fn assign(&mut self, address: Ipv4Addr, node_id: NodeId) {

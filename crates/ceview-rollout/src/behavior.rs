@@ -12,6 +12,10 @@ pub enum Behavior {
     /// Log entries and the state may have fields and variants that release 0.4.0 lacks.
     UnrestrictedLog,
     // Address exclusions:
+    /// A kernel interface routes every address that no exclusion covers, so the nodes' reports only
+    /// refuse a plan, or make an automatic address the last unused one.
+    AddressExclusions,
+    // Incarnations:
     /// A node that may have an earlier process publishes a fence, in place of getting fresh keys (R34).
     Fences,
     // Restores:

@@ -113,7 +113,6 @@ pub enum Report {
     /// session that another replica admitted later.
     OnlineSince(ClusterTime),
     // Address exclusions:
-
     // Incarnations:
 
     // Restores:
@@ -318,7 +317,9 @@ pub enum Action {
     /// stops at this entry.
     UpgradeToVersion6,
     // Address exclusions:
-
+    /// Gives these prefixes to the machines' other networks (R27).
+    ExcludePrefixes(Vec<Ipv4Net>),
+    WithdrawExclusions(Vec<Ipv4Net>),
     // Incarnations:
 
     // Restores:

@@ -6,6 +6,7 @@
 mod actions;
 mod address_reports;
 mod admission;
+mod captured_networks;
 mod changes;
 mod cleanup;
 mod controller_hosts;
@@ -13,6 +14,7 @@ mod cut_off;
 mod deadlines;
 mod devices;
 mod enrollment;
+mod exclusions;
 mod fences;
 mod format;
 mod gateways;
@@ -104,7 +106,8 @@ pub struct Mesh {
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) controller_hosts: Arc<HostAddresses>,
     // Address exclusions:
-
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) exclusions: crate::exclusions::ExclusionTable,
     // Incarnations:
 
     // Restores:
@@ -160,6 +163,7 @@ impl Mesh {
             self.run_sweep(observer);
         }
         self.common.members.advance_recovery(now);
+        self.refresh_exclusions(observer);
         self.advance_enforcements();
         self.forget_dropped_peerings();
         self.reconcile_gateways(Default::default(), observer);

@@ -51,6 +51,7 @@ pub enum Notice {
     StateUpgraded,
     ResolverIsNode(std::net::Ipv4Addr),
     GatewayAssignment(Arc<ceview_model::GatewayAssignment>),
+    Exclusions(Arc<ceview_model::Exclusions>),
 }
 
 /// Receives notices while an entry is being applied, so that fan-out starts before the remaining

@@ -161,6 +161,9 @@ impl Session {
                 output.messages.push(ControllerMessage::ReleasedRanges(ranges))
             }
             Notice::Ranges(ranges) => output.messages.push(ControllerMessage::Ranges(ranges)),
+            Notice::Exclusions(exclusions) => {
+                output.messages.push(ControllerMessage::Exclusions(exclusions))
+            }
             Notice::ResolverIsNode(address) => {
                 output.messages.push(ControllerMessage::ResolverIsNode(address))
             }

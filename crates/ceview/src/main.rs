@@ -35,7 +35,7 @@ enum Command {
     Policy(commands::policy::Arguments),
     /// Move the mesh to a new address range, or some nodes to new addresses
     Renumber(commands::renumber::Arguments),
-    /// List and release the ranges that renumbers have retired
+    /// Exclude prefixes from the mesh, and release the ranges that renumbers have retired
     #[command(subcommand)]
     Range(commands::range::Arguments),
     /// Rotate node keys

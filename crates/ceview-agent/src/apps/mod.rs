@@ -15,7 +15,7 @@ mod sockets;
 mod socks5;
 mod splice;
 mod target;
-mod tun;
+pub(crate) mod tun;
 mod udp_forward;
 
 use std::net::SocketAddr;
@@ -33,7 +33,6 @@ pub(crate) use splice::{UndeliveredStream, hand_over_streams};
 pub use target::{DOMAIN, parse_target};
 use tokio::task::JoinSet;
 pub use tun::{DEFAULT_INTERFACE_NAME, remove_interface};
-pub(crate) use tun::{Interface, SOCKET_MARK};
 
 use self::arguments::{Expose, Forward, Transport};
 use self::credentials::Credentials;

@@ -59,6 +59,7 @@ impl Outcome {
 pub(super) fn diagnose_node(measurements: &Measurements) -> Vec<Check> {
     let outcomes = [
         ("routes", check_routes(measurements)),
+        ("addresses", check_addresses(measurements)),
         ("clock", check_clock(measurements)),
         ("mtu", check_mtu(measurements)),
         ("controllers", check_controllers(measurements)),
@@ -114,6 +115,28 @@ fn check_routes(measurements: &Measurements) -> Outcome {
             &format!("no controller has a route, such as {}", path.remote),
             "connect the uplink; if it lacks that address family, give the controllers names with A and AAAA records",
         ),
+    }
+}
+
+fn check_addresses(measurements: &Measurements) -> Outcome {
+    let Some(collisions) = &measurements.collisions else {
+        return Outcome::skipped("the node has no kernel interface");
+    };
+    match (&collisions.error, &collisions.captured[..], collisions.shared_addresses.first()) {
+        (Some(error), ..) => {
+            Outcome::failed(error.as_str(), "`ip address` and `ip route` show the other network")
+        }
+        (None, [dependency, ..], _) => Outcome::warning(
+            format!(
+                "this machine's {dependency} is in the mesh's range, so programs reach only nodes there"
+            ),
+            format!("if it has other hosts, run `ceview range exclude {}`", dependency.network),
+        ),
+        (None, [], Some(address)) => Outcome::warning(
+            format!("an uplink also has address={address}, and accepts only replies there"),
+            "move the node with `ceview renumber --node`",
+        ),
+        (None, [], None) => Outcome::ok("the machine's other networks are outside the mesh"),
     }
 }
 

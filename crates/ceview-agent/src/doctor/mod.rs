@@ -13,6 +13,7 @@ use smol_str::SmolStr;
 
 pub(crate) use self::diagnosis::diagnose_exit;
 pub(crate) use self::firewall::SynCapture;
+use crate::apps::tun::Collisions;
 use crate::control::NodeDialer;
 use crate::{NodeHandle, StatusReport};
 
@@ -41,6 +42,8 @@ pub(crate) struct Subject {
     pub dialer: NodeDialer,
     /// The name, overlay address and direct endpoints of each peer.
     pub peers: Vec<(SmolStr, Ipv4Addr, Vec<SocketAddr>)>,
+    /// `None` without a kernel interface.
+    pub collisions: Option<Collisions>,
 }
 
 /// Takes up to about 20 s, and sends a few kilobytes to each controller.

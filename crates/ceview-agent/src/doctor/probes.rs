@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use super::Subject;
 use super::firewall::FirewallResult;
 use crate::ProxyReport;
+use crate::apps::tun::Collisions;
 use crate::control::{DialError, NodeDialer};
 use crate::platform::{DatagramSocket, ReceiveBuffer};
 use crate::routes::find_source_address;
@@ -58,6 +59,7 @@ pub(super) struct Measurements {
     /// With `--tun`, the peers' addresses that the kernel does not route into the interface.
     pub unrouted_peers: Vec<Ipv4Addr>,
     pub firewall: Option<FirewallResult>,
+    pub collisions: Option<Collisions>,
 }
 
 pub(super) struct Controller {
@@ -101,7 +103,7 @@ impl Controller {
 }
 
 pub(super) async fn measure_network(subject: &Subject, has_tun: bool) -> Measurements {
-    let Subject { status, dialer, peers } = subject;
+    let Subject { status, dialer, peers, collisions } = subject;
     let names = dialer.cluster.controllers.iter();
     let lacks_family = |remote: &SocketAddr| {
         status.endpoints.iter().all(|local| local.is_ipv4() != remote.is_ipv4())
@@ -132,6 +134,7 @@ pub(super) async fn measure_network(subject: &Subject, has_tun: bool) -> Measure
         other_family_peers: other_family_peers.map(|(name, ..)| name.clone()).collect(),
         overlay_addresses: status.addresses.clone(),
         unrouted_peers: peer_addresses.take(MAX_ROUTE_LOOKUP_COUNT).filter(is_unrouted).collect(),
+        collisions: collisions.clone(),
         ..Measurements::default()
     };
     if let Ok(socket) = dialer.platform.bind_udp((status.listen.ip(), 0).into(), 0) {

@@ -63,15 +63,12 @@ impl NodeTask {
             Command::OpenPort(port) => self.port = Some(port),
             Command::Resolve(target, reply) => self.start_lookup(target, reply, turn.now),
             Command::ReadNode(read) => read(&self.node),
-            Command::AttachInterface(interface) => {
-                if let Err(error) = self.socket.set_mark(crate::apps::SOCKET_MARK) {
-                    self.log_problem(&format!("--tun: cannot set SO_MARK: {error}"));
-                }
-                self.interface = Some(interface);
-                self.update_interface(None, turn.now);
+            Command::AttachInterface(interface) => self.attach_interface(interface, turn.now),
+            Command::TakeInterfaceSnapshot(reply) => {
+                drop(reply.send(self.take_interface_snapshot(turn.now)))
             }
-            Command::RefreshInterface(controllers, reply) => {
-                let _ = reply.send(self.refresh_interface(controllers, turn.now));
+            Command::FinishInterfaceUpdate(result) => {
+                self.finish_interface_update(result, turn.now)
             }
             Command::Fail(error) => self.exit = Some(Err(*error)),
             Command::GetStatus(reply) => drop(reply.send(self.build_report(turn.now))),
@@ -150,7 +147,12 @@ impl NodeTask {
             self.probe_controller(&mut lookup, now);
         }
         let can_wait = now.instant < lookup.deadline && self.lookups.len() < MAX_LOOKUP_COUNT;
-        let result = match self.node.find_address(&lookup.target, now) {
+        let found = match self.find_routed_address(&lookup.target, now) {
+            Poll::Ready(found) => found,
+            Poll::Pending if can_wait => return self.queue_lookup(lookup),
+            Poll::Pending => Err(Refusal::PeeringTimeout),
+        };
+        let result = match found {
             Ok(Some(address)) => Ok(address),
             Ok(None) if can_wait => {
                 if !std::mem::replace(&mut lookup.is_requested, true) {

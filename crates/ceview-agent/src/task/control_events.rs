@@ -205,9 +205,7 @@ impl NodeTask {
             ClientEvent::PeeringRefused { target, reason } => {
                 self.refuse_lookups(&target, reason.into())
             }
-            ClientEvent::EndpointsChanged(_)
-            | ClientEvent::RangesChanged
-            | ClientEvent::ResolverIsNode(_) => {}
+            ClientEvent::EndpointsChanged(_) | ClientEvent::RangesChanged => {}
         }
     }
 

@@ -1,101 +1,269 @@
-//! The task's side of the kernel interface.
+//! The task's side of the kernel interface, which another thread configures.
+//!
+//! While the kernel is behind a change that matters to it, the node withholds its acknowledgements
+//! and the addresses that have no route yet. Its packets keep flowing.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::task::Poll;
 
-use ceview_model::{Addresses, ViewChange};
-use ceview_node::{ClientEvent, Now};
-use ceview_tunnel::Transmit;
-use smol_str::format_smolstr;
+use ceview_model::control::PeerTarget;
+use ceview_model::{FlowSummary, InterfaceReport, NodeView, ViewChange};
+use ceview_node::{ClientEvent, Node, Now, Refusal};
+use ceview_tunnel::OldFlowScan;
+use ipnet::Ipv4Net;
+use smol_str::{SmolStr, format_smolstr};
+use tokio::sync::Notify;
 
 use super::NodeTask;
+use crate::apps::tun::{
+    AddressPair, Collisions, KernelSnapshot, NodeSnapshot, RangeStorage, read_address_pair,
+};
 
-impl NodeTask {
-    /// Runs before the task answers a lookup, delivers a packet or reports on behalf of `event`.
-    pub(super) fn prepare_interface(&mut self, event: &ClientEvent, now: Now) {
-        if let (Some(interface), Some(view)) = (&mut self.interface, self.node.client().view()) {
-            match event {
-                ClientEvent::Applied { change, .. } if !change.has_renumber_step(view) => {}
-                ClientEvent::Applied { .. } | ClientEvent::SnapshotApplied(_) => {
-                    interface.discard_scan()
-                }
-                _ => {}
+#[derive(Default)]
+pub(crate) struct InterfaceState {
+    update_request: Arc<Notify>,
+    /// See [`NodeSnapshot::sequence`].
+    sequence: u64,
+    /// The result of the last update that succeeded.
+    kernel: KernelSnapshot,
+    /// Why the last update failed.
+    error: Option<SmolStr>,
+    /// As of `sequence`.
+    storage: RangeStorage,
+    /// The networks that an earlier run routed. The disk can be older than that run's view, so
+    /// they stay routed until a controller has sent the ranges.
+    inherited_ranges: BTreeSet<Ipv4Net>,
+    old_flows: Vec<FlowSummary>,
+    /// The next `old_flows`, which a periodic refresh collects in several turns.
+    scan: Option<OldFlowScan>,
+    /// Packets on these addresses are dropped until the kernel has aborted their sockets.
+    ambiguous_pairs: BTreeSet<AddressPair>,
+}
+
+impl InterfaceState {
+    pub fn new(update_request: Arc<Notify>, inherited_ranges: BTreeSet<Ipv4Net>) -> Self {
+        Self { update_request, inherited_ranges, ..Self::default() }
+    }
+
+    pub fn get_collisions(&self) -> &Collisions {
+        &self.kernel.collisions
+    }
+
+    /// Returns whether the outbound `packet` may be meant for the former owner of its destination.
+    pub fn is_ambiguous(&self, packet: &[u8]) -> bool {
+        !self.ambiguous_pairs.is_empty()
+            && read_address_pair(packet).is_some_and(|pair| self.ambiguous_pairs.contains(&pair))
+    }
+
+    fn is_kernel_current(&self) -> bool {
+        self.kernel.sequence == self.sequence
+    }
+
+    /// Makes `node` wait for an update that starts after this call.
+    fn require_update(&mut self, node: &mut Node) {
+        self.sequence += 1;
+        self.storage = RangeStorage::from_client(node.client());
+        node.await_interface_report();
+        self.update_request.notify_one();
+    }
+
+    fn list_old_flows(&mut self, node: &mut Node, scan: Option<OldFlowScan>, now: Now) {
+        (self.old_flows, self.scan) = (node.list_old_flows(scan, now.instant), None);
+        self.end_ambiguous_flows(node, now);
+    }
+
+    /// A node that was cut off can learn from a new peer's record that an address has moved.
+    fn end_ambiguous_flows(&mut self, node: &mut Node, now: Now) {
+        let flows = node.remove_ambiguous_flows(&mut self.old_flows, now.instant);
+        if !flows.is_empty() {
+            tracing::warn!(?flows, "aborting flows whose address has a new owner");
+            self.ambiguous_pairs.extend(flows.iter().map(|flow| (flow.local, flow.remote)));
+            self.require_update(node);
+        }
+    }
+
+    fn handle_view_change(&mut self, node: &mut Node, change: &ViewChange, now: Now) {
+        let Some(view) = node.client().view() else { return };
+        let (mut has_step, mut is_kernel_behind) = (false, false);
+        for (&id, previous) in &change.previous_records {
+            let previous = previous.as_ref().map(|record| record.addresses);
+            let current = view.get_record(id).map(|record| record.addresses);
+            let Some(addresses) = current.filter(|&it| previous != Some(it)) else { continue };
+            has_step |= previous.is_some();
+            is_kernel_behind |= id == view.local.id
+                || !addresses.iter().all(|it| self.kernel.installed.reaches_peer(it));
+            let mut dependencies = self.kernel.dependencies.iter();
+            if has_step || dependencies.any(|it| addresses.contains(it.network.addr())) {
+                self.update_request.notify_one();
             }
         }
+        match has_step {
+            true => self.list_old_flows(node, None, now),
+            false => self.end_ambiguous_flows(node, now),
+        }
+        if is_kernel_behind {
+            self.require_update(node);
+        }
+    }
+
+    /// Returns whether a program's packets for `address` would reach its node.
+    fn is_reachable(&self, view: &NodeView, address: Ipv4Addr) -> bool {
+        match view.local.addresses.contains(address) {
+            true => self.kernel.installed.addresses.contains(&address),
+            false => self.kernel.installed.reaches_peer(address),
+        }
+    }
+}
+
+impl NodeTask {
+    pub(super) fn attach_interface(&mut self, mut interface: Box<InterfaceState>, now: Now) {
+        interface.list_old_flows(&mut self.node, None, now);
+        interface.require_update(&mut self.node);
+        self.interface = Some(interface);
+    }
+
+    /// Runs before the task answers a lookup, delivers a packet or reports on behalf of `event`.
+    pub(super) fn prepare_interface(&mut self, event: &ClientEvent, now: Now) {
+        let Some(interface) = &mut self.interface else { return };
         match event {
             ClientEvent::Applied { change, .. } if !change.previous_records.is_empty() => {
-                self.update_interface(Some(change), now)
+                interface.handle_view_change(&mut self.node, change, now)
             }
             ClientEvent::SnapshotApplied(_) | ClientEvent::RangesChanged => {
-                self.update_interface(None, now)
-            }
-            _ if self
-                .interface
-                .as_mut()
-                .is_some_and(|it| it.resolvers.handle_event(event, now.instant)) =>
-            {
-                self.update_interface(None, now)
+                interface.list_old_flows(&mut self.node, None, now);
+                interface.require_update(&mut self.node);
             }
             _ => {}
         }
     }
 
-    /// Takes any datagram of the UDP socket, and acts on a resolver's answer to a probe.
-    pub(super) fn check_resolver_answer(&mut self, source: SocketAddr, bytes: &[u8], now: Now) {
-        if self.interface.as_mut().is_some_and(|it| it.resolvers.handle_datagram(source, bytes)) {
-            self.update_interface(None, now);
+    /// Follows the result of a disk write.
+    pub(super) fn check_range_storage(&mut self) {
+        if let Some(interface) = &mut self.interface
+            && interface.storage != RangeStorage::from_client(self.node.client())
+        {
+            interface.require_update(&mut self.node);
         }
     }
 
-    /// Follows `change`, or everything if that is `None`.
-    pub(super) fn update_interface(&mut self, change: Option<&ViewChange>, now: Now) {
-        let (Some(interface), Some(view)) = (&mut self.interface, self.node.client().view()) else {
-            return;
+    /// Like [`Node::find_address`], but with a kernel interface a name has its old address while the
+    /// new one has no route. Returns `Pending` if the answer has to wait for the kernel.
+    pub(super) fn find_routed_address(
+        &mut self,
+        target: &PeerTarget,
+        now: Now,
+    ) -> Poll<Result<Option<Ipv4Addr>, Refusal>> {
+        let result = self.node.find_address(target, now);
+        let (Ok(Some(address)), Some(interface), Some(view)) =
+            (result, &self.interface, self.node.client().view())
+        else {
+            return Poll::Ready(result);
         };
-        let result = match change {
-            Some(change) if interface.is_current() && !change.has_renumber_step(view) => {
-                if change.previous_records.values().all(Option::is_some) {
-                    return;
-                }
-                interface.update_routes(&mut self.node)
-            }
-            _ => interface.update_all(&mut self.node, now.instant),
-        };
-        while let Some((destination, query)) = interface.resolvers.take_probe() {
-            self.socket.send_transmit(Transmit {
-                destination,
-                contents: &query,
-                segment_size: query.len(),
-            });
+        let peer = self.node.data_plane().and_then(|plane| plane.find_peer(address));
+        let record = view.get_record(peer.unwrap_or(view.local.id));
+        let original = (record.map(|it| it.addresses.original()))
+            .filter(|_| matches!(target, PeerTarget::Name(_)));
+        match [address].into_iter().chain(original).find(|&it| interface.is_reachable(view, it)) {
+            None if !interface.is_kernel_current() => Poll::Pending,
+            routed => Poll::Ready(Ok(routed.or(Some(address)))),
         }
-        let error = result.err().map(|error| format_smolstr!("--tun: {error:#}"));
-        if let Some(error) = error.as_ref().filter(|_| error != self.interface_error) {
+    }
+
+    /// Returns `Pending` while flows are left to scan, and `None` while the node has no view.
+    pub(super) fn take_interface_snapshot(&mut self, now: Now) -> Poll<Option<Box<NodeSnapshot>>> {
+        let (node, Some(interface)) = (&mut self.node, &mut self.interface) else {
+            return Poll::Ready(None);
+        };
+        let Some((data_plane, view)) = node.data_plane().zip(node.client().view()) else {
+            return Poll::Ready(None);
+        };
+        // A required update has its flows, and must not wait for a scan.
+        if interface.is_kernel_current() || interface.error.is_some() {
+            let scan = interface.scan.get_or_insert_with(|| data_plane.start_old_flow_scan());
+            if !data_plane.advance_old_flow_scan(scan, view, now.instant) {
+                return Poll::Pending;
+            }
+            let scan = interface.scan.take();
+            interface.list_old_flows(node, scan, now);
+        }
+        if node.client().is_established() && !interface.inherited_ranges.is_empty() {
+            node.inherit_ranges(std::mem::take(&mut interface.inherited_ranges));
+            interface.require_update(node);
+        }
+        let client = node.client();
+        let inherited = interface.inherited_ranges.iter();
+        Poll::Ready(client.view().map(|view| {
+            let records = view.peers.values().map(|peer| &peer.record);
+            let peers = records.flat_map(|record| {
+                record.addresses.iter().map(|address| (address, record.identity.name.clone()))
+            });
+            Box::new(NodeSnapshot {
+                sequence: interface.sequence,
+                local: view.local.clone(),
+                peers: peers.collect(),
+                ranges: client.get_ranges().iter().chain(inherited).copied().collect(),
+                storage: interface.storage.clone(),
+                exclusions: client.get_exclusions().cloned(),
+                node_resolvers: client.get_node_resolvers().clone(),
+                old_flows: interface.old_flows.clone(),
+                ambiguous_pairs: interface.ambiguous_pairs.clone(),
+            })
+        }))
+    }
+
+    pub(super) fn finish_interface_update(
+        &mut self,
+        result: Result<Box<KernelSnapshot>, SmolStr>,
+        now: Now,
+    ) {
+        let Some(mut interface) = self.interface.take() else { return };
+        let error = result.as_ref().err().cloned();
+        if let Some(error) = error.as_ref().filter(|_| error != interface.error) {
             self.log_problem(error);
         }
         self.node.set_interface_error(error.clone());
-        self.interface_error = error;
+        interface.error = error;
+        if let Ok(kernel) = result {
+            let previous = std::mem::replace(&mut interface.kernel, *kernel).collisions.captured;
+            let mut captured = interface.kernel.collisions.captured.iter();
+            if let Some(dependency) = captured.find(|it| previous.binary_search(it).is_err()) {
+                self.log_problem(&format!(
+                    "--tun: this machine's {dependency} is in the mesh's range, so programs reach \
+                     only nodes there; see `ceview range exclusions`"
+                ));
+            }
+            if let Some(connections) = interface.kernel.inherited_connections.take() {
+                self.node.declare_connections(connections, now.instant);
+            }
+            self.report_interface(&mut interface, now);
+        }
+        self.interface = Some(interface);
+        self.answer_lookups(now);
     }
 
-    /// See [`crate::NodeHandle::refresh_interface`]. Returns `None` while flows are left to scan.
-    pub(super) fn refresh_interface(
-        &mut self,
-        controllers: BTreeSet<Ipv4Addr>,
-        now: Now,
-    ) -> Option<bool> {
-        if let Some(interface) = &mut self.interface {
-            if !interface.advance_scan(&self.node, now.instant) {
-                return None;
-            }
-            interface.invalidate(controllers);
-        }
-        self.update_interface(None, now);
-        Some(
-            self.interface_error.is_some()
-                || self
-                    .interface
-                    .as_ref()
-                    .is_some_and(|it| it.has_old_flows() || it.resolvers.is_probing())
-                || !matches!(self.published.addresses, None | Some(Addresses::Single(_))),
-        )
+    /// Lets the node acknowledge again, unless it has changed since the update began.
+    fn report_interface(&mut self, interface: &mut InterfaceState, now: Now) {
+        let view = self.node.client().view().filter(|_| interface.is_kernel_current());
+        let Some(own) = view.map(|view| view.local.addresses) else { return };
+        interface.ambiguous_pairs.clear();
+        let InterfaceState { kernel, storage, .. } = &*interface;
+        let mut unstored = storage.unstored_ranges.iter();
+        let closed_range = (unstored.find(|range| range.contains(&own.active())))
+            .filter(|_| self.node.client().get_error().is_some());
+        self.node.set_address_collision(kernel.collisions.error.clone().or(closed_range.map(
+            |range| {
+                format_smolstr!(
+                    "range={range} is closed on this machine until the agent can store it"
+                )
+            },
+        )));
+        let report = InterfaceReport {
+            exclusion_revision: storage.exclusion_revision,
+            ..InterfaceReport::new(own, &kernel.bindings, kernel.dependencies.clone())
+        };
+        self.node.set_interface_report(report, now.instant);
+        self.node.set_local_flows(&kernel.local_flows, now.instant);
     }
 }

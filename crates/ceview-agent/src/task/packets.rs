@@ -27,7 +27,9 @@ impl NodeTask {
     pub(super) fn send_packets(&mut self, batch: &PacketBatch, turn: &mut TurnContext<'_>) {
         self.syn_captures.retain(|capture| capture.is_open());
         for packet in batch.iter() {
-            if !self.syn_captures.iter().any(|capture| capture.take_packet(packet)) {
+            if !self.syn_captures.iter().any(|capture| capture.take_packet(packet))
+                && !self.interface.as_ref().is_some_and(|it| it.is_ambiguous(packet))
+            {
                 self.node.handle_packet(packet, turn.now, turn.output);
             }
         }

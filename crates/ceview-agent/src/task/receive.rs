@@ -154,7 +154,6 @@ impl NodeTask {
                 reception.fill_batches(buffer);
             } else {
                 for (source, bytes) in reception.admit_datagrams(buffer) {
-                    self.check_resolver_answer(source, bytes, turn.now);
                     self.node.handle_datagram(source, bytes, turn.now, turn.output);
                 }
             }
@@ -179,12 +178,7 @@ impl NodeTask {
             self.start_due_read();
             let Some(decryption) = self.receive.decryptions.take_result() else { return };
             match decryption.check_age(turn.now.instant) {
-                Ok(batch) => {
-                    for (source, bytes) in batch.iter_other_datagrams() {
-                        self.check_resolver_answer(source, bytes, turn.now);
-                    }
-                    self.node.handle_batch(batch, turn.now, turn.output)
-                }
+                Ok(batch) => self.node.handle_batch(batch, turn.now, turn.output),
                 Err(datagram_count) => self.drops.overload += datagram_count as u64,
             }
             self.flush_output(turn);

@@ -247,7 +247,7 @@ pub struct WaitQuery {
 #[serde(deny_unknown_fields)]
 pub struct RenumberRequest {
     /// The new range. Null, or the current range, moves only the nodes in `addresses`.
-    #[schema(value_type = Option<String>, example = "100.64.0.0/10")]
+    #[schema(value_type = Option<String>, example = "10.200.0.0/16")]
     pub range: Option<Ipv4Net>,
     /// New addresses by node name. The other nodes keep their host offsets where those fit.
     #[serde(default)]

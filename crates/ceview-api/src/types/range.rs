@@ -1,4 +1,4 @@
-//! The ranges that renumbers have retired.
+//! The ranges that renumbers have retired, and the prefixes that are excluded from the mesh.
 
 use std::net::Ipv4Addr;
 
@@ -35,4 +35,49 @@ pub struct RangeAttempt {
 pub struct ReleaseRangeRequest {
     #[schema(value_type = String)]
     pub range: Ipv4Net,
+}
+
+/// What stays outside the tunnel on machines with `--tun`, and what should.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ExclusionList {
+    pub exclusions: Vec<Exclusion>,
+    /// The machines' other networks that lie in the mesh's ranges and are not excluded, up to the `limit`.
+    pub collisions: Vec<CapturedNetwork>,
+    pub collision_count: u64,
+}
+
+/// A prefix in which no node has an address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Exclusion {
+    #[schema(value_type = String)]
+    pub prefix: Ipv4Net,
+    /// `operator`, `controller` or `upgrade`. Absent once the exclusion is withdrawn.
+    pub origin: Option<String>,
+    /// The nodes that may still have a withdrawn exclusion. No node gets an address in it meanwhile.
+    pub waits_for: NodeExamples,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CapturedNetwork {
+    /// `controller`, `resolver`, `subnet` or `route`.
+    pub kind: String,
+    #[schema(value_type = String)]
+    pub network: Ipv4Net,
+    pub reported_by: NodeExamples,
+    /// The nodes with an address in it, which have to move before it can be excluded.
+    pub owners: NodeExamples,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeExamples {
+    /// Up to 20 of the nodes.
+    pub names: Vec<String>,
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExclusionRequest {
+    #[schema(value_type = Vec<String>)]
+    pub prefixes: Vec<Ipv4Net>,
 }

@@ -90,13 +90,16 @@ impl ControllerAddresses {
     }
 }
 
-/// Refuses a new controller whose peer address `--tun` agents would route into the tunnel. A cluster
+/// Refuses a new controller whose peer address agents without exclusions would route into the tunnel. A cluster
 /// that keeps such a member besides `replaced` works with it, as on one subnet, and may add more.
 pub async fn check_new_peer_address(
     api: &Api,
     request: &JoinRequest,
     replaced: Option<ControllerId>,
 ) -> Result<(), Refusal> {
+    if api.read_state().are_controllers_excluded() {
+        return Ok(());
+    }
     let ranges = api.read_state().list_ranges();
     let check_member = async |member: ceview_api::controllers::ControllerAddresses| {
         let (node, peer) = tokio::join!(
@@ -152,13 +155,18 @@ impl ClusterAddresses {
             range.contains(address.ip())
                 && mesh.get_range().is_some_and(|current| !current.contains(address.ip()))
                 && exempt.iter().all(|it| it.ip() != address.ip())
+                && !(mesh.is_excluded(*address.ip()) && mesh.are_controllers_excluded())
         };
         if let Some(address) = others.iter().find(is_captured) {
             let message = format!(
                 "cannot renumber to {range}: machines with --tun would lose their route to \
                  {address}, the peer or API address of a controller"
             );
-            return Err(Refusal::conflict(message).with_help("use another range"));
+            let help = format!(
+                "use another range, or upgrade every --tun agent and run `ceview range exclude {}`",
+                address.ip()
+            );
+            return Err(Refusal::conflict(message).with_help(help));
         }
         mesh.check_controller_addresses(request, &[exempt, others].concat())?;
         Ok([&self.exempt.warnings[..], &self.unannounced.warnings].concat())

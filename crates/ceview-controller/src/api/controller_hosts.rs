@@ -1,9 +1,10 @@
-//! Commits the leader's lookups of the controllers' hosts, whose addresses no new node gets (R27).
+//! Commits the leader's lookups of the controllers' hosts, whose addresses are excluded from the mesh (R27).
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
+use ceview_proto::find_source_address;
 use ceview_rollout::{Action, Command, HostAddresses, Request};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -50,7 +51,7 @@ pub async fn track_hosts(api: Api) {
             continue;
         }
         next_lookup_at = Instant::now() + LOOKUP_INTERVAL;
-        let mut hosts = resolve_hosts(list_endpoints(&api)).await;
+        let mut hosts = resolve_hosts(&api).await;
         let previous = api.read_state().get_controller_hosts().clone();
         // A failed lookup, or one that gives loopback on this machine, frees no address.
         for (host, addresses) in hosts.iter_mut().filter(|(_, it)| it.is_empty()) {
@@ -67,10 +68,27 @@ pub async fn track_hosts(api: Api) {
     }
 }
 
-async fn resolve_hosts(endpoints: BTreeMap<String, String>) -> HostAddresses {
-    let lookups = endpoints.into_iter().map(|(host, endpoint)| async move {
-        let addresses = resolve_endpoint(endpoint).await.into_iter().map(|it| *it.ip());
-        (host, addresses.filter(|it| !it.is_loopback()).collect())
-    });
-    join_all(lookups).await.into_iter().collect()
+/// Debian resolves a machine's own name to loopback. That host gets the machine's source addresses
+/// towards the other hosts, by which those reach it.
+async fn resolve_hosts(api: &Api) -> HostAddresses {
+    let lookups = (list_endpoints(api).into_iter())
+        .map(|(host, endpoint)| async move { (host, resolve_endpoint(endpoint).await) });
+    let results = join_all(lookups).await;
+    let is_loopback = |address: &&SocketAddrV4| address.ip().is_loopback();
+    let remotes = results.iter().flat_map(|it| &it.1).filter(|it| !is_loopback(it));
+    let sources = remotes.filter_map(|&remote| find_source_address(remote.into()).ok());
+    let mesh = api.read_state();
+    let own_addresses = BTreeSet::from_iter(sources.filter_map(|source| match source {
+        IpAddr::V4(source) if mesh.iter_address_owners(source.into()).next().is_none() => {
+            Some(source)
+        }
+        _ => None,
+    }));
+    let list_addresses = |resolved: &[SocketAddrV4]| {
+        let (loopback, others): (Vec<&SocketAddrV4>, Vec<_>) =
+            resolved.iter().partition(is_loopback);
+        let own = own_addresses.iter().filter(|_| !loopback.is_empty() && others.is_empty());
+        others.iter().map(|it| it.ip()).chain(own).copied().collect()
+    };
+    results.iter().map(|(host, resolved)| (host.clone(), list_addresses(resolved))).collect()
 }

@@ -15,6 +15,7 @@ mod convert;
 mod devices;
 mod error;
 mod events;
+mod exclusions;
 mod exports;
 mod extract;
 mod final_attempts;
@@ -87,6 +88,7 @@ fn build_router(api: Api) -> Router {
         .merge(policy_usage::build_routes())
         .merge(policy_versions::build_routes())
         .merge(ranges::build_routes())
+        .merge(exclusions::build_routes())
         .merge(settings::build_routes())
         .merge(tokens::build_routes())
         .merge(transitions::build_routes());

@@ -37,6 +37,8 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
         | Action::Remove(_) => &[Nodes],
         Action::Renumber(_)
         | Action::ReleaseRange(_)
+        | Action::ExcludePrefixes(_)
+        | Action::WithdrawExclusions(_)
         | Action::Advance { .. }
         | Action::Revert { .. }
         | Action::ApproveRetire(_) => &[Renumber],

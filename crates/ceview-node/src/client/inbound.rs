@@ -21,25 +21,14 @@ const MAX_RETIRED_KEY_COUNT: usize = 8;
 /// What a message did, where that matters outside the client.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ClientEvent {
-    Welcomed {
-        incarnation: u32,
-        peering_idle_timeout: Duration,
-    },
+    Welcomed { incarnation: u32, peering_idle_timeout: Duration },
     ResyncRequired(ResyncReason),
-    Applied {
-        update: Update,
-        change: ViewChange,
-    },
+    Applied { update: Update, change: ViewChange },
     SnapshotApplied(ViewChange),
     EndpointsChanged(Vec<NodeId>),
     RangesChanged,
     LeaseGranted(LeaseGrant),
-    PeeringRefused {
-        target: PeerTarget,
-        reason: PeeringRefusal,
-    },
-    /// See [`ControllerMessage::ResolverIsNode`].
-    ResolverIsNode(std::net::Ipv4Addr),
+    PeeringRefused { target: PeerTarget, reason: PeeringRefusal },
 }
 
 /// Why the connection has to be closed. The view is unchanged.
@@ -196,7 +185,10 @@ impl ControlClient {
                 ClientEvent::PeeringRefused { target, reason }
             }
             (Phase::Established(_), Message::ResolverIsNode(address)) => {
-                ClientEvent::ResolverIsNode(address)
+                return Ok(self.add_node_resolver(address).then_some(ClientEvent::RangesChanged));
+            }
+            (_, Message::Exclusions(exclusions)) => {
+                return Ok(self.apply_exclusions(exclusions).then_some(ClientEvent::RangesChanged));
             }
             (_, Message::Ranges(ranges)) => {
                 return Ok(self.apply_ranges(&ranges).then_some(ClientEvent::RangesChanged));

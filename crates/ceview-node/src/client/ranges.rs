@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use ceview_model::Addresses;
+use ceview_model::{Addresses, Exclusions};
 use ipnet::Ipv4Net;
 
 use super::ControlClient;
@@ -13,6 +13,37 @@ impl ControlClient {
     /// Returns the ranges of the mesh, including the retired and lost ones that are not released.
     pub fn get_ranges(&self) -> &[Ipv4Net] {
         &self.ranges
+    }
+
+    /// Lists the ranges that the node would not know after a reboot without a controller.
+    pub fn list_unstored_ranges(&self) -> Vec<Ipv4Net> {
+        self.ranges.iter().copied().filter(|&range| !self.is_range_stored(range)).collect()
+    }
+
+    fn is_range_stored(&self, range: Ipv4Net) -> bool {
+        self.persistence.stored_ranges.iter().any(|stored| stored.contains(&range))
+    }
+
+    /// Returns `None` until a controller with state version 6 has sent the exclusions.
+    pub fn get_exclusions(&self) -> Option<&Arc<Exclusions>> {
+        self.exclusions.as_ref()
+    }
+
+    /// Returns the revision of the exclusions, or 0 while the disk has one that is withdrawn.
+    pub fn get_stored_exclusion_revision(&self) -> u64 {
+        let both = self.exclusions.as_ref().zip(self.persistence.stored_exclusions.as_ref());
+        both.filter(|(current, stored)| stored.prefixes.is_subset(&current.prefixes))
+            .map_or(0, |(current, _)| current.revision)
+    }
+
+    /// Returns whether the exclusions changed.
+    pub(super) fn apply_exclusions(&mut self, exclusions: Arc<Exclusions>) -> bool {
+        let is_changed = self.exclusions.replace(exclusions) != self.exclusions;
+        if is_changed {
+            self.node_resolvers.clear();
+            self.persistence.mark_header_dirty();
+        }
+        is_changed
     }
 
     /// Returns the machine's resolvers that are or were nodes.
@@ -26,11 +57,13 @@ impl ControlClient {
         self.awaits_interface = awaits_interface;
     }
 
-    pub(crate) fn set_node_resolvers(&mut self, addresses: &BTreeSet<Ipv4Addr>) {
-        if self.node_resolvers != *addresses {
-            self.node_resolvers = addresses.clone();
+    /// Returns whether `address` is news to a node that has no exclusions yet.
+    pub(super) fn add_node_resolver(&mut self, address: Ipv4Addr) -> bool {
+        let is_new = self.exclusions.is_none() && self.node_resolvers.insert(address);
+        if is_new {
             self.persistence.mark_header_dirty();
         }
+        is_new
     }
 
     /// Controllers of a later recovery epoch can lack a range that no operator has released.
@@ -89,7 +122,6 @@ impl ControlClient {
         };
         // A stored range that has the node's address can be only a part of the new one.
         let ranges = self.ranges.iter().copied().filter(|range| range.contains(&new));
-        let stored = &self.persistence.stored_ranges;
-        ranges.chain([new.into()]).any(|range| !stored.iter().any(|it| it.contains(&range)))
+        ranges.chain([new.into()]).any(|range| !self.is_range_stored(range))
     }
 }

@@ -18,8 +18,8 @@ impl Node {
     /// How long a first contact waits for a controller. Longer than a failover from a silent leader.
     pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
 
-    /// Describes the node's kernel interface. After a step of a renumber, the caller does so before
-    /// it polls for messages.
+    /// Describes the node's kernel interface. After a step of its own renumber, the caller does so
+    /// or calls [`Self::await_interface_report`] before it polls for messages.
     pub fn set_interface_report(&mut self, interface: InterfaceReport, now: Instant) {
         let has_unstored_range = self.client.has_unstored_range();
         self.address_reporter
@@ -32,9 +32,9 @@ impl Node {
         self.address_reporter.set_local_flows(flows, now);
     }
 
-    /// Stores the machine's resolvers that are or were nodes.
-    pub fn set_node_resolvers(&mut self, addresses: &BTreeSet<Ipv4Addr>) {
-        self.client.set_node_resolvers(addresses);
+    /// Withholds acknowledgements and address reports until [`Self::set_interface_report`].
+    pub fn await_interface_report(&mut self) {
+        self.client.set_awaits_interface(true);
     }
 
     /// See [`crate::ControlClient::inherit_ranges`].
@@ -148,7 +148,9 @@ impl Node {
     }
 
     pub(super) fn update_address_report(&mut self, now: Instant) {
-        if let (Some(data_plane), Some(view)) = (&self.data_plane, self.client.view()) {
+        if let (Some(data_plane), Some(view)) = (&self.data_plane, self.client.view())
+            && !self.client.awaits_interface
+        {
             self.address_reporter.set_unstored_range(self.client.has_unstored_range(), now);
             self.address_reporter.handle_timeout(view, data_plane, now);
         }

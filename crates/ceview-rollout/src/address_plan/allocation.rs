@@ -1,9 +1,10 @@
 //! Chooses the new addresses of a renumber.
 
-use std::net::Ipv4Addr;
-
 use super::{AddressPlan, overlaps, shift_host};
-use crate::address_pool::{AddressPool, get_host_bounds, validate_host, validate_range};
+use crate::address_pool::{
+    AddressPool, NetworkSet, get_host_bounds, validate_host, validate_range,
+};
+use crate::exclusions::ExclusionTable;
 use crate::membership::Members;
 use crate::{Refusal, RenumberRequest};
 
@@ -12,6 +13,7 @@ impl AddressPlan {
     pub(crate) fn new(
         request: &RenumberRequest,
         pool: &AddressPool,
+        exclusions: &ExclusionTable,
         members: &Members,
     ) -> Result<Self, Refusal> {
         let (old_range, new_range) = (pool.get_range()?, request.range);
@@ -34,6 +36,7 @@ impl AddressPlan {
             if owner == Some(node.id()) {
                 continue;
             }
+            exclusions.validate_address(new, name)?;
             let moved_there = plan.old_by_new.get(&new).and_then(|&old| pool.get_owner(old));
             if let Some(other) = owner.or(moved_there) {
                 let other = members[other].name();
@@ -44,7 +47,7 @@ impl AddressPlan {
             plan.insert(node.record.addresses.target(), new);
         }
         if !plan.is_within_range() {
-            plan.add_remaining_moves(pool, members)?;
+            plan.add_remaining_moves(pool, &exclusions.iter_prefixes().collect(), members)?;
         } else if plan.new_by_old.is_empty() {
             return Err(Refusal::invalid("every node in the map already has its address"));
         }
@@ -55,6 +58,7 @@ impl AddressPlan {
     fn add_remaining_moves(
         &mut self,
         pool: &AddressPool,
+        excluded: &NetworkSet,
         members: &Members,
     ) -> Result<(), Refusal> {
         let (first, last) = get_host_bounds(self.new_range);
@@ -67,18 +71,28 @@ impl AddressPlan {
             ))
             .with_help(format!("use a /{prefix_length} or larger range")));
         }
+        let free_count = excluded.count_outside(first..last + 1);
+        if node_count.max(1) > free_count as usize {
+            return Err(Refusal::conflict(format!(
+                "cannot renumber to {}: exclusions leave {free_count} of its addresses, and the mesh has {node_count} nodes",
+                self.new_range,
+            ))
+            .with_help("use another range; `ceview range exclusions` lists the exclusions"));
+        }
         let (mut moves, mut unplaced) = (Vec::with_capacity(node_count), Vec::new());
         // Outside a renumber, each node owns one address.
         for old in pool.iter_owned().filter(|&old| self.get_new(old).is_none()) {
             let shifted = shift_host(old, self.old_range, self.new_range);
-            match shifted.filter(|new| !self.old_by_new.contains_key(new)) {
+            match shifted.filter(|&new| {
+                !self.old_by_new.contains_key(&new) && excluded.find_network(new).is_none()
+            }) {
                 Some(new) => moves.push((old, new)),
                 None => unplaced.push(old),
             }
         }
         self.old_by_new.append(&mut moves.iter().map(|&(old, new)| (new, old)).collect());
         self.new_by_old.append(&mut moves.into_iter().collect());
-        let mut candidates = (first..=last).map(Ipv4Addr::from_bits);
+        let mut candidates = excluded.iter_outside(first..last + 1);
         for old in unplaced {
             let new = candidates.find(|new| !self.old_by_new.contains_key(new));
             self.insert(old, new.expect("the range holds every node"));

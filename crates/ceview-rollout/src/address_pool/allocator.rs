@@ -15,22 +15,27 @@ const MAX_SKIPPED_COUNT: usize = 1 << 16;
 /// may be released while it exists.
 pub(crate) struct AddressAllocator {
     excluded: NetworkSet,
-    /// The quarantined addresses, oldest last. `None` while the range may have an unused one.
+    may_have_unused: bool,
+    /// The quarantined addresses, oldest last. `None` until one is needed.
     reusable: Option<Vec<Ipv4Addr>>,
     /// Takes over once this one has no address left.
     fallback: Option<Box<Self>>,
+    /// The unused addresses of `fallback` precede the quarantined ones.
+    reuses_last: bool,
 }
 
 impl AddressAllocator {
     pub fn new(excluded: NetworkSet) -> Self {
-        Self { excluded, reusable: None, fallback: None }
+        Self { excluded, may_have_unused: true, reusable: None, fallback: None, reuses_last: true }
     }
 
-    /// Like [`Self::new`], but returns an address in `avoided` only if there is no other.
-    pub fn with_avoided(excluded: &[Ipv4Net], avoided: &[Ipv4Net]) -> Self {
+    /// Like [`Self::new`], but returns an address in `avoided` only if there is no other unused one, or
+    /// without `reuses_last` no other at all.
+    pub fn with_avoided(excluded: &[Ipv4Net], avoided: &[Ipv4Net], reuses_last: bool) -> Self {
         let fallback =
             (!avoided.is_empty()).then(|| Self::new(excluded.iter().copied().collect()).into());
-        Self { fallback, ..Self::new(excluded.iter().chain(avoided).copied().collect()) }
+        let excluded = excluded.iter().chain(avoided).copied().collect();
+        Self { fallback, reuses_last, ..Self::new(excluded) }
     }
 
     pub fn is_excluded(&self, address: Ipv4Addr) -> bool {
@@ -43,9 +48,11 @@ impl AddressAllocator {
         pool: &mut AddressPool,
         range: Ipv4Net,
     ) -> Result<Ipv4Addr, Refusal> {
-        let unused =
-            self.reusable.is_none().then(|| self.iter_unused(pool, range).next()).flatten();
-        let address = unused.or_else(|| self.find_reusable(pool, range));
+        let address = (self.find_unused(pool, range))
+            .or_else(|| {
+                self.fallback.as_mut().filter(|_| self.reuses_last)?.find_unused(pool, range)
+            })
+            .or_else(|| self.find_reusable(pool, range));
         if let (None, Some(fallback)) = (address, &mut self.fallback) {
             return fallback.find_free(pool, range);
         }
@@ -75,6 +82,12 @@ impl AddressAllocator {
         let spans = [cursor..last + 1, first..cursor];
         let candidates = spans.into_iter().flat_map(|span| self.excluded.iter_outside(span));
         candidates.filter(|&it| pool.get_owner(it).is_none() && !pool.is_quarantined(it))
+    }
+
+    fn find_unused(&mut self, pool: &AddressPool, range: Ipv4Net) -> Option<Ipv4Addr> {
+        let unused = self.may_have_unused.then(|| self.iter_unused(pool, range).next()).flatten();
+        self.may_have_unused = unused.is_some();
+        unused
     }
 
     fn find_reusable(&mut self, pool: &AddressPool, range: Ipv4Net) -> Option<Ipv4Addr> {

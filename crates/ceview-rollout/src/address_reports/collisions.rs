@@ -13,7 +13,7 @@ use crate::address_pool::AddressPool;
 use crate::classes::Classifier;
 use crate::common::Common;
 use crate::events::format_examples;
-use crate::{AddressPlan, Node, Refusal};
+use crate::{AddressPlan, Behavior, Node, Refusal};
 
 /// Something outside the mesh that has addresses of a renumber's new range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ pub struct Collision {
 enum Conflict {
     /// The plan gives this address of the dependency to this node.
     Assigned(Ipv4Addr, NodeId),
-    /// The kernel interface would take the route's traffic.
+    /// The kernel interface would take the route's traffic, and state version 5 has no exclusions.
     Shadowed,
 }
 
@@ -119,7 +119,10 @@ impl AddressReports {
         let mut assigned = assigned.map(|(&address, &owner)| (address, owner));
         let (address, owner) = match (node_id, kind) {
             (None, _) => assigned.next(),
-            (Some(_), DependencyKind::Route) if !plan.is_within_range() => {
+            (Some(_), DependencyKind::Route)
+                if !plan.is_within_range()
+                    && !common.version.supports(Behavior::AddressExclusions) =>
+            {
                 return plan.new_range.contains(&network).then_some(Conflict::Shadowed);
             }
             (Some(_), DependencyKind::Route) => None,

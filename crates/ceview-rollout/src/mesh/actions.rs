@@ -94,6 +94,7 @@ impl Mesh {
             }
             Action::SetControllerHosts(addresses) => {
                 self.set_controller_hosts(addresses);
+                self.refresh_exclusions(observer);
                 return Ok(None);
             }
             Action::StartRecoveryEpoch => {
@@ -143,6 +144,10 @@ impl Mesh {
             &Action::ReleaseRange(range) => {
                 self.release_range(range, observer)?;
                 (None, format!("release the retired range {range}"))
+            }
+            Action::ExcludePrefixes(prefixes) => (None, self.exclude_prefixes(prefixes, observer)?),
+            Action::WithdrawExclusions(prefixes) => {
+                (None, self.withdraw_exclusions(prefixes, observer)?)
             }
             Action::ApproveCutOff(id) => {
                 self.changes.approve_cut_off(*id)?;

@@ -245,6 +245,12 @@ impl AdmissionRequest {
             address: mesh.cluster.controllers.iter().find(|it| replica.has_address(it)).cloned(),
             lease_epoch: if Gate::LatestLease.is_removed() { 0 } else { node.lease.epoch },
         });
+        if mesh.common.version.supports(crate::Behavior::AddressExclusions)
+            && release.capabilities.contains(Capability::Exclusions)
+        {
+            let exclusions = mesh.exclusions.get_announced().clone();
+            output.messages.push(ControllerMessage::Exclusions(exclusions));
+        }
         output.messages.push(ControllerMessage::Ranges(mesh.list_ranges()));
         let mut required_ack = mesh.head().generation;
         let version = mesh.common.members.endpoints_version();

@@ -11,6 +11,10 @@ impl Mesh {
     /// reads the whole state, so only tests and simulations call it after every entry.
     pub fn check_invariants(&self) -> Result<(), InvariantError> {
         self.common.check_invariants()?;
+        for prefix in self.exclusions.iter_prefixes() {
+            let owner = self.addresses.iter_owners(prefix).next();
+            crate::invariant::ensure!(owner.is_none(), "exclusion={prefix} has owner={owner:?}");
+        }
         self.addresses.check_invariants(&self.common.members)?;
         self.policies.check_invariants()?;
         self.changes.check_invariants()?;

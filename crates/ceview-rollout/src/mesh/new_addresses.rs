@@ -8,7 +8,7 @@ use ipnet::Ipv4Net;
 
 use crate::address_pool::{AddressAllocator, validate_host};
 use crate::renumber::Renumber;
-use crate::{Mesh, Refusal};
+use crate::{Behavior, Mesh, Refusal};
 
 /// The allocators of one entry.
 pub(super) struct Allocators {
@@ -24,21 +24,27 @@ impl Mesh {
     /// range of a renumber also exclude what an abort would turn them into.
     pub(super) fn create_allocators(&self, mut excluded: Vec<Ipv4Net>) -> Allocators {
         excluded.extend(self.list_orphaned_addresses());
-        // A machine cannot tell a node from a real resolver with the same address (R27).
+        let has_exclusions = self.common.version.supports(Behavior::AddressExclusions);
+        let mut local = self.list_local_networks();
+        // A machine would lose a real resolver with the address of a node (R27).
         let resolvers = self.iter_all_resolvers().map(|(_, address)| Ipv4Net::from(address));
-        excluded.extend(BTreeSet::from_iter(resolvers));
+        if has_exclusions { &mut local } else { &mut excluded }
+            .extend(BTreeSet::from_iter(resolvers));
         let controllers = self.list_controller_addresses();
         excluded.extend(controllers.iter().copied().map(Ipv4Net::from));
         let renumber = self.renumber.as_ref();
         let counterparts = excluded.iter().filter_map(|&it| renumber?.plan().find_old_network(it));
         let old_excluded = Vec::from_iter(counterparts.chain(excluded.iter().copied()));
-        let local = self.list_local_networks();
-        let [target, old] =
-            [excluded, old_excluded].map(|it| AddressAllocator::with_avoided(&it, &local));
+        let [target, old] = [excluded, old_excluded]
+            .map(|mut networks| {
+                networks.extend(self.exclusions.iter_prefixes());
+                networks
+            })
+            .map(|it| AddressAllocator::with_avoided(&it, &local, has_exclusions));
         Allocators { target, old, controllers }
     }
 
-    /// Lists the parts of the mesh's ranges that a `--tun` node routes to its own link (R27). They are
+    /// Lists the parts of the mesh's ranges that a `--tun` node has on its own link (R27). They are
     /// only avoided, because one node could report the whole range.
     fn list_local_networks(&self) -> Vec<Ipv4Net> {
         use DependencyKind::{Endpoint, Gateway, Subnet};
@@ -109,6 +115,7 @@ impl Mesh {
                     let message = format!("address {address} of {name} belongs to a controller");
                     return Err(Refusal::conflict(message));
                 }
+                self.exclusions.validate_address(address, name)?;
                 address
             }
             None => allocators.target.find_free(&mut self.addresses, range)?,

@@ -39,7 +39,7 @@ impl Mesh {
     }
 
     /// Returns the range of the mesh, or both ranges of an open renumber.
-    fn list_active_ranges(&self) -> Vec<Ipv4Net> {
+    pub(super) fn list_active_ranges(&self) -> Vec<Ipv4Net> {
         match self.renumber.as_ref().and_then(Renumber::get_unretired_plan) {
             Some(plan) if !plan.is_within_range() => vec![plan.old_range, plan.new_range],
             _ => Vec::from_iter(self.get_range()),
@@ -60,7 +60,8 @@ impl Mesh {
     }
 
     /// Gives the ranges to every node, for its kernel interface or its DNS server.
-    pub(super) fn announce_ranges(&self, observer: &mut dyn Observer) {
+    pub(super) fn announce_ranges(&mut self, observer: &mut dyn Observer) {
+        self.refresh_exclusions(observer);
         let ranges = self.list_ranges();
         for node in self.iter_nodes().filter(|node| node.is_member()) {
             observer.notify(node.id(), Notice::Ranges(ranges.clone()));

@@ -29,7 +29,8 @@ impl Mesh {
             return Err(Refusal::conflict(format!("change {} is still renumbering", open.id()))
                 .with_help(format!("`ceview change show {}` says what it waits for", open.id())));
         }
-        let plan = AddressPlan::new(request, &self.addresses, &self.common.members)?;
+        let plan =
+            AddressPlan::new(request, &self.addresses, &self.exclusions, &self.common.members)?;
         self.address_reports.validate_plan(
             &plan,
             &self.addresses,
@@ -37,6 +38,7 @@ impl Mesh {
             &self.policies.iter_saved_rules().cloned().collect(),
             &self.common,
         )?;
+        self.validate_captured_networks(&plan)?;
         Ok(plan)
     }
 

@@ -6,7 +6,7 @@ impl Mesh {
     /// Describes what the upgrade would take from users, one line for each finding. An operator has
     /// to accept the findings before the upgrade is proposed.
     pub fn list_upgrade_warnings(&self) -> Vec<String> {
-        Vec::new()
+        self.list_exclusion_warnings()
     }
 
     /// Returns whether the state had an earlier version.
@@ -24,6 +24,7 @@ impl Mesh {
     /// have its state from release 0.4.0.
     fn convert_to_version_6(&mut self, observer: &mut dyn Observer) {
         // Address exclusions:
+        self.create_upgrade_exclusions(observer);
 
         // Incarnations:
 

@@ -195,6 +195,7 @@ fn a_session_bounds_each_report_and_loses_no_item() {
     let binding = ceview_model::Binding { listener: Listener { protocol, port }, address: local };
     let interface = Some(InterfaceReport {
         has_unstored_range: true,
+        exclusion_revision: u64::MAX,
         route_spans: vec![[[255; 4].into(); 2]; 1000],
         bindings: Some(vec![binding; 50_000]),
         listeners: vec![Listener { protocol, port }; 50_000],

@@ -5,6 +5,7 @@ mod deadlines;
 mod devices;
 mod enforcement;
 mod enrollment;
+mod exclusions;
 mod fleet;
 mod instances;
 mod late_proposals;

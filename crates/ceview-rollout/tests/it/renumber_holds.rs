@@ -26,7 +26,7 @@ fn list_switched(fleet: &Fleet) -> Vec<&'static str> {
     NAMES.into_iter().filter(is_switched).collect()
 }
 
-fn send_report(fleet: &mut Fleet, name: &str, report: AddressReport) {
+pub fn send_report(fleet: &mut Fleet, name: &str, report: AddressReport) {
     let Head { epoch, generation, .. } = fleet.get_view(name).head;
     fleet.report(name, Report::Addresses(AddressReport { epoch, generation, ..report }.into()));
 }
@@ -207,19 +207,32 @@ fn a_collision_is_refused_only_if_it_would_strand_a_node() {
             "100.64.0.3/32",
             Some("scanner-2 would get 100.64.0.3, the controller of every node"),
         ),
-        (DependencyKind::Controller, "100.64.9.9/32", None),
+        (
+            DependencyKind::Controller,
+            "100.64.9.9/32",
+            Some("server-1 would lose its controller 100.64.9.9/32"),
+        ),
         (
             DependencyKind::Resolver,
             "100.64.0.2/32",
             Some("scanner-1 would get 100.64.0.2, the resolver of server-1"),
         ),
-        (DependencyKind::Resolver, "100.100.0.53/32", None),
+        (
+            DependencyKind::Resolver,
+            "100.100.0.53/32",
+            Some("server-1 would lose its resolver 100.100.0.53/32"),
+        ),
+        (DependencyKind::Gateway, "100.70.0.1/32", None),
         (
             DependencyKind::Subnet,
             "100.0.0.0/8",
             Some("server-1 would get 100.64.0.1, in subnet 100.0.0.0/8 of server-1"),
         ),
-        (DependencyKind::Subnet, "100.70.0.0/30", None),
+        (
+            DependencyKind::Subnet,
+            "100.70.0.0/30",
+            Some("server-1 would lose its subnet 100.70.0.0/30"),
+        ),
         (
             DependencyKind::Route,
             "100.70.0.0/16",
@@ -248,11 +261,7 @@ fn a_collision_with_a_related_node_is_refused_without_a_peering() {
         fleet.apply_grants(&[(if is_related { "*" } else { "scanner-2" }, "server-1", "*")]);
         assert!(!fleet.mesh.are_peered(fleet.get_id("server-1"), fleet.get_id("scanner-1")));
         let network = "100.64.0.2/32".parse().unwrap();
-        report_interface(
-            &mut fleet,
-            &[],
-            &[Dependency { kind: DependencyKind::Resolver, network }],
-        );
+        report_interface(&mut fleet, &[], &[Dependency { kind: DependencyKind::Gateway, network }]);
         let plan = fleet.mesh.plan_renumber(&make_request("100.64.0.0/10", &[]));
         assert_eq!(plan.is_err(), is_related);
     }
@@ -278,9 +287,7 @@ fn a_new_node_gets_an_address_in_a_local_subnet_only_if_there_is_no_other() {
     }
 }
 
-/// A known issue: the unused address can belong to a host of that subnet.
 #[test]
-#[should_panic(expected = "a quarantined address is reused")]
 fn an_unused_address_in_a_local_subnet_precedes_a_quarantined_one() {
     let mut fleet = Fleet::with_range("10.10.0.0/29", &NAMES);
     report_subnets(&mut fleet, &["10.10.0.4/30"]);
@@ -308,13 +315,14 @@ fn an_aborted_move_does_not_inherit_the_row_of_a_removed_node() {
     }
 }
 
-/// `scanner-1` would move into a subnet of `server-1`, and no rule relates the two.
+/// `scanner-1` would get the address of the gateway of `server-1`, and no rule relates the two.
 fn build_unrelated_collision() -> Fleet {
     let mut fleet = Fleet::new(&NAMES);
     fleet.apply_grants(&[("scanner-1", "scanner-2", "*")]);
     fleet.request_peering("scanner-1", "scanner-2");
     fleet.edit_settings(|settings| settings.prepeer_small_group_size = 0);
-    report_subnets(&mut fleet, &["100.64.0.2/31"]);
+    let network = "100.64.0.2/32".parse().unwrap();
+    report_interface(&mut fleet, &[], &[Dependency { kind: DependencyKind::Gateway, network }]);
     fleet
 }
 
@@ -330,21 +338,7 @@ fn a_collision_under_a_queued_rule_is_refused() {
     assert!(fleet.mesh.plan_renumber(&request).is_err());
 }
 
-/// A known issue: only a renumber is compared with the networks of `--tun` nodes.
-#[test]
-#[should_panic(expected = "server-1 routes a related node to its subnet")]
-fn a_later_rule_relates_no_node_in_a_local_subnet() {
-    let mut fleet = build_unrelated_collision();
-    start_renumber(&mut fleet, false);
-    fleet.run_for(SETTLE);
-    let request = fleet.make_policy_request(&[("server-1", "scanner-1", "*")]);
-    let is_refused = fleet.operate(Action::ApplyPolicy(request)).is_err();
-    fleet.run_for(SETTLE);
-    let are_peered = fleet.mesh.are_peered(fleet.get_id("server-1"), fleet.get_id("scanner-1"));
-    assert!(is_refused || are_peered, "server-1 routes a related node to its subnet");
-}
-
-fn set_controller_hosts(fleet: &mut Fleet, hosts: &[(&str, [u8; 4])]) {
+pub fn set_controller_hosts(fleet: &mut Fleet, hosts: &[(&str, [u8; 4])]) {
     let hosts = hosts.iter().map(|&(host, address)| (host.into(), [address.into()].into()));
     fleet.operate(Action::SetControllerHosts(hosts.collect())).unwrap();
 }
@@ -522,7 +516,17 @@ fn outdated_report_holds_no_address_of_a_removed_named_controller() {
         kind: DependencyKind::Controller,
         network: Ipv4Addr::from(it).into(),
     });
-    report_interface(&mut fleet, &[], &dependencies);
+    // With this revision, the withdrawal of the controller's exclusion waits for no node.
+    let interface = InterfaceReport {
+        dependencies: dependencies.into(),
+        exclusion_revision: 1,
+        ..<_>::default()
+    };
+    send_report(
+        &mut fleet,
+        "server-1",
+        AddressReport { interface: Some(interface), ..<_>::default() },
+    );
     set_controller_hosts(&mut fleet, &[host]);
     fleet.enroll("dns-1").unwrap();
     assert_eq!(fleet.get_record("dns-1").addresses.active().octets(), removed);
@@ -536,17 +540,4 @@ fn node_that_enrolls_in_a_renumber_gets_no_old_address_of_a_controller() {
     fleet.submit(Action::Renumber(make_request("100.64.0.0/16", &[])));
     fleet.enroll("dns-1").unwrap();
     assert_eq!(fleet.get_record("dns-1").addresses.original(), Ipv4Addr::new(10, 10, 0, 5));
-}
-
-/// A known issue: server-1 can be on another controller's machine, whose agent knows no peer address.
-#[test]
-#[should_panic(expected = "server-1 routes a controller's peer address into the tunnel")]
-fn no_peering_takes_the_peer_address_of_a_controller() {
-    let mut fleet = Fleet::new(&NAMES);
-    set_controller_hosts(&mut fleet, &[("10.10.0.2", [10, 10, 0, 2])]);
-    report_subnets(&mut fleet, &["10.10.0.0/24"]);
-    fleet.apply_grants(&[("*", "*", "*")]);
-    fleet.request_peering("scanner-1", "server-1");
-    let are_peered = fleet.mesh.are_peered(fleet.get_id("server-1"), fleet.get_id("scanner-1"));
-    assert!(!are_peered, "server-1 routes a controller's peer address into the tunnel");
 }

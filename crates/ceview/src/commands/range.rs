@@ -1,5 +1,7 @@
 //! `ceview range`.
 
+mod exclusions;
+
 use ceview_api::{MAX_PAGE_SIZE, Operation, ReleaseRangeRequest, RetiredRange};
 use ipnet::Ipv4Net;
 
@@ -27,10 +29,19 @@ pub enum Arguments {
         #[command(flatten)]
         preview: DryRunArguments,
     },
+    /// List the exclusions, and the networks of --tun nodes that lack one
+    Exclusions,
+    /// Keep prefixes outside the tunnel on --tun nodes, and give no node an address in them
+    Exclude(exclusions::Arguments),
+    /// Withdraw exclusions, which returns their prefixes to the mesh
+    Include(exclusions::Arguments),
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     match arguments {
+        Arguments::Exclusions => exclusions::print_exclusions(options),
+        Arguments::Exclude(arguments) => exclusions::exclude_prefixes(arguments, options),
+        Arguments::Include(arguments) => exclusions::withdraw_exclusions(arguments, options),
         Arguments::List => {
             let limit = if options.json { MAX_PAGE_SIZE } else { SHOWN_ATTEMPT_COUNT };
             print_result(options.json, &fetch_ranges(options, limit)?, |it| render_list(it))

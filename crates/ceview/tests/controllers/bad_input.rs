@@ -154,18 +154,3 @@ fn a_backup_replaces_no_data_file_of_a_controller_or_an_agent() {
         cluster.run("controller backup data-0/daily.backup");
     }
 }
-
-#[test]
-fn init_refuses_a_separate_peer_address_in_the_range() {
-    let cluster = Cluster::new();
-    let line =
-        cluster.format_creation(0, "init --range 10.10.0.0/16 --peer-address 10.10.1.2:7101");
-    for option in ["", "--node-address localhost:7100", "--node-address [::1]:7100"] {
-        cluster.assert_fails(
-            &format!("{line} {option}"),
-            1,
-            "no route to the peer address 10.10.1.2:7101",
-        );
-    }
-    cluster.run(&format!("{line} --node-address 10.10.1.2:7100"));
-}

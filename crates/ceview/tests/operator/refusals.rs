@@ -36,6 +36,7 @@ fn build_body(template: &str) -> Value {
             "is_voting": false,
             "join_key": 1,
         }),
+        "exclusions" | "exclusions/withdraw" => json!({ "prefixes": ["10.0.0.0/8"] }),
         "inventory" => json!({ "nodes": [{ "name": "a", "address": "192.0.2.1" }] }),
         "inventory/confirm-down" => json!({ "names": ["missing"] }),
         "keys/rotate" => json!({ "nodes": selection }),

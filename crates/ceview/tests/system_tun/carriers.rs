@@ -3,14 +3,14 @@
 use std::net::{TcpStream, UdpSocket};
 
 use crate::app_support::{IO_TIMEOUT, MAX_GAP};
-use crate::nat_support::{Namespace, run_script};
+use crate::nat_support::{Namespace, PUBLIC_IP, run_script};
 use crate::support::{exchange_echo, wait_until};
 use crate::tun_support::Host;
 use crate::{connect_to_server, is_delivered, is_leaked, serve_echo, start_pair, wait_for_echo};
 
 /// Replaces the address and the default route of the first host, as a modem does. The carrier
 /// translates the address, and the route names no device.
-fn assign_address(client: &Host, address: &str, gateway: &str) {
+pub fn assign_address(client: &Host, address: &str, gateway: &str) {
     run_script(&format!(
         "ip -4 address flush dev port1; ip address add {gateway} peer {address} dev port1
          nft 'add table ip carrier
@@ -49,13 +49,17 @@ fn an_uplink_with_the_own_overlay_address_carries_only_outbound_connections() {
     let router = Namespace::open_current();
     serve_echo(&router);
     assign_address(&client, "10.10.0.1", "10.10.40.1");
-    wait_for_echo(&client.namespace, "10.10.40.1:7");
+    wait_for_echo(&client.namespace, &format!("{PUBLIC_IP}:7"));
     wait_for_echo(&client.namespace, "10.10.0.2:7");
     testbed.cluster.submit_change(&["key", "rotate", "--all"], "complete");
     connect_to_server(&client, &server);
 
     client.run_script("ip address add 192.0.2.9/32 dev eth0");
-    run_script("ip route add 192.0.2.9 via 10.10.0.1");
+    // A source in the mesh's range would be dropped for every destination.
+    run_script(&format!(
+        "ip route replace 10.10.0.1 dev port1 scope link src {PUBLIC_IP}
+         ip route add 192.0.2.9 via 10.10.0.1 src {PUBLIC_IP}"
+    ));
     assert!(!is_delivered(&router, &client.namespace, "10.10.0.1", "192.0.2.9"));
 }
 
@@ -81,13 +85,11 @@ fn an_uplink_with_the_address_of_a_peer_is_reported_until_the_peer_moves() {
 
 #[test]
 #[ignore = "needs root and iproute2"]
-fn thousands_of_subnets_in_the_range_stay_outside_the_tunnel() {
-    let (_testbed, client, server) = start_pair();
-    client.run_script(
-        "for third in $(seq 100 149); do for fourth in $(seq 2 2 250); do
-           echo route add 10.10.$third.$fourth dev eth0
-         done; done | ip -batch -",
-    );
+fn a_thousand_exclusions_stay_outside_the_tunnel() {
+    let (testbed, client, server) = start_pair();
+    let list_subnet = |third| (2..=250).step_by(2).map(move |it| format!("10.10.{third}.{it}"));
+    let addresses = Vec::from_iter((142..150).flat_map(list_subnet));
+    testbed.run_json(&format!("range exclude {}", addresses.join(" ")));
     wait_until(|| is_leaked(&client, "10.10.149.250"), |&is_leaked| is_leaked);
     assert!(!is_leaked(&client, "10.10.149.249"));
     connect_to_server(&client, &server);
@@ -200,7 +202,7 @@ fn a_host_rule_that_marks_packets_keeps_the_direct_path_to_an_address_in_the_ran
         client.namespace.run(|| client.agent.restart());
         wait_for_echo(&client.namespace, "10.10.0.2:7");
         // Without its relay, only a direct path is left.
-        run_script(&format!("ip address delete {}/32 dev lo", crate::nat_support::PUBLIC_IP));
+        run_script(&format!("ip address delete {PUBLIC_IP}/32 dev lo"));
         wait_for_echo(&client.namespace, "10.10.0.2:7");
         drop((client, server, testbed));
     }

@@ -140,9 +140,7 @@ fn only_the_agent_sends_outside_the_tunnel_from_the_wireguard_port() {
     let (_testbed, mut client, _server) = start_pair();
     let container = add_container(&client);
     wait_for_echo(&container, "10.10.0.2:7");
-    let rule = client.run_script("ip rule list priority 5100");
-    let port: u16 =
-        rule.split(' ').skip_while(|&it| it != "sport").nth(1).unwrap().parse().unwrap();
+    let port = get_wireguard_port(&client);
     run_script("ip route replace local 10.10.0.2 dev lo table local");
     let receiver = UdpSocket::bind("0.0.0.0:514").unwrap();
     receiver.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
@@ -165,9 +163,8 @@ fn only_the_agent_sends_outside_the_tunnel_from_the_wireguard_port() {
 fn a_strict_reverse_path_filter_passes_tunnel_packets_from_an_address_in_the_range() {
     let (_testbed, client, _server) = start_pair();
     client.run_script("echo 1 | tee /proc/sys/net/ipv4/conf/*/rp_filter; nft flush ruleset");
-    let rule =
-        wait_until(|| client.run_script("ip rule list priority 5100"), |it| !it.contains("fwmark"));
-    let port = rule.split(' ').skip_while(|&it| it != "sport").nth(1).unwrap();
+    wait_until(|| client.run_script("ip rule"), |rules| rules.contains("from 203.0.1.2"));
+    let port = get_wireguard_port(&client);
     client.run_script(
         "nft 'add table ip count
               add chain ip count input { type filter hook input priority 0; }
@@ -180,4 +177,9 @@ fn a_strict_reverse_path_filter_passes_tunnel_packets_from_an_address_in_the_ran
         client.run_script("nft list table ip count")
     };
     wait_until(send_and_count, |table| !table.contains("packets 0"));
+}
+
+fn get_wireguard_port(host: &Host) -> u16 {
+    let listen = host.agent.get_status()["listen"].take();
+    listen.as_str().unwrap().parse::<std::net::SocketAddr>().unwrap().port()
 }

@@ -1,7 +1,9 @@
 //! The agent forwards although system calls that it can do without are slow, or fail.
 
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
+use crate::app_support::MAX_GAP;
 use crate::tun_support::{Host, Testbed};
 use crate::{exchange_echo, start_pair, wait_for_echo};
 
@@ -44,6 +46,48 @@ fn a_slow_scan_of_the_links_delays_no_packet() {
         client.run_script("ip link show ceview0")
     };
     crate::support::wait_until(read_link, |link| link.contains("mtu 1280 "));
+}
+
+/// Delays the changes of addresses by which a renumber starts and ends.
+const SLOW_ADDRESS_SOURCE: &str = r#"
+#include <linux/rtnetlink.h>
+#include <sys/socket.h>
+#include <unistd.h>
+ssize_t send(int descriptor, const void *bytes, size_t length, int flags) {
+    static int previous_type;
+    const struct nlmsghdr *header = bytes;
+    if (length >= sizeof *header && header->nlmsg_len == length && !access(MARKER, F_OK)
+        && (header->nlmsg_type == RTM_NEWADDR || header->nlmsg_type == RTM_DELADDR)
+        && header->nlmsg_type != previous_type) {
+        previous_type = header->nlmsg_type;
+        sleep(3);
+    }
+    return sendto(descriptor, bytes, length, flags, 0, 0);
+}"#;
+
+#[test]
+#[ignore = "needs root, iproute2 and cc"]
+fn a_slow_change_of_addresses_delays_the_renumber_but_no_packet() {
+    let (testbed, mut client, _server) = start_pair();
+    restart_with_library(&testbed, &mut client, SLOW_ADDRESS_SOURCE);
+    let mut stream = wait_for_echo(&client.namespace, "10.10.0.2:7");
+    std::fs::write(testbed.cluster.get_path("marker"), "").unwrap();
+    let id = testbed.run_json("renumber 100.64.0.0/10 --manual-retire --wait saved")["id"].take();
+    let wait_without_gap = |stream: &TcpStream, state: &str| {
+        let get_state = || {
+            let sent_at = Instant::now();
+            exchange_echo(stream).unwrap();
+            assert!(sent_at.elapsed() < MAX_GAP, "gap={:?}", sent_at.elapsed());
+            testbed.run_json(&format!("change show {id}"))["state"].take()
+        };
+        crate::support::wait_until(get_state, |it| it == state);
+    };
+    wait_without_gap(&stream, "enforced");
+    assert!(crate::get_route(&client, "100.64.0.2").contains("src 100.64.0.1"));
+    stream = wait_for_echo(&client.namespace, "100.64.0.2:7");
+    let approval = ["change", "approve-retire", &id.to_string(), "--yes", "--wait=saved"];
+    crate::support::wait_until(|| testbed.cluster.run_command(&approval), |it| it.status.success());
+    wait_without_gap(&stream, "complete");
 }
 
 const FAILING_BIND_SOURCE: &str = r#"

@@ -5,6 +5,7 @@ mod app_support;
 mod carriers;
 mod containers;
 mod devices;
+mod exclusions;
 mod host_routes;
 mod http_proxy;
 mod interface_limits;
@@ -172,14 +173,15 @@ fn a_range_that_covers_the_underlay_is_named_or_refused_and_strands_no_node() {
     let (testbed, client, server) = start_pair();
     let stream = connect_to_server(&client, &server);
     for (range, expected) in [
-        ("198.51.100.0/24", format!("client would get {PUBLIC_IP}, the controller of every node")),
-        ("203.0.2.0/24", "client would get 203.0.2.1, the gateway of server".into()),
+        ("203.0.2.0/24", "client would get 203.0.2.1, the gateway of server"),
+        ("203.0.0.0/16", "client would lose its subnet 203.0.1.0/24"),
     ] {
         let refusal = testbed.run_refused(&format!("renumber {range}"));
-        assert!(refusal.contains(&expected), "{refusal}");
+        assert!(refusal.contains(expected), "{refusal}");
     }
+    testbed.run_json("range exclude 203.0.1.0/24 203.0.2.0/24");
     for (range, expected_kinds) in [
-        ("198.51.0.0/16", &["controller"][..]),
+        ("198.51.100.0/24", &["controller"][..]),
         ("203.0.0.0/16", &["gateway", "gateway", "endpoint", "endpoint", "subnet", "subnet"]),
     ] {
         let preview = testbed.run_json(&format!("renumber {range} --dry-run"));
@@ -196,7 +198,7 @@ fn a_range_that_covers_the_underlay_is_named_or_refused_and_strands_no_node() {
 #[test]
 #[ignore = "needs root and iproute2"]
 fn a_held_address_goes_to_another_node_only_after_its_flow_has_ended() {
-    let (testbed, mut client, server) = start_pair();
+    let (testbed, client, server) = start_pair();
     let stream = connect_to_server(&client, &server);
     testbed.run_json("renumber 100.64.0.0/10 --wait complete");
     let swap =
@@ -207,11 +209,8 @@ fn a_held_address_goes_to_another_node_only_after_its_flow_has_ended() {
         "{refusal}"
     );
 
-    // The restarted agent has lost the flow, so it resets the connection.
-    client.namespace.run(|| client.agent.restart());
-    client.agent.wait_until_forwarding();
-    assert_eq!(exchange_echo(&stream).unwrap_err().kind(), ErrorKind::ConnectionReset);
     server.run_script("ss --kill --tcp dst 10.10.0.1");
+    assert_eq!(exchange_echo(&stream).unwrap_err().kind(), ErrorKind::ConnectionReset);
     let arguments = Vec::from_iter(swap.split(' '));
     wait_until(|| testbed.cluster.run_command(&arguments), |output| output.status.success());
     let stream = connect_to_server(&client, &server);

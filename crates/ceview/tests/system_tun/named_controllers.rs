@@ -35,11 +35,14 @@ fn a_renumber_assigns_no_address_of_a_named_controller() {
         wait_until(|| cluster.run_json(&["node", "list"]), |nodes| nodes[0]["state"] == "live");
         wait_until(|| cluster.get_node("dock"), |node| node["endpoints"][0].is_string());
 
+        if own_ip == CONTROLLER_IP {
+            cluster.submit_change(&["renumber", "100.64.0.0/16"], "complete");
+            assert_eq!(cluster.get_node("dock")["addresses"][0], "100.64.0.2");
+            continue;
+        }
         for option in ["--dry-run", "--wait=saved"] {
-            let output = cluster.run_command(&["renumber", "100.64.0.0/16", option]);
-            let error = String::from_utf8(output.stderr).unwrap();
-            assert_eq!(output.status.code(), Some(1), "own_ip={own_ip} error={error}");
-            assert!(error.contains("dock would get 100.64.0.1, the controller"), "error={error}");
+            let expected = "dock would get 100.64.0.1, the controller";
+            assert_refused(&cluster, &["renumber", "100.64.0.0/16", option], expected);
         }
         cluster.submit_change(&["renumber", "100.64.0.0/16", "--node=dock=100.64.0.2"], "saved");
     }
@@ -78,16 +81,22 @@ fn assert_refused(cluster: &Cluster, arguments: &[&str], expected: &str) {
 
 #[test]
 #[ignore = "needs root"]
-fn a_renumber_covers_no_peer_or_api_address_of_a_controller() {
-    for option in [
-        "--peer-address=100.64.9.9:7101",
-        "--peer-address=one.example.com:7101",
-        "--api-address=100.64.9.9:7102",
-    ] {
+fn a_renumber_excludes_a_peer_address_and_covers_no_api_address() {
+    for option in ["--peer-address=100.64.9.9:7101", "--peer-address=one.example.com:7101"] {
         let (cluster, _controller) = start_controller("100.64.9.9", option);
-        assert_refused(&cluster, &["renumber", "100.64.0.0/16"], "peer or API address");
-        cluster.submit_change(&["renumber", "100.65.0.0/16"], "saved");
+        cluster.submit_change(&["renumber", "100.64.0.0/16"], "saved");
+        wait_until_excluded(&cluster, "100.64.9.9/32");
     }
+    let (cluster, _controller) = start_controller("100.64.9.9", "--api-address=100.64.9.9:7102");
+    assert_refused(&cluster, &["renumber", "100.64.0.0/16"], "peer or API address");
+    cluster.run_ok(&["range", "exclude", "100.64.9.9"]);
+    cluster.submit_change(&["renumber", "100.64.0.0/16"], "saved");
+}
+
+#[track_caller]
+fn wait_until_excluded(cluster: &Cluster, prefix: &str) {
+    let list_exclusions = || cluster.run_json(&["range", "exclusions"])["exclusions"].to_string();
+    wait_until(list_exclusions, |exclusions| exclusions.contains(prefix));
 }
 
 #[test]
@@ -113,27 +122,15 @@ fn an_automatic_address_skips_an_unannounced_controller() {
     }
 }
 
-/// A known issue: the leader's lookup gives loopback, and that of other machines would give 10.10.0.1.
+/// The leader's lookup of its own name gives loopback, as on Debian.
 #[test]
 #[ignore = "needs root"]
-#[should_panic(expected = "dock has the controller's address")]
-fn an_automatic_address_skips_a_controller_that_only_nodes_resolve() {
+fn a_new_peer_address_and_the_source_address_of_the_leader_are_excluded() {
     let (cluster, _controller) =
         start_controller("127.0.1.1", "--node-address=one.example.com:7100");
-    let node = cluster.get_node("dock").to_string();
-    assert!(!node.contains("\"10.10.0.1\""), "dock has the controller's address");
-}
-
-/// `--tun` agents on the controllers' machines would route that address into the tunnel.
-#[test]
-#[ignore = "needs root"]
-fn a_controller_does_not_join_with_a_peer_address_in_the_range() {
-    let (cluster, _controller) = start_controller(CONTROLLER_IP, "--peer-address=127.0.0.1:7101");
+    run_script("ip link add name lan up type veth; ip address add 10.10.2.1/24 dev lan");
     let data_option = format!("--data-dir={}", cluster.get_path("two").display());
     let options = ["--non-voting", "--host=127.0.0.2", "--peer-address=10.10.2.2:7101"];
-    assert_refused(
-        &cluster,
-        &[["controller", "join", &data_option], options].concat(),
-        "10.10.2.2",
-    );
+    cluster.run_ok(&[["controller", "join", &data_option], options].concat());
+    ["10.10.2.1/32", "10.10.2.2/32"].iter().for_each(|it| wait_until_excluded(&cluster, it));
 }

@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::app_support::{IO_TIMEOUT, connect_tcp, connect_udp, read_array};
+use crate::app_support::{IO_TIMEOUT, connect_tcp, read_array};
 use crate::nat_support::{Namespace, run_script};
 use crate::support::wait_until;
 use crate::tun_support::{Host, Testbed};
@@ -403,15 +403,8 @@ fn a_held_address_leaves_the_interface_before_its_new_owner_is_resolved() {
     client.agent.wait_until_forwarding();
 
     // A periodic refresh also removes the address, so no process starts between answer and check.
-    let is_local = client.namespace.run(|| {
-        let query = b"\0\x01\x01\0\0\x01\0\0\0\0\0\0\x09successor\0\0\x01\0\x01";
-        let (resolver, mut response) = (connect_udp(([127, 0, 0, 1], 53)), [0; 512]);
-        resolver.send(query).unwrap();
-        let length = resolver.recv(&mut response).unwrap();
-        let is_local = UdpSocket::bind("10.10.0.1:0").is_ok();
-        assert!(response[..length].ends_with(&[10, 10, 0, 1]), "response={response:?}");
-        is_local
-    });
+    assert_eq!(client.resolve_name("successor").octets(), [10, 10, 0, 1]);
+    let is_local = client.namespace.run(|| UdpSocket::bind("10.10.0.1:0").is_ok());
     assert!(!is_local, "the resolved address is still the client's own");
     let route = client.run_script("ip route get 10.10.0.1");
     assert!(route.starts_with("10.10.0.1 ") && route.contains("dev ceview0"), "{route}");

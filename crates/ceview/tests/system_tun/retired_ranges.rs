@@ -4,12 +4,10 @@ use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::time::Duration;
 
-use rustix::thread::{UnshareFlags, unshare_unsafe};
 use serde_json::json;
 
 use crate::nat_support::run_script;
 use crate::support::wait_until;
-use crate::tun_support::{Host, Testbed};
 use crate::{is_leaked, start_pair, wait_for_echo};
 
 #[test]
@@ -121,122 +119,4 @@ fn an_old_disk_does_not_release_a_range_that_it_lacks() {
     testbed.run_json("range release 100.64.0.0/24");
     client.run_script("ip rule delete priority 1");
     wait_until(list_leaks, |&leaks| leaks == [true, false]);
-}
-
-#[test]
-#[ignore = "needs root, iproute2 and mount"]
-fn a_resolver_in_a_retired_range_is_reachable_unless_it_was_a_node() {
-    let (testbed, mut client, _server) = start_pair();
-    testbed.run_json("renumber 100.64.0.0/10 --wait complete");
-    restart_with_resolvers(&testbed, &mut client);
-    let list_leaks = || ["10.10.0.2", "10.10.9.53"].map(|address| is_leaked(&client, address));
-    wait_until(list_leaks, |&leaks| leaks == [false, true]);
-}
-
-/// The first resolver is the server, and the second is no node.
-fn restart_with_resolvers(testbed: &Testbed, client: &mut Host) {
-    let path = testbed.cluster.get_path("resolv.conf");
-    std::fs::write(&path, "nameserver 10.10.0.2\nnameserver 10.10.9.53\n").unwrap();
-    client.namespace.run(|| {
-        // SAFETY: a new mount namespace changes no file descriptor table.
-        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
-        run_script(&format!("mount --make-rprivate /; mount --bind {path:?} /etc/resolv.conf"));
-        client.agent.restart();
-    });
-}
-
-#[test]
-#[ignore = "needs root, iproute2 and mount"]
-fn a_resolver_that_is_a_node_is_reached_without_a_peering_and_stays_closed_after_its_revocation() {
-    let mut testbed = Testbed::start();
-    testbed.run_json("settings set prepeer_small_group_size=0");
-    let [mut client, server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
-    crate::serve_echo(&server.namespace);
-    restart_with_resolvers(&testbed, &mut client);
-    wait_until(|| is_leaked(&client, "10.10.9.53"), |&is_leaked| is_leaked);
-    wait_for_echo(&client.namespace, "10.10.0.2:7");
-
-    testbed.run_json("node revoke server --wait complete");
-    client.agent.kill();
-    client.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
-    restart_with_resolvers(&testbed, &mut client);
-    client.agent.wait_until_forwarding();
-    wait_until(|| is_leaked(&client, "10.10.9.9"), |&is_leaked| !is_leaked);
-    assert!(!is_leaked(&client, "10.10.0.2"));
-}
-
-#[test]
-#[ignore = "needs root, iproute2 and mount"]
-fn a_resolver_that_is_an_unrelated_node_gets_no_clear_text() {
-    let mut testbed = Testbed::start();
-    testbed.cluster.apply_policy(r#"{"grants": []}"#, "complete");
-    let [mut client, _server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
-    restart_with_resolvers(&testbed, &mut client);
-    client.agent.wait_until_forwarding();
-    wait_until(|| is_leaked(&client, "10.10.9.53"), |&is_leaked| is_leaked);
-    // Leaves time for the answer to the peering request.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    assert!(!is_leaked(&client, "10.10.0.2"), "a packet for a node left by the uplink");
-}
-
-#[test]
-#[ignore = "needs root, iproute2 and mount"]
-fn without_a_controller_only_a_resolver_that_answers_on_the_uplink_leaves_the_tunnel() {
-    let mut testbed = Testbed::start();
-    testbed.run_json("settings set prepeer_small_group_size=0");
-    let [mut client, _server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
-    start_dns_server("10.10.9.53");
-    client.run_script("ip rule add priority 1 ipproto tcp blackhole");
-    restart_with_resolvers(&testbed, &mut client);
-    wait_until(|| is_leaked(&client, "10.10.9.53"), |&is_leaked| is_leaked);
-    assert!(!is_leaked(&client, "10.10.0.2"));
-}
-
-/// Answers each query for `address` on the router.
-fn start_dns_server(address: &str) {
-    run_script(&format!("ip address add {address}/32 dev lo"));
-    let dns_server = std::net::UdpSocket::bind((address, 53)).unwrap();
-    std::thread::spawn(move || {
-        let mut message = [0; 512];
-        while let Ok((length, source)) = dns_server.recv_from(&mut message) {
-            message[2] |= 0x80;
-            let _ = dns_server.send_to(&message[..length], source);
-        }
-    });
-}
-
-#[test]
-#[ignore = "needs root, iproute2 and mount"]
-fn a_silent_resolver_gets_only_dns_until_a_controller_identifies_it() {
-    let (testbed, mut client, _server) = start_pair();
-    restart_with_resolvers(&testbed, &mut client);
-    wait_until(|| is_leaked(&client, "10.10.9.53"), |&is_leaked| is_leaked);
-    client.run_script("ip rule add priority 1 ipproto tcp blackhole");
-    restart_with_resolvers(&testbed, &mut client);
-    wait_until(|| is_leaked(&client, "10.10.9.53"), |&is_leaked| !is_leaked);
-    let resolver = std::net::UdpSocket::bind("10.10.9.53:53").unwrap();
-    resolver.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
-    let socket = client.namespace.run(|| std::net::UdpSocket::bind("0.0.0.0:0")).unwrap();
-    socket.send_to(b"query", "10.10.9.53:53").unwrap();
-    wait_until(|| resolver.recv(&mut [0; 64]).ok(), |&length| length == Some(b"query".len()));
-}
-
-/// A known issue: the real resolver can have other services.
-#[test]
-#[ignore = "needs root, iproute2 and mount"]
-#[should_panic(expected = "a packet for the node left by the uplink")]
-fn a_real_resolver_with_the_address_of_a_node_gets_only_dns() {
-    let mut testbed = Testbed::start();
-    // A query before the probe's answer would make a peer of a related node, which keeps the address.
-    testbed.cluster.apply_policy(r#"{"grants": []}"#, "complete");
-    let [mut client, _server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
-    start_dns_server("10.10.0.2");
-    restart_with_resolvers(&testbed, &mut client);
-    let is_answered = || {
-        let socket = client.namespace.run(|| std::net::UdpSocket::bind("0.0.0.0:0")).unwrap();
-        socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
-        socket.send_to(b"query", "10.10.0.2:53").and_then(|_| socket.recv(&mut [0; 16])).is_ok()
-    };
-    wait_until(is_answered, |&is_answered| is_answered);
-    assert!(!is_leaked(&client, "10.10.0.2"), "a packet for the node left by the uplink");
 }

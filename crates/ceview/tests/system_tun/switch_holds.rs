@@ -61,3 +61,24 @@ fn a_listener_that_was_bound_while_the_agent_was_down_holds_the_switch() {
     server.agent.wait_until_forwarding();
     assert_not_switched(&server);
 }
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn a_node_opens_no_flow_in_a_range_that_it_cannot_store() {
+    let (testbed, client, server) = crate::start_pair();
+    crate::connect_to_server(&client, &server);
+    set_disk_full(&client, true);
+    testbed.run_json("renumber 100.64.0.0/10 --wait running");
+    wait_until(|| server.get_address(), |address| address.octets()[0] == 100);
+    wait_until(
+        || client.agent.get_status()["peers"].to_string(),
+        |it| it.contains(r#"["100.64.0.2""#),
+    );
+    assert!(crate::get_route(&client, "100.64.0.2").contains("Permission denied"));
+    assert!(!crate::is_leaked(&client, "100.64.0.2"));
+    assert_eq!(client.resolve_name("server").octets(), [10, 10, 0, 2]);
+    crate::wait_for_echo(&client.namespace, "10.10.0.2:7");
+
+    set_disk_full(&client, false);
+    crate::wait_for_echo(&client.namespace, "100.64.0.2:7");
+}

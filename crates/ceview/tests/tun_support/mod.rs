@@ -41,6 +41,17 @@ impl Host {
         self.agent.get_status()["addresses"][0].as_str().unwrap().parse().unwrap()
     }
 
+    /// Asks the agent's DNS server for the address of the node `name`.
+    pub fn resolve_name(&self, name: &str) -> Ipv4Addr {
+        let socket = self.namespace.run(|| std::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
+        let header = b"\0\x01\x01\0\0\x01\0\0\0\0\0\0";
+        let query = [&header[..], &[name.len() as u8], name.as_bytes(), b"\0\0\x01\0\x01"].concat();
+        socket.send_to(&query, "127.0.0.1:53").unwrap();
+        let mut response = [0; 512];
+        let length = socket.recv(&mut response).unwrap();
+        Ipv4Addr::from_octets(*response[..length].last_chunk().unwrap())
+    }
+
     /// Runs a shell script that has to succeed, and returns its stdout.
     pub fn run_script(&self, script: &str) -> String {
         let output =
@@ -59,6 +70,11 @@ pub struct Testbed {
 impl Testbed {
     /// Moves the calling thread into the router's namespace.
     pub fn start() -> Self {
+        Self::start_with_options(&[])
+    }
+
+    /// Like [`Self::start`], with further `options` for `controller init`.
+    pub fn start_with_options(options: &[&str]) -> Self {
         enter_new_namespace();
         run_script(&format!(
             "ip address add {PUBLIC_IP}/32 dev lo; echo 1 > /proc/sys/net/ipv4/ip_forward"
@@ -67,14 +83,13 @@ impl Testbed {
         let config = directory.path().join("config.toml");
         let cluster = Cluster::attach(directory, &config);
         let data_option = format!("--data-dir={}", cluster.get_path("controller").display());
-        cluster.run_ok(&[
-            "controller",
-            "init",
-            &data_option,
-            "--range=10.10.0.0/16",
-            "--host",
-            PUBLIC_IP,
-        ]);
+        cluster.run_ok(
+            &[
+                &["controller", "init", &data_option, "--range=10.10.0.0/16", "--host", PUBLIC_IP],
+                options,
+            ]
+            .concat(),
+        );
         let log = File::create(cluster.get_path("controller.log")).unwrap();
         let mut command =
             cluster.build_command(&["controller", "run", &data_option, "--node-threads=2"]);
@@ -86,6 +101,11 @@ impl Testbed {
 
     /// Starts a node on the subnet `203.0.N.0/24`, where N counts from 1.
     pub fn add_host(&mut self, name: &str, tag: &str) -> Host {
+        self.add_host_with(name, tag, || {})
+    }
+
+    /// Like [`Self::add_host`], but calls `prepare` on the thread that then starts the agent.
+    pub fn add_host_with(&mut self, name: &str, tag: &str, prepare: impl FnOnce() + Send) -> Host {
         self.host_count += 1;
         let (number, namespace) = (self.host_count, Namespace::create());
         run_script(&format!(
@@ -99,6 +119,7 @@ impl Testbed {
                 "ip address add 203.0.{number}.2/24 dev eth0; ip link set eth0 up
                  ip route add default via 203.0.{number}.1"
             ));
+            prepare();
             let options =
                 ["--listen", "0.0.0.0:0", "--token", &token, "--dns=127.0.0.1:53", "--tun"];
             self.cluster.spawn_agent(name, &options)

@@ -7,12 +7,13 @@
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
-use ceview_model::{ICMP, UDP};
+use ceview_model::{ICMP, TCP, UDP};
 use libc::{NF_ACCEPT, NF_DROP};
 use netlink_packet_netfilter::nftables::InetHookNumber;
 
 use super::collisions::Collisions;
 use super::nftables::{Chain, Condition, Rule, Ruleset};
+use super::resolvers::DNS_PORT;
 use super::rules::{DHCP_CLIENT_PORT, DHCP_SERVER_PORT, SOCKET_MARK, SOCKET_MARK_MASK};
 
 pub(super) const IPV4_SOURCE_OFFSET: usize = 12;
@@ -20,6 +21,9 @@ pub(super) const IPV4_DESTINATION_OFFSET: usize = 16;
 
 const SOURCE_PORT_OFFSET: usize = 0;
 const DESTINATION_PORT_OFFSET: usize = 2;
+const TCP_FLAGS_OFFSET: usize = 13;
+const TCP_RST: u8 = 0x04;
+const TCP_ACK: u8 = 0x10;
 /// "Destination unreachable", which path MTU discovery needs, and "time exceeded".
 const ICMP_ERROR_TYPES: [u8; 2] = [3, 11];
 /// The conntrack states `established` and `related`.
@@ -27,12 +31,12 @@ const TRACKED_STATES: [u32; 2] = [1 << 1, 1 << 2];
 const HAS_OWN_MARK: Condition = Condition::Mark { value: SOCKET_MARK, mask: SOCKET_MARK_MASK };
 const SET_OWN_MARK: Condition = Condition::SetMark { value: SOCKET_MARK, mask: SOCKET_MARK_MASK };
 
-/// A protocol and a destination port.
-pub type Service = (u8, u16);
-
 pub struct Firewall<'a> {
     pub interface_name: &'a str,
+    /// A node that is a proxy also listens on this TCP port.
     pub wireguard_port: u16,
+    /// The port from which the agent queries the resolvers in the mesh's ranges.
+    pub dns_port: Option<u16>,
     /// The kernel forwards the packets that it receives from the interface.
     pub is_forwarding: bool,
     pub container_names: &'a BTreeSet<Vec<u8>>,
@@ -40,8 +44,6 @@ pub struct Firewall<'a> {
     /// Those of the interface.
     pub addresses: &'a BTreeSet<Ipv4Addr>,
     pub collisions: &'a Collisions,
-    /// Hosts outside the tunnel that only the listed services may reach.
-    pub restricted_hosts: &'a [(Ipv4Addr, &'a [Service])],
 }
 
 impl Firewall<'_> {
@@ -75,6 +77,13 @@ impl Firewall<'_> {
                 priority: libc::NF_IP_PRI_FILTER,
                 rules: self.list_forwarding_rules(),
             },
+            Chain {
+                name: "forwarded_mesh",
+                kind: "filter",
+                hook: InetHookNumber::Forward,
+                priority: libc::NF_IP_PRI_FILTER,
+                rules: self.list_forwarded_mesh_rules(),
+            },
             // The host's own rules can overwrite the mark between these two chains.
             Chain {
                 name: "check_mark",
@@ -96,11 +105,21 @@ impl Firewall<'_> {
         Ruleset { boundaries, chains }
     }
 
-    /// A carrier's DHCP server and routers can have addresses of the mesh's range.
+    /// A carrier's DHCP server, resolver and routers can have addresses of the mesh's range, as can
+    /// controllers and peers. A TCP segment that opens no connection reaches only a socket that has
+    /// bypassed the tunnel, because `to_node` drops those for overlay addresses.
     fn list_rules_from_mesh(&self) -> Vec<Rule> {
         let mut rules = self.accept_own_interfaces(Condition::InputName);
         rules.push(accept_udp(&[(DESTINATION_PORT_OFFSET, self.wireguard_port)]));
         rules.push(accept_udp_ports(DHCP_SERVER_PORT, DHCP_CLIENT_PORT));
+        rules.extend(self.dns_port.map(|port| accept_udp_ports(DNS_PORT, port)));
+        let opens_no_connection =
+            Condition::AnyTransportBit { offset: TCP_FLAGS_OFFSET, mask: TCP_ACK | TCP_RST };
+        for condition in
+            [opens_no_connection, match_port(&(DESTINATION_PORT_OFFSET, self.wireguard_port))]
+        {
+            rules.push((vec![Condition::Protocol(TCP), condition], NF_ACCEPT));
+        }
         rules.extend(ICMP_ERROR_TYPES.map(|icmp_type| {
             let has_type = Condition::Transport { offset: 0, value: vec![icmp_type] };
             (vec![Condition::Protocol(ICMP), has_type], NF_ACCEPT)
@@ -136,28 +155,30 @@ impl Firewall<'_> {
         rules
     }
 
+    /// Keeps the exceptions for the agent's TCP sockets and for its mark from forwarded packets.
+    fn list_forwarded_mesh_rules(&self) -> Vec<Rule> {
+        let is_in_mesh = |offset| Condition::AddressInSet { offset };
+        let name = || Vec::from(self.interface_name);
+        vec![
+            (vec![Condition::InputName(name())], NF_ACCEPT),
+            (vec![Condition::Protocol(TCP), is_in_mesh(IPV4_SOURCE_OFFSET)], NF_DROP),
+            (vec![Condition::OutputName(name())], NF_ACCEPT),
+            (vec![is_in_mesh(IPV4_DESTINATION_OFFSET)], NF_DROP),
+        ]
+    }
+
     /// The first rules keep the machine from answering in a peer's name.
     fn list_rules_to_mesh(&self) -> Vec<Rule> {
         let peer_addresses = self.collisions.local_peer_addresses.iter();
         let mut rules =
             Vec::from_iter(peer_addresses.map(|&it| drop_address(IPV4_DESTINATION_OFFSET, it)));
         rules.extend(self.accept_own_interfaces(Condition::OutputName));
-        // The chain `check_mark` has tested a local packet's mark, which may have changed since.
-        for condition in [HAS_OWN_MARK, Condition::LocalSocket] {
-            let (mut conditions, verdict) =
-                accept_udp(&[(SOURCE_PORT_OFFSET, self.wireguard_port)]);
-            conditions.push(condition);
-            rules.push((conditions, verdict));
-        }
+        rules.push((vec![HAS_OWN_MARK], NF_ACCEPT));
+        // The chain `check_mark` has tested such a packet's mark, which may have changed since.
+        let (mut conditions, verdict) = accept_udp(&[(SOURCE_PORT_OFFSET, self.wireguard_port)]);
+        conditions.push(Condition::LocalSocket);
+        rules.push((conditions, verdict));
         rules.push(accept_udp_ports(DHCP_CLIENT_PORT, DHCP_SERVER_PORT));
-        for &(address, services) in self.restricted_hosts {
-            let has_address = || Condition::Address { offset: IPV4_DESTINATION_OFFSET, address };
-            rules.extend(services.iter().map(|&(protocol, port)| {
-                let has_port = match_port(&(DESTINATION_PORT_OFFSET, port));
-                (vec![has_address(), Condition::Protocol(protocol), has_port], NF_ACCEPT)
-            }));
-            rules.push(drop_address(IPV4_DESTINATION_OFFSET, address));
-        }
         rules.push((vec![Condition::AddressInSet { offset: IPV4_DESTINATION_OFFSET }], NF_DROP));
         rules
     }

@@ -3,7 +3,7 @@
 //! It repeats one rule of the firewall outside nftables, so that the rule also holds after
 //! `nft flush ruleset`, and while the agent is stopped (R27).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::net::Ipv4Addr;
 
@@ -16,7 +16,7 @@ use netlink_packet_route::tc::{
 use netlink_sys::protocols::NETLINK_ROUTE;
 
 use super::firewall::IPV4_DESTINATION_OFFSET;
-use super::links::{Link, list_links};
+use super::links::list_links;
 use super::netlink::{dump_objects, ignore_absence, send_request};
 use super::routing::{create_object, delete_object, get_table};
 
@@ -31,49 +31,19 @@ const TCA_BPF_OPS: u16 = 5;
 const TC_ACT_UNSPEC: u32 = u32::MAX;
 const TC_ACT_SHOT: u32 = 2;
 
-/// The options of each link's filter by the link's index, or `None` if it has no filter.
-type InstalledFilters = BTreeMap<u32, Option<Vec<TcOption>>>;
-
-/// The machine's links and their filters. Each dump waits for the kernel's RTNL lock, which the
-/// creation of containers can occupy for seconds.
-pub struct LinkScan {
-    links: Vec<Link>,
-    filters: InstalledFilters,
-}
-
 pub struct IngressFilter {
     handle: TcHandle,
-    /// Each entry replaces one dump.
-    scanned: InstalledFilters,
 }
 
 impl IngressFilter {
     pub fn new(interface_name: &str) -> Self {
-        Self { handle: get_table(interface_name).into(), scanned: BTreeMap::new() }
-    }
-
-    pub fn scan_links(&self) -> io::Result<LinkScan> {
-        let links = list_links()?;
-        let filters = links.iter().map(|link| Ok((link.index, self.read_options(link.index)?)));
-        Ok(LinkScan { filters: filters.collect::<io::Result<_>>()?, links })
-    }
-
-    /// Returns the links of `scan`, or the current ones without it.
-    pub fn load_links(&mut self, scan: Option<LinkScan>) -> io::Result<Vec<Link>> {
-        let (links, filters) = scan.map(|scan| (scan.links, scan.filters)).unzip();
-        self.scanned = filters.unwrap_or_default();
-        links.map_or_else(list_links, Ok)
+        Self { handle: get_table(interface_name).into() }
     }
 
     /// Makes the interface `link_index` drop the packets for exactly `addresses`.
-    pub fn set_filter(
-        &mut self,
-        link_index: u32,
-        addresses: &BTreeSet<Ipv4Addr>,
-    ) -> io::Result<()> {
-        let (mut filter, scanned) =
-            (self.build_header(link_index), self.scanned.remove(&link_index));
-        let installed = scanned.map_or_else(|| self.read_options(link_index), Ok)?;
+    pub fn set_filter(&self, link_index: u32, addresses: &BTreeSet<Ipv4Addr>) -> io::Result<()> {
+        let (mut filter, installed) =
+            (self.build_header(link_index), self.read_options(link_index)?);
         if addresses.is_empty() {
             return installed.map_or(Ok(()), |_| delete_object(Message::DelTrafficFilter(filter)));
         }
@@ -95,7 +65,7 @@ impl IngressFilter {
     }
 
     /// Leaves the qdiscs, which other programs may use by now.
-    pub fn delete_filters(&mut self) -> io::Result<()> {
+    pub fn delete_filters(&self) -> io::Result<()> {
         list_links()?.iter().try_for_each(|link| self.set_filter(link.index, &BTreeSet::new()))
     }
 

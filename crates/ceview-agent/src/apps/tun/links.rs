@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::Ipv4Addr;
 
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkHeader, LinkMessage};
@@ -15,7 +16,8 @@ const LINK_HEADER_BYTES: usize = 16;
 /// How the machine's IPv4 configuration uses an interface.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkUse {
-    pub has_address: bool,
+    /// Its first address.
+    pub address: Option<Ipv4Addr>,
     pub has_route: bool,
     /// A default route, or one with a gateway, uses it.
     pub is_uplink: bool,
@@ -40,6 +42,8 @@ pub struct LinkRoles {
     pub routed_bridge_names: BTreeSet<Vec<u8>>,
     /// The interfaces that need an ingress filter.
     pub external_indexes: BTreeSet<u32>,
+    /// The first address of each interface that has a default route and is no other tunnel.
+    pub uplink_addresses: BTreeSet<Ipv4Addr>,
 }
 
 /// Lists every interface except loopback.
@@ -102,10 +106,13 @@ impl LinkRoles {
             let link_use = uses.get(&link.index).copied().unwrap_or_default();
             let has_only_containers = match ports_by_bridge.get(&link.index) {
                 Some(ports) => !ports.is_empty() && ports.iter().copied().all(is_veth),
-                None => is_veth(link) && link_use.has_route && !link_use.has_address,
+                None => is_veth(link) && link_use.has_route && link_use.address.is_none(),
             };
             // Its creator is still setting it up, perhaps with a qdisc of its own.
             let is_new = (is_veth(link) || link.kind == b"tun") && !uses.contains_key(&link.index);
+            if link_use.has_default_route && !matches!(&link.kind[..], b"tun" | b"wireguard") {
+                roles.uplink_addresses.extend(link_use.address);
+            }
             if has_only_containers && link_use.is_uplink && !link_use.has_default_route {
                 roles.routed_bridge_names.insert(link.name.clone());
             }
@@ -125,7 +132,8 @@ mod tests {
 
     #[test]
     fn only_interfaces_that_end_on_the_machine_lead_to_containers() {
-        let subnet = LinkUse { has_address: true, has_route: true, ..<_>::default() };
+        let subnet =
+            LinkUse { address: Some(Ipv4Addr::UNSPECIFIED), has_route: true, ..<_>::default() };
         let uplink = LinkUse { is_uplink: true, has_default_route: true, ..subnet };
         let (host_route, unused) = (LinkUse { has_route: true, ..<_>::default() }, <_>::default());
         let rows = [
@@ -158,6 +166,7 @@ mod tests {
             container_names: ["docker0".into(), "pod".into()].into(),
             routed_bridge_names: ["vpn".into()].into(),
             external_indexes: [4, 7, 9, 11, 12, 14].into(),
+            uplink_addresses: [Ipv4Addr::UNSPECIFIED].into(),
         };
         assert_eq!(LinkRoles::classify_links(&links, &uses, 1), expected);
     }

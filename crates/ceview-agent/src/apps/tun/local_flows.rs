@@ -12,7 +12,7 @@ use ceview_model::{Dependency, DependencyKind, FlowSummary, Listener, NodeRecord
 use super::plan::Configuration;
 use super::sockets::{Connection, list_bindings, list_open_connections, list_udp_connections};
 
-/// A scan lists every connection of the machine, between two packets.
+/// A scan lists every connection of the machine.
 const SCAN_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ impl LocalFlows {
         node: &NodeRecord,
         installed: &Configuration,
         kept_addresses: &BTreeSet<Ipv4Addr>,
-        dependencies: &BTreeSet<Dependency>,
+        dependencies: &[Dependency],
     ) -> io::Result<()> {
         // A socket with an address of the underlay may mean that one, and must not prolong the collision.
         let is_in_underlay = |address: &Ipv4Addr| {
@@ -114,7 +114,7 @@ mod tests {
         ] {
             let (mut local, dependency) =
                 (LocalFlows::default(), Dependency { kind, network: old.into() });
-            local.update_flows(&node, &installed, &BTreeSet::new(), &[dependency].into()).unwrap();
+            local.update_flows(&node, &installed, &BTreeSet::new(), &[dependency]).unwrap();
             assert_eq!(!local.flows.is_empty(), is_held, "kind={kind}");
         }
     }
@@ -125,9 +125,7 @@ mod tests {
         socket.connect((old, 514)).unwrap();
         let installed = Configuration { addresses: [old].into(), ..Configuration::default() };
         let mut local = LocalFlows::default();
-        local
-            .update_flows(&build_node(), &installed, &BTreeSet::new(), &[dependency].into())
-            .unwrap();
+        local.update_flows(&build_node(), &installed, &BTreeSet::new(), &[dependency]).unwrap();
         !local.flows.is_empty()
     }
 
@@ -157,7 +155,7 @@ mod tests {
         let subnet =
             Dependency { kind: DependencyKind::Subnet, network: "127.0.78.0/24".parse().unwrap() };
         let mut local = LocalFlows::default();
-        local.update_flows(&build_node(), &installed, &BTreeSet::new(), &[subnet].into()).unwrap();
+        local.update_flows(&build_node(), &installed, &BTreeSet::new(), &[subnet]).unwrap();
         assert_eq!(local.flows, BTreeSet::new());
     }
 }

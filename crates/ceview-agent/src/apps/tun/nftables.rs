@@ -56,6 +56,11 @@ pub enum Condition {
         offset: usize,
         value: Vec<u8>,
     },
+    /// The byte of the transport header has one of the bits in `mask`.
+    AnyTransportBit {
+        offset: usize,
+        mask: u8,
+    },
     /// The packet's conntrack state is not this one. It makes the kernel track connections.
     OtherState(u32),
     /// The packet comes from the end that opened its tracked connection.
@@ -247,16 +252,16 @@ fn compile_condition(condition: &Condition) -> Vec<Expression> {
             .map(|(kind, value)| DefaultNla::new(kind, value.to_be_bytes().into()));
         Expression::Other { expression_type: "ct".into(), attributes: attributes.into() }
     };
-    let edit_bits = |mask: u32, xor: u32| {
-        let to_data = |number: u32| DataAttribute::Value(number.to_ne_bytes().into());
+    let edit_bytes = |mask: &[u8], xor: &[u8]| {
         Expression::Bitwise(vec![
             Bitwise::SourceRegister(Register::Reg1),
             Bitwise::DestinationRegister(Register::Reg1),
-            Bitwise::Length(4),
-            Bitwise::Mask(to_data(mask)),
-            Bitwise::Xor(to_data(xor)),
+            Bitwise::Length(mask.len() as u32),
+            Bitwise::Mask(DataAttribute::Value(mask.into())),
+            Bitwise::Xor(DataAttribute::Value(xor.into())),
         ])
     };
+    let edit_bits = |mask: u32, xor: u32| edit_bytes(&mask.to_ne_bytes(), &xor.to_ne_bytes());
     let expressions = match condition {
         &Condition::SetMark { value, mask } => {
             let store = vec![Meta::Key(MetaKey::Mark), Meta::SourceRegister(Register::Reg1)];
@@ -293,6 +298,13 @@ fn compile_condition(condition: &Condition) -> Vec<Expression> {
         Condition::Transport { offset, value } => {
             let load = load_payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, *offset, value.len());
             [load, compare(Operator::Equal, value)]
+        }
+        &Condition::AnyTransportBit { offset, mask } => {
+            return vec![
+                load_payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, offset, 1),
+                edit_bytes(&[mask], &[0]),
+                compare(Operator::NotEqual, &[0]),
+            ];
         }
         Condition::OtherState(state) => {
             [load_conntrack(libc::NFT_CT_STATE), compare(Operator::NotEqual, &state.to_ne_bytes())]

@@ -3,12 +3,13 @@
 //! One task reads, which keeps the order. A write runs the kernel's receive path on the caller's
 //! core, so several tasks write, and the source address of a packet selects one of them.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tun_rs::{AsyncDevice, GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN};
 
@@ -51,11 +52,20 @@ pub(super) async fn read_packets(device: Arc<AsyncDevice>, sender: PacketSender)
 }
 
 /// Returns when the node has stopped.
-pub(super) async fn write_packets(device: Arc<AsyncDevice>, mut events: mpsc::Receiver<PortEvent>) {
+/// Drops the packets for a new address until it is in `addresses`. The kernel would forward them,
+/// or send the reply by another route.
+pub(super) async fn write_packets(
+    device: Arc<AsyncDevice>,
+    mut events: mpsc::Receiver<PortEvent>,
+    addresses: watch::Receiver<BTreeSet<Ipv4Addr>>,
+) {
     let mut writers = PacketWriters::new(device);
     while let Some(event) = events.recv().await {
         match event {
-            PortEvent::Packets(batch) => writers.write_batch(batch).await,
+            PortEvent::Packets(batch) => {
+                let batch = select_local_packets(batch, &addresses.borrow());
+                writers.write_batch(batch).await
+            }
             // The data plane also sends the kernel a reset or an ICMP error, without the reason.
             PortEvent::Refused(flows) => {
                 for flow in flows {
@@ -96,6 +106,23 @@ impl PacketWriters {
 
 fn read_address(packet: &[u8], offset: usize) -> Option<Ipv4Addr> {
     packet.get(offset..)?.first_chunk().copied().map(Ipv4Addr::from_octets)
+}
+
+/// Returns the source and the destination of an IPv4 packet.
+pub fn read_address_pair(packet: &[u8]) -> Option<(Ipv4Addr, Ipv4Addr)> {
+    read_address(packet, IPV4_SOURCE_OFFSET).zip(read_address(packet, IPV4_DESTINATION_OFFSET))
+}
+
+fn select_local_packets(batch: PacketBatch, addresses: &BTreeSet<Ipv4Addr>) -> PacketBatch {
+    let is_local = |packet: &&[u8]| {
+        read_address(packet, IPV4_DESTINATION_OFFSET).is_some_and(|it| addresses.contains(&it))
+    };
+    if batch.iter().all(|packet| is_local(&packet)) {
+        return batch;
+    }
+    let mut selected = PacketBatch::default();
+    batch.iter().filter(is_local).for_each(|packet| selected.push(packet));
+    selected
 }
 
 /// Returns true for IPv6, multicast and broadcast, which the kernel and discovery daemons send on

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
-use ceview_model::{Addresses, Dependency, DependencyKind, FlowSummary};
+use ceview_model::{Addresses, FlowSummary, iter_supernets};
 use ipnet::Ipv4Net;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,6 +12,8 @@ pub enum Target {
     Tunnel { source: Ipv4Addr },
     /// By the machine's own routes.
     Underlay,
+    /// Nowhere: a program gets `EACCES`.
+    Prohibited,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,37 +24,47 @@ pub struct Configuration {
     pub fallbacks: BTreeSet<Ipv4Net>,
 }
 
+/// Which network each address belongs to.
+#[derive(Clone, Copy)]
+pub struct AddressSpace<'a> {
+    /// They include the retired ones, whose packets the node refuses.
+    pub ranges: &'a [Ipv4Net],
+    /// A program that had used one of these `ranges` would send it in clear text after a reboot.
+    pub unstored_ranges: &'a [Ipv4Net],
+    pub exclusions: &'a BTreeSet<Ipv4Net>,
+}
+
 impl Configuration {
-    /// `flows` keep their addresses, and `dependencies` stay outside the tunnel. `ranges` include the
-    /// retired ones, whose packets the node refuses.
+    /// `flows` keep their addresses. They and `peer_addresses` enter the tunnel even in an exclusion,
+    /// which can be newer than the view.
     pub fn plan(
         own: Addresses,
-        ranges: &[Ipv4Net],
+        AddressSpace { ranges, unstored_ranges, exclusions }: AddressSpace<'_>,
         peer_addresses: impl Iterator<Item = Ipv4Addr>,
         flows: &[FlowSummary],
-        dependencies: &BTreeSet<Dependency>,
     ) -> Self {
         let mut plan = Self { addresses: own.iter().collect(), ..Self::default() };
         for &range in ranges {
             // The old range is reached from the old address, also after the switch.
             let is_old_range = range.contains(&own.original()) && !range.contains(&own.active());
             let source = if is_old_range { own.original() } else { own.active() };
-            plan.routes.insert(range, Target::Tunnel { source });
+            let is_stored = !unstored_ranges.contains(&range);
+            let target = if is_stored { Target::Tunnel { source } } else { Target::Prohibited };
+            plan.routes.insert(range, target);
         }
         let range_routes = plan.clone();
-        // A subnet that lies inside a range stays reachable, and one that contains it does not.
-        let is_exception = |&&Dependency { kind, network }: &&Dependency| {
-            kind != DependencyKind::Route
-                && range_routes.routes.keys().any(|&it| it != network && it.contains(&network))
-        };
-        let exceptions = Vec::from_iter(dependencies.iter().filter(is_exception));
-        plan.routes.extend(exceptions.iter().map(|it| (it.network, Target::Underlay)));
-        if !exceptions.is_empty() {
+        for &range in ranges {
+            let inner = exclusions.iter().filter(|it| range.contains(*it));
+            let is_covered = iter_supernets(range).any(|it| exclusions.contains(&it));
+            let outside = inner.copied().chain(is_covered.then_some(range));
+            plan.routes.extend(outside.map(|network| (network, Target::Underlay)));
+        }
+        if plan != range_routes {
             for address in peer_addresses {
-                if let Some(Target::Tunnel { source }) = range_routes.find_target(address)
+                if let Some(target) = range_routes.find_target(address)
                     && !plan.is_routed(address)
                 {
-                    plan.route_host(address, source, dependencies);
+                    plan.routes.insert(address.into(), target);
                 }
             }
         }
@@ -61,11 +73,11 @@ impl Configuration {
             let is_current = |range: &Ipv4Net| own.iter().any(|it| range.contains(&it));
             let is_retired = !ranges.iter().any(|it| it.contains(&flow.remote) && is_current(it));
             if is_retired || !plan.is_routed(flow.remote) {
-                plan.route_host(flow.remote, flow.local, dependencies);
+                plan.routes.insert(flow.remote.into(), Target::Tunnel { source: flow.local });
             }
         }
-        let tunnel_routes = plan.routes.iter().filter(|&(_, &target)| target != Target::Underlay);
-        plan.fallbacks = tunnel_routes.map(|(&network, _)| network).collect();
+        let mesh_routes = plan.routes.iter().filter(|&(_, &target)| target != Target::Underlay);
+        plan.fallbacks = mesh_routes.map(|(&network, _)| network).collect();
         plan
     }
 
@@ -83,9 +95,15 @@ impl Configuration {
         }
     }
 
-    /// Returns whether packets for `address` enter the interface.
+    /// Returns whether packets for `address` stay off the machine's other networks.
     pub fn is_routed(&self, address: Ipv4Addr) -> bool {
+        self.find_target(address).is_some_and(|target| target != Target::Underlay)
+    }
+
+    /// Returns whether packets for `address` enter the interface.
+    pub fn reaches_peer(&self, address: Ipv4Addr) -> bool {
         matches!(self.find_target(address), Some(Target::Tunnel { .. }))
+            && !self.addresses.contains(&address)
     }
 
     /// Returns, in ascending order, each address at which [`Self::is_routed`] changes its result.
@@ -100,23 +118,9 @@ impl Configuration {
         candidates.into_iter().filter(is_boundary).collect()
     }
 
-    /// Only a controller takes precedence over a peer, because the node cannot recover without one.
-    fn route_host(
-        &mut self,
-        address: Ipv4Addr,
-        source: Ipv4Addr,
-        dependencies: &BTreeSet<Dependency>,
-    ) {
-        let controller = Dependency { kind: DependencyKind::Controller, network: address.into() };
-        if !dependencies.contains(&controller) {
-            self.routes.insert(address.into(), Target::Tunnel { source });
-        }
-    }
-
     /// Returns the target of the longest prefix that contains `address`.
     fn find_target(&self, address: Ipv4Addr) -> Option<Target> {
-        let mut prefixes = std::iter::successors(Some(Ipv4Net::from(address)), Ipv4Net::supernet);
-        prefixes.find_map(|prefix| self.routes.get(&prefix).copied())
+        iter_supernets(address.into()).find_map(|prefix| self.routes.get(&prefix).copied())
     }
 }
 
@@ -131,16 +135,11 @@ mod tests {
     const FROM_OLD: Option<Target> = Some(Target::Tunnel { source: OLD });
     const FROM_NEW: Option<Target> = Some(Target::Tunnel { source: NEW });
 
-    fn build_plan(
-        own: Addresses,
-        flows: &[FlowSummary],
-        dependencies: &[(DependencyKind, &str)],
-    ) -> Configuration {
+    fn build_plan(own: Addresses, flows: &[FlowSummary], exclusions: &[&str]) -> Configuration {
         let ranges = ["10.10.0.0/16", "100.64.0.0/10"].map(|text| text.parse().unwrap());
-        let peers = ["100.64.5.2", "100.64.5.3"].map(|text| text.parse().unwrap());
-        let parse = |&(kind, text): &(_, &str)| Dependency { kind, network: text.parse().unwrap() };
-        let dependencies = dependencies.iter().map(parse).collect();
-        Configuration::plan(own, &ranges, peers.into_iter(), flows, &dependencies)
+        let exclusions = exclusions.iter().map(|text| text.parse().unwrap()).collect();
+        let space = AddressSpace { ranges: &ranges, unstored_ranges: &[], exclusions: &exclusions };
+        Configuration::plan(own, space, [Ipv4Addr::new(100, 64, 5, 2)].into_iter(), flows)
     }
 
     fn assert_targets(plan: &Configuration, test_cases: &[(&str, Option<Target>)]) {
@@ -182,29 +181,34 @@ mod tests {
     }
 
     #[test]
-    fn dependencies_inside_the_range_stay_outside_the_tunnel() {
-        let dependencies = [
-            (DependencyKind::Controller, "100.64.5.3/32"),
-            (DependencyKind::Resolver, "100.100.0.53/32"),
-            (DependencyKind::Subnet, "100.64.5.0/24"),
-            (DependencyKind::Subnet, "100.0.0.0/8"),
-            (DependencyKind::Route, "100.64.6.0/24"),
-        ];
+    fn only_exclusions_stay_outside_the_tunnel() {
+        let exclusions = ["100.64.5.0/24", "100.100.0.53/32", "10.0.0.0/8", "192.168.0.0/16"];
         let test_cases = [
             ("100.64.5.2", FROM_NEW),
             ("100.64.5.3", Some(Target::Underlay)),
-            ("100.64.5.4", Some(Target::Underlay)),
             ("100.100.0.53", Some(Target::Underlay)),
             ("100.64.6.1", FROM_NEW),
+            ("10.10.0.9", Some(Target::Underlay)),
+            ("192.168.0.1", None),
         ];
-        assert_targets(&build_plan(Addresses::Single(NEW), &[], &dependencies), &test_cases);
+        assert_targets(&build_plan(Addresses::Single(NEW), &[], &exclusions), &test_cases);
+    }
+
+    #[test]
+    fn an_unstored_range_is_prohibited() {
+        let ranges = ["10.10.0.0/16", "100.64.0.0/10"].map(|text| text.parse().unwrap());
+        let exclusions = &BTreeSet::new();
+        let space = AddressSpace { ranges: &ranges, unstored_ranges: &ranges[1..], exclusions };
+        let own = Addresses::Accepting { old: OLD, new: NEW };
+        let plan = Configuration::plan(own, space, std::iter::empty(), &[]);
+        assert_targets(&plan, &[("10.10.0.9", FROM_OLD), ("100.64.0.9", Some(Target::Prohibited))]);
+        assert!(plan.fallbacks.contains(&ranges[1]));
     }
 
     #[test]
     fn boundaries_enclose_exactly_the_routed_addresses() {
-        let plan =
-            build_plan(Addresses::Single(NEW), &[], &[(DependencyKind::Subnet, "100.64.5.0/24")]);
-        let expected = "10.10.0.0 10.11.0.0 100.64.0.0 100.64.5.0 100.64.5.2 100.64.5.4 100.64.6.0 100.128.0.0";
+        let plan = build_plan(Addresses::Single(NEW), &[], &["100.64.5.0/24"]);
+        let expected = "10.10.0.0 10.11.0.0 100.64.0.0 100.64.5.0 100.64.5.2 100.64.5.3 100.64.6.0 100.128.0.0";
         let boundaries = plan.list_boundaries().into_iter().map(|address| address.to_string());
         assert_eq!(Vec::from_iter(boundaries).join(" "), expected);
     }

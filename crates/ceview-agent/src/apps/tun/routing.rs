@@ -90,7 +90,12 @@ impl Routing {
                 } else {
                     let (kind, network) = (DependencyKind::Endpoint, address.into());
                     state.dependencies.insert(Dependency { kind, network });
-                    state.link_uses.entry(message.header.index).or_default().has_address = true;
+                    state
+                        .link_uses
+                        .entry(message.header.index)
+                        .or_default()
+                        .address
+                        .get_or_insert(address);
                 }
             }
         }
@@ -141,6 +146,7 @@ impl Routing {
             }
             match route.header.kind {
                 RouteType::Unreachable => drop(installed.fallbacks.insert(network)),
+                RouteType::Prohibit => drop(installed.routes.insert(network, Target::Prohibited)),
                 RouteType::Throw => drop(installed.routes.insert(network, Target::Underlay)),
                 _ => drop(installed.routes.insert(network, Target::Tunnel { source })),
             }
@@ -265,6 +271,7 @@ impl Routing {
                 attributes.push(RouteAttribute::PrefSource(RouteAddress::Inet(source)));
             }
             Some(Target::Underlay) => header.kind = RouteType::Throw,
+            Some(Target::Prohibited) => header.kind = RouteType::Prohibit,
             None => {
                 header.kind = RouteType::Unreachable;
                 attributes.push(RouteAttribute::Priority(FALLBACK_METRIC));

@@ -1,0 +1,181 @@
+//! Lists the machines' other networks that lie in the mesh's ranges and are not excluded (R27).
+//!
+//! The nodes' reports are the source. They only inform the operator, who also has to accept the
+//! exclusions that the upgrade to state version 6 makes of them.
+
+use std::collections::BTreeMap;
+
+use ceview_model::{Dependency, DependencyKind, InterfaceReport, iter_supernets};
+use ipnet::Ipv4Net;
+
+use crate::events::format_examples;
+use crate::exclusions::MAX_EXCLUSION_COUNT;
+use crate::{AddressPlan, Behavior, ExclusionOrigin, Mesh, Node, Observer, Refusal};
+
+impl Mesh {
+    /// Maps each such network to the nodes that report it. No node has to report a controller.
+    pub fn list_captured_networks(&self) -> BTreeMap<Dependency, Vec<&Node>> {
+        let mut networks = self.list_networks_in_ranges();
+        networks.retain(|dependency, _| !self.exclusions.is_excluded(dependency.network));
+        networks
+    }
+
+    fn list_networks_in_ranges(&self) -> BTreeMap<Dependency, Vec<&Node>> {
+        let (ranges, mut captured) = (self.list_ranges(), BTreeMap::<_, Vec<_>>::new());
+        for (node, interface) in self.iter_interfaces() {
+            let all = &interface.dependencies;
+            for &dependency in all {
+                if ranges.iter().any(|&range| dependency.is_captured_by(range, all))
+                    && !self.is_resolver_node(dependency, node)
+                {
+                    captured.entry(dependency).or_default().push(node);
+                }
+            }
+        }
+        for address in self.controller_hosts.values().flatten() {
+            if ranges.iter().any(|range| range.contains(address)) {
+                let (kind, network) = (DependencyKind::Controller, Ipv4Net::from(*address));
+                captured.entry(Dependency { kind, network }).or_default();
+            }
+        }
+        captured
+    }
+
+    /// Lists what the withdrawal of `prefixes` would add to [`Self::list_captured_networks`].
+    pub fn list_networks_captured_without(
+        &self,
+        prefixes: &[Ipv4Net],
+    ) -> BTreeMap<Dependency, Vec<&Node>> {
+        let mut remaining = self.exclusions.clone();
+        prefixes.iter().for_each(|&prefix| remaining.withdraw(prefix));
+        let mut networks = self.list_networks_in_ranges();
+        networks.retain(|Dependency { network, .. }, nodes| {
+            !nodes.is_empty()
+                && self.exclusions.is_excluded(*network)
+                && !remaining.is_excluded(*network)
+        });
+        networks
+    }
+
+    /// Refuses a `plan` whose new range would take a network from a machine.
+    pub(super) fn validate_captured_networks(&self, plan: &AddressPlan) -> Result<(), Refusal> {
+        if plan.is_within_range() || !self.common.version.supports(Behavior::AddressExclusions) {
+            return Ok(());
+        }
+        let (range, mut captured) = (plan.new_range, BTreeMap::new());
+        for (node, InterfaceReport { dependencies, route_spans, .. }) in self.iter_interfaces() {
+            let listed = dependencies.iter().filter(|it| it.is_captured_by(range, dependencies));
+            // A route that the report only summarizes can start at any address of its span.
+            let summarized = route_spans.iter().filter_map(|&[first, last]| {
+                let (first, last) = (first.max(range.network()), last.min(range.broadcast()));
+                let mut networks = iter_supernets(first.into()).filter(|_| first <= last);
+                let network = networks.find(|it| it.contains(&last))?;
+                Some(Dependency { kind: DependencyKind::Route, network })
+            });
+            for dependency in listed.copied().chain(summarized) {
+                if !self.exclusions.is_excluded(dependency.network) {
+                    captured.entry(dependency).or_insert(node.name());
+                }
+            }
+        }
+        let Some((first, _)) = captured.first_key_value() else { return Ok(()) };
+        let causes = captured.iter().map(|(Dependency { kind, network }, name)| match kind {
+            DependencyKind::Route => format!("{name} would lose its route to {network}"),
+            _ => format!("{name} would lose its {kind} {network}"),
+        });
+        let message = format!("cannot renumber to {range}: {}", format_examples(causes, "; "));
+        Err(Refusal::conflict(message).with_help(format!(
+            "use another range, or first exclude those networks, as in `ceview range exclude {}`",
+            first.network
+        )))
+    }
+
+    /// Returns whether `dependency` is a resolver that `client` reaches through the tunnel. At state
+    /// version 5, that is certain only for a peer.
+    fn is_resolver_node(&self, Dependency { kind, network }: Dependency, client: &Node) -> bool {
+        kind == DependencyKind::Resolver
+            && self.addresses.get_owner(network.addr()).is_some_and(|owner| {
+                self.common.version.supports(Behavior::AddressExclusions)
+                    || owner == client.id()
+                    || self.common.peerings.are_peered(client.id(), owner)
+            })
+    }
+
+    /// Lists what agents keep outside the tunnel at state version 5, each with the nodes that depend on
+    /// it, and with the cause if it cannot become an exclusion.
+    fn plan_upgrade_exclusions(&self) -> Vec<(Dependency, Vec<&Node>, Option<String>)> {
+        let mut captured = self.list_captured_networks();
+        let ranges = self.list_ranges();
+        captured.retain(|it, _| it.kind != DependencyKind::Route && !ranges.contains(&it.network));
+        let mut count = 0;
+        let plan =
+            captured.into_iter().map(|(dependency @ Dependency { kind, network }, nodes)| {
+                let former_owner = (self.find_node_by_address(network.addr()))
+                    .filter(|_| kind == DependencyKind::Resolver);
+                let cause = match (self.validate_exclusion(network), former_owner) {
+                    (Err(refusal), _) => Some(refusal.message.to_string()),
+                    (Ok(()), Some(owner)) => {
+                        Some(format!("it was the address of {}", owner.name()))
+                    }
+                    _ if count == MAX_EXCLUSION_COUNT => {
+                        Some(format!("{count} exclusions are the limit"))
+                    }
+                    _ => None,
+                };
+                count += usize::from(cause.is_none());
+                (dependency, nodes, cause)
+            });
+        plan.collect()
+    }
+
+    pub(super) fn list_exclusion_warnings(&self) -> Vec<String> {
+        let plan = self.plan_upgrade_exclusions().into_iter();
+        let mut warnings = Vec::from_iter(plan.filter_map(|(dependency, nodes, cause)| {
+            let names = match nodes.is_empty() {
+                true => "every machine with --tun".into(),
+                false => format_examples(nodes.iter().map(|node| node.name()), ", "),
+            };
+            Some(match (cause, dependency.kind) {
+                (None, DependencyKind::Controller) if nodes.is_empty() => return None,
+                (None, _) => format!(
+                    "{dependency} of {names} stays outside the tunnel, and no node gets an address in it"
+                ),
+                (Some(cause), DependencyKind::Controller) => format!(
+                    "programs on {names} will reach only a node at {dependency} ({cause}); \
+                     controllers on such machines can lose their majority, so move that node first"
+                ),
+                (Some(cause), _) => {
+                    format!("programs on {names} will reach only nodes in {dependency} ({cause})")
+                }
+            })
+        }));
+        let ranges = self.list_ranges();
+        let is_in_range = |&[first, last]: &[_; 2]| {
+            ranges.iter().any(|range| first <= range.broadcast() && range.network() <= last)
+        };
+        // A report drops its routes first, which have never stayed outside the tunnel.
+        let truncated = self.iter_interfaces().filter(|(_, it)| {
+            it.route_spans.iter().any(is_in_range)
+                && it.dependencies.last().is_none_or(|last| last.kind != DependencyKind::Route)
+        });
+        warnings.extend(truncated.map(|(node, _)| {
+            let name = node.name();
+            format!(
+                "{name} has too many subnets to report, and will lose those in the mesh's range"
+            )
+        }));
+        warnings
+    }
+
+    /// Turns the networks that agents have kept outside the tunnel into exclusions.
+    pub(super) fn create_upgrade_exclusions(&mut self, observer: &mut dyn Observer) {
+        let hosts =
+            Vec::from_iter(self.controller_hosts.values().flatten().copied().map(Ipv4Net::from));
+        let plan = self.plan_upgrade_exclusions().into_iter().filter(|it| it.2.is_none());
+        let prefixes = plan.map(|it| it.0.network).filter(|it| !hosts.contains(it));
+        for prefix in Vec::from_iter(prefixes) {
+            self.exclusions.insert(prefix, ExclusionOrigin::Upgrade);
+        }
+        self.refresh_exclusions(observer);
+    }
+}

@@ -1,0 +1,163 @@
+//! Only an exclusion takes an address of the mesh's range out of the tunnel (R27).
+
+use std::net::UdpSocket;
+use std::process::Command;
+
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+use crate::nat_support::{Namespace, PUBLIC_IP, run_script};
+use crate::support::wait_until;
+use crate::tun_support::{Host, Testbed};
+use crate::{connect_to_server, is_leaked, serve_echo, start_pair, wait_for_echo};
+
+/// Restarts the agent of `host` with private `/etc/resolv.conf` and `/etc/hosts`.
+fn restart_with_etc_files(testbed: &Testbed, host: &mut Host, resolv_conf: &str, hosts: &str) {
+    host.namespace.run(|| {
+        // SAFETY: a new mount namespace changes no file descriptor table.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+        run_script("mount --make-rprivate /");
+        for (name, content) in [("resolv.conf", resolv_conf), ("hosts", hosts)] {
+            let path = testbed.cluster.get_path(name);
+            std::fs::write(&path, content).unwrap();
+            run_script(&format!("mount --bind {path:?} /etc/{name}"));
+        }
+        host.agent.restart();
+    });
+}
+
+fn run_doctor(testbed: &Testbed, host: &Host) -> (Option<i32>, String) {
+    let directory = host.agent.data_directory.to_str().unwrap();
+    let output = testbed.cluster.run_command(&["doctor", "--data-dir", directory]);
+    (output.status.code(), String::from_utf8(output.stdout).unwrap())
+}
+
+/// Answers each query for an A record on `address` of the router with `answer`.
+fn start_dns_server(address: &str, answer: [u8; 4]) {
+    run_script(&format!("ip address add {address}/32 dev lo"));
+    let socket = UdpSocket::bind((address, 53)).unwrap();
+    std::thread::spawn(move || {
+        let mut buffer = [0; 512];
+        while let Ok((length, source)) = socket.recv_from(&mut buffer) {
+            let mut message = buffer[..length].to_vec();
+            message[2] |= 0x80;
+            if message.ends_with(&[0, 1, 0, 1]) {
+                message[7] = 1;
+                message.extend([0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 1, 0, 4].iter().chain(&answer));
+            }
+            let _ = socket.send_to(&message, source);
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_local_subnet_is_reachable_only_while_it_is_excluded() {
+    let (testbed, mut client, _server) = start_pair();
+    serve_echo(&Namespace::open_current());
+    run_script("ip address add 10.10.7.53/24 dev port1");
+    client.run_script("ip address add 10.10.7.200/24 dev eth0");
+    let list_exclusions = || testbed.run_json("range exclusions");
+    let list = wait_until(list_exclusions, |list| list["collision_count"] == 1);
+    assert_eq!(list["collisions"][0]["reported_by"]["names"][0], "client");
+    assert!(!is_leaked(&client, "10.10.7.53"));
+    let (status, text) = run_doctor(&testbed, &client);
+    assert!(status == Some(0) && text.contains("ceview range exclude 10.10.7.0/24"), "{text}");
+
+    testbed.run_json("range exclude 10.10.7.0/24");
+    wait_for_echo(&client.namespace, "10.10.7.53:7");
+    assert_eq!(list_exclusions()["collision_count"], 0);
+    let refusal = testbed.run_refused("renumber --node server=10.10.7.53");
+    assert!(refusal.contains("is in the exclusion 10.10.7.0/24"), "{refusal}");
+
+    client.agent.kill();
+    testbed.run_json("range include 10.10.7.0/24");
+    let is_held = |list: &serde_json::Value| list["exclusions"].to_string().contains("client");
+    assert!(is_held(&list_exclusions()));
+    assert!(testbed.run_refused("renumber --node server=10.10.7.53").contains("withdrawn"));
+    client.namespace.run(|| client.agent.restart());
+    wait_until(list_exclusions, |list| !list["exclusions"].to_string().contains("10.10.7.0"));
+    assert!(!is_leaked(&client, "10.10.7.53"));
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and mount"]
+fn a_node_in_a_local_subnet_or_at_a_real_resolver_gets_no_clear_text() {
+    let mut testbed = Testbed::start();
+    testbed.run_json("settings set prepeer_small_group_size=0");
+    let [mut client, server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
+    serve_echo(&server.namespace);
+    start_dns_server("10.10.0.2", [192, 0, 2, 1]);
+    client.run_script("ip address add 10.10.0.200/24 dev eth0");
+    // The first run has no controller.
+    client.run_script("ip rule add priority 1 ipproto tcp blackhole");
+    restart_with_etc_files(&testbed, &mut client, "nameserver 10.10.0.2\n", "");
+    wait_until(|| client.agent.get_status(), |status| status["addresses"][0].is_string());
+    assert!(!is_leaked(&client, "10.10.0.2"));
+    client.run_script("ip rule delete priority 1");
+    client.agent.wait_until_forwarding();
+    assert!(!is_leaked(&client, "10.10.0.2"));
+    wait_for_echo(&client.namespace, "10.10.0.2:7");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and mount"]
+fn the_agent_reaches_a_resolver_and_a_controller_that_programs_cannot_reach() {
+    for rp_filter in [0, 1] {
+        let mut testbed = Testbed::start_with_options(&["--node-address=localhost.test:7100"]);
+        start_dns_server("10.10.9.53", [10, 10, 9, 1]);
+        run_script("ip address add 10.10.9.1/32 dev lo");
+        let resolv_conf = "nameserver 10.10.9.53\noptions timeout:1 attempts:1\n";
+        let path = testbed.cluster.get_path("resolv.conf");
+        std::fs::write(&path, resolv_conf).unwrap();
+        let mut client = testbed.add_host_with("client", "node", || {
+            // SAFETY: a new mount namespace changes no file descriptor table.
+            unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+            run_script(&format!(
+                "mount --make-rprivate /; mount --bind {path:?} /etc/resolv.conf
+                 echo {rp_filter} | tee /proc/sys/net/ipv4/conf/*/rp_filter > /dev/null"
+            ));
+        });
+        restart_with_etc_files(&testbed, &mut client, resolv_conf, "");
+        client.agent.wait_until_forwarding();
+        assert!(!is_leaked(&client, "10.10.9.53") && !is_leaked(&client, "10.10.9.1"));
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_strict_reverse_path_filter_keeps_a_gateway_in_the_range() {
+    let (_testbed, client, server) = start_pair();
+    client.run_script("echo 1 | tee /proc/sys/net/ipv4/conf/*/rp_filter");
+    crate::carriers::assign_address(&client, "10.10.40.2", "10.10.40.1");
+    serve_echo(&Namespace::open_current());
+    wait_until(|| client.run_script("ip rule"), |rules| rules.contains("from 10.10.40.2"));
+    wait_for_echo(&client.namespace, &format!("{PUBLIC_IP}:7"));
+    // The gateway has to learn the client's MAC address from an ARP reply.
+    let mac = run_script_for_output("ip -brief link show port1 | awk '{print $3}'");
+    client.run_script(&format!("ip neighbor replace 10.10.40.1 lladdr {} dev eth0", mac.trim()));
+    run_script("ip neighbor flush dev port1");
+    wait_for_echo(&client.namespace, &format!("{PUBLIC_IP}:7"));
+    connect_to_server(&client, &server);
+    assert!(!is_leaked(&client, "10.10.9.9"));
+}
+
+fn run_script_for_output(script: &str) -> String {
+    String::from_utf8(Command::new("sh").args(["-ec", script]).output().unwrap().stdout).unwrap()
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn an_address_that_another_tunnel_has_fails_doctor_and_the_next_start() {
+    let (testbed, mut client, _server) = start_pair();
+    client.run_script(
+        "ip tuntap add wg0 mode tun; ip address add 10.10.0.1/16 dev wg0; ip link set wg0 up",
+    );
+    let expected = "address=10.10.0.1 of node=client is also on another interface";
+    wait_until(|| run_doctor(&testbed, &client), |it| it.0 == Some(1) && it.1.contains(expected));
+
+    client.agent.kill();
+    client.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+    client.namespace.run(|| client.agent.restart());
+    assert_eq!(client.agent.wait_for_exit().code(), Some(1));
+    assert!(crate::get_route(&client, "10.10.0.2").contains("wg0"));
+}
