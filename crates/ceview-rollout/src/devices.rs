@@ -10,7 +10,9 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::TokenHash;
+use crate::invariant::ensure;
+use crate::membership::{Members, Membership};
+use crate::{InvariantError, TokenHash};
 
 /// Makes the reserved node `name` a device.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +82,36 @@ impl Devices {
             self.groups.remove(&via);
         }
         Some(via)
+    }
+
+    pub fn check_invariants(&self, members: &Members) -> Result<(), InvariantError> {
+        for (via, group) in &self.groups {
+            for (link, node_id) in &group.devices {
+                let device = self.devices.get(node_id).map(|it| (&it.via, &it.link));
+                let is_valid =
+                    |it: &crate::Node| it.is_member() || it.membership == Membership::Reserved;
+                ensure!(
+                    device == Some((via, link)) && members.get(*node_id).is_some_and(is_valid),
+                    "node_id={node_id} of via={via} is no such device, or is revoked"
+                );
+            }
+            for node_id in group.active_gateway.iter().chain(&group.standby_gateways) {
+                let is_selected =
+                    self.gateways.get(node_id).is_some_and(|it| it.selectors.contains(via));
+                ensure!(
+                    is_selected && members.is_member(*node_id),
+                    "node_id={node_id} is no gateway of via={via}"
+                );
+            }
+        }
+        let grouped_count: usize = self.groups.values().map(|group| group.devices.len()).sum();
+        ensure!(grouped_count == self.devices.len(), "a device has no group");
+        let mut selectors = self.gateways.values().flat_map(|gateway| &gateway.selectors);
+        ensure!(
+            selectors.all(|via| self.groups.contains_key(via)),
+            "a gateway has a deleted group"
+        );
+        Ok(())
     }
 
     pub fn build_assignment(&self, gateway_id: NodeId) -> GatewayAssignment {

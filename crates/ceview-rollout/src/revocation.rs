@@ -24,6 +24,10 @@ pub(crate) struct Revocations {
     /// The revocations whose node had stopped, and is not assumed to be hostile.
     #[serde(with = "ceview_model::encoding::added")]
     stopped: BTreeSet<ChangeId>,
+    /// The peers that may accept the keys of a revoked gateway's devices, each with the generation
+    /// that took those away.
+    #[serde(with = "ceview_model::encoding::added")]
+    device_peers: BTreeMap<(ChangeId, NodeId), Generation>,
 }
 
 impl Revocations {
@@ -59,12 +63,27 @@ impl Revocations {
         self.revoked_peers.iter().map(|&(_, peer)| peer)
     }
 
+    /// Makes the revocation `id` of a gateway wait for `peer` to acknowledge `generation`.
+    pub fn await_device_peer(&mut self, id: ChangeId, peer: NodeId, generation: Generation) {
+        if !self.stopped.contains(&id) {
+            let awaited = self.device_peers.entry((id, peer)).or_default();
+            *awaited = generation.max(*awaited);
+        }
+    }
+
+    fn iter_device_peers(&self, id: ChangeId) -> impl Iterator<Item = NodeId> {
+        self.device_peers.range((id, NodeId(0))..=(id, NodeId(u32::MAX))).map(|(it, _)| it.1)
+    }
+
     /// Iterates over the peers that were revoked after revocation `id` and may still forward.
     fn iter_revoked_peers(&self, id: ChangeId) -> impl Iterator<Item = NodeId> {
         self.revoked_peers.range((id, NodeId(0))..=(id, NodeId(u32::MAX))).map(|&(_, peer)| peer)
     }
 
     pub fn forget_stopped_peers(&mut self, common: &Common) {
+        self.device_peers.retain(|&(_, peer), &mut generation| {
+            common.members.may_all_enforce_older(&[peer], generation, common.now())
+        });
         self.revoked_peers.retain(|&(id, peer)| {
             // The peer may have been awaited only for an earlier instance.
             common.members.may_all_enforce_older(&[peer], self.open[&id].1, common.now())
@@ -82,6 +101,10 @@ impl Revocations {
             .keys()
             .filter(|&&peer| common.members[peer].acked < generation);
         common.generations.get_pending(generation).is_disjoint(awaited)
+            && !self.iter_device_peers(id).any(|peer| {
+                awaited.contains(peer.0)
+                    && common.members[peer].acked < self.device_peers[&(id, peer)]
+            })
             && !peers.any(|&peer| {
                 awaited.contains(peer.0)
                     && may_accept_revoked(peer, revoked, common)
@@ -94,7 +117,7 @@ impl Revocations {
         let (revoked, _) = self.open[&id];
         let is_finished = is_enforced && self.stopped.contains(&id)
             || common.peerings.get(revoked).is_empty()
-                && self.iter_revoked_peers(id).next().is_none();
+                && self.iter_revoked_peers(id).chain(self.iter_device_peers(id)).next().is_none();
         if is_finished {
             self.open.remove(&id);
             self.stopped.remove(&id);
@@ -112,7 +135,7 @@ impl Revocations {
     pub fn list_pending_responses(&self, id: ChangeId, common: &Common) -> Vec<PendingResponse> {
         let (revoked, generation) = self.open[&id];
         let since = common.generations.get_emitted_at(generation).unwrap_or(common.now());
-        let peers = common.peerings.get(revoked).keys().copied();
+        let peers = common.peerings.get(revoked).keys().copied().chain(self.iter_device_peers(id));
         let is_stopped = self.stopped.contains(&id);
         let peers = peers.filter(|peer| !is_stopped || common.members.reachable().contains(peer.0));
         let peers = BTreeSet::from_iter(peers.chain(self.iter_revoked_peers(id))).into_iter();
@@ -141,7 +164,8 @@ impl Revocations {
         let peers = peers.filter(move |&peer| may_run && may_accept_revoked(peer, revoked, common));
         let flows = peers
             .map(move |peer| self.build_flow(id, peer, !common.is_peering_in_use(peer, revoked)));
-        flows.chain(self.iter_revoked_peers(id).map(move |peer| self.build_flow(id, peer, false)))
+        let other_peers = self.iter_revoked_peers(id).chain(self.iter_device_peers(id));
+        flows.chain(other_peers.map(move |peer| self.build_flow(id, peer, false)))
     }
 
     fn build_flow(&self, id: ChangeId, peer: NodeId, is_suspected: bool) -> OpenFlow {

@@ -17,6 +17,8 @@ use crate::operation::{INITIAL_RANGE, get_token_secret};
 use crate::policy::{create_identity, format_name};
 use crate::{Grant, Operation, RuleChange};
 
+mod devices;
+
 const SLOT_COUNT: u64 = 4;
 const SEED_COUNT: u64 = 1000;
 
@@ -147,10 +149,12 @@ impl Generator {
         }
     }
 
-    fn apply(&mut self, command: Option<Command>) {
+    fn apply(&mut self, command: Option<Command>) -> Vec<(NodeId, ceview_rollout::Notice)> {
         self.now_ms += self.sample_range(400);
         let stamp = Stamp { clock_id: 0, monotonic_ms: self.now_ms, unix_ms: self.now_ms };
-        self.mesh.apply(&Entry { stamp, command: command.unwrap_or(Command::Tick) }, &mut ());
+        let mut notices = Vec::new();
+        self.mesh.apply(&Entry { stamp, command: command.unwrap_or(Command::Tick) }, &mut notices);
+        notices
     }
 }
 

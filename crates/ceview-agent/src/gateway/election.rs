@@ -77,6 +77,10 @@ impl Election {
         group.active_gateway == self.gateway_id && state.silent_tick_count >= SILENT_TICK_COUNT
     }
 
+    pub fn has_group(&self, via: &str) -> bool {
+        self.assignment.groups.iter().any(|group| group.via == via)
+    }
+
     pub fn is_routing_other_group(&self, via: &str) -> bool {
         self.iter_groups().any(|(group, state)| group.via != via && self.is_serving(group, state))
     }

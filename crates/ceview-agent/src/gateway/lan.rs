@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4HeaderSlice};
 use ipnet::Ipv4Net;
 use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_int};
-use nix::sys::socket::{LinkAddr, SockaddrLike};
+use nix::sys::socket::{LinkAddr, SockaddrLike, SockaddrStorage, getsockname};
 use socket2::{Domain, SockFilter, Socket, Type};
 use tun_rs::{DeviceImpl, GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN, VirtioNetHdr};
 
@@ -33,8 +33,6 @@ const GSO_ECN_FLAG: u8 = 0x80;
 pub(super) struct Lan {
     pub router_address: Ipv4Addr,
     pub router_mac: MacAddress,
-    /// That of the interface, from which a standby sends, because `router_mac` is in use elsewhere.
-    pub host_mac: MacAddress,
     pub network: Ipv4Net,
     /// ARP and beacons have their own socket, so that no flood of packets delays them.
     control_socket: Socket,
@@ -75,17 +73,39 @@ impl Lan {
             accept_bytes(0),
         ];
         let open_sockets = || {
-            let beacons = (libc::PACKET_MR_MULTICAST, BEACON_MAC);
-            let control_socket = open_socket(&link, &control_filter, beacons)?;
-            let data_socket =
-                open_socket(&link, &data_filter, (libc::PACKET_MR_UNICAST, router_mac))?;
+            let control_socket = open_socket(&control_filter)?;
+            let data_socket = open_socket(&data_filter)?;
             set_packet_option(&data_socket, libc::PACKET_VNET_HDR, &1)?;
             io::Result::Ok((control_socket, data_socket))
         };
         let (control_socket, data_socket) =
             open_sockets().context("cannot open a packet socket, which needs CAP_NET_RAW")?;
-        let host_mac = link.addr().context("the interface has no MAC address")?;
-        Ok(Self { router_address, router_mac, host_mac, network, control_socket, data_socket })
+        let lan = Self { router_address, router_mac, network, control_socket, data_socket };
+        lan.attach_sockets(&link)?;
+        Ok(lan)
+    }
+
+    fn attach_sockets(&self, link: &LinkAddr) -> io::Result<()> {
+        attach_socket(&self.data_socket, link, (libc::PACKET_MR_UNICAST, self.router_mac))?;
+        attach_socket(&self.control_socket, link, (libc::PACKET_MR_MULTICAST, BEACON_MAC))
+    }
+
+    /// Follows an interface that was deleted and created again, as a bridge or a VLAN can be.
+    pub fn reattach_sockets(&self) -> anyhow::Result<()> {
+        if self.get_link().is_none() {
+            self.attach_sockets(&find_interface(self.router_address)?.1)?;
+        }
+        Ok(())
+    }
+
+    /// Returns that of the interface. A standby sends from it, because another gateway has `router_mac`.
+    pub fn get_host_mac(&self) -> MacAddress {
+        self.get_link().and_then(|link| link.addr()).unwrap_or_default()
+    }
+
+    fn get_link(&self) -> Option<LinkAddr> {
+        let address: SockaddrStorage = getsockname(self.control_socket.as_raw_fd()).ok()?;
+        address.as_link_addr().copied().filter(|link| link.hatype() == libc::ARPHRD_ETHER)
     }
 
     /// Drops `frame` if the interface is down or its queue is full.
@@ -226,13 +246,8 @@ fn find_interface(router_address: Ipv4Addr) -> anyhow::Result<(Ipv4Net, LinkAddr
     Ok((subnet.trunc(), link))
 }
 
-/// Opens a socket for the incoming frames of `link` that `filter` accepts, and makes the interface
-/// receive the MAC address in `membership`.
-fn open_socket(
-    link: &LinkAddr,
-    filter: &[SockFilter],
-    (membership_type, mac): (c_int, MacAddress),
-) -> io::Result<Socket> {
+/// Opens a socket for the incoming frames that `filter` accepts.
+fn open_socket(filter: &[SockFilter]) -> io::Result<Socket> {
     // With protocol 0, the socket receives nothing until it is bound.
     let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
     socket.attach_filter(filter)?;
@@ -240,6 +255,15 @@ fn open_socket(
     socket.set_recv_buffer_size(SOCKET_BUFFER_SIZE)?;
     socket.set_send_buffer_size(SOCKET_BUFFER_SIZE)?;
     set_packet_option(&socket, libc::PACKET_IGNORE_OUTGOING, &1)?;
+    Ok(socket)
+}
+
+/// Binds `socket` to `link`, and makes that interface receive the frames for `mac`.
+fn attach_socket(
+    socket: &Socket,
+    link: &LinkAddr,
+    (membership_type, mac): (c_int, MacAddress),
+) -> io::Result<()> {
     let mut membership = libc::packet_mreq {
         mr_ifindex: link.ifindex() as c_int,
         mr_type: membership_type as u16,
@@ -247,14 +271,13 @@ fn open_socket(
         mr_address: [0; 8],
     };
     membership.mr_address[..mac.len()].copy_from_slice(&mac);
-    set_packet_option(&socket, libc::PACKET_ADD_MEMBERSHIP, &membership)?;
+    set_packet_option(socket, libc::PACKET_ADD_MEMBERSHIP, &membership)?;
     let address =
         libc::sockaddr_ll { sll_protocol: (libc::ETH_P_ALL as u16).to_be(), ..*link.as_ref() };
     // SAFETY: the pointer is that of an initialized `sockaddr_ll`, which has the size of `LinkAddr`.
     let result =
         unsafe { libc::bind(socket.as_raw_fd(), (&raw const address).cast(), LinkAddr::size()) };
-    nix::errno::Errno::result(result)?;
-    Ok(socket)
+    Ok(nix::errno::Errno::result(result).map(drop)?)
 }
 
 fn set_packet_option<T>(socket: &Socket, name: c_int, value: &T) -> io::Result<()> {

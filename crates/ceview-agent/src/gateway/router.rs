@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::device::Device;
 use super::election::{Election, TICK_INTERVAL};
-use super::frames::{ControlFrame, build_arp_frame, build_beacon_frame};
+use super::frames::{Beacon, ControlFrame, MacAddress, build_arp_frame, build_beacon_frame};
 use super::lan::{Lan, ReceiveBuffers};
 use crate::log_limit::log_limited;
 
@@ -83,13 +83,7 @@ impl Router {
             match self.lan.receive_control_frame(&mut buffer).and_then(ControlFrame::parse) {
                 Some(ControlFrame::Arp(packet)) => self.handle_arp(&packet),
                 Some(ControlFrame::Beacon { beacon, source }) => {
-                    let mut election = self.election.lock();
-                    election.handle_beacon(&beacon);
-                    if source == self.lan.router_mac && election.is_routing_other_group(&beacon.via)
-                    {
-                        let (address, via) = (self.lan.router_address, beacon.via);
-                        log_limited!(warn, %address, ?via, "another gateway routes other devices at this --gateway address; give the devices of one address the same via");
-                    }
+                    self.handle_beacon(&beacon, source)
                 }
                 None => {}
             }
@@ -102,6 +96,13 @@ impl Router {
     }
 
     fn handle_tick(&self, now: Instant) {
+        if let Err(error) = self.lan.reattach_sockets() {
+            log_limited!(
+                warn,
+                "the interface of --gateway {} is gone: {error:#}",
+                self.lan.router_address
+            );
+        }
         let is_connected = self.connected_at.lock().is_some_and(|it| now < it + CONNECTED_TIMEOUT);
         let output = self.election.lock().handle_tick(is_connected);
         // A beacon also tells the switches at which port the router's MAC address is.
@@ -109,9 +110,23 @@ impl Router {
             self.lan.send_control_frame(&build_beacon_frame(self.lan.router_mac, beacon));
         }
         // A probe has no sender address, so it changes no ARP cache (RFC 5227).
-        let sender = (self.lan.host_mac, Ipv4Addr::UNSPECIFIED);
+        let sender = (self.lan.get_host_mac(), Ipv4Addr::UNSPECIFIED);
         for address in output.probes {
             self.lan.send_control_frame(&build_arp_frame(sender, (None, address)));
+        }
+    }
+
+    fn handle_beacon(&self, beacon: &Beacon, source: MacAddress) {
+        let (mut election, address, via) =
+            (self.election.lock(), self.lan.router_address, &beacon.via);
+        if source == self.lan.router_mac {
+            election.handle_beacon(beacon);
+            if election.is_routing_other_group(via) {
+                log_limited!(warn, %address, ?via, "another gateway routes other devices at this --gateway address; give the devices of one address the same via");
+            }
+        } else if election.has_group(via) {
+            // After a takeover, the devices would route to an address at which nobody answers.
+            log_limited!(warn, %address, ?via, "this gateway is no standby, because the active one has another --gateway address");
         }
     }
 

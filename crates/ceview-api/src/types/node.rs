@@ -105,7 +105,7 @@ pub struct NodeDetail {
     pub cut_off_reason: Option<String>,
     /// Counts the node's resyncs from a snapshot.
     pub incarnation: u32,
-    /// The token that enrolled the node, unless release 0.1.0 did.
+    /// The token that enrolled the node, unless a gateway or release 0.1.0 did.
     pub token_id: Option<String>,
     pub offline_since_unix_ms: Option<u64>,
     /// Null if the node holds no lease.

@@ -147,7 +147,11 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
             _ => None,
         },
         incarnation: node.incarnation,
-        token_id: node.token_id.as_deref().map(String::from),
+        token_id: node
+            .token_id
+            .as_deref()
+            .filter(|_| mesh.get_device(node.id()).is_none())
+            .map(String::from),
         offline_since_unix_ms: get_time_if(
             node.is_member() && node.replica.is_none(),
             node.offline_since,

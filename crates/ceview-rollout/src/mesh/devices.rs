@@ -10,8 +10,10 @@ use ceview_model::{
 use crate::devices::{Device, DeviceRow, Group};
 use crate::events::format_quantity;
 use crate::generations::Draft;
-use crate::membership::Membership;
-use crate::{CutOffReason, Mesh, Node, Observer, PublicKeys, Refusal, Reservation, TokenHash};
+use crate::membership::{Membership, StalenessCheck};
+use crate::{
+    CutOffReason, Enrollment, Mesh, Node, Observer, PublicKeys, Refusal, Reservation, TokenHash,
+};
 
 /// Each device takes two file descriptors of its gateway, and one enrollment in a takeover.
 const MAX_GROUP_DEVICE_COUNT: usize = 4096;
@@ -147,9 +149,31 @@ impl Mesh {
         (gateway.token_hash == token_hash).then_some(node_id)
     }
 
+    /// Applies those of `enrollments` that are for enrolled devices. They have a generation of their
+    /// own, because another enrollment of the entry can drop the peerings that it edits.
+    pub(super) fn take_over_devices(
+        &mut self,
+        enrollments: &[Enrollment],
+        staleness: &StalenessCheck,
+        observer: &mut dyn Observer,
+    ) {
+        let mut draft = Draft::default();
+        for enrollment in enrollments {
+            if let Some(node_id) =
+                self.find_enrolling_device(&enrollment.name, enrollment.token_hash)
+                && self.common.members.is_member(node_id)
+                && !staleness.is_stale(enrollment)
+                && self.rotations.keys().are_unused(&enrollment.keys)
+            {
+                self.take_over_device(&mut draft, node_id, enrollment.keys, observer);
+            }
+        }
+        self.common.publish_unless_empty(draft, observer);
+    }
+
     /// Moves the enrolled device `node_id` to a new instance with `keys`. It keeps its peerings.
     /// Gates count the old instance until its gateway has confirmed its stop (R28).
-    pub(super) fn take_over_device(
+    fn take_over_device(
         &mut self,
         draft: &mut Draft,
         node_id: NodeId,

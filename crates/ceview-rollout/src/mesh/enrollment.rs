@@ -152,6 +152,7 @@ impl Mesh {
         let held = self.list_held_addresses().into_keys().map(Ipv4Net::from);
         let mut allocators = self.create_allocators(networks.into_iter().chain(held).collect());
         let staleness = StalenessCheck::new(&self.common.members, enrollments);
+        self.take_over_devices(enrollments, &staleness, observer);
         let (mut draft, mut addresses) = (Draft::default(), BTreeSet::new());
         let mut enroll = |enrollment: &Enrollment| {
             if let Some(node_id) = self.rotations.keys().find_owner(&enrollment.keys.identity) {
@@ -165,13 +166,13 @@ impl Mesh {
             }
             let node_id = match self.find_enrolling_device(&enrollment.name, enrollment.token_hash)
             {
+                Some(device_id) if self.common.members.is_member(device_id) => {
+                    return Err(Refusal::stale("a later enrollment has taken over the device"));
+                }
                 Some(device_id) => device_id,
                 None => self.claim_name(enrollment, &names, &mut allocators, observer)?,
             };
-            match self.common.members.is_member(node_id) {
-                true => self.take_over_device(&mut draft, node_id, enrollment.keys, observer),
-                false => self.activate_node(node_id, enrollment, observer),
-            }
+            self.activate_node(node_id, enrollment, observer);
             draft.add_to_hash(&self.common.members[node_id].record);
             addresses.extend(self.common.members[node_id].record.addresses.iter());
             Ok(node_id)

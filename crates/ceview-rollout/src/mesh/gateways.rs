@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ceview_model::{GatewayStatus, NodeId};
+use ceview_model::{ChangeId, GatewayStatus, NodeId};
 use smol_str::SmolStr;
 
 use crate::devices::Gateway;
@@ -55,15 +55,28 @@ impl Mesh {
         self.revise_assignments(&changed_groups, BTreeSet::new(), observer);
     }
 
-    /// Follows the revocation or removal of `node_id`, which may be a device or a gateway.
+    /// Follows the revocation `id` of `node_id`, which may be a device or a gateway. A gateway may
+    /// have kept the keys of its devices, so `id` also waits until their peers refuse those.
     pub(super) fn remove_device_or_gateway(
         &mut self,
+        id: ChangeId,
         node_id: NodeId,
         observer: &mut dyn Observer,
     ) {
         let via = self.devices.remove_device(node_id);
-        if via.is_some() || self.devices.gateways.contains_key(&node_id) {
-            self.reconcile_gateways(BTreeSet::from_iter(via), observer);
+        let Some(gateway) = self.devices.gateways.get(&node_id) else {
+            return via.into_iter().for_each(|via| self.reconcile_gateways([via].into(), observer));
+        };
+        let groups = self.devices.groups.iter().filter(|(via, group)| {
+            gateway.selectors.contains(via) || group.unconfirmed_gateways.contains(&node_id)
+        });
+        let devices = BTreeSet::from_iter(groups.flat_map(|(_, it)| it.devices.values().copied()));
+        self.reconcile_gateways(BTreeSet::new(), observer);
+        for &device in &devices {
+            let key_dropped_in = self.common.members[device].key_dropped_in;
+            for peer in self.common.peerings.iter_peers(device).filter(|it| !devices.contains(it)) {
+                self.revocations.await_device_peer(id, peer, key_dropped_in);
+            }
         }
     }
 

@@ -23,6 +23,7 @@ impl Mesh {
         self.rule_changes.check_invariants()?;
         self.rotations.check_invariants(&self.common)?;
         self.revocations.check_invariants(&self.common)?;
+        self.devices.check_invariants(&self.common.members)?;
         match &self.renumber {
             Some(renumber) => renumber.check_invariants(&self.common)?,
             None => {

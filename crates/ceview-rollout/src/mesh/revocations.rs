@@ -81,7 +81,7 @@ impl Mesh {
         self.mark_started(id, generation);
         self.revocations.insert(id, node_id, generation);
         self.prepeering.request(self.now());
-        self.remove_device_or_gateway(node_id, observer);
+        self.remove_device_or_gateway(id, node_id, observer);
         id
     }
 

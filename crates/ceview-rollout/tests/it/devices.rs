@@ -5,7 +5,7 @@ use std::time::Duration;
 use ceview_model::*;
 use ceview_rollout::*;
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, make_keys};
 
 const VIA: &str = "tag:gateway";
 const SECOND: Duration = Duration::from_secs(1);
@@ -63,7 +63,7 @@ impl Fleet {
 
     fn enroll_printer(&mut self, gateway: &str) -> Result<(), Refusal> {
         let (name, seed) = (format_device_name(self.get_id("printer")), self.notices.len() as u128);
-        let keys = crate::fleet::make_keys(1 << 127 | seed);
+        let keys = make_keys(1 << 127 | seed);
         let enrollment = Enrollment::new(get_token_hash(gateway), name, keys);
         let Reply::Enrolled(mut results) = self.apply(Command::Enroll(vec![enrollment])) else {
             unreachable!()
@@ -145,6 +145,37 @@ fn a_revoked_gateway_loses_the_keys_of_its_devices_in_the_same_entry() {
     fleet.fail_over();
     assert_eq!(fleet.get_node_state("printer"), NodeState::Live);
     assert!(!fleet.get_view("server-1").peers[&printer_id].record.is_cut_off);
+}
+
+#[test]
+fn the_revocation_of_a_gateway_waits_for_the_peers_of_its_devices() {
+    for has_failed_over in [false, true] {
+        let mut fleet = Fleet::with_printer();
+        fleet.take_offline("server-1");
+        if has_failed_over {
+            fleet.fail_over();
+        }
+        let id = fleet.submit(Action::Revoke("gateway-1".into()));
+        fleet.run_for(5 * SECOND);
+        assert_eq!(fleet.get_state(id), ChangeState::Enforced);
+        assert_eq!(fleet.list_awaited(id), ["server-1"]);
+        fleet.bring_online("server-1");
+        assert_eq!(fleet.get_state(id), ChangeState::Complete);
+    }
+}
+
+#[test]
+fn one_entry_can_take_over_a_device_and_replace_its_gateway() {
+    let mut fleet = Fleet::with_printer();
+    let token_hash = fleet.create_token(TokenScope::Replace { name: "gateway-1".into() });
+    let name = format_device_name(fleet.get_id("printer"));
+    fleet.apply(Command::Enroll(vec![
+        Enrollment::new(get_token_hash("gateway-1"), name, make_keys(u128::MAX)),
+        Enrollment::new(token_hash, "gateway-1".into(), make_keys(u128::MAX - 1)),
+    ]));
+    fleet.run_for(SECOND);
+    let peer = &fleet.get_view("server-1").peers[&fleet.get_id("printer")];
+    assert!(peer.record.is_cut_off && peer.record.keys.active() != make_keys(u128::MAX).wireguard);
 }
 
 /// The fleet checks each view against the state, and the state's invariants, after every entry.

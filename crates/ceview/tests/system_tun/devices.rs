@@ -56,7 +56,13 @@ impl Site {
     }
 
     fn add_host(&self, address: &str) -> Namespace {
-        let (host, port) = (Namespace::create(), address.replace("192.168.", "port"));
+        let host = Namespace::create();
+        self.connect_host(&host, address);
+        host
+    }
+
+    fn connect_host(&self, host: &Namespace, address: &str) {
+        let port = address.replace("192.168.", "port");
         let script = format!(
             "ip link add name {port} up master lan type veth peer name eth0 netns {}",
             host.get_path()
@@ -67,7 +73,6 @@ impl Site {
              ip route add default via 192.168.1.1"
         );
         host.run(|| run_script(&script));
-        host
     }
 
     /// Adds a host with echo servers on TCP and UDP port 7, and routes for both ranges of the tests.
@@ -308,6 +313,25 @@ fn a_standby_takes_over_within_two_seconds_and_a_returned_gateway_holds_no_chang
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
+fn a_standby_takes_over_from_a_gateway_that_has_lost_only_its_controllers() {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    let site = Site::create("north", 101);
+    let printer = site.add_printer(&testbed, "printer");
+    let [first, _second] = site.add_gateway_pair(&testbed, "printer");
+    first.namespace.run(|| run_script("ip route delete default"));
+    wait_for_gateways(&testbed, "printer", "second", &["first"]);
+    wait_for_new_connections(&printer, &[get_echo_address(&testbed, "server")]);
+    // The first gateway still runs its node, and must not draw the router's frames to its port.
+    let stream =
+        wait_for_echo(&server.namespace, &get_echo_address(&testbed, "printer").to_string());
+    assert_streams_survive(&[&stream], || {
+        testbed.cluster.submit_change(&["key", "rotate", "--node", "printer"], "complete");
+    });
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
 fn a_restarted_gateway_resumes_and_a_revoked_one_loses_its_devices() {
     let mut testbed = Testbed::start();
     let server = start_server(&mut testbed);
@@ -322,6 +346,9 @@ fn a_restarted_gateway_resumes_and_a_revoked_one_loses_its_devices() {
     first.power_on();
     wait_for_new_connections(&server.namespace, &[address]);
     assert_eq!(testbed.cluster.get_node("printer")["public_keys"], before["public_keys"]);
+    first.namespace.run(|| run_script("ip link delete eth0"));
+    site.connect_host(&first.namespace, "192.168.1.11");
+    wait_for_new_connections(&server.namespace, &[address]);
 
     testbed.cluster.submit_change(&["node", "revoke", "first"], "complete");
     assert_eq!(testbed.cluster.get_node("printer")["state"], "cut_off");

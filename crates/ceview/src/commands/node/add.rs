@@ -34,7 +34,7 @@ pub fn add_node(options: &GlobalOptions, arguments: Arguments) -> anyhow::Result
     let Arguments { name, tags, user, address, via, lan_address, preview } = arguments;
     let confirmation = match &via {
         Some(_) => format!("added the device {name}; `ceview node show {name}` names its gateway"),
-        None => format!("reserved {name} for the agent that enrolls under this name"),
+        None => format!("{name} is in the inventory, for the agent that enrolls under this name"),
     };
     let row = InventoryRow {
         name,
