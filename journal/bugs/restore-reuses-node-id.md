@@ -53,3 +53,5 @@ restore would need their count in the state, and was not tried. The expected fai
 A model tester showed the first fix's cost on real processes: the connections of such a node are reset, and 0.3.0 keeps them. It is still open.
 A peer sees the same two records as when another node has got the ID and the address, so comparing addresses too would trade the reset for a delivery to the wrong node.
 Telling them apart needs node IDs that no restore reuses, which was not built. The expected failure is `flow_survives_a_lost_rename_and_rotation`.
+
+The open cases after a restore are **settled** in [unknown-lost-history.md](../unknown-lost-history.md).

@@ -14,3 +14,5 @@ packet capture showed the dials that `refused-agent-uses-relays.md` had removed,
 longer interval breaks the same promise later. No fix keeps both: the node sends nothing, the backup lacks its endpoint, and its peers
 dropped that at the revocation. Meanwhile the node forwards nothing, and the restored cluster shows it as offline.
 `a_node_that_the_lost_history_revoked_returns_from_another_endpoint` is expected to fail.
+
+The open cases after a restore are **settled** in [unknown-lost-history.md](../unknown-lost-history.md).

@@ -48,3 +48,5 @@ complete a removal that its offline peer has not applied. A flag in `Hello` can 
 **Still open.** A revoked agent has left the relays, so no prompt passes its NAT, and one of 0.3.0 does not dial again. The restored state cannot tell such a
 pair from an isolated one that still forwards. It holds the queue until both agents restart or one is confirmed down, and `change show` names them. The
 expected failure is `a_restore_keeps_the_stops_of_revoked_peers`.
+
+The open cases after a restore are **settled** in [unknown-lost-history.md](../unknown-lost-history.md).

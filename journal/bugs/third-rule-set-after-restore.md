@@ -31,3 +31,5 @@ a day after each restore, and the lost removals would stay open between its live
 `after_a_restore_only_a_pair_with_a_removed_flow_holds_the_queue` failed: unrelated offline nodes kept every removal queued. The hold stops no
 packet of the two nodes, so it only kept more removed flows open. It was undone. The same holds for two known peers after the source's longest lease:
 they may have [a longer one](restore-loses-longer-lease.md), and nothing tells them from dead nodes.
+
+The open cases after a restore are **settled** in [unknown-lost-history.md](../unknown-lost-history.md).

@@ -188,6 +188,10 @@ pub struct NodeRecord {
     pub keys: Keys,
     /// Peers exchange no traffic with a cut-off node until it has resynced (R18).
     pub is_cut_off: bool,
+    /// An earlier epoch in which `id` was already this node's. A restore sets it, and can give the ID
+    /// of a lost node to another (R21).
+    #[serde(with = "crate::encoding::added")]
+    pub first_epoch: Option<u64>,
 }
 
 /// Where a node's UDP socket can be reached. Endpoints are hints, and not part of any generation.

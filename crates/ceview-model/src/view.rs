@@ -190,6 +190,9 @@ impl NodeView {
             .extend(previous.peers.into_iter().map(|(id, peer)| (id, Some(peer.record))));
         previous_records.insert(previous.local.id, Some(previous.local));
         let has_new_epoch = previous.head.epoch != self.head.epoch;
+        for record in previous_records.values_mut().flatten().take_while(|_| has_new_epoch) {
+            record.first_epoch.get_or_insert(previous.head.epoch);
+        }
         ViewChange { has_new_epoch, ..ViewChange::for_snapshot(previous_records) }
     }
 

@@ -20,6 +20,7 @@ fn build_peer(id: u32) -> Peer {
         addresses: Addresses::Single(id.into()),
         keys: Keys::Single(WireguardKey([id as u8; 32])),
         is_cut_off: false,
+        first_epoch: None,
     };
     Peer { record, endpoints: Arc::default() }
 }

@@ -48,6 +48,7 @@ const MAX_PROXIED_BACKOFF: Duration = Duration::from_millis(50);
 /// How long suspended flows wait for an answer through a proxy. The rest of the 2 s that P3 allows
 /// is for a direct dial, the request and a tunnel's handshake.
 const SUSPENDED_FLOW_PROXY_TIMEOUT: Duration = Duration::from_millis(200);
+const REVOKED_DIAL_INTERVAL: Duration = Duration::from_secs(3600);
 
 struct OpenConnection {
     /// Unknown through a proxy, until the `Welcome`.
@@ -89,6 +90,8 @@ pub(crate) struct ControlLink {
     dial: Option<Dial>,
     /// `None` once the node has stopped dialing, until a restored controller sends it a check request.
     dials_at: Option<Instant>,
+    /// The last controller that answered has refused the node as revoked.
+    is_revoked: bool,
     /// The controller to which the open connection's has redirected the node.
     move_target: Option<String>,
     /// Until when a node that has lost its connection tries proxies. The controllers themselves
@@ -126,6 +129,7 @@ impl ControlLink {
             open: None,
             dial: None,
             dials_at: Some(now),
+            is_revoked: false,
             move_target: None,
             proxy_deadline: None,
             has_left_proxy: false,
@@ -207,6 +211,7 @@ impl ControlLink {
     /// Makes the dial in progress the open connection, in place of any other.
     pub fn open_connection(&mut self, info: ConnectionInfo, now: Instant) {
         let mut dial = self.dial.take().expect("only a dial opens a connection");
+        self.is_revoked = false;
         let previous = self.take_connection(now);
         previous
             .iter()
@@ -313,6 +318,13 @@ impl ControlLink {
         self.dials_at = None;
         self.cancel_dial(|_| true);
         self.set_proxy_enabled(false);
+    }
+
+    /// Leaves only rare dials, by which the node finds a restore that has lost its revocation, or the
+    /// confirmation of its stop (R21).
+    pub fn handle_revocation(&mut self, now: Instant) {
+        self.stop_dialing();
+        (self.dials_at, self.is_revoked) = (Some(now + REVOKED_DIAL_INTERVAL), true);
     }
 
     /// Records a message that `client` has accepted.
@@ -437,7 +449,10 @@ impl ControlLink {
         self.controllers.prefer_controller(sender);
         // A restore has lost the revocation of a node that has stopped, or the confirmation of that stop.
         let is_restored = check_request.time.0 > client.view().map_or(0, |view| view.head.epoch);
-        self.dials_at = self.dials_at.map(|time| time.min(now)).or(is_restored.then_some(now));
+        self.is_revoked &= !is_restored;
+        if !self.is_revoked {
+            self.dials_at = self.dials_at.map(|time| time.min(now)).or(is_restored.then_some(now));
+        }
     }
 
     /// Moves to `address` once a connection to it is open.
@@ -587,6 +602,7 @@ impl ControlLink {
     ) {
         let max_delay = self.backoff.record_failure(kind, self.config.is_metered, now);
         let delay = max_delay.mul_f64(self.random.random_range(0.25..1.0));
+        let delay = if self.is_revoked { REVOKED_DIAL_INTERVAL } else { delay };
         self.dials_at = self.dials_at.map(|_| delay_start + delay);
         if self.backoff.poll_warning(kind, now) {
             self.actions.push_back(LinkAction::LogWarning(error.clone()));

@@ -49,8 +49,14 @@ fn build_early_ack(generation: u64, stored: u64) -> NodeMessage {
 
 fn build_snapshot(generation: u64, keys: Keys) -> ControllerMessage {
     let addresses = Addresses::Single([10, 10, 0, 1].into());
-    let local =
-        NodeRecord { id: LOCAL, identity: Arc::default(), addresses, keys, is_cut_off: false };
+    let local = NodeRecord {
+        id: LOCAL,
+        identity: Arc::default(),
+        addresses,
+        keys,
+        is_cut_off: false,
+        first_epoch: None,
+    };
     let head = build_head(generation);
     let view = NodeView {
         head,

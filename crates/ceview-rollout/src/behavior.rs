@@ -19,7 +19,8 @@ pub enum Behavior {
     /// A node that may have an earlier process publishes a fence, in place of getting fresh keys (R34).
     Fences,
     // Restores:
-
+    /// A restore assumes no peering, lease, address or node ID of the lost history.
+    UnknownLostHistory,
     // Rule queue and policy parts:
     /// A removal waits only for flows that can pass and that the rules still deny (R8, R9).
     ExactRemovedFlows,

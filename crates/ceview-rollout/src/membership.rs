@@ -242,6 +242,10 @@ impl Members {
         }
     }
 
+    pub fn set_first_epoch(&mut self, node_id: NodeId, epoch: u64) {
+        self.nodes[node_id].record.first_epoch = Some(epoch);
+    }
+
     pub fn record_dropped_key(&mut self, node_id: NodeId, generation: Generation) {
         self.nodes[node_id].key_dropped_in = generation;
         self.expire_enrollments_before(self.nodes[node_id].membership_generation);

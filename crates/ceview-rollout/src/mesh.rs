@@ -20,6 +20,7 @@ mod format;
 mod gateways;
 mod instances;
 mod invariants;
+mod lost_history;
 mod new_addresses;
 mod open_flows;
 mod peerings;
@@ -51,6 +52,7 @@ pub use self::admission::{Admission, AdmissionRequest};
 pub use self::controller_hosts::HostAddresses;
 pub use self::enrollment::validate_tag_count;
 pub use self::format::{DecodeError, FormatVersion};
+pub(crate) use self::lost_history::SkipOffset;
 pub use self::policy_history::PolicySnapshot;
 use crate::address_pool::AddressPool;
 use crate::address_reports::AddressReports;
@@ -111,7 +113,9 @@ pub struct Mesh {
     // Incarnations:
 
     // Restores:
-
+    /// The nodes that got an automatic address soon after a restore.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) nodes_with_unconfirmed_addresses: Arc<roaring::RoaringBitmap>,
     // Rule queue and policy parts:
 
     // Sites and devices:

@@ -4,6 +4,7 @@ mod barriers;
 mod drafts;
 mod flow_index;
 mod forecast;
+mod lost_flows;
 mod open_flows;
 mod queue;
 mod rule_edits;

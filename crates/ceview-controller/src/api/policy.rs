@@ -147,7 +147,8 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
     for (result, is_forced) in [
         (mesh.check_rewritten_literals(&policy), writer.query.force),
         // This checks exports from a lost history, whose digests need `force`.
-        (mesh.check_assumed_addresses(&policy, addresses), false),
+        (mesh.check_assumed_addresses(&policy, addresses.clone()), false),
+        (mesh.check_restored_addresses(&policy, addresses.map(|(name, _)| name)), false),
         (check_export_digests(mesh, inventory, &request.retags), writer.query.force),
     ] {
         match result {

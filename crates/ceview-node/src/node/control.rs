@@ -395,7 +395,7 @@ impl Node {
             // A node that has a lease keeps using it: the controllers may be the ones at fault.
             Rejection::UnknownKey => self.client.get_lease_expiry(now.boot_ms).is_none(),
             // The node stays up, so that its status and its connection errors say why.
-            Rejection::Revoked => return self.link.stop_dialing(),
+            Rejection::Revoked => return self.link.handle_revocation(now.instant),
             _ => false,
         };
         if is_fatal {

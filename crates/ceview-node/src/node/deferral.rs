@@ -168,6 +168,7 @@ mod tests {
             addresses: Addresses::Single([10, 10, 0, id].into()),
             keys: Keys::Single(WireguardKey([id; 32])),
             is_cut_off: false,
+            first_epoch: None,
         }
     }
 

@@ -7,6 +7,7 @@ use ipnet::Ipv4Net;
 
 use super::{AddressPool, NetworkSet, get_host_bounds};
 use crate::Refusal;
+use crate::mesh::SkipOffset;
 
 /// Bounds the work of [`AddressAllocator::skip_unused`].
 const MAX_SKIPPED_COUNT: usize = 1 << 16;
@@ -67,11 +68,14 @@ impl AddressAllocator {
     /// Moves the search in `range` past half of the unused addresses up to its end, which then come
     /// last, so that a second call does not return to those. Near the end it wraps around, to skip a
     /// quarter of all unused addresses.
-    pub fn skip_unused(&self, pool: &mut AddressPool, range: Ipv4Net) {
+    ///
+    /// An `offset` adds up to an eighth of them.
+    pub fn skip_unused(&self, pool: &mut AddressPool, range: Ipv4Net, offset: Option<SkipOffset>) {
         let cursor = pool.cursors.get(&range).copied().unwrap_or(range.network());
         let unused = Vec::from_iter(self.iter_unused(pool, range).take(2 * MAX_SKIPPED_COUNT));
         let ahead_count = unused.partition_point(|&address| address >= cursor);
-        let index = (ahead_count / 2).max(unused.len() / 4);
+        let extra_count = offset.map_or(0, |it| it.scale_to(unused.len() / 8));
+        let index = (ahead_count / 2).max(unused.len() / 4) + extra_count;
         pool.cursors.extend(unused.get(index).map(|&address| (range, address)));
     }
 
@@ -111,11 +115,12 @@ mod tests {
     fn a_restore_skips_a_quarter_of_the_unused_addresses_from_any_cursor() {
         let range: Ipv4Net = "10.10.0.0/24".parse().unwrap();
         let mut allocator = AddressAllocator::new(std::iter::empty().collect());
-        for cursor in range.hosts() {
+        let offsets = [None, Some(SkipOffset::from_epoch(0)), Some(SkipOffset::from_epoch(8))];
+        for (cursor, offset) in range.hosts().flat_map(|it| offsets.map(|offset| (it, offset))) {
             let mut pool = AddressPool::default();
             pool.cursors.insert(range, cursor);
             let lost = Vec::from_iter(allocator.iter_unused(&pool, range).take(254 / 4));
-            allocator.skip_unused(&mut pool, range);
+            allocator.skip_unused(&mut pool, range, offset);
             let address = allocator.find_free(&mut pool, range).unwrap();
             assert!(!lost.contains(&address), "cursor={cursor} address={address}");
         }

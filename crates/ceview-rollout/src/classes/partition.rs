@@ -117,6 +117,7 @@ mod tests {
                 addresses: Addresses::Single(Ipv4Addr::from_bits(id)),
                 keys: Keys::Single(WireguardKey([0; 32])),
                 is_cut_off: false,
+                first_epoch: None,
             }));
         }
         members

@@ -192,6 +192,7 @@ impl Mesh {
     }
 
     pub(super) fn start_recovery_epoch(&mut self, observer: &mut dyn Observer) {
+        self.mark_restored_nodes();
         let epoch = self.get_next_epoch(self.common.clock.unix_ms());
         let common = &mut self.common;
         common.generations.set_epoch(epoch);

@@ -123,6 +123,9 @@ impl Mesh {
         allocators: &mut Allocators,
     ) -> Result<NodeId, Refusal> {
         let addresses = self.choose_addresses(&identity.name, requested, allocators)?;
+        if requested.is_none() {
+            self.record_automatic_address(self.common.members.get_next_id());
+        }
         Ok(self.insert_reserved(Arc::new(identity), addresses))
     }
 
@@ -139,6 +142,7 @@ impl Mesh {
             addresses,
             keys,
             is_cut_off: false,
+            first_epoch: None,
         }));
         id
     }

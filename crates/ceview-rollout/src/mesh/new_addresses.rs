@@ -82,9 +82,10 @@ impl Mesh {
     pub(super) fn skip_lost_addresses(&mut self) {
         if let Some(range) = self.get_range() {
             let allocators = self.create_allocators(self.list_named_nodes().networks);
-            allocators.target.skip_unused(&mut self.addresses, range);
+            let offset = self.get_skip_offset();
+            allocators.target.skip_unused(&mut self.addresses, range, offset);
             if let Some(renumber) = self.renumber.as_ref().filter(|it| it.is_moving_all()) {
-                allocators.old.skip_unused(&mut self.addresses, renumber.plan().old_range);
+                allocators.old.skip_unused(&mut self.addresses, renumber.plan().old_range, offset);
             }
         }
     }
@@ -95,7 +96,8 @@ impl Mesh {
         self.addresses.set_range(range);
         if is_new && self.head().epoch > 0 {
             let allocators = self.create_allocators(self.list_named_nodes().networks);
-            allocators.target.skip_unused(&mut self.addresses, range);
+            let offset = self.get_skip_offset();
+            allocators.target.skip_unused(&mut self.addresses, range, offset);
         }
     }
 

@@ -99,6 +99,10 @@ impl Mesh {
                     generations.insert(generation);
                 }
                 Blocker::LostHistory(node_id) => _ = unsynced.insert(node_id.0),
+                Blocker::LostNodes if unsynced.is_empty() => {
+                    progress.hold = Some(Hold::LostNodes { lease_end: None })
+                }
+                Blocker::LostNodes => {}
             }
         }
         let Some(&last) = generations.last() else { return unsynced };
@@ -108,7 +112,7 @@ impl Mesh {
         progress.open_flows.retain(|flow| !flow.is_suspected);
         let mut started = self.rule_changes.iter();
         let cause = started.find(|it| !flows.list_ends(it.generation, false).is_empty());
-        progress.hold = cause.map(|it| Hold::EarlierChange(it.id));
+        progress.hold = cause.map(|it| Hold::EarlierChange(it.id)).or(progress.hold);
         let since = cause.map_or(self.now(), |it| it.started_at);
         progress.pending_responses.extend(
             iter_ids(&ends).map(|end| {

@@ -7,11 +7,11 @@ use ceview_model::{ChangeId, Generation, NodeId};
 use derive_more::{Deref, DerefMut};
 use serde::{Deserialize, Serialize};
 
+use super::lost_flows::iter_lost_history_blockers;
 use super::service_lookup::ServiceLookup;
 use super::silent_pairs::{Pair, SilentPairs};
 use super::{OpenFlowIndex, RuleChanges};
 use crate::common::Common;
-use crate::node_map::iter_ids;
 use crate::policy_store::{PolicyStore, QueuedRuleChange};
 use crate::{Behavior, Gate};
 
@@ -22,8 +22,10 @@ pub(crate) enum Blocker {
     Unsearched { generation: Generation },
     /// The pair can pass a flow that `generation` removed, and that the queued change denies too.
     RemovedFlow { pair: Pair, generation: Generation },
-    /// The node and one of its peers may run the rules of a history that a restore lost (R21).
+    /// The node and another may run the rules of a history that a restore lost (R21).
     LostHistory(NodeId),
+    /// So may the machines that the restored state lacks, until they are confirmed down.
+    LostNodes,
 }
 
 /// Oldest first. It blocks only on the [`RuleChanges`] that it is given, so each policy can have a
@@ -94,20 +96,7 @@ fn list_blockers_among<'a>(
     unsearched
         .map(|change| Blocker::Unsearched { generation: change.generation })
         .chain(removed.map(|(pair, generation)| Blocker::RemovedFlow { pair, generation }))
-        .chain(iter_lost_flow_ends(common).map(Blocker::LostHistory))
-}
-
-/// Iterates over the nodes that may run a lost history, and have a peer that may too. Its rules are
-/// unknown, so any flow of such a pair counts as one that the restore removed.
-fn iter_lost_flow_ends(common: &Common) -> impl Iterator<Item = NodeId> {
-    let (members, recovery) = (&common.members, common.members.recovery());
-    let is_lagging = move |ends: [NodeId; 2]| {
-        recovery.awaited().contains(ends[1].0)
-            && members.are_all_lagging(&ends, recovery.first_generation(), common.now())
-    };
-    iter_ids(recovery.awaited()).filter(move |&node_id| {
-        common.peerings.get(node_id).keys().any(|&peer| is_lagging([node_id, peer]))
-    })
+        .chain(iter_lost_history_blockers(common))
 }
 
 impl RuleChanges {

@@ -2,6 +2,7 @@
 
 mod copies;
 mod fences;
+mod lost_history;
 mod lost_leases;
 
 use std::time::Duration;
@@ -391,15 +392,24 @@ fn assert_only_completion_waits(fleet: &mut Fleet, id: ChangeId) {
     fleet.enroll("printer").unwrap();
     let request = fleet.make_policy_request(&[("tag:printer", "tag:other", "*")]);
     let later = fleet.submit(Action::ApplyPolicy(PolicyRequest { is_serial: true, ..request }));
-    let selection = NodeSelection::Node("printer".into());
-    let rotation = fleet.submit(Action::RotateKeys { selection, deadline: None });
-    assert!(is_complete_after(fleet, rotation, SETTLE_TIME));
+    assert_rotation_completes(fleet, "printer");
     assert_eq!(fleet.get_state(id), ChangeState::Enforced);
     assert!(fleet.get_state(later) >= ChangeState::Enforced);
 }
 
+#[track_caller]
+fn assert_rotation_completes(fleet: &mut Fleet, name: &str) {
+    let selection = NodeSelection::Node(name.into());
+    let rotation = fleet.submit(Action::RotateKeys { selection, deadline: None });
+    assert!(is_complete_after(fleet, rotation, SETTLE_TIME));
+}
+
+/// The rule change overlaps, so that it starts after a restore too.
 const REMOVALS: [fn(&mut Fleet) -> ChangeId; 2] = [
-    |fleet| fleet.apply_grants(&KEEP_HTTPS),
+    |fleet| {
+        let request = fleet.make_policy_request(&KEEP_HTTPS);
+        fleet.submit(Action::ApplyPolicy(PolicyRequest { is_overlapping: true, ..request }))
+    },
     |fleet| fleet.submit(Action::Revoke("scanner".into())),
 ];
 
@@ -420,7 +430,9 @@ fn removal_after_a_restore_waits_for_the_nodes_that_the_backup_may_lack() {
         fleet.operate(Action::StartRecoveryEpoch).unwrap();
         ["scanner", "server"].iter().for_each(|name| fleet.load_snapshot(name));
         let id = remove_access(&mut fleet);
-        assert_only_completion_waits(&mut fleet, id);
+        fleet.enroll("printer").unwrap();
+        assert_rotation_completes(&mut fleet, "printer");
+        assert_eq!(fleet.get_state(id), ChangeState::Enforced);
         assert!(fleet.mesh.get_progress(id).hold.is_some());
         remedy(&mut fleet);
         assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));

@@ -131,9 +131,10 @@ impl Simulation {
         {
             return Some(Node::LOST_NODES_NAME.into());
         }
-        if mesh
-            .iter_open_changes()
-            .any(|it| mesh.get_progress(it.id).hold == Some(Hold::LostLeases))
+        let awaits_unconfirmed_nodes = |id| {
+            matches!(mesh.get_progress(id).hold, Some(Hold::LostLeases | Hold::LostHistory { .. }))
+        };
+        if mesh.iter_open_changes().any(|change| awaits_unconfirmed_nodes(change.id))
             && let Some(node) = mesh.iter_unconfirmed_nodes().find(|it| !is_running(it, false))
         {
             return Some(node.get_unique_name());

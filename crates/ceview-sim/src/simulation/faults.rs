@@ -140,6 +140,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_node_that_the_lost_history_revoked_returns_without_a_check_request() -> Result<()> {
+        let mut simulation = Simulation::new(1, 5, &Settings::default())?;
+        simulation.converge(Duration::from_secs(60))?;
+        let backup = simulation.cluster.clone();
+        simulation.operate(Operation::Revoke(4), None)?;
+        simulation.run_for(Duration::from_secs(60))?;
+        // No datagram reaches the node, as at an endpoint that the backup lacks.
+        simulation.machines[4].block_tunnels(u64::MAX);
+        // Its first dial fails, which must not shorten the interval.
+        simulation.machines[4].block_control(3_900_000);
+        let dial_count = simulation.machines[4].dial_count;
+        simulation.restore_backup(backup)?;
+        simulation.run_for(Duration::from_secs(7000))?;
+        assert_eq!(simulation.machines[4].dial_count, dial_count + 1);
+        simulation
+            .run_until(Duration::from_secs(300), |it| it.get_node_state(4) == Some(NodeState::Live))
+    }
+
+    #[test]
     fn restored_controllers_request_checks_from_nodes_that_rotated_after_the_backup() -> Result<()>
     {
         let mut simulation = Simulation::new(1, 5, &Settings::default())?;

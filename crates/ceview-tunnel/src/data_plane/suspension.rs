@@ -210,8 +210,9 @@ impl DataPlane {
         }
         suspensions.by_name.insert(record.identity.name.as_str().into(), record.id);
         suspensions.deadlines.push_back((deadline, record.id));
+        let first_epoch = record.first_epoch.or(Some(context.view.head.epoch));
         let peer = SuspendedPeer {
-            last_record: record.clone(),
+            last_record: NodeRecord { first_epoch, ..record.clone() },
             filter,
             outbound: std::mem::take(&mut state.outbound),
             request_address,

@@ -26,9 +26,11 @@ impl Edit<'_> {
 }
 
 /// Returns whether two records with one ID, from different epochs, describe different nodes. A lost
-/// history can have renamed a node or rotated its keys, so one difference proves nothing (R21).
+/// history can have renamed a node or rotated its keys, so one difference proves nothing, and even two
+/// do not if both records date from the same epoch (R21).
 pub(super) fn is_another_node(previous: &NodeRecord, current: &NodeRecord) -> bool {
-    previous.identity.name != current.identity.name
+    previous.first_epoch.is_none_or(|epoch| current.first_epoch != Some(epoch))
+        && previous.identity.name != current.identity.name
         && !previous.keys.iter().any(|key| current.keys.contains(key))
 }
 

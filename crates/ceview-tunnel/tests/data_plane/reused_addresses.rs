@@ -223,9 +223,7 @@ fn flow_reaches_no_node_that_gets_the_id_of_its_peer_after_a_restore() {
     }
 }
 
-/// A known issue: see `journal/bugs/restore-reuses-node-id.md`.
 #[test]
-#[should_panic(expected = "the flow has ended with is_renamed=true")]
 fn flow_survives_a_lost_rename_and_rotation() {
     for is_renamed in [false, true] {
         let mut network = create_star();
@@ -242,7 +240,9 @@ fn flow_survives_a_lost_rename_and_rotation() {
         network.apply(1, vec![keys, Operation::SetIdentity(NodeId(1), identity)]);
         let mut snapshot = network[0].view.clone();
         snapshot.head.epoch += 1;
-        snapshot.peers.get_mut(&NodeId(1)).unwrap().record = network[1].view.local.clone();
+        let record = &mut snapshot.peers.get_mut(&NodeId(1)).unwrap().record;
+        *record = network[1].view.local.clone();
+        record.first_epoch = Some(network[0].view.head.epoch);
         let change = network[0].view.apply_snapshot(snapshot);
         network.call(0, |data_plane, context| data_plane.handle_view_change(context, &change));
         assert_eq!(list_receivers(&mut network, 0, (client.0, 40_001), server), [1]);

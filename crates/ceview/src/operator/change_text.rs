@@ -152,7 +152,7 @@ pub fn render_queue_cause(detail: &ChangeDetail) -> String {
             render_remaining_flows(detail),
         ),
         None => format!(
-            "change {id} is queued, and starts once no two peers can run the rules that a restore lost\n{}",
+            "change {id} is queued, and starts once no two machines can run the rules that a restore lost\n{}",
             render_stragglers("Waits for", &detail.stragglers),
         ),
     };

@@ -368,6 +368,7 @@ fn a_restore_shows_the_loss_and_starts_an_epoch_that_nodes_resync_into() {
     assert_eq!(cluster.create(0, "restore backup --accept-loss"), 4);
     cluster.spawn(0);
     cluster.assert_policy(&[0], 1);
+    cluster.run("node confirm-down nodes~lost");
     wait_for_agent(&cluster);
 
     // An old controller that returns cannot take part.

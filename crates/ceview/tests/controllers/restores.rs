@@ -19,6 +19,8 @@ fn run_restore(cluster: &mut Cluster, command: &str) {
     std::fs::remove_file(cluster.get_path("operator.toml")).unwrap();
     cluster.create(0, command);
     cluster.grow_to(1);
+    // Every node enrolls before the backup.
+    cluster.run("node confirm-down nodes~lost");
 }
 
 #[track_caller]
@@ -143,7 +145,7 @@ fn revoked_peers_confirm_their_stops_again_after_a_restore() {
     cluster.run("controller backup backup");
     signal_agents(Signal::CONT);
     cluster.run("policy apply empty.hujson --force --wait complete --wait-timeout 60s");
-    // Both agents have received the rejection, after which they do not dial.
+    // Both agents have received the rejection, after which they do not dial for an hour.
     for name in names {
         wait_for_json(&cluster, &format!("status --data-dir {name}"), |status| {
             status["error"].to_string().contains("revoked")
@@ -153,25 +155,6 @@ fn revoked_peers_confirm_their_stops_again_after_a_restore() {
     for file in ["empty.hujson", "all.hujson"] {
         cluster.run(&format!("policy apply {file} --force --wait enforced --wait-timeout 30s"));
     }
-}
-
-/// A known issue: a revoked agent does not dial, and check requests go to the endpoints in the backup.
-#[test]
-#[should_panic(expected = "the agent still takes itself for revoked")]
-fn a_node_that_the_lost_history_revoked_returns_from_another_endpoint() {
-    let mut cluster = Cluster::start(1);
-    let agent = Agent::enroll(&cluster);
-    cluster.run("controller backup backup");
-    drop(agent);
-    let _agent = Agent::spawn_on_port(&cluster, 7201, "");
-    wait_for_agent(&cluster);
-    cluster.run("node revoke truck --wait complete");
-    wait_for_json(&cluster, "status --data-dir agent", |it| it["stop_reason"] == "revoked");
-    restore_backup(&mut cluster);
-    std::thread::sleep(std::time::Duration::from_secs(10));
-    let status: Value =
-        serde_json::from_str(&cluster.run("status --data-dir agent --json")).unwrap();
-    assert_ne!(status["stop_reason"], "revoked", "the agent still takes itself for revoked");
 }
 
 #[test]

@@ -96,6 +96,7 @@ mod tests {
             addresses: Addresses::Single([10, 10, 0, 1].into()),
             keys: Keys::Single(WireguardKey([0; 32])),
             is_cut_off: false,
+            first_epoch: None,
         }
     }
 

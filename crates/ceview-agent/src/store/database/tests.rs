@@ -22,6 +22,7 @@ fn build_record(id: u8) -> NodeRecord {
         addresses: Addresses::Single([10, 10, 0, id].into()),
         keys: Keys::Single(WireguardKey([id; 32])),
         is_cut_off: false,
+        first_epoch: None,
     }
 }
 

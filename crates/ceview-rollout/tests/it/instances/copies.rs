@@ -353,10 +353,8 @@ fn an_unknown_instance_with_a_lost_history_is_committed_before_its_snapshot() {
     assert_eq!(reason, ResyncReason::NewInstance);
 }
 
-/// A known issue: see `journal/bugs/revoked-pair-completes-removal.md`.
 #[test]
-#[should_panic(expected = "two stopped peers hold the queue")]
-fn a_restore_keeps_the_stops_of_revoked_peers() {
+fn revoked_peers_confirm_their_stops_again_after_a_restore() {
     let mut fleet = build_site();
     let id = revoke_both_peers(&mut fleet);
     let backup = fleet.mesh.clone();
@@ -365,6 +363,13 @@ fn a_restore_keeps_the_stops_of_revoked_peers() {
     }
     fleet.mesh = backup;
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    confirm_down(&mut fleet, "nodes~lost");
+    fleet.run_for(SETTLE_TIME);
+    assert_eq!(fleet.get_state(id), ChangeState::Queued, "the backup cannot know of the stops");
+    // A revoked agent dials once an hour.
+    for (name, instance) in [("scanner", 0), ("server", 1)] {
+        connect_revoked(&mut fleet, name, build_hello(instance, 0));
+    }
     fleet.run_for(SETTLE_TIME);
     assert_ne!(fleet.get_state(id), ChangeState::Queued, "two stopped peers hold the queue");
 }

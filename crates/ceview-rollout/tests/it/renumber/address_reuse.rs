@@ -247,7 +247,11 @@ fn a_restored_cluster_skips_the_addresses_that_the_lost_history_allocated() {
     fleet.mesh = backup;
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
     let restored = allocate_addresses(&mut fleet, "restored");
-    assert!(restored.iter().all(|it| !lost.contains(it)), "lost={lost:?} restored={restored:?}");
+    // Of 104 unused addresses, the restore skips a half and up to an eighth.
+    assert!(
+        restored[..39].iter().all(|it| !lost.contains(it)),
+        "lost={lost:?} restored={restored:?}"
+    );
     // The skipped addresses are used once the range has no other.
     assert!(allocate_addresses(&mut fleet, "last").iter().any(|it| lost.contains(it)));
 }
@@ -275,9 +279,7 @@ fn a_restored_cluster_skips_the_lost_addresses_of_a_repeated_renumber_or_abort()
     }
 }
 
-/// A known issue: see `journal/bugs/restore-reuses-node-id.md`.
 #[test]
-#[should_panic(expected = "the node has the address of a lost node")]
 fn two_restores_of_one_backup_allocate_different_addresses() {
     let [first, second] = [1, 60].map(|delay_s| {
         let mut fleet = Fleet::with_range(OLD_RANGE, &[]);
@@ -289,9 +291,7 @@ fn two_restores_of_one_backup_allocate_different_addresses() {
     assert_ne!(first, second, "the node has the address of a lost node");
 }
 
-/// A known issue: see `journal/bugs/restore-reuses-node-id.md`.
 #[test]
-#[should_panic(expected = "the node has the address of a lost node")]
 fn renumbers_before_and_after_a_second_restore_allocate_different_addresses() {
     let [lost_address, address] = [1, 2].map(|restore_count| {
         let mut fleet = Fleet::with_range(OLD_RANGE, &[]);
@@ -309,9 +309,11 @@ fn renumbers_before_and_after_a_second_restore_allocate_different_addresses() {
 #[test]
 fn a_second_restore_does_not_return_to_the_skipped_addresses() {
     let mut fleet = Fleet::with_range("10.10.0.0/24", &[]);
-    for _ in 0..2 {
+    let [first, second] = ["printer", "camera"].map(|name| {
+        fleet.views.clear();
         fleet.operate(Action::StartRecoveryEpoch).unwrap();
-    }
-    fleet.enroll("printer").unwrap();
-    assert_eq!(fleet.get_record("printer").addresses.active(), Ipv4Addr::new(10, 10, 0, 191));
+        fleet.enroll(name).unwrap();
+        fleet.get_record(name).addresses.active().octets()[3]
+    });
+    assert!(first >= 254 / 2 && second.checked_sub(first) >= Some(253 / 4), "{first} {second}");
 }

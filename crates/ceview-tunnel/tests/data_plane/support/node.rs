@@ -75,6 +75,7 @@ impl Node {
             addresses: Addresses::Single(get_old_address(index)),
             keys: Keys::Single(key.public_key()),
             is_cut_off: false,
+            first_epoch: None,
         };
         let (rules, peers) = (vec![build_echo_rule()].into(), Default::default());
         let view = NodeView { head: Head::default(), local, key_request: None, rules, peers };

@@ -197,6 +197,11 @@ pub fn restore(arguments: RestoreArguments, options: &GlobalOptions) -> Result<(
     save_new_cluster(&cluster, &arguments.controller.data_dir, options)?;
     let epoch = cluster.get_epoch();
     note(&format!("the restored cluster has epoch {epoch}"));
+    note(&format!(
+        "rule changes will queue until the nodes have resynced, and you have run `ceview node \
+         confirm-down {}` for those that enrolled after the source; --overlap starts one earlier",
+        ceview_rollout::Node::LOST_NODES_NAME
+    ));
     if let Err(error) = ceview_proto::write_secret_file(&epoch_path, epoch.to_string().as_bytes()) {
         note(&format!("cannot record that in {epoch_path:?}: {error}"));
     }

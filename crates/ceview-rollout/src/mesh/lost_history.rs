@@ -1,0 +1,110 @@
+//! What a restored mesh does because it knows nothing about the history that the restore lost (R21).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ceview_model::{NodeId, Selector};
+use ipnet::Ipv4Net;
+use roaring::RoaringBitmap;
+
+use crate::node_map::iter_ids;
+use crate::{Behavior, CompiledPolicy, Mesh, Refusal};
+
+/// For this long after a restore, a policy may have been written for the lost history.
+const LOST_POLICY_PERIOD: Duration = Duration::from_secs(30 * 86_400);
+
+/// Makes two restores of one backup allocate different addresses. It is a fraction of 2^32.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SkipOffset(u32);
+
+impl SkipOffset {
+    /// Fibonacci hashing, which puts the offsets of nearby epochs as far apart as possible.
+    pub fn from_epoch(epoch: u64) -> Self {
+        Self((epoch.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32)
+    }
+
+    /// Returns a number below `limit`, or 0.
+    pub fn scale_to(self, limit: usize) -> usize {
+        ((u64::from(self.0) * limit as u64) >> 32) as usize
+    }
+}
+
+impl Mesh {
+    fn assumes_no_lost_history(&self) -> bool {
+        self.common.version.supports(Behavior::UnknownLostHistory)
+    }
+
+    pub(super) fn get_skip_offset(&self) -> Option<SkipOffset> {
+        self.assumes_no_lost_history().then(|| SkipOffset::from_epoch(self.head().epoch))
+    }
+
+    /// Prepares a restore of this state. Call it before the epoch changes.
+    pub(super) fn mark_restored_nodes(&mut self) {
+        if !self.assumes_no_lost_history() {
+            return;
+        }
+        if !self.is_restored_within(LOST_POLICY_PERIOD) {
+            self.nodes_with_unconfirmed_addresses = Arc::default();
+        }
+        let epoch = self.head().epoch;
+        for node_id in self.common.members.list_ids(|node| node.record.first_epoch.is_none()) {
+            self.common.members.set_first_epoch(node_id, epoch);
+        }
+    }
+
+    /// Records that the address of the new node `node_id` was chosen automatically. The lost history
+    /// may have given it to another node.
+    pub(super) fn record_automatic_address(&mut self, node_id: NodeId) {
+        if self.assumes_no_lost_history() && self.is_restored_within(LOST_POLICY_PERIOD) {
+            Arc::make_mut(&mut self.nodes_with_unconfirmed_addresses).insert(node_id.0);
+        }
+    }
+
+    /// Refuses `policy` if a literal that the saved policy lacks selects a node which got its address
+    /// automatically after a restore. The request has stated the addresses of `confirmed_names`.
+    pub fn check_restored_addresses<'a>(
+        &self,
+        policy: &CompiledPolicy,
+        confirmed_names: impl Iterator<Item = &'a str>,
+    ) -> Result<(), Refusal> {
+        let Some(range) = self.get_range() else { return Ok(()) };
+        if self.nodes_with_unconfirmed_addresses.is_empty()
+            || !self.is_restored_within(LOST_POLICY_PERIOD)
+        {
+            return Ok(());
+        }
+        let list_literals = |policy: &CompiledPolicy| {
+            let selectors =
+                policy.rules.as_slice().iter().flat_map(|it| [&it.source, &it.destination]);
+            BTreeSet::from_iter(selectors.filter_map(|selector| match selector {
+                Selector::Network(it) if it.prefix_len() > range.prefix_len() => Some(*it),
+                _ => None,
+            }))
+        };
+        let added = &list_literals(policy) - &list_literals(self.get_saved_policy().1);
+        let confirmed = RoaringBitmap::from_iter(
+            confirmed_names.filter_map(|name| Some(self.find_node(name).ok()?.id().0)),
+        );
+        let unconfirmed = &*self.nodes_with_unconfirmed_addresses - confirmed;
+        let nodes = iter_ids(&unconfirmed).filter_map(|node_id| self.get_node(node_id));
+        for node in
+            nodes.filter(|node| self.find_node(node.name()).is_ok_and(|it| it.id() == node.id()))
+        {
+            let (name, address) = (node.name(), node.record.addresses.target());
+            let mut networks =
+                std::iter::successors(Some(Ipv4Net::from(address)), Ipv4Net::supernet);
+            if let Some(literal) = networks.find(|it| added.contains(it)).map(Selector::Network) {
+                return Err(Refusal::conflict(format!(
+                    "the policy's {literal} selects {name}, which got the address {address} after a \
+                     restore; the lost history may have given that address to another node"
+                ))
+                .with_help(format!(
+                    "if the rule is meant for {name}, use its name, or add --inventory FILE with its \
+                     row from `ceview inventory export`"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
