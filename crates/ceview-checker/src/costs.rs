@@ -33,6 +33,18 @@ pub struct Cost {
 impl Cost {
     pub(crate) const HEADER: &str = "cost of                seconds  entries  longest ms | \
         each node: log B  apply us  packets     bytes  CPU us: controllers     agent";
+
+    /// Describes the controllers' part in one line.
+    pub fn summarize(&self) -> String {
+        format!(
+            "{} entries, the longest {:.1} ms; for each node {:.1} B of log, {:.2} packets, {:.0} us of controller CPU",
+            self.entry_count,
+            self.longest_apply_ms,
+            self.log_bytes_per_node,
+            self.packets_per_node,
+            self.controller_cpu_us_per_node,
+        )
+    }
 }
 
 impl fmt::Display for Cost {

@@ -81,7 +81,7 @@ fn large_scenarios_have_their_defined_sizes() {
         ("small-sites-300000.toml", (300_000, 0), 20_000, 50_000),
         ("small-sites-control-300000.toml", (2001, 297_999), 20_000, 50_000),
     ];
-    for (name, node_counts, site_count, grant_count) in test_cases {
+    let check_sizes = |(name, node_counts, site_count, grant_count)| {
         let plan = expand_file(name, PlanOptions::default());
         let summary = plan.summarize();
         assert_eq!((summary.node_count, summary.control_only_node_count), node_counts, "{name}");
@@ -89,7 +89,12 @@ fn large_scenarios_have_their_defined_sizes() {
         assert_eq!(BTreeSet::from_iter(&plan.policy_tests).len(), 100, "{name}");
         let away_counts = plan.iter_fleets().map(|fleet| fleet.get_members("away").len());
         assert_eq!(away_counts.sum::<usize>(), plan.count_nodes() / 20, "{name}");
-    }
+    };
+    std::thread::scope(|scope| {
+        for test_case in test_cases {
+            scope.spawn(move || check_sizes(test_case));
+        }
+    });
 }
 
 #[test]

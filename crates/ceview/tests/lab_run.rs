@@ -128,6 +128,7 @@ changes = [
 fn regions_delay_the_commit_and_control_only_nodes_return_from_a_partition() {
     let timeline = r#"
 regions = ["100ms", "0ms", "200ms"]
+control_only.slow_heartbeats = true
 changes = [{ name = "rule", at = "away.done", action.policy.toggle = "legacy" }]
 faults = [{ name = "outage", kind = "partition", nodes = "away", until = "rule.done" }]
 expectations = [

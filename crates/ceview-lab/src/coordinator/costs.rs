@@ -51,6 +51,10 @@ impl Coordinator {
     pub(super) async fn record_cost(&self, name: &str, start: &Reading) -> Reading {
         let end = self.read_counters().await;
         if let Some(cost) = self.compute_cost(name, start, &end) {
+            // Such a run takes minutes, and has no report if its set-up fails.
+            if self.plan.control_only.is_some() {
+                self.print(&format!("cost of {name}: {}", cost.summarize()));
+            }
             self.history
                 .record_at(Timestamp::now() - start.time.elapsed(), Event::Cost(cost.into()));
         }

@@ -21,7 +21,7 @@ use crate::scenario::{Action, PolicyEdit};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_CONCURRENT_TOKEN_COUNT: usize = 16;
+const MAX_CONCURRENT_TOKEN_COUNT: usize = 64;
 
 /// By the tags that each gives.
 type Tokens = BTreeMap<Vec<String>, String>;

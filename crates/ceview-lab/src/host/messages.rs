@@ -170,6 +170,9 @@ pub struct UnderlaySetup {
 pub struct ControlOnlySetup {
     pub underlay: UnderlaySetup,
     pub source_address: Option<IpAddr>,
+    /// Where the controllers reach the process.
+    pub advertised_address: IpAddr,
+    pub has_slow_heartbeats: bool,
     /// This and `trust_anchors` are those of an enrollment token.
     pub controllers: Vec<String>,
     pub trust_anchors: Vec<Vec<u8>>,

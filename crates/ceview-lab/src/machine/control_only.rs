@@ -1,6 +1,7 @@
 //! Translates the plan into the set-up of a process of control-only nodes.
 
 use std::collections::{BTreeMap, HashMap};
+use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result};
 use ceview_proto::EnrollmentToken;
@@ -15,6 +16,7 @@ pub fn build_setup(
     plan: &Plan,
     process: usize,
     underlay: UnderlaySetup,
+    machine_address: Ipv4Addr,
     tokens: &BTreeMap<Vec<String>, String>,
 ) -> Result<ControlOnlySetup> {
     let (fleet, options) = (plan.control_only.as_ref().zip(plan.scenario.control_only))
@@ -36,7 +38,8 @@ pub fn build_setup(
                 name: fleet.get_name(index),
                 token_secret: secrets[&node.tags],
                 lan_address: fleet.uplinks[index as usize].scope.encode_address(index),
-                is_metered: plan.scenario.groups[node.group_index].metered,
+                is_metered: options.slow_heartbeats
+                    || plan.scenario.groups[node.group_index].metered,
                 peer_names: destinations.map(|&peer| fleet.get_name(peer)).collect(),
             });
         }
@@ -44,8 +47,11 @@ pub fn build_setup(
         groups.push(ConnectionGroupSetup { uplink, has_proxy: group.has_proxy, nodes });
     }
     let token = parse_token(secrets.keys().next().context("the process has no nodes")?)?;
+    let source_address = underlay.network.get_control_only_address(process);
     Ok(ControlOnlySetup {
-        source_address: underlay.network.get_control_only_address(process),
+        source_address,
+        advertised_address: source_address.unwrap_or(machine_address.into()),
+        has_slow_heartbeats: options.slow_heartbeats,
         underlay,
         controllers: token.controllers,
         trust_anchors: token.trust_anchors,

@@ -151,8 +151,13 @@ impl Hosts {
         let mut control_only_setups = HashMap::new();
         for (&host, &process) in &self.control_only_processes {
             ensure!(!options.is_resumed, "control-only nodes have no disk to resume from");
-            let setup =
-                super::control_only::build_setup(plan, process, build_underlay(host), tokens);
+            let setup = super::control_only::build_setup(
+                plan,
+                process,
+                build_underlay(host),
+                options.advertised_address,
+                tokens,
+            );
             control_only_setups.insert(host, setup?);
         }
         self.call_each(|host| {

@@ -168,6 +168,12 @@ pub struct ControlOnly {
     /// The time from a key switch until a node confirms it, which stands for the handshakes.
     #[serde(default = "get_default_confirm_delay", with = "ceview_api::duration")]
     pub confirm_delay: Duration,
+    /// Every node and proxy uses the intervals of a metered link. That removes most of an idle mesh's
+    /// CPU time, so a machine can run more nodes. It is off by default because that cost is real.
+    /// Turn it on to study the log and `apply` at a size that does not run otherwise
+    /// (`journal/control-plane-baseline.md`).
+    #[serde(default)]
+    pub slow_heartbeats: bool,
 }
 
 fn get_default_confirm_delay() -> Duration {

@@ -18,6 +18,8 @@ use crate::host::emulation::{EmulatedLink, EmulatedPlatform};
 
 /// That of a proxy's active uplink.
 const PING_INTERVAL: Duration = Duration::from_millis(150);
+/// That of a metered proxy.
+const SLOW_PING_INTERVAL: Duration = Duration::from_secs(5);
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this many failures in a row, any region will do.
@@ -105,10 +107,15 @@ impl Connections {
         let opened_at = uplink.get_remote_status().last_received_at;
         let send_pings = async {
             loop {
-                uplink.send_ping(PING_INTERVAL);
-                sleep(PING_INTERVAL).await;
+                let is_slow = self.shared.has_slow_heartbeats && proxy.uplink.borrow().is_some();
+                let interval = if is_slow { SLOW_PING_INTERVAL } else { PING_INTERVAL };
+                uplink.send_ping(interval);
+                sleep(interval).await;
                 let received_at = uplink.get_remote_status().last_received_at;
-                ensure!(received_at.elapsed() < SILENCE_TIMEOUT, "controller={remote} is silent");
+                ensure!(
+                    received_at.elapsed() < interval + SILENCE_TIMEOUT,
+                    "controller={remote} is silent"
+                );
                 // The first pong shows that the controller has accepted the proxy's key.
                 if received_at > opened_at && proxy.uplink.borrow().is_none() {
                     proxy.uplink.send_replace(Some((uplink.clone(), remote)));

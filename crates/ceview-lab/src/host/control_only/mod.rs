@@ -6,6 +6,7 @@ mod node;
 mod recorder;
 
 use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +31,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// What the nodes of a process share.
 struct Shared {
     underlay: Arc<Underlay>,
-    source_address: Option<std::net::IpAddr>,
+    source_address: Option<IpAddr>,
+    /// Every node publishes this as its endpoint, so that the controllers' prompts end at a socket of
+    /// the lab. Nothing reads it.
+    endpoint: (SocketAddr, UdpSocket),
+    has_slow_heartbeats: bool,
     cluster: Arc<ClusterInfo>,
     connector: NodeConnector,
     admissions: Semaphore,
@@ -55,7 +60,11 @@ impl ControlOnlyHost {
     /// Starts the nodes.
     pub fn start(setup: ControlOnlySetup) -> Result<Self> {
         let (controllers, trust_anchors) = (setup.controllers, setup.trust_anchors);
+        let socket =
+            UdpSocket::bind((setup.source_address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), 0))?;
         let shared = Arc::new(Shared {
+            endpoint: ((setup.advertised_address, socket.local_addr()?.port()).into(), socket),
+            has_slow_heartbeats: setup.has_slow_heartbeats,
             underlay: Underlay::create(setup.underlay)?,
             source_address: setup.source_address,
             connector: NodeConnector::new(&trust_anchors)?,

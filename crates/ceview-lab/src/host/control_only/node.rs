@@ -110,7 +110,8 @@ impl ControlOnlyNode {
         let mut client =
             ControlClient::restore(config, StoredNode::default(), ClockReading::default())?;
         client.set_cluster(connections.shared.cluster.clone());
-        client.set_endpoints(Endpoints { direct: vec![setup.lan_address], ..Endpoints::default() });
+        let direct = vec![connections.shared.endpoint.0];
+        client.set_endpoints(Endpoints { direct, ..Endpoints::default() });
         let handle = Arc::<NodeHandle>::default();
         handle.lock_status().open_peering_count = setup.peer_names.len() as u64;
         Ok(Self {
@@ -170,11 +171,8 @@ impl ControlOnlyNode {
         });
         let mut timer = std::pin::pin!(sleep_until(session.heartbeat_at));
         loop {
-            if self.handle.lock_status().fault_count > 0 {
-                // The stream stays open and unread, as it does behind a partition.
-                self.wait_for_fault_end().await;
-                bail!("a partition has ended");
-            }
+            // A controller counts a closed session as live for 10 s, as it does a silent one.
+            ensure!(self.handle.lock_status().fault_count == 0, "the node is partitioned");
             let deadline = self.advance_timers(&mut session, Instant::now());
             self.send_messages(&mut session);
             if deadline < timer.deadline() || timer.is_elapsed() {
@@ -243,7 +241,7 @@ impl ControlOnlyNode {
         let is_proxied = matches!(transport, Either::Left(_));
         let ConnectedController { stream, binding } =
             self.connections.shared.connector.connect(transport, &identity).await?;
-        let heartbeat_interval = match is_proxied {
+        let heartbeat_interval = match is_proxied && !self.connections.shared.has_slow_heartbeats {
             true => HeartbeatSettings::new(false).interval,
             false => self.heartbeat.interval + Duration::from_secs(1).mul_f64(rand::random()),
         };
@@ -370,7 +368,10 @@ impl ControlOnlyNode {
         session.received_at = now;
         session.heartbeat_at = match *message {
             ControllerMessage::Current { heartbeat_delay } => {
-                session.heartbeat_at.min(now + heartbeat_delay)
+                match self.connections.shared.has_slow_heartbeats {
+                    true => session.heartbeat_at,
+                    false => session.heartbeat_at.min(now + heartbeat_delay),
+                }
             }
             ControllerMessage::Detached => session.heartbeat_at,
             ControllerMessage::Update(_) | ControllerMessage::Heartbeat if !session.is_proxied => {

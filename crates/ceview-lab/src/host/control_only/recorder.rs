@@ -19,7 +19,7 @@ pub struct NodeStatus {
     pub peerings_due_at: Option<Instant>,
     /// The peerings that are neither granted nor refused.
     pub open_peering_count: u64,
-    /// The active faults. A node with any is silent.
+    /// The active faults. A node with any has no session.
     pub fault_count: u32,
     pub fault_ended_at: Option<Timestamp>,
     /// Sent and received.
