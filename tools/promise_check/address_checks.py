@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from math import inf
 from typing import NamedTuple
 
-from .fleet import FLOWS, PREVIOUS_RELEASE_NODE, TUN_NODES
+from .fleet import FLOWS, TUN_NODES
 from .history import Dial, Violation
 from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS, list_proxy_faults
 from .timeline import Timeline
@@ -78,7 +78,7 @@ def _is_refusal_late(timeline: Timeline, dial: Dial) -> bool:
 
 def _has_left_range(timeline: Timeline, dial: Dial) -> bool:
     """Whether the source had an address in the dialed /24 before, and none during the dial. It then
-    needs no controller for the refusal, unless it runs the previous release."""
+    needs no controller for the refusal."""
     prefix = dial.address.rpartition(".")[0] + "."
     reads = [
         (status.end < dial.start, any(it.startswith(prefix) for it in status.value["addresses"]))
@@ -86,11 +86,7 @@ def _has_left_range(timeline: Timeline, dial: Dial) -> bool:
         if status.start < dial.end
     ]
     earlier = [is_in_range for is_earlier, is_in_range in reads if is_earlier]
-    return (
-        dial.source != PREVIOUS_RELEASE_NODE
-        and any(earlier)
-        and not any(is_in_range for _, is_in_range in reads[len(earlier) - 1 :])
-    )
+    return any(earlier) and not any(is_in_range for _, is_in_range in reads[len(earlier) - 1 :])
 
 
 def _is_address_valid(timeline: Timeline, dial: Dial) -> bool:

@@ -11,7 +11,6 @@ from .cluster import Cluster, Process, RunError
 from .fleet import (
     FAULT_TARGETS,
     NODES,
-    PREVIOUS_RELEASE_NODE,
     PROXIED_NODES,
     PROXY_NODES,
     RELAYED_NODE,
@@ -93,7 +92,7 @@ class Faults:
         """Runs a copy of a connected node on another machine. The first copy has to stay (R28), so
         no controller or proxy may fail meanwhile."""
         cluster, start = self._cluster, get_time()
-        node = random.choice([node for node in FAULT_TARGETS if node != PREVIOUS_RELEASE_NODE])
+        node = random.choice(FAULT_TARGETS)
         self._faulty_nodes.add(node)
         agent = cluster.agents[node]
         clone = Process(agent.command, cluster.directory / "clone", cluster.machines["clone"])
@@ -220,7 +219,7 @@ class Faults:
     async def inject_disk_fault(self, random: Random) -> None:
         """Half end with a crash, so that the disk lacks what the node has acknowledged."""
         await asyncio.sleep(random.uniform(2, 12))
-        node = random.choice([node for node in FAULT_TARGETS if node != PREVIOUS_RELEASE_NODE])
+        node = random.choice(FAULT_TARGETS)
         duration, is_killed = random.choice(DURATIONS_SECONDS[1:]), random.random() < 0.5
         if node in self._faulty_nodes:
             return

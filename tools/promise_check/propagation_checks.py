@@ -44,7 +44,6 @@ def _list_statuses(timeline: Timeline, node: str, start: float, end: float) -> l
 
 
 def _get_proxy_host(status: Observation) -> str:
-    """The previous release reports no proxy."""
     return str(status.value.get("proxy") or "").partition(":")[0]
 
 

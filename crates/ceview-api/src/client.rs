@@ -19,6 +19,7 @@ use crate::controllers::{
 use crate::failover::Failover;
 use crate::operation::{encode_segment, to_json};
 use crate::transport::{Call, Transport};
+use crate::upgrade::{FinalizeUpgradeRequest, UpgradeStatus};
 use crate::*;
 
 /// The length of one long poll, which bounds how long a paused controller goes unnoticed.
@@ -323,24 +324,53 @@ impl Client {
         if status.leader.is_some() || controller_count == 1 {
             return Ok(status);
         }
-        let attempts = (0..controller_count).map(|index| {
+        Ok(self
+            .find_response(call, |it: &ClusterStatus| it.leader.is_some())
+            .await
+            .unwrap_or(status))
+    }
+
+    /// Sends `call` to every controller at once, and returns the first response that `is_accepted`.
+    async fn find_response<T: DeserializeOwned>(
+        &self,
+        call: &Call,
+        is_accepted: impl Fn(&T) -> bool,
+    ) -> Option<T> {
+        let is_accepted = &is_accepted;
+        let attempts = (0..self.transport.addresses.len()).map(|index| {
             Box::pin(async move {
                 let body = self.transport.send(index, call, false).await.map_err(drop)?;
-                parse_json::<ClusterStatus>(&body).ok().filter(|it| it.leader.is_some()).ok_or(())
+                parse_json(&body).ok().filter(is_accepted).ok_or(())
             })
         });
         let attempts = futures::future::select_ok(attempts);
-        match tokio::time::timeout(STATUS_SEARCH_TIMEOUT.min(self.timeout), attempts).await {
-            Ok(Ok((status, _))) => Ok(status),
-            _ => Ok(status),
+        let result = tokio::time::timeout(STATUS_SEARCH_TIMEOUT.min(self.timeout), attempts).await;
+        Some(result.ok()?.ok()?.0)
+    }
+
+    /// Returns `None` if every controller that answers runs release 0.4.0, which lacks the route.
+    pub async fn get_upgrade_status(&self) -> Result<Option<UpgradeStatus>, ClientError> {
+        let call = &self.build_read_call("/v1/upgrade", &[], STATUS_DURATION);
+        match self.send(call).await {
+            Err(ClientError::Refused(problem)) if problem.code == ProblemCode::NotFound => {
+                Ok(self.find_response(call, |_| true).await)
+            }
+            body => parse_json(&body?).map(Some),
         }
+    }
+
+    /// Makes the mesh state the latest version, which earlier releases cannot read.
+    pub async fn finalize_upgrade(
+        &self,
+        request: &FinalizeUpgradeRequest,
+    ) -> Result<UpgradeStatus, ClientError> {
+        self.post("/v1/upgrade/finalize", request).await
     }
 
     /// Like [`Self::get_cluster_status`], from a controller that has applied everything saved.
     pub async fn get_current_cluster_status(&self) -> Result<ClusterStatus, ClientError> {
         let client = self.clone().with_stale_reads(false);
-        // Release 0.3.0 ignores the parameter, and is usually current after this read.
-        client.get_settings().await?;
+
         let query = ["stale=false".into()];
         parse_json(&client.get_bytes("/v1/controllers", &query, STATUS_DURATION).await?)
     }

@@ -92,6 +92,8 @@ pub struct ClusterStatus {
     pub authority: AuthorityStatus,
     /// DER certificates in base64, the current authority's first.
     pub trust_anchors: Vec<String>,
+    /// The version of the mesh state. Controllers of release 0.4.0 omit it.
+    pub state_version: Option<u32>,
     pub warnings: Vec<String>,
 }
 

@@ -21,6 +21,7 @@ mod known_policy;
 mod operation;
 mod transport;
 mod types;
+pub mod upgrade;
 
 pub use client::Client;
 pub use config::{Config, ConfigError, format_operator_token};

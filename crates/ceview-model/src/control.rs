@@ -74,7 +74,7 @@ pub enum NodeMessage {
     ReportAddresses(Arc<AddressReport>),
     /// Answers `QueryUsage`.
     Usage(Box<UsageReport>),
-    /// Only release 0.2.0 sends this.
+    /// No supported release sends this. It keeps the indexes of the later variants.
     Pong,
     /// Like `Ack`, but only the generations up to `stored` are on disk (R4). It needs a controller
     /// with [`crate::Capability::EarlyAcks`].
@@ -173,7 +173,7 @@ pub enum ControllerMessage {
     },
     /// Answers a heartbeat while the controller has no leader or cannot write its log.
     Detached,
-    /// Only release 0.2.0 sends this.
+    /// No supported release sends this. It keeps the indexes of the later variants.
     Ping,
     /// Replaces the last offer (R30).
     Proxies(Arc<ProxyOffer>),
@@ -402,7 +402,7 @@ pub enum Rejection {
          them, or enroll this machine with an empty data directory"
     )]
     Duplicate,
-    /// The node stops forwarding (R21). It needs [`crate::Capability::LostEnrollments`].
+    /// The node stops forwarding (R21).
     #[error(
         "the controllers were restored from a backup that lacks this node; enroll it again with \
          an empty data directory and a new token"

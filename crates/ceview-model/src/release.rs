@@ -3,8 +3,6 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Delta, Operation};
-
 /// A behavior that an earlier release lacks. The value is a bit index, and is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Capability {
@@ -17,14 +15,13 @@ pub enum Capability {
     /// Since 0.2.0: acts on a [`crate::ConnectionCheckRequest`], and takes `Detached` as the answer to a heartbeat.
     CheckRequests = 9,
     // Release 0.2.0 used index 10 for answering a `Ping`.
-    /// Since 0.3.0: takes an `EarlyAck`. A controller withholds it until the state is upgraded.
+    /// Since 0.3.0: takes an `EarlyAck`.
     EarlyAcks = 16,
     /// Since 0.3.0: reads `Rejection::LostEnrollment`.
     LostEnrollments = 17,
     /// Since 0.3.0: applies `Operation::AdvanceKeys`.
     KeySteps = 18,
     /// Since 0.4.0: relays verify tags that cover a frame's payload, and answer keepalives on request.
-    /// A controller withholds it until the state is upgraded, because a node uses every relay.
     RelayVersion2 = 28,
     /// Since 0.4.0: an agent obeys `ResyncRequired::are_keys_optional`.
     OptionalKeys = 29,
@@ -52,14 +49,14 @@ pub struct Capabilities(u64);
 
 impl Capabilities {
     pub const NONE: Self = Self(0);
-    /// What an agent needs of a controller. It refuses one that lacks any of these.
-    pub const REQUIRED: Self = Self::NONE
+    /// Those of release 0.4.0. Agents and controllers refuse a program that lacks any of these.
+    pub const REQUIRED: Self = Self(0x202_3007_0303);
+    /// The capabilities of this program.
+    pub const SUPPORTED: Self = Self::NONE
         .with(Capability::ExtensibleMessages)
         .with(Capability::FlowAddresses)
         .with(Capability::Chunks)
-        .with(Capability::CheckRequests);
-    /// The capabilities of this program.
-    pub const SUPPORTED: Self = Self::REQUIRED
+        .with(Capability::CheckRequests)
         .with(Capability::Exclusions)
         .with(Capability::EarlyAcks)
         .with(Capability::LostEnrollments)
@@ -83,19 +80,6 @@ impl Capabilities {
         self == self.with(capability)
     }
 
-    /// Replaces each `RemoveIdlePeer` in `delta` with a `RemovePeer`, unless this set can decode it.
-    pub fn downgrade_delta(self, delta: &mut Delta) {
-        let downgrade = |operation: &Operation| match *operation {
-            Operation::RemoveIdlePeer(peer) => Operation::RemovePeer(peer),
-            _ => operation.clone(),
-        };
-        if !self.contains(Capability::IdleDrops)
-            && delta.iter().any(|operation| matches!(operation, Operation::RemoveIdlePeer(_)))
-        {
-            *delta = delta.iter().map(downgrade).collect();
-        }
-    }
-
     pub fn contains_all(self, other: Self) -> bool {
         self.0 & other.0 == other.0
     }
@@ -116,6 +100,11 @@ impl Release {
         capabilities: Capabilities::SUPPORTED,
     };
     const MAX_VERSION_BYTES: usize = 32;
+
+    /// Returns whether this program can talk to the one that has this release.
+    pub fn is_supported(&self) -> bool {
+        self.capabilities.contains_all(Capabilities::REQUIRED)
+    }
 
     /// Returns whether `version` is short and safe to print.
     pub fn is_valid(&self) -> bool {

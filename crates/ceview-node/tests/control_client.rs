@@ -8,8 +8,8 @@ use ceview_model::control::{
     OldAddressUse, PeerTarget, Rejection, ResyncReason,
 };
 use ceview_model::{
-    Addresses, Capability, Generation, Head, InstanceId, Keys, NodeId, NodeRecord, NodeView,
-    Operation, Release, Update, WireguardKey,
+    Addresses, Generation, Head, InstanceId, Keys, NodeId, NodeRecord, NodeView, Operation,
+    Release, Update, WireguardKey,
 };
 use ceview_node::{
     ClientConfig, ClientError, ClockReading, ControlClient, KeyPair, SecretKeys, StopReason,
@@ -246,20 +246,14 @@ fn update_causes_one_ack_and_the_stored_generation_waits_for_another_report() {
 }
 
 #[test]
-fn ack_covers_only_a_finished_write_for_offline_start_or_an_earlier_controller() {
-    let mut with_earlier_controller = Harness::start(false);
-    let capabilities = &mut with_earlier_controller.controller_release.capabilities;
-    *capabilities = capabilities.without(Capability::EarlyAcks);
-    with_earlier_controller.reconnect();
-    with_earlier_controller.take_messages();
-    for mut harness in [Harness::start(true), with_earlier_controller] {
-        harness.send_rule_change();
-        harness.client.poll_write(harness.clock).unwrap();
-        harness.send_rule_change();
-        assert_eq!(harness.take_messages(), []);
-        harness.client.handle_write_result(Ok(()), 0);
-        assert_eq!(harness.take_messages(), [build_ack(2)]);
-    }
+fn ack_covers_only_a_finished_write_for_offline_start() {
+    let mut harness = Harness::start(true);
+    harness.send_rule_change();
+    harness.client.poll_write(harness.clock).unwrap();
+    harness.send_rule_change();
+    assert_eq!(harness.take_messages(), []);
+    harness.client.handle_write_result(Ok(()), 0);
+    assert_eq!(harness.take_messages(), [build_ack(2)]);
 }
 
 #[test]
@@ -805,17 +799,6 @@ fn node_that_has_reached_a_restored_cluster_refuses_the_earlier_epoch_after_a_re
 
 #[test]
 fn interrupted_resyncs_never_erase_the_committed_key() {
-    interrupt_resyncs(true);
-}
-
-/// A known issue: see `journal/bugs/upgrade-keeps-open-faults.md`.
-#[test]
-#[should_panic(expected = "the committed key is erased")]
-fn interrupted_resyncs_with_the_previous_release_keep_the_committed_key() {
-    interrupt_resyncs(false);
-}
-
-fn interrupt_resyncs(names_committed_key: bool) {
     let mut harness = Harness::start(false);
     let mut committed_key = harness.client.keys()[0].identity_key;
     for request in 2..20 {
@@ -828,7 +811,7 @@ fn interrupt_resyncs(names_committed_key: bool) {
             reason: ResyncReason::CutOff,
             key_request: Some(Generation(request)),
             epoch: Some(0),
-            committed_keys: Vec::from_iter(names_committed_key.then_some(committed_key)),
+            committed_keys: vec![committed_key],
             are_keys_optional: false,
         });
         harness.persist();

@@ -24,7 +24,7 @@ pub enum HandshakeError {
         "the other end does not speak protocol={0}: check the port, and that both ends run compatible versions"
     )]
     WrongProtocol(&'static str),
-    #[error("this agent runs release 0.1.0, which the controllers no longer serve; upgrade it")]
+    #[error("this agent runs release 0.1.0, and the controllers serve 0.4.0 and later; upgrade it")]
     ObsoleteAgent,
     #[error("the certificate was not issued by this cluster's authority, or has expired: {0}")]
     UntrustedCertificate(rustls::Error),

@@ -49,6 +49,6 @@ impl FormatVersion {
         Refusal::conflict(format!(
             "{feature} needs state version {latest}, and the mesh has version {self}"
         ))
-        .with_help("upgrade every controller; `ceview controller status` shows what is pending")
+        .with_help("upgrade every controller, then run `ceview controller finalize-upgrade`")
     }
 }

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use ceview_model::control::{ANSWER_TIMEOUT, ControllerMessage, Hello, NodeMessage, PeerTarget};
 use ceview_model::{
-    Capabilities, Capability, Delta, Endpoints, Generation, Head, IdentityKey, NodeId, Operation,
-    Update,
+    Capabilities, Delta, Endpoints, Generation, Head, IdentityKey, NodeId, Operation, Update,
 };
 use smol_str::SmolStr;
 
@@ -58,8 +57,6 @@ pub struct Session {
     /// The newest generation on the node's disk, and the one in the last report.
     stored: Generation,
     reported_stored: Generation,
-    /// Whether every controller can apply a [`Report::EarlyAck`].
-
     /// A lease request, and the generation that the node has to acknowledge first (R17).
     lease_request: Option<(u64, Generation)>,
     /// Whether the replicated state has had the node on this replica since the admission.
@@ -130,10 +127,10 @@ impl Session {
     ) -> Result<(), SessionEnd> {
         match notice {
             Notice::Delta { head, mut delta, has_key_steps } => {
-                if has_key_steps && self.capabilities.contains(Capability::KeySteps) {
+                if has_key_steps {
                     delta = delta.iter().map(Operation::abbreviate).collect();
                 }
-                self.capabilities.downgrade_delta(&mut delta);
+
                 self.required_ack = head.generation;
                 self.send_update(head, Some(delta), output);
             }

@@ -81,6 +81,14 @@ impl Negotiation {
         if !matches!(admission, Admission::RequestKeyChain(_)) {
             self.round_count += 1;
         }
+        let release = self.request.get_release();
+        if release.is_valid() && !release.is_supported() {
+            return NegotiationStep::Reject(Rejection::Protocol(format!(
+                "this agent runs release {}, and the controllers serve 0.4.0 and later; install the \
+                 controllers' release on this machine, which keeps its data directory",
+                release.version
+            )));
+        }
         match admission {
             Admission::RequestKeyChain(message) => NegotiationStep::Request(message),
             Admission::Accept(session, output) => {
@@ -143,7 +151,7 @@ impl Negotiation {
 
 #[cfg(test)]
 mod tests {
-    use ceview_model::WireguardKey;
+    use ceview_model::{Capabilities, Capability, Release, WireguardKey};
     use ceview_rollout::{Enrollment, PublicKeys, TokenHash};
 
     use super::*;
@@ -152,14 +160,32 @@ mod tests {
         PublicKeys { wireguard: WireguardKey([1; 32]), identity: IdentityKey([1; 32]) };
 
     fn start_negotiation() -> Negotiation {
+        start_negotiation_with(Release::CURRENT)
+    }
+
+    fn start_negotiation_with(release: Release) -> Negotiation {
+        let hello = Box::new(Hello { release, ..Hello::default() });
         let route = Route { remote_address: [127, 0, 0, 1].into(), proxy: None };
-        Negotiation::new(NodeMessage::Hello(Box::default()), KEYS.identity, route, |_| true)
-            .unwrap()
+        Negotiation::new(NodeMessage::Hello(hello), KEYS.identity, route, |_| true).unwrap()
     }
 
     fn handle_enrollment(negotiation: &mut Negotiation) -> NegotiationStep {
         let enrollment = Enrollment::new(TokenHash([2; 32]), "scanner-1".into(), KEYS);
         negotiation.handle_admission(Admission::Enroll(enrollment), Instant::now())
+    }
+
+    #[test]
+    fn an_agent_is_served_only_from_release_0_4_0() {
+        let earlier = Capabilities::REQUIRED.without(Capability::IdleDrops);
+        for (version, capabilities) in [("0.3.0", earlier), ("0.4.0", Capabilities::REQUIRED)] {
+            let release = Release { version: version.into(), capabilities };
+            match handle_enrollment(&mut start_negotiation_with(release)) {
+                NegotiationStep::Reject(rejection) => {
+                    assert!(rejection.to_string().contains("runs release 0.3.0"), "{rejection}")
+                }
+                step => assert!(matches!(step, NegotiationStep::Commit(_)) && version == "0.4.0"),
+            }
+        }
     }
 
     #[test]

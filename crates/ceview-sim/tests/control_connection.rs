@@ -330,40 +330,6 @@ fn a_metered_node_leaves_a_proxy_that_holds_the_answer_to_a_peering_request() ->
 }
 
 #[test]
-fn a_proxy_cannot_delay_the_return_of_a_peering_that_is_in_use() -> Result<()> {
-    let faults = [
-        hold_messages(HeldMessages::Updates),
-        hold_messages(HeldMessages::ToController),
-        ProxyFault { delay_ms: 950, ..ProxyFault::default() },
-        ProxyFault { closes_after_ms: Some(0), handshake_delay_ms: 1900, ..ProxyFault::default() },
-    ];
-    for (fault, is_metered) in faults.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let mut simulation = start_mesh(4, |machine| {
-            machine.is_metered = is_metered;
-            // Only an unmarked drop, as before mesh state version 5, suspends flows.
-            machine.capabilities =
-                machine.capabilities.without(ceview_model::Capability::IdleDrops);
-        })?;
-        enable_proxies(&mut simulation)?;
-        simulation.flows.push(Flow::new(1, 2, 1));
-        enforce_rule_change(&mut simulation, SECOND)?;
-        simulation.run_for(3 * SECOND)?;
-        simulation.idle_peering(1, 2, None);
-        simulation.run_until(SECOND, |it| {
-            it.machines[1].get_view().is_some_and(|view| view.peers.is_empty())
-        })?;
-        for slot in [0, 3] {
-            simulation.set_proxy_fault(slot, ProxyFault { until_ms: u64::MAX, ..fault });
-        }
-        let context = format!("{fault:?} is_metered={is_metered}");
-        simulation.run_for(5 * SECOND).context(context.clone())?;
-        let max_gap_ms = simulation.flows[0].max_gap_ms;
-        assert!((1..1000).contains(&max_gap_ms), "max_gap_ms={max_gap_ms} {context}");
-    }
-    Ok(())
-}
-
-#[test]
 fn a_revocation_that_suspends_flows_moves_no_node_from_a_slow_proxy() -> Result<()> {
     let mut simulation = start_mesh(3, |_| {})?;
     enable_proxies(&mut simulation)?;

@@ -370,26 +370,6 @@ fn changes_behind_a_deferred_idle_drop_take_effect() -> Result<()> {
 }
 
 #[test]
-fn stored_idle_drop_stays_readable_for_an_earlier_release() -> Result<()> {
-    let mut simulation = commit_idle_drop()?;
-    simulation.run_for(10 * SECOND)?;
-    let log = format!("{:?}", simulation.machines[SERVER].disk.log);
-    assert!(log.contains("RemovePeer") && !log.contains("RemoveIdlePeer"), "log={log}");
-    Ok(())
-}
-
-#[test]
-fn backlog_for_an_earlier_release_has_a_plain_drop() -> Result<()> {
-    let mut simulation = commit_idle_drop()?;
-    simulation.machines[SERVER].block_control(u64::MAX);
-    let capabilities = &mut simulation.machines[SCANNER].capabilities;
-    *capabilities = capabilities.without(ceview_model::Capability::IdleDrops);
-    let until_ms = simulation.now_ms() + 15_000;
-    simulation.machines[SCANNER].block_control(until_ms);
-    simulation.run_until(MINUTE, |it| it.machines[SCANNER].get_view().unwrap().peers.is_empty())
-}
-
-#[test]
 fn revocation_of_a_peer_that_was_reported_idle_is_not_deferred() -> Result<()> {
     let mut simulation = commit_idle_drop()?;
     simulation.converge(MINUTE)?;

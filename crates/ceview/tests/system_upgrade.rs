@@ -8,17 +8,15 @@ mod app_support;
 mod cluster;
 #[path = "system_upgrade/controllers.rs"]
 mod controllers;
-mod nat_support;
+
 #[path = "controllers/slow_link.rs"]
 mod slow_link;
 mod support;
 
 use std::fs::File;
-use std::io::{Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
 
 use app_support::{assert_streams_survive, connect_tcp};
 use rustix::process::Signal;
@@ -28,7 +26,7 @@ use support::{
 };
 
 const CURRENT_RELEASE: &str = env!("CARGO_BIN_EXE_ceview");
-const PREVIOUS_VERSION: &str = "0.3.0";
+const PREVIOUS_VERSION: &str = "0.4.0";
 const NAMES: [&str; 3] = ["dock", "gateway", "scanner"];
 const MISSING_HISTORY_STATUS: i32 = 3;
 
@@ -169,8 +167,26 @@ impl Deployment {
         });
     }
 
-    fn is_state_upgraded(&self) -> bool {
-        self.run_previous("audit").contains("upgrade the mesh state to version 6")
+    fn finalize_upgrade(&self) {
+        let is_upgraded = || self.run_previous("audit").contains("state to version 6");
+        assert!(!is_upgraded());
+        self.run_current("controller finalize-upgrade");
+        assert!(is_upgraded());
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, line: &str, expected_message: &str) {
+        let output = self.cluster.run_command(&Vec::from_iter(line.split(' ')));
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && errors.contains(expected_message), "{errors}");
+    }
+
+    /// Restarts the controllers with `binary`, one at a time.
+    fn replace_controllers(&mut self, binary: impl AsRef<Path>) {
+        for index in 0..3 {
+            self.controllers[index].restart(&binary);
+            self.run_current("controller status --wait");
+        }
     }
 
     fn wait_for_agent_versions(&self, expected: [&str; 3]) {
@@ -219,33 +235,9 @@ fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
             deployment.run_all_changes(&previous_release, 2 * index + 1);
             deployment.run_all_changes(CURRENT_RELEASE, 2 * index + 2);
         }
-        assert!(!deployment.is_state_upgraded());
-        let lines = [
-            "token create --tag tag:node",
-            "token create --operator ada",
-            "settings set grace=20s",
-            "node tag dock --add tag:dock",
-            "controller backup backup",
-        ];
-        lines.into_iter().for_each(|line| drop(deployment.run_current(line)));
-
-        std::fs::write(deployment.cluster.get_path("spares.csv"), "name,tags\na,\nb,\n").unwrap();
-        deployment.run_current("inventory import spares.csv");
-        let output = deployment.cluster.run_command(&["node", "confirm-down", "a", "b"]);
-        let errors = String::from_utf8_lossy(&output.stderr);
-        assert!(errors.contains("needs every controller"), "{errors}");
-        for line in ["node remove a", "node remove b"] {
-            deployment.run_current(line);
-        }
-
-        // The previous release reads what this one has stored so far.
-        let stages =
-            [(0, &*previous_release), (2, CURRENT_RELEASE.as_ref()), (0, CURRENT_RELEASE.as_ref())];
-        for (index, binary) in stages {
-            deployment.controllers[index].restart(binary);
-            deployment.run_current("controller status --wait");
-        }
-        wait_until(|| deployment.is_state_upgraded(), |&is_upgraded| is_upgraded);
+        deployment.assert_refused("controller finalize-upgrade", "controller 3 (");
+        deployment.replace_controllers(CURRENT_RELEASE);
+        deployment.finalize_upgrade();
         deployment.run_all_changes(&previous_release, 5);
     });
     let mut versions = [PREVIOUS_VERSION; 3];
@@ -257,6 +249,59 @@ fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
     }
     deployment.wait_for_agent_versions(versions);
     deployment.assert_no_node_resynced();
+}
+
+#[test]
+#[ignore = "needs the previous release"]
+fn a_downgrade_before_finalizing_keeps_traffic_and_everything_that_was_saved() {
+    let Some(previous_release) = find_previous_release() else { return };
+    let mut deployment = Deployment::start(previous_release.clone());
+    deployment
+        .assert_refused("controller finalize-upgrade", "no controller that answers is upgraded");
+    assert!(deployment.run_current("controller status").contains("runs an earlier release"));
+    deployment.open_streams();
+    deployment.replace_controllers(CURRENT_RELEASE);
+    deployment.agents.iter_mut().for_each(|agent| agent.restart(CURRENT_RELEASE));
+    let list_saved = |deployment: &Deployment| {
+        ["policy get", "settings get", "token list", "inventory export"]
+            .map(|line| deployment.run_previous(line))
+    };
+    assert_streams_survive(&deployment.open_streams().each_ref(), || {
+        deployment.run_all_changes(CURRENT_RELEASE, 1);
+        std::fs::write(deployment.cluster.get_path("spares.csv"), "name,tags\na,\nb,\n").unwrap();
+        let lines = [
+            "token create --tag tag:node",
+            "token create --operator ada",
+            "settings set grace=20s",
+            "node tag dock --add tag:dock",
+            "inventory import spares.csv",
+            "node remove a",
+            "node remove b",
+            "controller rotate-ca",
+            "controller backup backup",
+            "controller finalize-upgrade --dry-run",
+        ];
+        lines.into_iter().for_each(|line| drop(deployment.run_current(line)));
+        let saved = list_saved(&deployment);
+        deployment.replace_controllers(&previous_release);
+        assert_eq!(list_saved(&deployment), saved);
+        deployment.run_all_changes(&previous_release, 2);
+    });
+    deployment.agents.iter_mut().for_each(|agent| agent.restart(&previous_release));
+    deployment.run_all_changes(&previous_release, 3);
+    deployment.assert_no_node_resynced();
+    // The previous release also reads a snapshot that this one wrote.
+    let mut restore = Command::new(&previous_release);
+    restore.args("controller restore backup --data-dir restored".split(' '));
+    restore.args(
+        ["node", "peer", "api"]
+            .iter()
+            .zip(1..)
+            .map(|(name, port)| format!("--{name}-listen=127.0.0.1:{port}")),
+    );
+    let errors = restore.current_dir(deployment.cluster.get_path("")).output().unwrap().stderr;
+    let errors = String::from_utf8_lossy(&errors);
+    assert!(errors.contains("nothing was restored"), "{errors}");
 }
 
 #[test]
@@ -285,7 +330,7 @@ fn changes_that_were_open_at_a_crash_complete_after_the_upgrade() {
 
     deployment.controllers.iter_mut().for_each(|controller| controller.restart(CURRENT_RELEASE));
     deployment.run_current("controller status --wait");
-    wait_until(|| deployment.is_state_upgraded(), |&is_upgraded| is_upgraded);
+    deployment.finalize_upgrade();
     assert!(count_open_changes(&deployment.cluster) >= 2);
     deployment.agents[1].restart(CURRENT_RELEASE);
     deployment.agents[2].restart(&previous_release);
@@ -304,7 +349,7 @@ fn a_staged_renumber_and_its_abort_keep_traffic_between_both_releases() {
     deployment.open_streams();
     deployment.controllers.iter_mut().for_each(|controller| controller.restart(CURRENT_RELEASE));
     deployment.run_current("controller status --wait");
-    wait_until(|| deployment.is_state_upgraded(), |&is_upgraded| is_upgraded);
+    deployment.finalize_upgrade();
     deployment.agents[1].restart(CURRENT_RELEASE);
     deployment.wait_for_agent_versions([
         PREVIOUS_VERSION,
@@ -347,11 +392,8 @@ fn a_rolling_upgrade_in_the_middle_of_each_kind_of_change_keeps_traffic() {
         deployment.run_previous(&format!("change advance {id} --node dock"));
         deployment.run_previous("key rotate --all --wait saved");
         deployment.run_previous("policy apply policy.hujson --wait saved");
-        for index in 0..3 {
-            deployment.controllers[index].restart(CURRENT_RELEASE);
-            deployment.run_current("controller status --wait");
-        }
-        wait_until(|| deployment.is_state_upgraded(), |&is_upgraded| is_upgraded);
+        deployment.replace_controllers(CURRENT_RELEASE);
+        deployment.finalize_upgrade();
         assert!(count_open_changes(&deployment.cluster) >= 2);
         deployment.agents[2].restart(CURRENT_RELEASE);
         for name in &NAMES[1..] {
@@ -362,80 +404,4 @@ fn a_rolling_upgrade_in_the_middle_of_each_kind_of_change_keeps_traffic() {
     });
     deployment.run_all_changes(CURRENT_RELEASE, 2);
     deployment.assert_no_node_resynced();
-}
-
-/// An open bug: `journal/bugs/complete-stream-discarded.md`.
-#[test]
-#[ignore = "needs the previous release"]
-#[should_panic(expected = "a reset truncates a complete response")]
-fn an_agent_of_the_previous_release_delivers_the_response_of_an_aborted_server() {
-    let previous_release = find_previous_release().expect(
-        "skipped without the previous release, in which a reset truncates a complete response",
-    );
-    let mut deployment = Deployment::start(previous_release);
-    deployment.controllers.iter_mut().for_each(|it| it.restart(CURRENT_RELEASE));
-    deployment.run_current("controller status --wait");
-    let (service, agent) = (TcpListener::bind("127.0.0.1:0").unwrap(), &mut deployment.agents[1]);
-    *agent.arguments.iter_mut().find(|it| it.starts_with("tcp:7=")).unwrap() =
-        format!("tcp:7={}", service.local_addr().unwrap());
-    agent.restart(CURRENT_RELEASE);
-    const RESPONSE_LENGTH: usize = 600_000;
-    let server = std::thread::spawn(move || {
-        let mut stream = service.accept().unwrap().0;
-        stream.write_all(&vec![0; RESPONSE_LENGTH]).unwrap();
-        stream.shutdown(Shutdown::Write).unwrap();
-        socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).unwrap();
-        // The response, and then the reset, must reach the client's agent.
-        std::thread::sleep(Duration::from_secs(2));
-        drop(stream);
-        std::thread::sleep(Duration::from_secs(2));
-    });
-    let connect = || {
-        let stream = TcpStream::connect(deployment.forwards[0])?;
-        stream.peek(&mut [0]).map(|_| stream)
-    };
-    let mut client = wait_until(connect, Result::is_ok).unwrap();
-    server.join().unwrap();
-    let _ = client.shutdown(Shutdown::Write);
-    std::thread::sleep(Duration::from_secs(2));
-    let result = client.read_exact(&mut vec![0; RESPONSE_LENGTH]);
-    result.expect("a reset truncates a complete response");
-}
-
-/// An open bug: `journal/bugs/udp-fails-in-one-direction.md`.
-#[test]
-#[ignore = "needs root, iproute2 and nftables"]
-#[should_panic(expected = "the fallback exceeds the limit")]
-fn an_agent_of_the_previous_release_falls_back_in_time_without_outbound_udp() {
-    let previous_release = find_previous_release()
-        .expect("skipped without the previous release, in which the fallback exceeds the limit");
-    nat_support::enter_new_namespace();
-    let mut deployment = Deployment::start(previous_release.clone());
-    deployment.controllers.iter_mut().for_each(|it| it.restart(CURRENT_RELEASE));
-    deployment.agents[0].restart(CURRENT_RELEASE);
-    let server = &mut deployment.agents[1];
-    *server.arguments.iter_mut().find(|it| *it == "127.0.0.1:0").unwrap() = "127.0.0.1:999".into();
-    server.restart(&previous_release);
-    let [stream, ..] = deployment.open_streams();
-    // A fallback is in time if one of the old agent's own tests of UDP happens to follow the fault.
-    for round in 0..6 {
-        nat_support::run_script(
-            "nft 'add table ip fault
-                  add chain ip fault input { type filter hook input priority 0; }
-                  add rule ip fault input udp sport 999 drop'",
-        );
-        let started_at = Instant::now();
-        let result = exchange_echo(&stream);
-        let gap = started_at.elapsed();
-        assert!(
-            gap < nat_support::MAX_GAP,
-            "the fallback exceeds the limit: round={round} gap={gap:?}"
-        );
-        result.unwrap();
-        nat_support::run_script("nft delete table ip fault");
-        while started_at.elapsed() < Duration::from_secs(10) {
-            exchange_echo(&stream).unwrap();
-            std::thread::sleep(Duration::from_millis(100));
-        }
-    }
 }

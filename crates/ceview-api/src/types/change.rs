@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::NodeState;
 
 /// The `until_unix_ms` of a wait for a lease whose end a restore has made unknown: the end of the year
-/// 9999. Release 0.3.0 requires a number.
+/// 9999.  Release 0.4.0 requires a number.
 pub const UNKNOWN_END_UNIX_MS: u64 = 253_402_300_799_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize, ToSchema)]

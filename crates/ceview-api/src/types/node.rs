@@ -52,8 +52,7 @@ pub struct Node {
     pub lag: u64,
     /// Why the node cannot apply generations, reach peers or listen as a proxy, if it has said so.
     pub error: Option<String>,
-    /// The release that the agent last connected with. Null until the node has had a view,
-    /// and until every controller runs release 0.2.0 or a later one.
+    /// The release that the agent last connected with. Null until the node has had a view.
     pub agent_version: Option<String>,
     /// The node address of the controller that has the node's session. Null unless it is `live`.
     pub controller: Option<String>,

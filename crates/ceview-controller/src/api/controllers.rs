@@ -33,10 +33,10 @@ pub fn build_routes() -> Routes {
 
 /// A request with an admin token that a majority has confirmed. These routes have no dry run, so a
 /// query is refused.
-struct AdminRequest {
-    api: Api,
-    caller: Caller,
-    body: RequestBody,
+pub(super) struct AdminRequest {
+    pub api: Api,
+    pub caller: Caller,
+    pub body: RequestBody,
 }
 
 impl FromRequest<Api> for AdminRequest {

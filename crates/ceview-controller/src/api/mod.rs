@@ -47,6 +47,7 @@ mod submission;
 mod survey;
 mod tokens;
 mod transitions;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -79,6 +80,7 @@ fn build_router(api: Api) -> Router {
     let routes = Routes::new()
         .merge(changes::build_routes())
         .merge(controllers::build_routes())
+        .merge(upgrade::build_routes())
         .merge(events::build_routes())
         .merge(health::build_routes())
         .merge(metrics::build_routes())

@@ -57,7 +57,7 @@ mod upgrade;
 pub(crate) use lifecycle::RestartRequired;
 pub use messages::AdminError;
 pub(crate) use messages::MAX_COMMAND_BYTES;
-pub use planning::check_peer_address_unused;
+
 pub(crate) use planning::describe_cluster;
 pub use replica::Replica;
 pub(crate) use replica::ReplicaOptions;

@@ -252,7 +252,10 @@ impl PeerConnections {
         let mut stream = MessageStream::new(&mut io.stream, MAX_PEER_HELLO_BYTES);
         stream.send(&hello).await?;
         match receive(&mut stream).await? {
-            PeerHelloResponse::Accepted => {}
+            // Release 0.4.0 answers like that only to a controller that is migrating.
+            PeerHelloResponse::Accepted => {
+                ensure!(self.reporter.is_none(), describe_obsolete_peer(target))
+            }
             PeerHelloResponse::Refused(reason) => bail!(reason),
             PeerHelloResponse::AcceptedWithReport(report) => self.check_history(&report)?,
         }
@@ -260,7 +263,8 @@ impl PeerConnections {
     }
 
     fn report_membership(&self) -> MembershipReport {
-        self.reporter.as_ref().map(MembershipReporter::build_report).unwrap_or_default()
+        let build_empty_report = || MembershipReport { clock_id: 1, ..MembershipReport::default() };
+        self.reporter.as_ref().map_or_else(build_empty_report, MembershipReporter::build_report)
     }
 
     /// Both ends of a connection call this, because only the one that has applied more can tell.
@@ -288,7 +292,6 @@ impl PeerConnections {
         let hello: PeerHello = receive(&mut stream).await?;
         let result = self.check_hello(&hello);
         let response = match &result {
-            Ok(()) if hello.report.committed.cluster_id.is_none() => PeerHelloResponse::Accepted,
             Ok(()) => PeerHelloResponse::AcceptedWithReport(self.report_membership().into()),
             Err(error) => PeerHelloResponse::Refused(error.to_string()),
         };
@@ -314,6 +317,8 @@ impl PeerConnections {
             "the address of controller {} leads to controller {controller_id}",
             hello.target
         );
+        // Every report has a `clock_id`, and release 0.3.0 sends no report.
+        ensure!(hello.report.clock_id != 0, describe_obsolete_peer(hello.sender));
         self.record_report(hello.report);
         self.check_history(&hello.report)
     }
@@ -329,6 +334,14 @@ impl PeerConnections {
         let reports = self.last_reports.lock();
         reports.values().filter(|it| it.0.elapsed() < MAX_REPORT_AGE).map(|it| it.1).collect()
     }
+}
+
+fn describe_obsolete_peer(id: ControllerId) -> String {
+    format!(
+        "controller {id} runs release 0.3.0 or earlier, which cannot share a cluster with release {}; \
+         install that release on every controller, or first upgrade each to 0.4.0 to avoid an outage",
+        env!("CARGO_PKG_VERSION")
+    )
 }
 
 /// An idle connection is readable only if the peer has closed it.

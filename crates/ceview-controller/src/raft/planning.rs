@@ -99,7 +99,7 @@ pub fn check_addresses_unused(
 }
 
 /// Fails if one of `members` other than `id` has the peer address of `addresses`.
-pub fn check_peer_address_unused<'a>(
+fn check_peer_address_unused<'a>(
     mut members: impl Iterator<Item = (ControllerId, &'a ControllerAddresses)>,
     id: ControllerId,
     addresses: &ControllerAddresses,

@@ -31,7 +31,7 @@ use super::types::{ControllerId, LogId};
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 const CLIENT_STAMP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// What a controller tells its peers about its membership. Release 0.3.0 sends the default.
+/// What a controller tells its peers about its membership. One that is migrating names no cluster.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct MembershipReport {
     pub committed: MembershipStamp,

@@ -338,7 +338,6 @@ fn is_client_request(command: &Command) -> bool {
                 | Action::SetControllerHosts(_)
                 | Action::UpgradeToVersion4
                 | Action::UpgradeToVersion5
-                | Action::UpgradeToVersion6
         ),
         Command::Enroll(_) => true,
         Command::Tick | Command::Reports { .. } => false,

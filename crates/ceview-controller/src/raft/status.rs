@@ -125,6 +125,7 @@ impl Replica {
             membership: self.get_published_stamp().map(|stamp| stamp.to_string()),
             authority: installed,
             trust_anchors: anchors.iter().map(|anchor| STANDARD.encode(anchor)).collect(),
+            state_version: Some(self.get_format_version().0),
             warnings,
         }
     }

@@ -4,8 +4,8 @@
 //! normally wait for the disk. What is stored only lets the controllers trim the node's backlog. It
 //! is reported with the next acknowledgement or lease request, and never in a packet of its own.
 
+use ceview_model::Generation;
 use ceview_model::control::NodeMessage;
-use ceview_model::{Capability, Generation};
 
 use super::{ControlClient, Sent};
 use crate::Millis;
@@ -40,8 +40,7 @@ impl ControlClient {
     /// acknowledgement, and has a retired key erased and a new range stored before a gate opens. A
     /// failed write ends the wait. A kernel interface then reports the range as unstored (R27).
     fn must_write_before_ack(&self) -> bool {
-        !self.controller_release.capabilities.contains(Capability::EarlyAcks)
-            || self.persistence.may_hold_lease
+        self.persistence.may_hold_lease
             || self.persistence.expects_header_write()
             || self.get_key_request().is_some()
     }

@@ -6,9 +6,7 @@ use std::time::Duration;
 use ceview_model::control::{
     ControllerMessage, LeaseGrant, PeerTarget, PeeringRefusal, Rejection, ResyncReason,
 };
-use ceview_model::{
-    Capabilities, Endpoints, Head, KeyChain, NodeId, NodeView, Update, UpdateError, ViewChange,
-};
+use ceview_model::{Endpoints, Head, KeyChain, NodeId, NodeView, Update, UpdateError, ViewChange};
 use smol_str::{SmolStr, ToSmolStr};
 
 use super::{ControlClient, Phase, Sent};
@@ -50,7 +48,7 @@ pub enum ClientError {
     #[error("the controller sent chunks that are not a valid message")]
     InvalidChunks,
     #[error(
-        "the controller runs release {0:?}, which lacks a capability that this agent needs; upgrade \
+        "the controller runs release {0:?}, and this agent needs 0.4.0 or later; upgrade \
          the controllers first"
     )]
     ObsoleteController(SmolStr),
@@ -105,7 +103,7 @@ impl ControlClient {
                     lease_epoch,
                 },
             ) => {
-                if !release.capabilities.contains_all(Capabilities::REQUIRED) {
+                if !release.is_supported() {
                     return Err(ClientError::ObsoleteController(release.version));
                 }
                 self.validate_node_id(node_id)?;
@@ -210,8 +208,7 @@ impl ControlClient {
                 | Message::Detached
                 | Message::Proxies(_)
                 | Message::GatewayAssignment(_)
-                | Message::Current { .. }
-                | Message::Ping,
+                | Message::Current { .. },
             ) => {
                 return Ok(None);
             }

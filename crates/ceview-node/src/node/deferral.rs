@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use ceview_model::control::{ControllerMessage, PeerTarget};
-use ceview_model::{Capabilities, Head, NodeId, NodeView, Operation, Update};
+use ceview_model::{Head, NodeId, NodeView, Operation, Update};
 use smol_str::SmolStr;
 
 use super::Node;
@@ -58,7 +58,7 @@ impl Deferral {
         }
     }
 
-    fn append_update(&mut self, mut update: Update, view: &NodeView) {
+    fn append_update(&mut self, update: Update, view: &NodeView) {
         for operation in update.iter_operations() {
             match operation {
                 &Operation::RemoveIdlePeer(id) => {
@@ -78,8 +78,7 @@ impl Deferral {
             }
         }
         self.dropped_peers.retain(|name, _| !self.reassigned_names.contains(name));
-        // The node stores the update, and its directory has to open after a downgrade.
-        update.deltas.iter_mut().for_each(|(_, delta)| Capabilities::NONE.downgrade_delta(delta));
+
         self.update.to = update.to;
         self.update.deltas.extend(update.deltas);
     }

@@ -54,6 +54,10 @@ impl AdmissionRequest {
         self.hello.membership
     }
 
+    pub fn get_release(&self) -> &Release {
+        &self.hello.release
+    }
+
     pub fn get_epoch(&self) -> u64 {
         self.hello.head.map_or(0, |head| head.epoch)
     }
@@ -121,8 +125,7 @@ impl AdmissionRequest {
             && !is_displaced
             && succession.is_none()
             && mesh.is_takeover(node, instance)
-            && !mesh.can_fence_takeover(node, self.hello.release.capabilities)
-            && self.hello.release.capabilities.contains(Capability::OptionalKeys);
+            && !mesh.can_fence_takeover(node, self.hello.release.capabilities);
         let needs_keys = is_displaced || are_keys_optional;
         let key_request = key_request.or(needs_keys.then_some(mesh.head().generation));
         let message = ControllerMessage::ResyncRequired {
@@ -169,16 +172,12 @@ impl AdmissionRequest {
     /// Rejects `node`, after its leased instance has confirmed by a `Resync` that it has stopped (R8).
     fn admit_revoked(&self, mesh: &Mesh, node: &Node) -> Admission {
         let Hello { instance, lock_id, .. } = self.hello;
-        let is_capable = self.hello.release.capabilities.contains(Capability::StopConfirmations);
-        if !mesh.awaits_stop_confirmation(node)
-            || !node.instances.accepts(instance)
-            // An earlier release answers before it has erased a stored lease.
-            || !is_capable && node.instances.may_start_offline(mesh.now())
-        {
+
+        if !mesh.awaits_stop_confirmation(node) || !node.instances.accepts(instance) {
             return Admission::Reject(Rejection::Revoked);
         }
         let message = ControllerMessage::ResyncRequired {
-            reason: if is_capable { ResyncReason::Revoked } else { ResyncReason::CutOff },
+            reason: ResyncReason::Revoked,
             key_request: None,
             epoch: Some(mesh.head().epoch),
             committed_keys: Vec::new(),
@@ -196,11 +195,7 @@ impl AdmissionRequest {
             {
                 return Admission::RequestKeyChain(ControllerMessage::RequestKeyChain { end });
             }
-            let capabilities = self.hello.release.capabilities;
-            return Admission::Reject(match capabilities.contains(Capability::LostEnrollments) {
-                true => Rejection::LostEnrollment,
-                false => Rejection::Revoked,
-            });
+            return Admission::Reject(Rejection::LostEnrollment);
         }
         let Some(request) = &self.hello.enrollment else {
             return Admission::Reject(Rejection::UnknownKey);
@@ -255,8 +250,7 @@ impl AdmissionRequest {
         let mut required_ack = mesh.head().generation;
         let version = mesh.common.members.endpoints_version();
         let mut peers = Vec::new();
-        if let Some(mut update) = replay {
-            update.deltas.iter_mut().for_each(|(_, it)| release.capabilities.downgrade_delta(it));
+        if let Some(update) = replay {
             required_ack = update.deltas.last().map_or(node.acked, |&(generation, _)| generation);
             output.messages.push(ControllerMessage::Update(update));
             let endpoints =

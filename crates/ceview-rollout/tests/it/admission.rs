@@ -68,7 +68,7 @@ fn a_backlog_of_rule_edits_beyond_the_message_limit_is_replayed() {
 }
 
 #[test]
-fn only_a_node_with_the_capability_gets_short_key_steps() {
+fn a_connected_node_gets_short_key_steps() {
     let mut fleet = Fleet::new_site();
     fleet.take_offline("scanner-1");
     let (view, node_id) = (fleet.get_view("scanner-1").clone(), fleet.get_id("scanner-1"));
@@ -85,7 +85,7 @@ fn only_a_node_with_the_capability_gets_short_key_steps() {
     let selection = NodeSelection::Node("server-1".into());
     fleet.submit(Action::RotateKeys { selection, deadline: None });
     fleet.run_for(Duration::from_secs(3));
-    for (mut session, expected_count) in sessions.into_iter().zip([2, 0]) {
+    for mut session in sessions {
         let mut output = SessionOutput::default();
         for (_, notice) in fleet.notices.iter().filter(|it| it.0 == node_id) {
             session.handle_notice(notice.clone(), &mut output).unwrap();
@@ -93,7 +93,7 @@ fn only_a_node_with_the_capability_gets_short_key_steps() {
         let [ControllerMessage::Update(update)] = &output.messages[..] else { panic!("no update") };
         let operations = update.deltas.iter().flat_map(|(_, delta)| delta.iter());
         let short_count = operations.filter(|it| matches!(it, Operation::AdvanceKeys(..))).count();
-        assert_eq!(short_count, expected_count);
+        assert_eq!(short_count, 2);
         let mut view = view.clone();
         view.apply_update(update).unwrap();
         assert_eq!(view.peers, fleet.mesh.build_view(node_id).peers);

@@ -354,7 +354,7 @@ fn node_that_the_backup_lacks_is_told_to_stop() {
     let previous = Release { capabilities: Capabilities::REQUIRED, ..Release::CURRENT };
     let test_cases = [
         (lost_head, Release::CURRENT, Rejection::LostEnrollment),
-        (lost_head, previous, Rejection::Revoked),
+        (lost_head, previous, Rejection::LostEnrollment),
         (fleet.mesh.head(), Release::CURRENT, Rejection::UnknownKey),
     ];
     for (head, release, expected) in test_cases {

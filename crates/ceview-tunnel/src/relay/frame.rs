@@ -69,7 +69,7 @@ pub(crate) enum Frame<'a> {
 /// What a tag covers besides the header and the node's address.
 #[derive(Clone, Copy)]
 pub(super) enum TagScope<'a> {
-    /// The only scope that a relay of release 0.3.0 verifies.
+    /// An agent of release 0.4.0 uses it for every frame until its first `Welcome`.
     HeaderOnly,
     Payload(&'a [u8]),
     PresenceQuery,

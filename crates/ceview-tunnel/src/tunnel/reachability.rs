@@ -80,8 +80,6 @@ pub(super) struct Reachability {
     /// When the relay is checked, because a packet is unanswered or an inbound stream has stalled.
     checks_relay_at: Option<Instant>,
     last_relayed_send_at: Option<Instant>,
-    /// When the peer last probed through a relay although this end had just relayed a packet to it.
-    relayed_loss_at: Option<Instant>,
     /// The relay explains the peer's silence, so the probe takes every relay without delay.
     has_relay_failed: bool,
     /// The retry rounds since the peer's silence reached `RELAY_ROTATION_DELAY`.
@@ -148,17 +146,6 @@ impl Reachability {
     /// Returns whether the first round of a probe is unanswered.
     pub fn is_probe_unanswered(&self) -> bool {
         self.probe.as_ref().is_some_and(|probe| probe.pings.round > 1)
-    }
-
-    pub fn record_relayed_probe(&mut self, now: Instant) {
-        if self.last_relayed_send_at.is_some_and(|at| now < at + UNANSWERED_TIMEOUT) {
-            self.relayed_loss_at = Some(now);
-        }
-    }
-
-    /// Returns whether the peer's probe suggests that relayed packets do not reach it.
-    pub fn is_relay_losing_packets(&self, now: Instant) -> bool {
-        self.relayed_loss_at.is_some_and(|at| now <= at + MAX_RETRY_INTERVAL)
     }
 
     /// Returns whether several rounds of a probe are unanswered.

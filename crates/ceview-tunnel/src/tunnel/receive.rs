@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use ceview_model::Capability;
 use ceview_wireguard::{SessionIndex, TransportHeader, TransportKeys};
 
 use super::fencing::Clearance;
@@ -112,9 +111,6 @@ impl Tunnel {
             && self.get_path().is_some_and(Path::is_relayed)
             && !self.reachability.is_probe_unanswered();
         let has_switched_path = !is_path_ignored && self.reachability.record_receive(arrival, now);
-        if is_ping && path.is_relayed() && self.sessions[index].is_confirmed() {
-            self.reachability.record_relayed_probe(now);
-        }
         self.advance_sessions(context, index, path, is_ping);
         self.needs_poll |= has_switched_path;
         if has_switched_path && !path.is_relayed() {
@@ -130,12 +126,7 @@ impl Tunnel {
             return Err(DropReason::CutOff);
         }
         if is_ping && is_path_ignored {
-            // Release 0.3.0 takes a `LatePong` for a keepalive, and moves to its path in any case.
-            if context.peer.endpoints.capabilities.contains(Capability::RelayVersion2)
-                || self.reachability.is_relay_losing_packets(now)
-            {
-                self.sessions[index].send_message(context, path, TunnelMessage::LatePong);
-            }
+            self.sessions[index].send_message(context, path, TunnelMessage::LatePong);
         } else if let Some(message) = message {
             self.handle_message(context, index, path, message);
         }

@@ -1,10 +1,9 @@
 //! A node stays reachable through a relay after faults that no packet of its own reveals.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{Capabilities, Endpoints, NodeId, UDP};
+use ceview_model::UDP;
 use ceview_tunnel::{Config, DEFAULT_MTU, DataPlane, Entropy};
 
 use crate::support::NatKind::Symmetric;
@@ -52,22 +51,17 @@ fn stall_streams(network: &mut Network) {
 
 #[test]
 fn an_idle_node_without_udp_is_reachable_after_its_nat_drops_every_mapping() {
-    for capabilities in [Capabilities::SUPPORTED, Capabilities::REQUIRED] {
-        for (is_metered, limit) in [(false, MAX_GAP), (true, seconds(14))] {
-            let measure_gap = |phase| {
-                let network = &mut create_network(is_metered, |network| {
-                    block_udp(network);
-                    network.capabilities = capabilities;
-                });
-                network.echo_for(seconds(1));
-                network.run_for(seconds(3) + millis(630) * phase);
-                stall_streams(network);
-                network.echo_for(seconds(20)).max_gap
-            };
-            let gap = (0..40).map(measure_gap).max().unwrap();
-            println!("is_metered={is_metered} gap={gap:?}");
-            assert!(gap < limit, "is_metered={is_metered} gap={gap:?} {capabilities:?}");
-        }
+    for (is_metered, limit) in [(false, MAX_GAP), (true, seconds(14))] {
+        let measure_gap = |phase| {
+            let network = &mut create_network(is_metered, block_udp);
+            network.echo_for(seconds(1));
+            network.run_for(seconds(3) + millis(630) * phase);
+            stall_streams(network);
+            network.echo_for(seconds(20)).max_gap
+        };
+        let gap = (0..40).map(measure_gap).max().unwrap();
+        println!("is_metered={is_metered} gap={gap:?}");
+        assert!(gap < limit, "is_metered={is_metered} gap={gap:?} ");
     }
 }
 
@@ -537,43 +531,6 @@ fn a_sender_without_udp_survives_the_loss_of_its_mappings_and_of_a_relay() {
 
 fn is_direct(sent: &Datagram) -> bool {
     ![sent.source, sent.destination].iter().any(|it| RELAYS.contains(it))
-}
-
-/// Makes the server take the gateway for an agent of release 0.3.0.
-fn hide_gateway_capabilities(network: &mut Network) {
-    let current = Endpoints::clone(&network[GATEWAY].endpoints);
-    let (version, capabilities) = (current.version + 1, Capabilities::REQUIRED);
-    let endpoints = Arc::new(Endpoints { version, capabilities, ..current });
-    assert!(network[SERVER].view.set_endpoints(NodeId(GATEWAY as u32), endpoints));
-}
-
-/// An agent of release 0.3.0 moves to a direct path on any answer.
-#[test]
-fn a_late_ping_of_an_earlier_release_is_answered_only_if_the_relay_fails() {
-    for has_relay_fault in [false, true] {
-        let network = &mut create_network(false, |_| {});
-        hide_gateway_capabilities(network);
-        network.is_blocked = is_direct;
-        let run_echoes = |network: &mut Network, duration| {
-            network.run_echoes(&[(GATEWAY, SERVER)], millis(50), duration, |network, _| {
-                network[SERVER].streams.values_mut().for_each(|stream| stream.is_stalled = true);
-            });
-        };
-        let datagrams = network.capture_datagrams(|network| run_echoes(network, seconds(12)));
-        let (server, gateway) = (network[SERVER].socket_address, network[GATEWAY].socket_address);
-        let ping = datagrams.iter().rfind(|it| (it.source, it.destination) == (gateway, server));
-        if has_relay_fault {
-            network.is_blocked =
-                |sent| is_direct(sent) || sent.source.port() == 10_000 + SERVER as u16;
-            run_echoes(network, seconds(1));
-        }
-        let datagrams = network.capture_datagrams(|network| {
-            network.call(SERVER, |plane, context| {
-                plane.handle_datagram(context, gateway, &ping.unwrap().bytes);
-            });
-        });
-        assert_eq!(datagrams.iter().any(is_direct), has_relay_fault);
-    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod setup;
 mod status;
+mod upgrade;
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -63,6 +64,8 @@ enum Command {
     },
     /// Stop trusting the certificate authorities before the current one
     RetireCa,
+    /// Switch to the features of this release once every controller runs it; this ends downgrades
+    FinalizeUpgrade(upgrade::FinalizeArguments),
     /// Update the controllers' addresses and trust anchors in the operator's configuration file
     RefreshConfig,
 }
@@ -74,6 +77,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
         Command::Restore(arguments) => setup::restore(arguments, options),
         Command::Run { data_dir, node_threads } => run_controller(&data_dir, node_threads),
         Command::Status { wait } => status::show_status(wait, options),
+        Command::FinalizeUpgrade(arguments) => upgrade::finalize_upgrade(arguments, options),
         Command::Backup { file } => write_backup(file, options),
         Command::Remove { id } => administer(options, async |client| {
             client.remove_controller(id, None).await?;

@@ -13,7 +13,7 @@ use super::confirmation::{ask_confirmation, is_interactive};
 use super::old_addresses_text::render_old_address_uses;
 use super::policy_cache::PolicyCache;
 use super::preview_text::render_preview;
-use super::usage_text::{count_unknown_pairs, render_impact};
+use super::usage_text::render_impact;
 use super::wait::{
     Milestone, note_queue_cause, wait_and_print, wait_for_advance_and_print, wait_for_milestone,
     wait_for_unchanged_and_print, warn_of_remaining_access,
@@ -259,7 +259,7 @@ async fn confirm_impact(client: &Client, operation: &Operation) -> anyhow::Resul
         warnings.iter().for_each(|warning| warn(warning));
         return ask_confirmation("This cannot be undone. Retire the old addresses?");
     }
-    let impact = impact.filter(|it| it.group_count + count_unknown_pairs(it) > 0);
+    let impact = impact.filter(|it| it.group_count + it.unknown_pair_count > 0);
     let restores_tags = retag_count > 0 && matches!(operation, Operation::RollBackPolicy(_));
     if impact.is_none() && !restores_tags && !holds_queue {
         return Ok(());

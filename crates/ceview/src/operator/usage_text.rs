@@ -12,14 +12,9 @@ use super::format::{
 const MAX_ROW_COUNT: usize = 20;
 const MAX_NAME_COUNT: usize = 8;
 
-/// A controller of release 0.2.0 counts only the pairs of live nodes.
-pub fn count_unknown_pairs(impact: &Impact) -> u64 {
-    impact.unknown_pair_count.max(impact.unknown_live_pair_count)
-}
-
 pub fn render_impact(impact: &Impact) -> String {
     let mut gaps = render_gaps(&impact.unheard_nodes, &impact.partial_nodes, "24 h");
-    match count_unknown_pairs(impact) {
+    match impact.unknown_pair_count {
         0 if impact.groups.is_empty() => {
             return format!("Ends no connection that a node reports for the last 24 h.\n{gaps}");
         }

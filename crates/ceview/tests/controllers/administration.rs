@@ -4,7 +4,6 @@ use std::process::{Child, Stdio};
 
 use ceview_api::controllers::{ControllerRole, RotateAuthorityRequest};
 use ceview_api::{Client, Config};
-use ceview_controller::raft::{decode_snapshot, encode_snapshot};
 
 use crate::cluster::{API_PORT, Cluster, PEER_PORT, SHORT_TIMEOUT, copy_directory, wait_until};
 
@@ -318,37 +317,6 @@ fn an_expired_authority_is_reported_and_replaced_by_the_leader() {
     cluster.run("controller rotate-ca --lifetime 1h");
     assert!(!cluster.wait_until_healthy().authority.is_expiring);
     assert_ne!(cluster.load_config(), old_config);
-}
-
-#[test]
-fn a_version_5_mesh_is_upgraded_only_once_every_controller_has_answered() {
-    let mut cluster = Cluster::start(1);
-    cluster.create(1, "join --non-voting");
-    cluster.spawn(1);
-    cluster.wait_until_healthy();
-    cluster.kill(&[0, 1]);
-    for machine in 0..2 {
-        let path = cluster.get_data_directory(machine).join("snapshot");
-        let (state, mesh) = decode_snapshot(&std::fs::read(&path).unwrap()).unwrap();
-        let mesh = mesh.to_previous_version(ceview_rollout::FormatVersion::V5);
-        std::fs::write(path, encode_snapshot(&state, &mesh)).unwrap();
-    }
-    cluster.spawn(0);
-    cluster.save_policy(&[0], 1);
-    let has_warning = |cluster: &Cluster| {
-        let status = cluster.build_command("controller status --json").output().unwrap().stdout;
-        String::from_utf8(status).unwrap().contains("stays at version 5 while controllers [2]")
-    };
-    assert!(has_warning(&cluster));
-
-    cluster.spawn(1);
-    wait_until("the mesh is upgraded", || {
-        cluster.run("audit --json").contains("upgrade the mesh state to version 6").then_some(())
-    });
-    assert!(!has_warning(&cluster));
-    cluster.kill(&[0, 1]);
-    (0..2).for_each(|machine| cluster.spawn(machine));
-    cluster.assert_policy(&[0, 1], 1);
 }
 
 #[test]

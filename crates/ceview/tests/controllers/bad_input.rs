@@ -128,8 +128,7 @@ fn a_refused_replacement_removes_no_controller_and_can_be_repeated() {
     let join = format!("{} {taken_address}", cluster.format_creation(3, "join --replace 3"));
     cluster.assert_fails(&join, 1, "controller 2 has peer_address=");
     assert_eq!(cluster.wait_until_healthy().controllers.len(), 3);
-    // A controller of release 0.3.0 would have accepted that request.
-    assert!(!cluster.run("audit").contains("remove controller 3"), "the removal was requested");
+
     assert_eq!(cluster.create(3, "join --replace 3"), 4);
 }
 

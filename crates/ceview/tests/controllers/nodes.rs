@@ -181,6 +181,7 @@ impl ScriptedNode {
             heartbeat_timeout: Hello::MAX_HEARTBEAT_TIMEOUT,
             endpoints_version: 0,
             cluster_version: 0,
+            release: ceview_model::Release::CURRENT,
             ..Hello::default()
         };
         node.stream.send(&NodeMessage::Hello(Box::new(hello))).await.unwrap();

@@ -4,14 +4,16 @@
 //! after a policy, a rotation, a renumber and a retag. Those are only in its log, and in the backup.
 
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
+use ceview_controller::raft::{decode_snapshot, encode_snapshot};
+use ceview_rollout::FormatVersion;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::administration::Agent;
-use crate::cluster::{Cluster, copy_directory, wait_until};
+use crate::cluster::{Cluster, PEER_PORT, copy_directory, wait_until};
 
 fn copy_private_file(sample: &Path, cluster: &Cluster, name: &str) {
     std::fs::copy(sample.join(name), cluster.get_path(name)).unwrap();
@@ -30,8 +32,14 @@ fn spawn_dock_agent(cluster: &Cluster) -> Agent {
 fn wait_for_dock_agent(cluster: &Cluster) -> Value {
     wait_until("the agent is live", || {
         let node = run_json(cluster, "node list")[0].take();
-        (node["state"] == "live" && node["agent_version"] == env!("CARGO_PKG_VERSION"))
-            .then_some(node)
+        // The state alone can name a session from before the sample's controller was killed.
+        let local = cluster.build_command("status --data-dir dock --json").output().unwrap();
+        let local: Value = serde_json::from_slice(&local.stdout).ok()?;
+        (local["stop_reason"].is_null()
+            && local["controller"].is_string()
+            && node["state"] == "live"
+            && node["agent_version"] == env!("CARGO_PKG_VERSION"))
+        .then_some(node)
     })
 }
 
@@ -88,16 +96,71 @@ fn the_directories_and_the_backup_of_release_0_3_0_open_whole() {
         .for_each(|it| check_sample("0.3.0", 4, it));
 }
 
-/// The sample's three controllers at `127.77.3.N` have snapshots at different indexes. The third was
-/// killed first. Only the logs of the others have the last policy, a token and a revocation.
 #[test]
-fn a_cluster_of_release_0_1_0_migrates_once_every_controller_runs_this_release() {
-    let mut cluster = Cluster::with_subnet([77, 3]);
-    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/0.1.0-cluster");
+fn the_directories_and_the_backup_of_release_0_4_0_open_whole() {
+    [None, Some("controller"), Some("backup")]
+        .into_iter()
+        .for_each(|it| check_sample("0.4.0", 5, it));
+}
+
+/// Release 0.4.0 has run the sample of 0.3.0. The snapshot has version 4, and the log has the upgrade.
+#[test]
+fn a_directory_that_release_0_4_0_has_upgraded_opens_whole() {
+    [None, Some("controller"), Some("backup")]
+        .into_iter()
+        .for_each(|it| check_sample("0.4.0-upgraded", 4, it));
+}
+
+fn copy_cluster_sample(name: &str, subnet: u8) -> (Cluster, PathBuf) {
+    let cluster = Cluster::with_subnet([77, subnet]);
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(name);
     for name in ["data-0", "data-1", "data-2", "dock"] {
         copy_directory(&sample.join(name), &cluster.get_path(name));
     }
     copy_private_file(&sample, &cluster, "operator.toml");
+    (cluster, sample)
+}
+
+/// The third of the sample's controllers was killed before a token and a revocation.
+#[test]
+fn a_cluster_of_release_0_3_0_migrates_and_then_upgrades_an_old_disk() {
+    let (mut cluster, sample) = copy_cluster_sample("0.3.0-cluster", 6);
+    let assert_whole = |cluster: &Cluster| {
+        cluster.wait_until_healthy();
+        for machine in 0..3 {
+            assert_eq!(cluster.count_changes(machine), 5, "machine={machine}");
+        }
+        assert_eq!(run_json(cluster, "node list")[1]["state"], "revoked");
+        assert!(cluster.run("token list").contains("tag:late"));
+        assert!(!cluster.run("audit").contains("recovery epoch"));
+    };
+    (0..3).for_each(|machine| cluster.spawn(machine));
+    assert_whole(&cluster);
+    let _agent = spawn_dock_agent(&cluster);
+    wait_for_dock_agent(&cluster);
+    for machine in 0..3 {
+        let path = cluster.get_data_directory(machine).join("snapshot");
+        wait_until("the snapshot has the upgrade", || {
+            let mesh = decode_snapshot(&std::fs::read(&path).unwrap()).unwrap().1;
+            mesh.iter_audit().any(|it| it.message.contains("state to version 5")).then_some(())
+        });
+    }
+
+    cluster.run("controller finalize-upgrade");
+    cluster.kill(&[2]);
+    std::fs::remove_dir_all(cluster.get_data_directory(2)).unwrap();
+    copy_directory(&sample.join("data-2"), &cluster.get_data_directory(2));
+    cluster.spawn(2);
+    assert_whole(&cluster);
+    cluster.save_policy(&[2], 3);
+    cluster.assert_policy(&[0, 1, 2], 3);
+}
+
+/// The sample's three controllers at `127.77.3.N` have snapshots at different indexes. The third was
+/// killed first. Only the logs of the others have the last policy, a token and a revocation.
+#[test]
+fn a_cluster_of_release_0_1_0_migrates_once_every_controller_runs_this_release() {
+    let (mut cluster, sample) = copy_cluster_sample("0.1.0-cluster", 3);
 
     // A majority is not enough, since the missing log could be the newest.
     let read_snapshot = |path: &Path| std::fs::read(path.join("snapshot")).unwrap();
@@ -163,4 +226,49 @@ fn a_replacement_by_release_0_3_0_removes_no_controller_once_its_join_is_refused
     let error = result.unwrap_err();
     assert!(error.to_string().contains("the mesh state has version 6"), "{error}");
     assert_eq!(cluster.wait_until_healthy().controllers.len(), 3);
+}
+
+#[test]
+fn the_operator_finalizes_the_upgrade_once_every_controller_has_answered() {
+    let mut cluster = Cluster::start(1);
+    cluster.create(1, "join --non-voting");
+    cluster.spawn(1);
+    cluster.wait_until_healthy();
+    cluster.kill(&[0, 1]);
+    let paths = [0, 1].map(|machine| cluster.get_data_directory(machine).join("snapshot"));
+    let read_snapshot = |path| decode_snapshot(&std::fs::read(path).unwrap()).unwrap();
+    for path in &paths {
+        let (state, mesh) = read_snapshot(path);
+        let mesh = mesh.to_previous_version(FormatVersion::V5);
+        std::fs::write(path, encode_snapshot(&state, &mesh)).unwrap();
+    }
+    cluster.spawn(0);
+    cluster.save_policy(&[0], 1);
+    let pending = format!("controller 2 ({}:{PEER_PORT}) does not answer", cluster.get_ip(1));
+    assert!(cluster.run("controller status").contains(&pending));
+    for option in ["", "--dry-run", "--accept-warnings"] {
+        cluster.assert_fails(&format!("controller finalize-upgrade {option}"), 1, &pending);
+    }
+    let (client, request) = (cluster.connect(&[0]), Default::default());
+    let error = cluster.runtime.block_on(client.finalize_upgrade(&request)).unwrap_err();
+    assert!(error.to_string().contains(&pending), "{error}");
+
+    cluster.spawn(1);
+    let status = cluster.wait_until_healthy();
+    assert!(status.warnings.concat().contains("every controller is upgraded"), "{status:?}");
+    assert!(cluster.run("controller finalize-upgrade --dry-run").contains("would upgrade"));
+    assert_eq!(cluster.wait_until_healthy().state_version, Some(5));
+
+    assert!(cluster.run("controller finalize-upgrade").contains("upgraded the mesh state"));
+    assert!(cluster.run("controller finalize-upgrade").contains("nothing to finalize"));
+    assert_eq!(cluster.run("audit").matches("upgrade the mesh state to version 6").count(), 1);
+    let status = cluster.wait_until_healthy();
+    assert_eq!((status.state_version, status.warnings), (Some(6), vec![]));
+    wait_until("each controller has a snapshot of the latest version", || {
+        let is_latest = |path| read_snapshot(path).1.format_version() == FormatVersion::LATEST;
+        paths.iter().all(is_latest).then_some(())
+    });
+    cluster.kill(&[0, 1]);
+    (0..2).for_each(|machine| cluster.spawn(machine));
+    cluster.assert_policy(&[0, 1], 1);
 }

@@ -424,22 +424,6 @@ fn an_old_export_does_not_undo_a_started_retag_after_a_read_of_the_policy() {
     assert_eq!(cluster.get_json("node show scanner")["tags"], json!(["tag:scanner"]));
 }
 
-/// A known issue: the command line of release 0.3.0 sends each row without its `export_digest`.
-#[test]
-#[should_panic(expected = "the export has undone the retag")]
-fn an_old_export_without_its_digest_does_not_undo_a_retag() {
-    let cluster = Cluster::start_with_inventory();
-    cluster.apply_grants(&[], "");
-    let export = cluster.run_expecting_success("inventory export");
-    let rows = Vec::from_iter(export.lines().map(|row| row.rsplit_once(',').unwrap().0));
-    cluster.write_file("export.csv", rows.join("\n"));
-    cluster.run_expecting_success("node tag scanner spare");
-    cluster.run_expecting_success("policy get");
-    cluster.run_expecting_success(APPLY_EXPORT);
-    let node = cluster.get_json("node show scanner");
-    assert_eq!(node["tags"], json!(["tag:spare"]), "the export has undone the retag");
-}
-
 #[test]
 fn an_export_does_not_undo_what_another_inventory_of_its_operator_applied() {
     let cluster = Cluster::start_with_inventory();

@@ -25,7 +25,8 @@ fn build_body(template: &str) -> Value {
         | "nodes/{name}/confirm-down"
         | "nodes/{name}/remove"
         | "nodes/{name}/revoke"
-        | "tokens/{id}/revoke" => json!({}),
+        | "tokens/{id}/revoke"
+        | "upgrade/finalize" => json!({}),
         "authority/rotate" => json!({ "replaces": "missing" }),
         "changes/{id}/advance" | "changes/{id}/revert" => selection,
         "changes/{id}/deadline" => json!({ "deadline": "1h" }),
@@ -90,8 +91,8 @@ fn every_write_route_commits_the_refusal_of_a_final_attempt_or_reports_an_unknow
             assert_eq!(client.send(&target, FINAL_ATTEMPT, &body).0, 504, "{target}");
         }
         let (status, problem) = admin.send_for_json(&target, FIRST_ATTEMPT, &body);
-        if target.starts_with("POST /v1/authority/") {
-            // Neither request has anything left to do.
+        if target.starts_with("POST /v1/authority/") || target == "POST /v1/upgrade/finalize" {
+            // None of these requests has anything left to do.
             assert_eq!(status, 200, "{target}: {problem}");
             continue;
         }

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use ceview_api::{Client, Config};
 
-use crate::cluster::{
-    API_PORT, Cluster, PEER_PORT, SHORT_TIMEOUT, build_policy, copy_directory, wait_until,
-};
+use crate::cluster::{Cluster, PEER_PORT, build_policy, copy_directory, wait_until};
 use crate::slow_link::start_slow_link;
 use crate::{CURRENT_RELEASE, find_previous_release};
 
@@ -17,31 +15,6 @@ fn initialize_cluster(binary: PathBuf) -> Cluster {
     cluster.binary = binary;
     cluster.create(0, "init --range 10.10.0.0/16");
     cluster
-}
-
-#[test]
-#[ignore = "needs the previous release"]
-fn the_previous_release_accepts_an_export_from_an_upgraded_controller() {
-    let Some(previous_release) = find_previous_release() else { return };
-    let mut cluster = initialize_cluster(previous_release);
-    cluster.grow_to(3);
-    cluster.binary = CURRENT_RELEASE.into();
-    cluster.kill(&[0]);
-    cluster.spawn(0);
-    cluster.wait_until_healthy();
-    for (machine, name) in [(0, "current.toml"), (1, "previous.toml")] {
-        let mut config = cluster.load_config();
-        config.controllers = vec![format!("{}:{API_PORT}", cluster.get_ip(machine))];
-        config.save(&cluster.get_path(name)).unwrap();
-    }
-    let write_file = |name, text: &str| std::fs::write(cluster.get_path(name), text).unwrap();
-    write_file("nodes.csv", "name,tags\ndock,tag:first\n");
-    cluster.run("inventory import nodes.csv");
-    let export = cluster.run("inventory export --config current.toml");
-    write_file("nodes.csv", &export.replace("tag:first", "tag:second"));
-    write_file("policy.hujson", &build_policy(1));
-    cluster.run("policy apply policy.hujson --inventory nodes.csv --config previous.toml");
-    assert!(cluster.run("inventory export").contains("tag:second"));
 }
 
 /// Returns three stopped voters of `previous_release` that have saved policy 1, and the configuration
@@ -66,15 +39,16 @@ fn create_cluster_with_old_disk(previous_release: PathBuf) -> (Cluster, Config) 
 fn an_old_disk_of_the_previous_release_exits_only_if_it_has_saved_a_request() {
     let Some(previous_release) = find_previous_release() else { return };
     for has_request in [false, true] {
-        let (mut cluster, _) = create_cluster_with_old_disk(previous_release.clone());
+        let (mut cluster, old_config) = create_cluster_with_old_disk(previous_release.clone());
         if has_request {
+            std::fs::remove_file(cluster.get_data_directory(0).join("origin")).unwrap();
             cluster.spawn(0);
-            cluster.save_policy(&[0], 2);
+            cluster.try_save_policy(&Client::new(&old_config).unwrap(), build_policy(2)).unwrap();
             cluster.kill(&[0]);
         }
         cluster.binary = CURRENT_RELEASE.into();
         (1..3).for_each(|machine| cluster.spawn(machine));
-        // A copied directory waits for its peers, and so does not upgrade its state alone.
+        // A copied directory waits for its peers.
         std::fs::write(cluster.get_data_directory(0).join("origin"), "1\n").unwrap();
         cluster.spawn(0);
         let directory = cluster.get_data_directory(0);
@@ -89,25 +63,6 @@ fn an_old_disk_of_the_previous_release_exits_only_if_it_has_saved_a_request() {
         }
         cluster.assert_policy(&[0, 1, 2], 1);
     }
-}
-
-#[test]
-#[ignore = "needs the previous release"]
-fn an_old_disk_that_the_previous_release_has_reached_stays_stopped_after_a_restart() {
-    let Some(previous_release) = find_previous_release() else { return };
-    let (mut cluster, old_config) = create_cluster_with_old_disk(previous_release);
-    (1..3).for_each(|machine| cluster.spawn(machine));
-    cluster.binary = CURRENT_RELEASE.into();
-    cluster.spawn(0);
-    cluster.wait_for_status(0, 1, |status| {
-        status.blocked_reason.as_ref().is_some_and(|it| it.contains("needs the state of"))
-    });
-    cluster.kill(&[0, 1, 2]);
-    cluster.spawn(0);
-    let client = Client::new(&old_config).unwrap().with_timeout(3 * SHORT_TIMEOUT);
-    cluster.runtime.block_on(client.get_policy()).unwrap_err();
-    (1..3).for_each(|machine| cluster.spawn(machine));
-    cluster.assert_policy(&[0, 1, 2], 1);
 }
 
 #[test]
@@ -132,23 +87,24 @@ fn the_state_is_upgraded_although_a_controller_is_distant() {
         std::fs::write(path, text.replace("\"900ms\"", "\"8s\"")).unwrap();
         cluster.spawn(machine);
     }
-    wait_until("the state is upgraded", || {
-        let output = cluster.build_command("audit").output().unwrap();
-        String::from_utf8_lossy(&output.stdout).contains("state to version 6").then_some(())
-    });
+    cluster.wait_until_healthy();
+    assert!(cluster.run("controller finalize-upgrade").contains("upgraded the mesh state"));
 }
 
-/// A known issue: see `journal/bugs/status-misses-lagging-controller.md`.
 #[test]
 #[ignore = "needs the previous release"]
-#[should_panic(expected = "no warning names the lagging controller")]
-fn status_names_a_lagging_first_controller() {
-    let message = "no warning names the lagging controller";
-    let mut cluster = initialize_cluster(find_previous_release().expect(message));
+fn status_and_finalizing_name_a_lagging_first_controller() {
+    let Some(previous_release) = find_previous_release() else { return };
+    let mut cluster = initialize_cluster(previous_release);
     cluster.grow_to(3);
     cluster.binary = CURRENT_RELEASE.into();
-    cluster.kill(&[1]);
-    cluster.spawn(1);
-    cluster.wait_until_healthy();
-    assert!(cluster.run("controller status").contains("earlier release"), "{message}");
+    for machine in 1..3 {
+        cluster.kill(&[machine]);
+        cluster.spawn(machine);
+        cluster.wait_until_healthy();
+    }
+    assert!(cluster.run("controller status").contains("runs an earlier release"));
+    let expected =
+        format!("controller 1 ({}:{PEER_PORT}) runs an earlier release", cluster.get_ip(0));
+    cluster.assert_fails("controller finalize-upgrade", 1, &expected);
 }

@@ -136,30 +136,23 @@ fn copies_of_one_image_keep_their_node_across_a_restore() {
 }
 
 #[test]
-fn takeover_requires_no_keys_of_a_node_that_is_cut_off_or_cannot_decline() {
-    for can_decline in [true, false] {
-        let mut fleet = build_site();
-        ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
-        let request = fleet.make_policy_request(&KEEP_HTTPS);
-        let deadline = Some(Duration::from_secs(1));
-        fleet.submit(Action::ApplyPolicy(PolicyRequest { deadline, ..request }));
-        fleet.run_for(SETTLE_TIME);
-        assert!(matches!(fleet.get_node_state("server"), NodeState::CutOff(_)));
-        let mut release = Release::CURRENT;
-        if !can_decline {
-            release.capabilities = release.capabilities.without(Capability::OptionalKeys);
-        }
-        let hello = Hello { release, instance: InstanceId(2), ..Hello::default() };
-        let request = AdmissionRequest::new(hello, get_server_keys(0).identity);
-        let Admission::Resync { message, .. } = request.admit(&fleet.mesh, REPLICA) else {
-            panic!("expected a resync");
-        };
-        let ControllerMessage::ResyncRequired { key_request, are_keys_optional, .. } = message
-        else {
-            panic!("message={message:?}");
-        };
-        assert_eq!([key_request.is_some(), are_keys_optional], [can_decline; 2]);
-    }
+fn takeover_requires_no_keys_of_a_node_that_is_cut_off() {
+    let mut fleet = build_site();
+    ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
+    let request = fleet.make_policy_request(&KEEP_HTTPS);
+    let deadline = Some(Duration::from_secs(1));
+    fleet.submit(Action::ApplyPolicy(PolicyRequest { deadline, ..request }));
+    fleet.run_for(SETTLE_TIME);
+    assert!(matches!(fleet.get_node_state("server"), NodeState::CutOff(_)));
+    let hello = Hello { release: Release::CURRENT, instance: InstanceId(2), ..Hello::default() };
+    let request = AdmissionRequest::new(hello, get_server_keys(0).identity);
+    let Admission::Resync { message, .. } = request.admit(&fleet.mesh, REPLICA) else {
+        panic!("expected a resync");
+    };
+    let ControllerMessage::ResyncRequired { key_request, are_keys_optional, .. } = message else {
+        panic!("message={message:?}");
+    };
+    assert_eq!([key_request.is_some(), are_keys_optional], [true; 2]);
 }
 
 #[test]
@@ -176,19 +169,6 @@ fn removal_waits_for_a_stored_lease_that_the_lost_history_renewed() {
     let id = fleet.apply_grants(&KEEP_HTTPS);
     assert!(!is_complete_after(&mut fleet, id, LEASE - SETTLE_TIME));
     assert!(is_complete_after(&mut fleet, id, LEASE));
-}
-
-/// A known issue: an agent of release 0.3.0 names no lock, so its copy looks like a reconnect.
-#[test]
-#[should_panic(expected = "the copy has acknowledged for the original")]
-fn removal_waits_for_the_original_of_a_copy_without_a_lock() {
-    let [keys, fresh_keys] = [0, 1].map(get_server_keys);
-    let mut fleet = build_site();
-    ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
-    connect_process(&mut fleet, (1, LockId::default().0), keys, fresh_keys).unwrap();
-    let id = fleet.apply_grants(&KEEP_HTTPS);
-    let is_complete = is_complete_after(&mut fleet, id, SETTLE_TIME);
-    assert!(!is_complete, "the copy has acknowledged for the original");
 }
 
 #[test]
@@ -304,7 +284,7 @@ fn copy_of_a_revoked_node_confirms_no_stop_for_the_original() {
         connect_process(&mut fleet, (1, 1), keys, fresh_keys).unwrap();
         let id = revoke_both_peers(&mut fleet);
         let reason = connect_revoked(&mut fleet, "scanner", Hello::default());
-        assert_eq!(reason, Some(ResyncReason::CutOff), "an earlier release cannot read `Revoked`");
+        assert_eq!(reason, Some(ResyncReason::Revoked));
         connect_revoked(&mut fleet, "server", build_hello(instance, 2));
         fleet.run_for(SETTLE_TIME);
         assert_eq!(fleet.get_state(id), expected);

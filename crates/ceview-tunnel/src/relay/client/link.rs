@@ -59,8 +59,6 @@ pub(crate) enum RelayCheckResult {
 
 pub(super) struct Link {
     pub selector: RouteSelector,
-    /// See [`ceview_model::Capability::RelayVersion2`].
-    pub has_version_2: bool,
     /// No control connection shows whether this relay still runs.
     pub is_standby: bool,
     liveness: Liveness,
@@ -98,10 +96,9 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(addresses: RelayAddresses, route: Route, has_version_2: bool, now: Instant) -> Self {
+    pub fn new(addresses: RelayAddresses, route: Route, now: Instant) -> Self {
         Self {
             selector: RouteSelector::new(addresses, route, now),
-            has_version_2,
             is_standby: false,
             liveness: Liveness::default(),
             timestamp_offset: 0,
@@ -176,16 +173,13 @@ impl Link {
             self.last_received_at.is_none_or(|at| now >= at + STANDBY_CHECK_INTERVAL);
         let needs_answer = !self.selector.is_querying()
             && (self.selector.route == Route::Tls || (self.is_standby && is_check_due));
-        if needs_answer && self.has_version_2 {
+        if needs_answer {
             self.send_presence_query(context, clock, node_id);
         } else {
             self.send_payload(context, clock, node_id, 0, |_| {});
         }
         if needs_answer {
             self.liveness.record_keepalive(now);
-            if !self.has_version_2 {
-                self.selector.request_answer(now, Duration::ZERO);
-            }
         }
     }
 
@@ -522,7 +516,7 @@ impl Link {
 
     fn add_tag(&self, header: Header, scope: TagScope<'_>) -> Header {
         let (key, address) = self.get_credentials().expect("`create_header` has checked them");
-        let scope = if self.has_version_2 { scope } else { TagScope::HeaderOnly };
+
         Header { tag: key.compute_tag(&header, address, scope), ..header }
     }
 

@@ -13,7 +13,7 @@ mod waiting;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use ceview_model::{Capabilities, Capability, Endpoints, FencingToken, Keys, NodeId, Peer};
+use ceview_model::{Capabilities, Endpoints, FencingToken, Keys, NodeId, Peer};
 
 use super::{Frame, Hop};
 use crate::local_keys::LocalKeys;
@@ -60,8 +60,6 @@ pub(crate) struct RelayClient {
     table: RelayTable,
     translation: TranslationCheck,
     timeouts: TimeoutBackoff,
-    /// See [`Capability::RelayVersion2`].
-    has_version_2: bool,
     is_metered: bool,
     /// The route on which the home relay last answered. New links start with it.
     route: Route,
@@ -96,7 +94,6 @@ impl RelayClient {
             table: RelayTable::default(),
             translation: TranslationCheck::default(),
             timeouts: TimeoutBackoff::default(),
-            has_version_2: false,
             is_metered: true,
             route: Route::default(),
             health: Health::default(),
@@ -244,7 +241,6 @@ impl RelayClient {
     pub fn set_underlay(&mut self, context: &mut Context<'_>, underlay: Underlay) {
         self.table = RelayTable::new(&underlay);
         self.is_metered = underlay.is_metered;
-        self.has_version_2 = underlay.capabilities.contains(Capability::RelayVersion2);
         let home = self.table.resolve_address(underlay.controller).primary;
         if self.home != Some(home) && self.is_behind_nat() {
             self.previous_home = self.home.map(|relay| (relay, context.now + PREVIOUS_HOME_TIME));
@@ -254,7 +250,6 @@ impl RelayClient {
             self.translation = TranslationCheck::default();
         }
         for link in &mut self.links {
-            link.has_version_2 = self.has_version_2;
             let (primary, selector) = (link.get_relay(), &link.selector);
             let addresses = RelayAddresses { primary, ..self.table.resolve_address(primary) };
             let dials_other_family =
@@ -498,7 +493,7 @@ impl RelayClient {
         let index = index.unwrap_or_else(|| {
             let addresses = RelayAddresses { primary: relay, ..self.table.resolve_address(relay) };
             self.links.reserve_exact(1);
-            self.links.push(Link::new(addresses, self.route, self.has_version_2, context.now));
+            self.links.push(Link::new(addresses, self.route, context.now));
             self.links.len() - 1
         });
         &mut self.links[index]

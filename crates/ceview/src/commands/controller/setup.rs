@@ -11,7 +11,7 @@ use ceview_controller::config::{ControllerConfig, Listener};
 use ceview_controller::provision::{
     NewCluster, SavedState, create_data_directory, prepare_data_directory,
 };
-use ceview_controller::raft::{ControllerId, check_peer_address_unused};
+use ceview_controller::raft::ControllerId;
 use ceview_proto::CertificateAuthority;
 use ipnet::Ipv4Net;
 use serde_json::json;
@@ -162,11 +162,6 @@ async fn replace_controller(
     replaced_id: u64,
     request: &JoinRequest,
 ) -> Result<u64> {
-    // A controller of release 0.3.0 ignores `request` in the removal.
-    let status = client.get_current_cluster_status().await?;
-    let members = status.controllers.iter().map(|it| (ControllerId(it.id), &it.addresses));
-    check_peer_address_unused(members, ControllerId(replaced_id), &request.addresses)
-        .map_err(|it| Failure::failed(it.message).with_help(it.help.unwrap_or_default()))?;
     client.remove_controller(replaced_id, Some(request.clone())).await?;
     note(&format!("removed controller {replaced_id}"));
     let to_failure = |error| {
@@ -180,6 +175,10 @@ pub fn restore(arguments: RestoreArguments, options: &GlobalOptions) -> Result<(
     let config = arguments.controller.build_config()?;
     let saved = SavedState::load(&arguments.source)?;
     note(&describe_loss(&saved));
+    // A restore also finalizes the upgrade.
+    if saved.mesh.format_version() < ceview_rollout::FormatVersion::LATEST {
+        saved.mesh.list_upgrade_warnings().iter().for_each(|it| crate::output::warn(it));
+    }
     if arguments.controller.node_address.is_none()
         && arguments.controller.node_listen.to_string() == DEFAULT_NODE_LISTEN
     {

@@ -20,7 +20,7 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn show_status(should_wait: bool, options: &GlobalOptions) -> Result<()> {
     let (start, timeout) = (Instant::now(), options.timeout.unwrap_or(Client::DEFAULT_TIMEOUT));
-    let status = options.run_with_client(async |client| {
+    let mut status = options.run_with_client(async |client| {
         loop {
             let status = client.get_cluster_status().await?;
             if !should_wait || status.is_healthy || start.elapsed() >= timeout {
@@ -29,6 +29,12 @@ pub fn show_status(should_wait: bool, options: &GlobalOptions) -> Result<()> {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     })?;
+    if status.state_version.is_none() {
+        status.warnings.push(
+            "the controller that answered runs an earlier release; upgrade every controller, then run \
+             `ceview controller finalize-upgrade`".into(),
+        );
+    }
     print_result(options.json, &status, render_status)?;
     if should_wait && !status.is_healthy {
         return Err(
