@@ -1,6 +1,8 @@
 //! Measures the CPU time of the data plane on one thread, without sockets.
 //!
-//! Usage: `cargo bench -p ceview-tunnel --bench hub -- [LEAF_COUNT]`
+//! Usage: `cargo bench -p ceview-tunnel --bench hub -- [LEAF_COUNT] [--fences]`
+//!
+//! With `--fences`, every node has a fence, as after a restore (R34).
 
 #[allow(dead_code, unused_imports, reason = "the benchmark uses a part of the module")]
 #[path = "../tests/data_plane/support/mod.rs"]
@@ -8,9 +10,10 @@ mod support;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::Operation;
+use ceview_model::{FencingToken, LeaseNumber, Operation};
 use ceview_tunnel::{Context, DEFAULT_MTU, DataPlane, Output};
 use rustix::time::{ClockId, clock_gettime};
 use support::packets::build_udp;
@@ -136,6 +139,16 @@ fn main() {
     let idle_kilobytes = read_resident_kilobytes();
     let (output, in_flight, cpu_times) = Default::default();
     let mut star = Star { network, output, in_flight, cpu_times };
+    let is_fence = std::env::args().any(|argument| argument == "--fences");
+    let number = LeaseNumber { recovery_epoch: 0, lease_epoch: 1 };
+    let token = FencingToken { process_id: [1; 4], number, is_fence };
+    for index in 0..=leaf_count {
+        for peer in star.network[index].view.peers.values_mut() {
+            Arc::make_mut(&mut peer.endpoints).fence = is_fence.then(|| token.into());
+        }
+        star.call(index, |plane, context| plane.set_fencing_token(context, token));
+    }
+    star.cpu_times = Default::default();
 
     for leaf in 1..=leaf_count {
         star.call(leaf, |plane, context| plane.handle_packet(context, &build_request(leaf, 64)));

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, Hello, NodeStatus, PeerTarget};
 use ceview_model::{
-    AddressReport, ControlPath, Endpoints, Identity, IdentityKey, Keys, NodeId, Release,
-    WireguardKey,
+    AddressReport, ControlPath, Endpoints, FencingToken, Identity, IdentityKey, Keys, LeaseNumber,
+    LockId, NodeId, Release, WireguardKey,
 };
 use ceview_rollout::*;
 
@@ -232,6 +232,24 @@ fn measure_changes(cluster: &mut Cluster) {
     measure_snapshot(&cluster.mesh);
 }
 
+/// Compares a renewal with the worst case for fences: every node loses power (R34).
+fn measure_leases(cluster: &mut Cluster) {
+    let request = || Report::RequestLease { request_id: u64::MAX };
+    cluster.commit_all(|_, _| [Report::Lock(LockId(1))]);
+    cluster.measure_step("renew all leases", |cluster| _ = cluster.commit_all(|_, _| [request()]));
+    cluster.measure_step("all lose power: leases", |cluster| {
+        cluster.commit_all(|_, _| [Report::Lock(LockId(2)), request()]);
+    });
+    cluster.measure_step("  fences", |cluster| {
+        cluster.commit_all(|mesh, node_id| {
+            let node = mesh.get_node(node_id).unwrap();
+            let number = LeaseNumber { recovery_epoch: 0, lease_epoch: node.lease.epoch };
+            let fence = Some(FencingToken { process_id: [1; 4], number, is_fence: true }.into());
+            [Report::SetEndpoints(Endpoints { fence, ..Endpoints::clone(&node.endpoints) }.into())]
+        });
+    });
+}
+
 fn main() {
     let node_count = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(40_000);
     let fleet = Fleet::new(node_count);
@@ -242,4 +260,5 @@ fn main() {
     );
     measure_setup(&mut cluster);
     measure_changes(&mut cluster);
+    measure_leases(&mut cluster);
 }
