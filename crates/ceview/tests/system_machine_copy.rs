@@ -1,4 +1,4 @@
-//! An exact copy of a machine, whose data directory has the inode of the original's (R33).
+//! An exact copy of a machine, whose data directory has the inode of the original's (R33, R34).
 
 mod support;
 
@@ -37,15 +37,59 @@ impl Drop for Mount {
     }
 }
 
+fn mount_client_disk(cluster: &Cluster) -> Mount {
+    let image = cluster.get_path("client.ext4");
+    File::create(&image).unwrap().set_len(IMAGE_BYTES).unwrap();
+    run_program(Command::new("mkfs.ext4").arg(&image));
+    Mount::new(&image, cluster.get_path("client"))
+}
+
+/// Copies the client's `disk`, and mounts that as the data directory `copy`.
+fn mount_copy(cluster: &Cluster, disk: &Mount) -> Mount {
+    let [image, copied_image] = ["client.ext4", "copy.ext4"].map(|name| cluster.get_path(name));
+    run_program(Command::new("sync").arg("--file-system").arg(&disk.0));
+    std::fs::copy(&image, &copied_image).unwrap();
+    Mount::new(&copied_image, cluster.get_path("copy"))
+}
+
+#[test]
+#[ignore = "needs root"]
+fn peer_refuses_the_original_of_a_copied_machine_until_it_has_a_new_lease() {
+    let cluster = Cluster::start(1);
+    cluster.apply_policy(ALLOW_ALL, "complete");
+    let disk = mount_client_disk(&cluster);
+    let [original_forward, copy_forward] = [(); 2].map(|()| allocate_address());
+    let connect = |forward| exchange_echo(&TcpStream::connect(forward)?);
+    let _server =
+        cluster.start_agent("server", &["--expose", &format!("tcp:7={}", start_echo_server())]);
+    let forward = format!("tcp:{original_forward}=server:7");
+    let original = cluster.start_agent("client", &["--forward", &forward]);
+    connect(original_forward).unwrap();
+
+    send_signal(original.get_pid(), Signal::STOP);
+    let _copied_disk = mount_copy(&cluster, &disk);
+    let copy = cluster.spawn_agent("copy", &["--forward", &format!("tcp:{copy_forward}=server:7")]);
+    copy.wait_until_forwarding();
+    connect(copy_forward).unwrap();
+
+    let controller_pid = cluster.get_controller_pid(0);
+    send_signal(controller_pid, Signal::STOP);
+    send_signal(original.get_pid(), Signal::CONT);
+    for _ in 0..3 {
+        connect(original_forward).unwrap_err();
+        connect(copy_forward).unwrap();
+    }
+    drop(copy);
+    send_signal(controller_pid, Signal::CONT);
+    wait_until(|| connect(original_forward), Result::is_ok).unwrap();
+}
+
 #[test]
 #[ignore = "needs root"]
 fn removal_is_not_complete_while_the_original_of_a_copied_machine_carries_it() {
     let cluster = Cluster::start(1);
     cluster.apply_policy(ALLOW_ALL, "complete");
-    let [image, copied_image] = ["client.ext4", "copy.ext4"].map(|name| cluster.get_path(name));
-    File::create(&image).unwrap().set_len(IMAGE_BYTES).unwrap();
-    run_program(Command::new("mkfs.ext4").arg(&image));
-    let disk = Mount::new(&image, cluster.get_path("client"));
+    let disk = mount_client_disk(&cluster);
     let forward = allocate_address();
     let server =
         cluster.start_agent("server", &["--expose", &format!("tcp:7={}", start_echo_server())]);
@@ -59,9 +103,7 @@ fn removal_is_not_complete_while_the_original_of_a_copied_machine_carries_it() {
     for name in ["client", "server"] {
         wait_until(|| cluster.get_node(name), |node| node["state"] == "offline");
     }
-    run_program(Command::new("sync").arg("--file-system").arg(&disk.0));
-    std::fs::copy(&image, &copied_image).unwrap();
-    let _copied_disk = Mount::new(&copied_image, cluster.get_path("copy"));
+    let _copied_disk = mount_copy(&cluster, &disk);
     let copy = cluster.spawn_agent("copy", &[]);
     copy.wait_until_forwarding();
     let events = cluster.run_ok(&["events"]);
