@@ -27,6 +27,8 @@ The rest of the design keeps the evidence, so that no allowed flow pays for the 
 - **The tracker knows every connection that can exist.** It remembers the ends of established connections that it evicts or expires, and
   adopts the kernel's sockets at the start. So it can answer any other segment with a reset.
 - **A restart notice makes the peer probe its idle connections,** which finds those whose application has gone.
+- **A reset that a firewall drops is followed by `sock_diag`.** A `--tun` agent aborts the socket of each connection that the filter has ended.
+  After a cut-off its own keepalives find those that the peer has reset, because no probe passes such a firewall.
 
 ## Options
 
@@ -50,6 +52,7 @@ The rest of the design keeps the evidence, so that no allowed flow pays for the 
 | tickets | `unrecorded_subscription_continues_after_a_restart` |
 | resets for unknown connections | `a_server_is_reset_after_a_long_cut_off`, `a_server_probes_a_client_that_has_forgotten_the_reset` |
 | restart notice | `an_idle_connection_is_probed_after_its_peers_restart` |
+| `sock_diag`, and keepalives after an outage | `an_untracked_connection_fails_behind_a_firewall_that_drops_new_ones`, and its twin for a cut-off |
 
 ## Cost
 

@@ -31,3 +31,5 @@ valid sequence numbers only while there is an entry, so a socket without one now
 **What remains.** A firewall that also drops new inbound connections drops that ACK, and so does conntrack while it takes a connection with a
 repeated FIN for closed. `an_untracked_connection_fails_behind_a_firewall_that_drops_new_ones` is expected to fail. Aborting the socket through
 `sock_diag` would cover a removal, but not a cut-off, and was not tried.
+
+**Settled** by the [stored connection-tracking table](../connection-tracking.md), and by `sock_diag` for that firewall.

@@ -4,9 +4,11 @@
 //! that later view changes act on the flows. If sockets can outlive the process, it also calls
 //! [`DataPlane::expect_connections`] at once, and [`DataPlane::declare_connections`] when it can.
 
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Instant;
 
 use ceview_model::{NodeId, NodeView};
+use smallvec::SmallVec;
 
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{FilterContext, FlowEnds, FlowRecord, get_max_flow_count};
@@ -130,11 +132,27 @@ impl DataPlane {
         unknown
     }
 
+    /// Returns whether the TCP connection between `local` and `remote` can carry data.
+    pub fn has_open_connection(
+        &self,
+        local: SocketAddrV4,
+        remote: SocketAddrV4,
+        now: Instant,
+    ) -> bool {
+        let mut owners =
+            self.list_owners(*remote.ip()).into_iter().filter_map(|it| self.peers.get(&it));
+        owners.any(|state| state.filter.tracker.has_open_connection((local, remote), now))
+    }
+
+    /// Lists the peers that can have flows on `address`.
+    fn list_owners(&self, address: Ipv4Addr) -> SmallVec<[NodeId; 2]> {
+        let former_owners = self.former_owners.get(&address).into_iter().flatten().copied();
+        former_owners.chain(self.directory.find_by_address(address)).collect()
+    }
+
     /// Returns whether the machine's connection between `ends` has an entry, which then counts as open.
     fn confirm_connection(&mut self, ends: FlowEnds) -> bool {
-        let former_owners = self.former_owners.get(ends.1.ip()).into_iter().flatten().copied();
-        let mut owners = former_owners.chain(self.directory.find_by_address(*ends.1.ip()));
-        owners.any(|peer_id| {
+        self.list_owners(*ends.1.ip()).into_iter().any(|peer_id| {
             self.peers
                 .get_mut(&peer_id)
                 .is_some_and(|it| it.filter.tracker.confirm_connection(ends))

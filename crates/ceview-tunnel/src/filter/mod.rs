@@ -317,11 +317,17 @@ fn continue_flow(
     if is_allowed && direction == Direction::Inbound && flow.is_socket_gone(context.now) {
         return Err(Denial::ConnectionGone);
     }
-    // A stateful firewall can drop the reset, so the driver learns of it too.
-    if is_allowed
+    if let SegmentKind::Tcp(tcp) = kind
+        && is_allowed
         && direction == Direction::Inbound
-        && matches!(kind, SegmentKind::Tcp(tcp) if flow.tcp.is_keepalive_refused(tcp))
+        && flow.tcp.is_keepalive_refused(tcp)
     {
+        // The peer's firewall can reject outdated numbers of a live connection. Unlike that reset, the
+        // one of the peer's filter has an acknowledgment.
+        if flow.tcp.are_numbers_stored && tcp.acknowledgment.is_none() {
+            return Err(Denial::Consumed);
+        }
+        // The local firewall can drop the reset, so the driver learns of it too.
         output
             .events
             .push(Event::FlowRefused(flow.to_refusal(ports, RefusalReason::ConnectionGone)));

@@ -19,6 +19,9 @@ pub(super) struct TcpState {
     pub initial_sequence: Option<u32>,
     /// The last sequence number that the local application sent, and the next that it expects.
     pub local_numbers: Option<(u32, u32)>,
+    /// `local_numbers` are from a stored record, and the application may have sent more since.
+    #[serde(skip)]
+    pub are_numbers_stored: bool,
     pub local_window: u16,
     /// The peer may have reset its end, and has sent nothing since.
     pub needs_keepalive: bool,
@@ -96,7 +99,7 @@ impl TcpState {
         } else if direction == Direction::Outbound {
             // The application ignores a reset with a wrong sequence number, and then sends on.
             (self.is_reset, self.local_socket) = (false, LocalSocket::Present);
-            self.local_window = segment.window;
+            (self.local_window, self.are_numbers_stored) = (segment.window, false);
             self.local_numbers = Some((end, segment.acknowledgment.unwrap_or(0)));
         }
         if !self.is_established() {

@@ -61,6 +61,7 @@ impl ConnectionTracker {
     pub fn restore_flow(&mut self, record: FlowRecord, max_flow_count: usize, now: Instant) {
         let FlowRecord { ports, wire_remote_port, mut flow } = record;
         if ports.protocol == TCP {
+            flow.tcp.are_numbers_stored = true;
             let mut others = self.flows.get(ports).iter();
             let adopted = others.find(|it| it.addresses.application == flow.addresses.application);
             flow.tcp.local_socket = adopted.map_or(LocalSocket::Absent, |it| it.tcp.local_socket);
@@ -95,6 +96,12 @@ impl ConnectionTracker {
         let mut flows = self.flows.get_mut(ports).iter_mut();
         let flow = flows.find(|it| it.addresses.application == addresses && !it.tcp.is_closed());
         flow.map(|flow| flow.tcp.local_socket = LocalSocket::Present).is_some()
+    }
+
+    pub fn has_open_connection(&self, ends: FlowEnds, now: Instant) -> bool {
+        let (ports, addresses) = FlowPorts::split_ends(TCP, ends);
+        let mut connections = self.iter_connections(now, ports);
+        connections.any(|flow| flow.addresses.application == addresses && !flow.tcp.is_reset)
     }
 
     /// Returns whether the peer may keep a TCP connection whose local socket is gone.

@@ -1,14 +1,14 @@
 //! What a restarted node and its peers tell each other: probes of dead connections, and tickets.
 
 use ceview_model::{TCP, UDP};
-use ceview_tunnel::DropReason;
+use ceview_tunnel::{DropReason, RefusalReason};
 
 use crate::filter::{
     BOTH, assert_passes, build_client_segment, create_network, get_client, get_server,
     open_connection,
 };
 use crate::initiators::{declare_socket, does_pass, reconnect};
-use crate::support::packets::{build_udp, parse_reset};
+use crate::support::packets::{build_tcp, build_udp, parse_reset};
 use crate::support::{Network, build_rule, seconds};
 
 fn has_reset(network: &mut Network, index: usize) -> bool {
@@ -72,6 +72,30 @@ fn restart_without_connections_leaves_no_traffic_behind() {
         network.run_for(seconds(15));
         assert_eq!(network.capture_datagrams(|it| it.run_for(seconds(3600))), []);
         assert_eq!(network[0].get_drop_count(DropReason::MalformedPacket), 0);
+    }
+}
+
+/// Node 1 answers with the reset of a kernel or firewall, which is final only if its socket is gone.
+#[test]
+fn keepalive_with_stored_numbers_ends_only_a_connection_that_the_peer_lacks() {
+    for has_socket in [true, false] {
+        let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+        open_connection(&mut network);
+        network.run_for(seconds(1));
+        if !has_socket {
+            network.restart_without_flows(1);
+        }
+        declare_socket(&mut network, 0, [get_client(), get_server()], false);
+        network.restart(0);
+        reconnect(&mut network, 0);
+        network[1].inbox.clear();
+        network.run_for(seconds(1));
+        assert!(!network[1].inbox.is_empty(), "node 0 has sent no keepalive");
+        network.send(1, &build_tcp(get_server(), get_client(), "R", 501, None));
+        network.run_for(seconds(10));
+        let expected = Vec::from_iter((!has_socket).then_some(RefusalReason::ConnectionGone));
+        assert_eq!(network[0].take_refusals(), expected);
+        assert_eq!(has_reset(&mut network, 0), !has_socket);
     }
 }
 

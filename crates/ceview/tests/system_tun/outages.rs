@@ -274,10 +274,9 @@ fn a_connection_that_conntrack_forgot_fails_after_its_removal() {
     check_removal_of_an_untracked_connection("accept");
 }
 
-/// A known issue: without a conntrack entry, this firewall drops every probe.
+/// Without a conntrack entry, this firewall drops every probe and reset.
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
-#[should_panic(expected = "index=0 kind=operation would block")]
 fn an_untracked_connection_fails_behind_a_firewall_that_drops_new_ones() {
     check_removal_of_an_untracked_connection("drop");
 }
@@ -300,8 +299,22 @@ fn a_connection_from_after_the_start_gets_no_probe() {
     crate::exchange_echo(&stream).unwrap();
 }
 
-fn check_removal_of_an_untracked_connection(new_connection_verdict: &str) {
-    let (testbed, mut client, _server, subscriptions) = start_subscriptions();
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn an_untracked_connection_fails_after_a_cut_off_behind_a_firewall_that_drops_new_ones() {
+    let (testbed, _client, _server, subscriptions) = start_untracked_subscription("drop");
+    run_script(BLOCK_FIRST_HOST);
+    testbed.run_json("node confirm-down client");
+    wait_until(|| subscriptions[0].1.take_error().unwrap(), Option::is_some);
+    run_script("nft delete table ip outage");
+    assert_failed(&subscriptions[..1]);
+}
+
+/// Conntrack has forgotten the first subscription, which is half-closed.
+fn start_untracked_subscription(
+    new_connection_verdict: &str,
+) -> (Testbed, Host, Host, [Subscription; 2]) {
+    let (testbed, client, server, subscriptions) = start_subscriptions();
     client.run_script(&format!(
         "nft add rule ip host prerouting iifname ceview0 ct state new {new_connection_verdict}"
     ));
@@ -309,6 +322,12 @@ fn check_removal_of_an_untracked_connection(new_connection_verdict: &str) {
     std::thread::sleep(PROBE_DURATION);
     subscriptions[0].0.shutdown(std::net::Shutdown::Write).unwrap();
     std::thread::sleep(Duration::from_secs(3));
+    (testbed, client, server, subscriptions)
+}
+
+fn check_removal_of_an_untracked_connection(new_connection_verdict: &str) {
+    let (testbed, mut client, _server, subscriptions) =
+        start_untracked_subscription(new_connection_verdict);
     client.agent.kill();
     testbed.cluster.apply_policy(&ONE_WAY_POLICY.replace('*', "tcp:7"), "saved");
     client.namespace.run(|| client.agent.restart());

@@ -6,6 +6,7 @@
 pub(crate) mod bypass;
 mod collisions;
 mod conntrack;
+mod dead_sockets;
 mod firewall;
 mod ingress;
 mod interface;
@@ -68,9 +69,11 @@ pub(super) async fn start_interface(
     Ok(async move {
         let device = Arc::new(device);
         let reader = tokio::spawn(packets::read_packets(device.clone(), sender));
+        let (ended_sender, ended) = tokio::sync::mpsc::channel(dead_sockets::QUEUE_LENGTH);
         let error: anyhow::Error = tokio::select! {
             Ok(Err(error)) = AbortOnDropHandle::new(reader) => error.into(),
-            () = packets::write_packets(device.clone(), receiver, addresses) => return,
+            () = packets::write_packets(device.clone(), receiver, addresses, ended_sender) => return,
+            () = dead_sockets::abort_dead_sockets(&node, ended) => return,
             () = probes::probe_after_outages(&node, &device, routing, is_probed) => return,
             Err(error) = maintainer.run() => error,
         };

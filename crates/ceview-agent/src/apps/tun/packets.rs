@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tun_rs::{AsyncDevice, GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN};
 
 use super::firewall::{IPV4_DESTINATION_OFFSET, IPV4_SOURCE_OFFSET};
+use super::sockets::Connection;
 use crate::log_limit::log_limited;
 use crate::{PacketBatch, PacketSender, PortEvent};
 
@@ -58,6 +59,7 @@ pub(super) async fn write_packets(
     device: Arc<AsyncDevice>,
     mut events: mpsc::Receiver<PortEvent>,
     addresses: watch::Receiver<BTreeSet<Ipv4Addr>>,
+    ended: mpsc::Sender<Connection>,
 ) {
     let mut writers = PacketWriters::new(device);
     while let Some(event) = events.recv().await {
@@ -70,6 +72,10 @@ pub(super) async fn write_packets(
             PortEvent::Refused(flows) => {
                 for flow in flows {
                     log_limited!(info, target = %flow.remote, reason = %flow.reason, "flow refused");
+                    if flow.protocol == ceview_model::TCP {
+                        let _ =
+                            ended.try_send(Connection { local: flow.local, remote: flow.remote });
+                    }
                 }
             }
         }

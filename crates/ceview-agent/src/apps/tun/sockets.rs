@@ -37,11 +37,14 @@ pub struct Connection {
     pub remote: SocketAddrV4,
 }
 
-/// Lists the TCP connections on which either end can still send or receive data.
-pub fn list_open_connections() -> io::Result<Vec<Connection>> {
+/// Returns the states in which either end of a TCP connection can still send or receive data.
+fn get_open_states() -> StateFlags {
     let local_close = StateFlags::FIN_WAIT1 | StateFlags::FIN_WAIT2 | StateFlags::CLOSING;
-    let remote_close = StateFlags::CLOSE_WAIT | StateFlags::LAST_ACK;
-    list_connections(TCP, StateFlags::ESTABLISHED | local_close | remote_close)
+    StateFlags::ESTABLISHED | local_close | StateFlags::CLOSE_WAIT | StateFlags::LAST_ACK
+}
+
+pub fn list_open_connections() -> io::Result<Vec<Connection>> {
+    list_connections(TCP, get_open_states())
 }
 
 pub fn list_udp_connections() -> io::Result<Vec<Connection>> {
@@ -49,27 +52,40 @@ pub fn list_udp_connections() -> io::Result<Vec<Connection>> {
 }
 
 fn list_connections(protocol: u8, states: StateFlags) -> io::Result<Vec<Connection>> {
-    let to_connection = |(InetRequest { socket_id: id, .. }, _)| {
-        Some(Connection {
-            local: SocketAddrV4::new(to_ipv4(id.source_address)?, id.source_port),
-            remote: SocketAddrV4::new(to_ipv4(id.destination_address)?, id.destination_port),
-        })
-    };
-    Ok(list_sockets(protocol, states)?.into_iter().filter_map(to_connection).collect())
+    let sockets = list_sockets(protocol, states)?;
+    Ok(sockets.iter().filter_map(|(socket, _)| to_connection(&socket.socket_id)).collect())
+}
+
+fn to_connection(id: &SocketId) -> Option<Connection> {
+    Some(Connection {
+        local: SocketAddrV4::new(to_ipv4(id.source_address)?, id.source_port),
+        remote: SocketAddrV4::new(to_ipv4(id.destination_address)?, id.destination_port),
+    })
 }
 
 /// Aborts the connections whose `(local, remote)` addresses satisfy `is_dead`. Their programs would
 /// otherwise wait for a timeout.
 pub fn abort_connections(is_dead: impl Fn(Ipv4Addr, Ipv4Addr) -> bool) -> io::Result<()> {
     let states = StateFlags::all() - StateFlags::LISTEN - StateFlags::CLOSE - StateFlags::TIME_WAIT;
-    for protocol in [TCP, UDP] {
-        for (socket, _) in list_sockets(protocol, states.clone())? {
-            let SocketId { source_address, destination_address, .. } = socket.socket_id;
-            let ends = to_ipv4(source_address).zip(to_ipv4(destination_address));
-            if ends.is_some_and(|(local, remote)| is_dead(local, remote)) {
-                let request = SockDiagDestroy::new(Message::InetRequest(socket));
-                ignore_absence(send_request(NETLINK_SOCK_DIAG, request, 0))?;
-            }
+    [TCP, UDP].into_iter().try_for_each(|protocol| {
+        abort_sockets(protocol, states.clone(), |it| is_dead(*it.local.ip(), *it.remote.ip()))
+    })
+}
+
+/// Aborts those of the TCP `connections` that are open.
+pub fn abort_open_connections(connections: &BTreeSet<Connection>) -> io::Result<()> {
+    abort_sockets(TCP, get_open_states(), |connection| connections.contains(&connection))
+}
+
+fn abort_sockets(
+    protocol: u8,
+    states: StateFlags,
+    is_dead: impl Fn(Connection) -> bool,
+) -> io::Result<()> {
+    for (socket, _) in list_sockets(protocol, states)? {
+        if to_connection(&socket.socket_id).is_some_and(&is_dead) {
+            let request = SockDiagDestroy::new(Message::InetRequest(socket));
+            ignore_absence(send_request(NETLINK_SOCK_DIAG, request, 0))?;
         }
     }
     Ok(())
