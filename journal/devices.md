@@ -45,3 +45,29 @@ The controllers decide, so two gateways never both hold valid keys. The LAN only
 
 The gateway is a router in user space on two packet sockets, with a MAC address that moves with the router address, as in VRRP. The kernel
 ignores those frames, so nothing is forwarded without the agent.
+
+## Measurements
+
+All on a shared 32-core machine at a load average of 60 to 130, in namespaces, three runs each.
+
+| change | before | after |
+|---|---|---|
+| Merging the TCP segments toward a device into one frame (development build), Gbit/s | 0.47, 0.35, 0.60 | 1.27, 1.18, 1.22 |
+| Recording a takeover's generation after its publication: time until the last of 1,000 devices answers, s | 5.0, 5.3, 4.4 (release build) | 1.7, 2.1, 1.6 (development build) |
+
+I first put the slow takeover down to 1,000 TLS handshakes on a loaded machine. The log showed `Unavailable` instead. The loss of a key makes the enrollments
+stale that were validated before its node enrolled (`late-proposals.md`), and a takeover set that generation before it dropped the old key. So each
+batch made the next one stale, and its nodes backed off.
+
+A takeover of one device takes 0.52 to 0.69 s, nearly all of it the 0.6 s without a beacon.
+
+## Mistakes found by review
+
+- The revocation of a gateway was `complete` while an offline peer still accepted its devices' keys. It now awaits those peers.
+- A takeover shared its generation with the other enrollments of its entry. A replacement among them publishes at once, so a peer could get `SetKeys`
+  for a node that it had just dropped. Takeovers now have a pass and a generation of their own.
+
+## Not covered
+
+The model check and the packet-level simulation have no gateway. `arbitrary_reports/devices.rs` mixes takeovers into random entries and checks the
+state's invariants, and `tests/it/devices.rs` fails a gateway at each tick of three concurrent transitions.

@@ -157,7 +157,7 @@ impl Mesh {
         staleness: &StalenessCheck,
         observer: &mut dyn Observer,
     ) {
-        let mut draft = Draft::default();
+        let (mut draft, mut node_ids) = (Draft::default(), Vec::new());
         for enrollment in enrollments {
             if let Some(node_id) =
                 self.find_enrolling_device(&enrollment.name, enrollment.token_hash)
@@ -166,9 +166,15 @@ impl Mesh {
                 && self.rotations.keys().are_unused(&enrollment.keys)
             {
                 self.take_over_device(&mut draft, node_id, enrollment.keys, observer);
+                node_ids.push(node_id);
             }
         }
         self.common.publish_unless_empty(draft, observer);
+        // Before the publication, the loss of the old keys would make every pending enrollment stale.
+        let generation = self.head().generation;
+        for node_id in node_ids {
+            self.common.members.set_membership_generation(node_id, generation);
+        }
     }
 
     /// Moves the enrolled device `node_id` to a new instance with `keys`. It keeps its peerings.
@@ -197,7 +203,6 @@ impl Mesh {
         self.rotations.replace_keys(draft, node_id, keys, &self.common);
         self.common.members.activate(node_id);
         self.common.members.restart_grace_period(node_id, now);
-        self.common.record_membership_change(node_id);
         self.common.start_incarnation(node_id, observer);
     }
 

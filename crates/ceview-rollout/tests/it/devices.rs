@@ -178,6 +178,29 @@ fn one_entry_can_take_over_a_device_and_replace_its_gateway() {
     assert!(peer.record.is_cut_off && peer.record.keys.active() != make_keys(u128::MAX).wireguard);
 }
 
+#[test]
+fn a_takeover_makes_no_other_enrollment_stale_and_cannot_be_repeated_after_a_rotation() {
+    let mut fleet = Fleet::with_printer();
+    fleet.operate(build_import("door", VIA, "192.168.1.41")).unwrap();
+    let [printer, door] = [("printer", 1), ("door", 2)].map(|(name, seed)| Enrollment {
+        token_hash: get_token_hash("gateway-1"),
+        name: format_device_name(fleet.get_id(name)),
+        keys: make_keys(u128::MAX - seed),
+        validated_in: Some(fleet.mesh.head().generation),
+    });
+    let is_accepted = |fleet: &mut Fleet, enrollment: &Enrollment| {
+        let reply = fleet.apply(Command::Enroll(vec![enrollment.clone()]));
+        matches!(reply, Reply::Enrolled(results) if results[0].is_ok())
+    };
+    assert!(is_accepted(&mut fleet, &printer) && is_accepted(&mut fleet, &door));
+    fleet.load_snapshot("printer");
+    let selection = NodeSelection::Node("printer".into());
+    let id = fleet.submit(Action::RotateKeys { selection, deadline: None });
+    fleet.run_for(5 * SECOND);
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+    assert!(!is_accepted(&mut fleet, &printer));
+}
+
 /// The fleet checks each view against the state, and the state's invariants, after every entry.
 #[test]
 fn every_transition_completes_whichever_step_a_gateway_fails_in() {
