@@ -16,8 +16,9 @@ use ipnet::Ipv4Net;
 use openraft::impls::leader_id_adv::LeaderId;
 
 use crate::config::{CONFIG_FILE_NAME, ControllerConfig};
+use crate::raft::cluster_state::ClusterState;
 use crate::raft::data_file::inherit_directory_owner;
-use crate::raft::snapshot::{ClusterState, decode_snapshot, encode_snapshot};
+use crate::raft::snapshot::{decode_snapshot, encode_snapshot};
 use crate::raft::snapshot_migration::{migrate_snapshot, needs_migration};
 use crate::raft::storage::{LOG_FILE_NAME, SNAPSHOT_FILE_NAME, Storage};
 use crate::raft::types::{LogId, Member, Membership, StoredMembership};
@@ -41,7 +42,7 @@ pub struct SavedState {
 
 impl SavedState {
     /// The first bytes of a backup of any version.
-    pub const BACKUP_PREFIX: &[u8] = crate::raft::snapshot::MAGIC_WITHOUT_VERSION;
+    pub const BACKUP_PREFIX: &[u8] = crate::raft::snapshot_header::MAGIC_WITHOUT_VERSION;
 
     pub fn decode(backup: &[u8]) -> Result<Self> {
         let (cluster, mesh) = match decode_snapshot(backup) {

@@ -8,8 +8,9 @@ use ceview_rollout::Mesh;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
+use super::cluster_state::ClusterState;
 use super::log_file::{LogFile, LogWrite};
-use super::snapshot::{ClusterState, encode_snapshot};
+use super::snapshot::encode_snapshot;
 use super::storage::{LOG_FILE_NAME, SNAPSHOT_FILE_NAME, Storage};
 use super::storage_tests::{
     IDENTITY, build_command_entry, build_empty_cluster, build_log_id, build_membership,

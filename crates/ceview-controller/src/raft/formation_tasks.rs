@@ -1,16 +1,14 @@
-//! Carries out [`super::formation`]: reads the status of the disk, guards joins, and binds or
-//! unbinds the data directory as the membership changes.
+//! Carries out [`super::formation`]: guards joins, and binds or unbinds the data directory as the
+//! membership changes.
 
 use std::io;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
 use ceview_rollout::Refusal;
 use tokio::time::{Instant, sleep};
 
-use super::directory_marker::DirectoryMarker;
-use super::formation::{DiskStatus, RestartDecision, VoterSet, may_add_voter};
+use super::formation::{VoterSet, may_add_voter};
 use super::formation_file::FormationFile;
 use super::messages::AdminError;
 use super::replica::Replica;
@@ -23,48 +21,6 @@ pub fn get_voter_set(membership: &StoredMembership) -> VoterSet {
     let voters = membership.voter_ids().collect();
     let voting = membership.nodes().filter(|(_, member)| member.is_voting).map(|(&id, _)| id);
     VoterSet { pending: &voting.collect() - &voters, voters }
-}
-
-pub fn read_disk_status(directory: &Path) -> DiskStatus {
-    let marker = DirectoryMarker::new(directory);
-    if marker.is_outdated() {
-        DiskStatus::Outdated
-    } else if marker.is_copy() {
-        DiskStatus::Copied
-    } else if FormationFile::new(directory).is_remounted() {
-        DiskStatus::Remounted
-    } else {
-        DiskStatus::Trusted
-    }
-}
-
-/// Returns why a controller on `disk` in `directory` waits, or `None` if it does not.
-pub fn describe_restart_decision(
-    decision: RestartDecision,
-    disk: DiskStatus,
-    directory: &Path,
-) -> Option<String> {
-    let awaited = match decision {
-        RestartDecision::Recover => return None,
-        RestartDecision::AwaitLaterController => "a later controller".into(),
-        RestartDecision::AwaitPendingVoter(id) => format!("controller {id}, which may be a voter"),
-    };
-    let formation = FormationFile::new(directory);
-    Some(match disk {
-        DiskStatus::Trusted => format!("its disk lacks a saved join; it waits for {awaited}"),
-        DiskStatus::Remounted => format!(
-            "its machine has rebooted or its disk was remounted while the cluster was forming, so the \
-             disk may be an old image; it waits for {awaited}. If this is the controller's newest \
-             disk, delete {:?}",
-            formation.path
-        ),
-        DiskStatus::Copied | DiskStatus::Outdated => format!(
-            "its data directory is a copy, and the cluster may have grown since it was made; it \
-             waits for {awaited}. If none has ever joined and this is the newest copy, delete {:?}{}",
-            DirectoryMarker::new(directory).path,
-            if formation.is_remounted() { format!(" and {:?}", formation.path) } else { "".into() }
-        ),
-    })
 }
 
 impl Replica {

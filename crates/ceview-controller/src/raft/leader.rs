@@ -1,7 +1,5 @@
 //! The requests that only the leader executes: proposals, read indexes and membership changes.
 
-mod clock;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
@@ -16,14 +14,13 @@ use openraft::raft::ClientWriteResponse;
 use openraft::{ChangeMembers, Instant as _, Precondition, ReadPolicy};
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::clock::ProposalClock;
+use super::cluster_state::ClusterState;
 use super::disk_health::HANG_TIMEOUT;
 use super::messages::{AdminError, LeaderRequest, LeaderResponse};
 use super::planning::{
     plan_addition, plan_address_change, plan_removal, plan_retirement, plan_rotation,
 };
 use super::replica::{Raft, Replica, wait_for_other_leader};
-use super::snapshot::ClusterState;
 use super::types::{ControllerId, LogData, LogId, Member, TypeConfig, is_joint, to_unix_ms};
 
 /// A controller is current if it has answered the leader within this time...

@@ -4,7 +4,6 @@
 //! The leader answers a proposal once it has applied it, so its lag stalls every replica.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -13,7 +12,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::disk_health::HANG_TIMEOUT;
@@ -33,26 +31,6 @@ const HANDOVER_DELAY: Duration = Duration::from_millis(500);
 const LAGGING_TIMEOUT_COUNT: u32 = 3;
 /// Each follower forwards four batches a second, and redials a failed connection within 2 s.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// Shows which controllers reach the leader. Their answers to its appends do not, because those use
-/// the connections that the leader has opened. Each request in progress holds a clone of its `Arc`.
-#[derive(Default)]
-pub struct ForwardedRequests(Mutex<BTreeMap<ControllerId, Arc<()>>>);
-
-impl ForwardedRequests {
-    /// The request lasts until the result is dropped.
-    pub fn start_request(&self, sender: ControllerId) -> Arc<()> {
-        self.0.lock().entry(sender).or_default().clone()
-    }
-
-    /// Returns the controllers that have had a request in progress since the last call.
-    fn take_senders(&self) -> Vec<ControllerId> {
-        let mut requests = self.0.lock();
-        let senders = requests.keys().copied().collect();
-        requests.retain(|_, guard| Arc::strong_count(guard) > 1);
-        senders
-    }
-}
 
 fn is_majority(raft: &Raft, ids: &[ControllerId]) -> bool {
     2 * raft.voter_ids().filter(|id| ids.contains(id)).count() > raft.voter_ids().count()

@@ -10,12 +10,12 @@ use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::cluster_state::ClusterState;
 use super::directory_marker::DirectoryMarker;
 use super::leader::{MAX_CURRENT_LAG, find_current_controllers};
 use super::messages::LeaderRequest;
 use super::planning::{is_in_last_fraction, plan_promotion};
 use super::replica::{Raft, Replica, get_leader_silence};
-use super::snapshot::ClusterState;
 use super::types::{encode_command, is_joint};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);

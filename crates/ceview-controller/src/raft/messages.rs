@@ -15,8 +15,8 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use super::log_history::LogHistory;
+use super::membership_report::MembershipReport;
 use super::recovery::Probe;
-use super::rollback::MembershipReport;
 use super::types::{ControllerId, LogId, Member, StoredMembership, TypeConfig, Vote};
 use crate::usage_queries::{UsageRequest, UsageResponse};
 

@@ -19,15 +19,15 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::cluster_state::ClusterState;
 use super::data_file::write_data_file;
 use super::log_file::{LogFile, LogWrite};
 use super::messages::{MAX_SNAPSHOT_BYTES, Request, Response, SNAPSHOT_CHUNK_BYTES};
 use super::peer_connections::PeerConnections;
 use super::replica::ReplicaOptions;
 use super::server::{ACCEPT_RETRY_INTERVAL, HANDSHAKE_TIMEOUT};
-use super::snapshot::{
-    ClusterState, decode_stored_snapshot, encode_stored_snapshot, split_snapshot,
-};
+use super::snapshot::{decode_stored_snapshot, encode_stored_snapshot};
+use super::snapshot_header::split_snapshot;
 use super::snapshot_migration::{StoredMesh, apply_log};
 use super::storage::{LOG_FILE_NAME, SNAPSHOT_FILE_NAME, check_snapshot};
 use super::types::{ControllerId, LogId, to_unix_ms};

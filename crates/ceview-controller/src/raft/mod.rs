@@ -12,15 +12,20 @@
 //! - requests: `requests` sends them to `leader`, which executes what `planning` has checked;
 //! - tasks: `lifecycle` starts and stops them, `leadership` keeps an unfit controller from
 //!   leading, and `maintenance` has the other periodic ones.
+//!
+//! The modules that add methods to [`Replica`] import `replica`, which imports none of them.
 
+pub(crate) mod cluster_state;
 pub(crate) mod data_file;
 mod directory_marker;
 #[cfg(test)]
 mod disk_fault_tests;
 mod disk_health;
+mod disk_status;
 mod formation;
 mod formation_file;
 mod formation_tasks;
+mod forwarded_requests;
 mod leader;
 mod leadership;
 mod lifecycle;
@@ -29,19 +34,24 @@ mod log_history;
 mod log_store;
 mod log_tail;
 mod maintenance;
+mod membership_report;
+mod membership_reporter;
 mod messages;
 pub(crate) mod migration;
 mod network;
 mod peer_connections;
 mod planning;
+mod proposal_clock;
 pub mod recovery;
 mod replica;
 mod requests;
 mod rollback;
+mod rollback_state;
 #[cfg(test)]
 mod sample_tests;
 mod server;
 pub(crate) mod snapshot;
+pub(crate) mod snapshot_header;
 pub(crate) mod snapshot_migration;
 mod startup;
 mod state_machine;

@@ -18,8 +18,9 @@ use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
 use super::log_file::Identity;
+use super::membership_report::MembershipReport;
+use super::membership_reporter::MembershipReporter;
 use super::messages::{MAX_FRAME_BYTES, PeerHello, PeerHelloResponse, Purpose, Request, Response};
-use super::rollback::{MembershipReport, MembershipReporter};
 use super::types::{ControllerId, StoredMembership};
 use crate::credentials::{Credentials, PEER_PROTOCOL};
 

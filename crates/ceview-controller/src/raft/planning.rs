@@ -12,7 +12,7 @@ use ceview_proto::CertificateAuthority;
 use ceview_rollout::Refusal;
 use openraft::ChangeMembers;
 
-use super::snapshot::ClusterState;
+use super::cluster_state::ClusterState;
 use super::types::{ControllerId, Member};
 
 const MAX_CONTROLLER_COUNT: usize = 64;

@@ -8,152 +8,24 @@
 //!
 //! Without that proof, [`super::log_history`] shows whether the log has forked or is only behind.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::MembershipStamp;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
-use super::formation::MAX_SMALL_VOTER_COUNT;
-use super::log_history::{LogHistory, LogSegment};
-use super::log_store::LogStore;
+use super::cluster_state::apply_to_cluster;
+use super::log_history::LogHistory;
+use super::membership_report::MembershipReport;
 use super::messages::{Purpose, Request, Response};
 use super::planning::get_published_stamp;
 use super::replica::Replica;
-use super::state_machine::{StateMachine, apply_to_cluster};
+use super::rollback_state::RollbackVerdict;
 use super::transfer::exchange_until_stalled;
-use super::types::{ControllerId, LogId};
+use super::types::ControllerId;
 
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 const CLIENT_STAMP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-
-/// What a controller tells its peers about its membership. One that is migrating names no cluster.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct MembershipReport {
-    pub committed: MembershipStamp,
-    /// The last membership in its log, if that has one or two voters.
-    pub upper_bound: Option<MembershipStamp>,
-    /// Identifies its process.
-    pub clock_id: u64,
-    /// The last command that it has applied.
-    pub last_command: Option<LogSegment>,
-}
-
-impl MembershipReport {
-    fn lacks_membership(&self, stamp: &MembershipStamp) -> bool {
-        self.upper_bound.is_some_and(|bound| stamp.is_ahead_of(&bound))
-    }
-}
-
-#[derive(Clone)]
-pub struct MembershipReporter {
-    pub machine: StateMachine,
-    pub log: LogStore,
-    pub clock_id: u64,
-}
-
-impl MembershipReporter {
-    pub fn build_report(&self) -> MembershipReport {
-        let cluster = self.machine.read_cluster();
-        let pending = self.log.list_memberships_after(cluster.last_applied);
-        let last = pending.last().unwrap_or(&cluster.membership);
-        let ids = pending.iter().flat_map(|membership| membership.nodes().map(|(&id, _)| id));
-        let stamp = cluster.build_stamp(last, ids.fold(cluster.max_controller_id, Ord::max));
-        MembershipReport {
-            committed: cluster.get_membership_stamp(),
-            upper_bound: (last.voter_ids().count() <= MAX_SMALL_VOTER_COUNT).then_some(stamp),
-            clock_id: self.clock_id,
-            last_command: cluster.history.get_last_command(),
-        }
-    }
-
-    /// Returns whether `peer` may have joined another history under the ID of a member of this one.
-    /// A controller that lacks the membership of `peer` needs its address, so it returns `false`.
-    pub fn may_share_member_id(&self, peer: &MembershipReport) -> bool {
-        !self.build_report().lacks_membership(&peer.committed)
-            && self.machine.read_cluster().contradicts_stamp(&peer.committed)
-    }
-
-    /// Fails if `peer` has applied a command where this controller has applied another entry, and
-    /// the memberships do not show which of the two must discard its state.
-    pub fn check_history(&self, peer: &MembershipReport) -> Result<()> {
-        let own = self.build_report();
-        let is_contained = (peer.last_command)
-            .and_then(|command| self.machine.read_cluster().history.contains_segment(&command));
-        ensure!(
-            is_contained != Some(false)
-                || own.lacks_membership(&peer.committed) != peer.lacks_membership(&own.committed),
-            "the two controllers have saved different histories, because one side continued from \
-             an old disk; stop that side, and join its machines with empty data directories"
-        );
-        Ok(())
-    }
-}
-
-/// Why a controller stops Raft.
-pub enum RollbackVerdict {
-    /// Its log is intact, but its recovery may have relied only on old disks.
-    RepeatRecovery,
-    DiscardState {
-        /// A committed membership that its log lacks.
-        missing: MembershipStamp,
-        /// Otherwise its log is older than the peer's history, and cannot be verified.
-        is_certain: bool,
-    },
-}
-
-/// What this process has learned about the age of its disk.
-pub struct RollbackState {
-    reporter: MembershipReporter,
-    /// The first report of each process that had one or two voters, by its `clock_id`.
-    first_reports: Mutex<BTreeMap<u64, MembershipReport>>,
-    /// A committed membership that the log lacked during the recovery.
-    required_membership: SetOnce<MembershipStamp>,
-    /// The report on whose membership the recovery relied, and its first `min_log`.
-    recovery: SetOnce<(MembershipReport, Option<LogId>)>,
-    /// The last authentic stamp from a client that the log lacked.
-    client_stamp: Mutex<Option<MembershipStamp>>,
-    pub verdict: SetOnce<RollbackVerdict>,
-}
-
-impl RollbackState {
-    pub fn new(reporter: MembershipReporter) -> Self {
-        Self {
-            reporter,
-            first_reports: Mutex::default(),
-            required_membership: SetOnce::new(),
-            recovery: SetOnce::new(),
-            client_stamp: Mutex::default(),
-            verdict: SetOnce::new(),
-        }
-    }
-
-    /// Returns `false` if the membership of `report` is known to be outdated.
-    pub fn try_end_recovery(&self, report: MembershipReport, min_log: Option<LogId>) -> bool {
-        if !self.required_membership.get().is_some_and(|stamp| report.lacks_membership(stamp)) {
-            self.recovery.set((report, min_log)).ok();
-        }
-        self.recovery.initialized()
-    }
-
-    /// Returns whether this controller may have forgotten a vote or an acknowledgement under
-    /// `missing`. It has not if the `committed` history grew beyond the recovery's membership while
-    /// this process ran: after a command that it received, or by a leader that it saw without that.
-    fn is_recovery_outdated(&self, missing: &MembershipStamp, committed: &LogHistory) -> bool {
-        let Some((report, min_log)) = self.recovery.get() else { return false };
-        let has_new_command =
-            self.reporter.build_report().last_command.map(|it| it.last_log) > *min_log;
-        let is_growth_observed = committed
-            .find_proposer(|stamp| report.lacks_membership(stamp))
-            .and_then(|clock_id| self.first_reports.lock().get(&clock_id)?.upper_bound)
-            .is_some_and(|bound| !report.lacks_membership(&bound));
-        report.lacks_membership(missing) && !has_new_command && !is_growth_observed
-    }
-}
 
 impl Replica {
     pub(super) fn report_membership(&self) -> MembershipReport {
@@ -348,47 +220,6 @@ impl Replica {
         {
             Response::History(history) => Ok(history),
             _ => bail!("controller {id} sent an unexpected response"),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::super::log_history::SegmentKind;
-    use super::super::snapshot::SnapshotFile;
-    use super::super::storage_tests::{build_empty_cluster, build_log_id, create_log_store};
-    use super::*;
-
-    #[test]
-    fn a_recovery_without_a_later_command_holds_only_if_it_saw_the_leader_before_the_growth() {
-        let build_stamp = |settled_count| MembershipStamp {
-            cluster_id: Some(7),
-            settled_count,
-            max_controller_id: 3,
-            newest_member: None,
-            mac: None,
-        };
-        let build_report = |count| MembershipReport {
-            upper_bound: Some(build_stamp(count)),
-            ..Default::default()
-        };
-        let mut committed = LogHistory::default();
-        committed.record_entry(build_log_id(2, 10), SegmentKind::Commands { clock_id: 5 });
-        committed.record_entry(build_log_id(2, 11), SegmentKind::Membership(build_stamp(3)));
-        for (clock_id, settled_count, expected) in [(5, 2, false), (5, 3, true), (6, 2, true)] {
-            let directory = tempfile::tempdir().unwrap();
-            let file = SnapshotFile::new(directory.path().join("snapshot"), None);
-            let state = RollbackState::new(MembershipReporter {
-                machine: StateMachine::new(Default::default(), build_empty_cluster(), file),
-                log: create_log_store(&directory.path().join("log")),
-                clock_id: 1,
-            });
-            state.required_membership.set(build_stamp(2)).unwrap();
-            assert!(!state.try_end_recovery(build_report(1), None));
-            assert!(state.try_end_recovery(build_report(2), Some(build_log_id(2, 8))));
-            state.first_reports.lock().insert(clock_id, build_report(settled_count));
-            let actual = state.is_recovery_outdated(&build_stamp(3), &committed);
-            assert_eq!(actual, expected, "clock_id={clock_id}, settled_count={settled_count}");
         }
     }
 }

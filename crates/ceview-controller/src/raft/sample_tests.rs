@@ -20,9 +20,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::generator::Generator;
+use super::cluster_state::ClusterState;
 use super::log_file::LogWrite;
 use super::messages::{AppendResponse, PeerHello, PeerHelloResponse, Request, Response};
-use super::snapshot::ClusterState;
 use super::types::TypeConfig;
 
 const RELEASES: [&str; 4] = ["0.2.0", "0.3.0", "0.4.0", UNRELEASED];

@@ -17,7 +17,8 @@ use super::messages::{
 };
 use super::peer_connections::PeerIo;
 use super::replica::{Raft, Replica};
-use super::snapshot::{SnapshotData, split_snapshot};
+use super::snapshot::SnapshotData;
+use super::snapshot_header::split_snapshot;
 use super::state_machine::build_raft_snapshot;
 use super::types::{ControllerId, TypeConfig, Vote};
 use crate::handshake_limit::HandshakeLimit;

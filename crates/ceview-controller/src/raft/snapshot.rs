@@ -7,98 +7,15 @@ use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
-use ceview_model::MembershipStamp;
+use anyhow::{Context, Result};
 use ceview_model::encoding::Encoding;
-use ceview_proto::CertificateAuthority;
 use ceview_rollout::Mesh;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
+use super::cluster_state::ClusterState;
 use super::data_file::replace_data_file;
-use super::log_history::LogHistory;
+use super::snapshot_header::{MAGIC, split_snapshot};
 use super::snapshot_migration::StoredMesh;
-use super::types::{ControllerId, LogId, StoredMembership};
-
-const MAGIC: &[u8] = b"ceview snapshot 2\n";
-pub const MAGIC_WITHOUT_VERSION: &[u8] = b"ceview snapshot ";
-
-/// The replicated state that is not part of the mesh.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ClusterState {
-    pub cluster_id: u64,
-    pub last_applied: Option<LogId>,
-    pub membership: StoredMembership,
-    /// The highest ID that was ever a member.
-    pub max_controller_id: ControllerId,
-    pub authority: CertificateAuthority,
-    /// Ends at `last_applied`. Its start differs between replicas that have run release 0.3.0.
-    #[serde(with = "ceview_model::encoding::added")]
-    pub history: LogHistory,
-    /// No later entry is an operator's request or an enrollment. `None` stands for `last_applied`,
-    /// as in a snapshot of release 0.3.0.
-    #[serde(with = "ceview_model::encoding::added")]
-    pub max_request_index: Option<u64>,
-}
-
-impl ClusterState {
-    pub fn get_max_request_index(&self) -> u64 {
-        self.max_request_index.or(self.last_applied.map(|log_id| log_id.index)).unwrap_or(0)
-    }
-
-    /// Returns whether this state has provably applied every request that `other` has.
-    pub fn contains_requests_of(&self, other: &Self) -> bool {
-        other.get_max_request_index() <= other.history.find_last_shared_index(&self.history)
-    }
-
-    pub fn get_membership_stamp(&self) -> MembershipStamp {
-        self.build_stamp(&self.membership, self.max_controller_id)
-    }
-
-    /// Returns the stamp of `membership`, up to which IDs through `max_id` were issued.
-    pub fn build_stamp(
-        &self,
-        membership: &StoredMembership,
-        max_id: ControllerId,
-    ) -> MembershipStamp {
-        let voting_count = membership.nodes().filter(|(_, member)| member.is_voting).count();
-        let pending_count = voting_count.saturating_sub(membership.voter_ids().count());
-        MembershipStamp {
-            cluster_id: Some(self.cluster_id),
-            settled_count: max_id.0.saturating_sub(pending_count as u64),
-            max_controller_id: max_id.0,
-            newest_member: membership.nodes().map(|(id, member)| (id.0, member.join_key)).max(),
-            mac: None,
-        }
-    }
-
-    /// Returns `stamp` with the MAC of its other fields.
-    pub fn sign_stamp(&self, stamp: MembershipStamp) -> MembershipStamp {
-        let message = MembershipStamp { mac: None, ..stamp }.to_string();
-        MembershipStamp { mac: Some(self.authority.compute_mac(message.as_bytes())), ..stamp }
-    }
-
-    /// Also finds the key of a removed controller, if the history reaches back to its join.
-    pub fn find_join_key(&self, id: ControllerId) -> Option<u64> {
-        let member = self.membership.get_node(&id);
-        member.map(|it| it.join_key).or_else(|| self.history.find_join_key(id.0))
-    }
-
-    /// Returns whether this state has issued the ID of the newest member of `stamp` to another
-    /// controller, so that one of the two is from a fork.
-    pub fn contradicts_stamp(&self, stamp: &MembershipStamp) -> bool {
-        let Some((id, join_key)) = stamp.newest_member else { return false };
-        let own_key = self.find_join_key(ControllerId(id));
-        stamp.cluster_id == Some(self.cluster_id) && own_key.is_some_and(|key| key != join_key)
-    }
-}
-
-fn get_magic(encoding: Encoding) -> &'static [u8] {
-    match encoding {
-        Encoding::V1 => b"ceview snapshot 1\n",
-        Encoding::V2 => MAGIC,
-    }
-}
 
 pub fn encode_snapshot(cluster: &ClusterState, mesh: &Mesh) -> Vec<u8> {
     encode_stored_snapshot(cluster, &StoredMesh::Current(mesh.clone().into()))
@@ -153,19 +70,6 @@ impl<W: Write> Extend<u8> for HashingSink<'_, W> {
         if self.buffer.len() >= Self::CHUNK_BYTES {
             self.flush_buffer();
         }
-    }
-}
-
-/// Verifies `bytes`, and returns the cluster state and the encoded mesh.
-pub fn split_snapshot(bytes: &[u8]) -> Result<(ClusterState, &[u8])> {
-    let strip_magic = |encoding| Some((encoding, bytes.strip_prefix(get_magic(encoding))?));
-    let Some((encoding, rest)) = strip_magic(Encoding::V2).or(strip_magic(Encoding::V1)) else {
-        ensure!(bytes.starts_with(MAGIC_WITHOUT_VERSION), "it is not a Ceview snapshot or backup");
-        bail!("its format version is not 1 or 2; use the release that wrote it, or a later one");
-    };
-    match rest.split_first_chunk() {
-        Some((hash, body)) if blake3::hash(body) == *hash => Ok(encoding.decode_prefix(body)?),
-        _ => bail!("its checksum does not match: it is truncated or corrupt"),
     }
 }
 

@@ -11,8 +11,9 @@ use ceview_model::encoding::Encoding;
 use ceview_rollout::{FormatVersion, Mesh, Reply, Stamp};
 use openraft::{EntryPayload, LogIdOptionExt};
 
-use super::snapshot::{ClusterState, split_snapshot};
-use super::state_machine::apply_to_cluster;
+use super::cluster_state::ClusterState;
+use super::cluster_state::apply_to_cluster;
+use super::snapshot_header::split_snapshot;
 use super::types::{LogData, LogEntry, decode, split_command};
 
 /// A mesh state, with the state machine that applies entries at its version.

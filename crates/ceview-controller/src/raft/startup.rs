@@ -12,8 +12,9 @@ use openraft::SnapshotPolicy;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep};
 
+use super::disk_status::{describe_restart_decision, read_disk_status};
 use super::formation::{DiskStatus, RestartEvidence, decide_restart};
-use super::formation_tasks::{describe_restart_decision, get_voter_set, read_disk_status};
+use super::formation_tasks::get_voter_set;
 use super::messages::{LeaderRequest, LeaderResponse, ProbeResponse, Request, Response};
 use super::network::Network;
 use super::peer_connections::CallError;

@@ -15,11 +15,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
-use super::log_history::SegmentKind;
+use super::cluster_state::ClusterState;
+use super::cluster_state::apply_to_cluster;
 use super::messages::SNAPSHOT_CHUNK_BYTES;
 use super::snapshot::{
-    ClusterState, SnapshotData, SnapshotFile, decode_stored_snapshot, encode_stored_snapshot,
-    write_snapshot,
+    SnapshotData, SnapshotFile, decode_stored_snapshot, encode_stored_snapshot, write_snapshot,
 };
 use super::snapshot_migration::{StoredMesh, apply_legacy_entry};
 use super::types::{
@@ -342,29 +342,6 @@ fn is_client_request(command: &Command) -> bool {
         Command::Enroll(_) => true,
         Command::Tick | Command::Reports { .. } => false,
     }
-}
-
-pub fn apply_to_cluster(cluster: &mut ClusterState, entry: LogEntry) {
-    cluster.last_applied = Some(entry.log_id);
-    let kind = match entry.payload {
-        EntryPayload::Membership(membership) => {
-            let ids = membership.nodes().map(|(&id, _)| id);
-            cluster.max_controller_id = ids.fold(cluster.max_controller_id, Ord::max);
-            cluster.membership = StoredMembership::new(Some(entry.log_id), membership);
-            SegmentKind::Membership(cluster.get_membership_stamp())
-        }
-        EntryPayload::Normal(LogData::SetAuthority { replaces, authority }) => {
-            if cluster.authority.get_name() == replaces {
-                cluster.authority = *authority;
-            }
-            SegmentKind::Authority
-        }
-        EntryPayload::Normal(LogData::Mesh { stamp, .. }) => {
-            SegmentKind::Commands { clock_id: stamp.clock_id }
-        }
-        EntryPayload::Blank => SegmentKind::Blank,
-    };
-    cluster.history.record_entry(entry.log_id, kind);
 }
 
 pub fn build_raft_snapshot(cluster: ClusterState, snapshot: SnapshotData) -> Snapshot {

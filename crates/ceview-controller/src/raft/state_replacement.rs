@@ -10,12 +10,13 @@ use ceview_rollout::{Event, EventKind, Mesh};
 use futures::future::join_all;
 use tokio::time::sleep;
 
+use super::cluster_state::ClusterState;
 use super::data_file::write_data_file;
 use super::directory_marker::DirectoryMarker;
 use super::messages::{MAX_SNAPSHOT_BYTES, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES};
 use super::replica::{RecoveryPhase, Replica};
-use super::rollback::RollbackVerdict;
-use super::snapshot::{ClusterState, decode_snapshot};
+use super::rollback_state::RollbackVerdict;
+use super::snapshot::decode_snapshot;
 use super::state_machine::StateMachine;
 use super::storage::{DISCARDED_FILE_NAME, FORK_FILE_NAME, REPLACEMENT_FILE_NAME};
 use super::transfer::exchange_until_stalled;

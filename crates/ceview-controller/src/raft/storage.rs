@@ -6,11 +6,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use openraft::LogIdOptionExt;
 
+use super::cluster_state::ClusterState;
 use super::data_file::write_data_file;
 use super::directory_marker::DirectoryMarker;
 use super::formation_file::FormationFile;
 use super::log_file::{Identity, LogContents, LogFile, LogWrite};
-use super::snapshot::{ClusterState, SnapshotFile, decode_stored_snapshot, split_snapshot};
+use super::snapshot::{SnapshotFile, decode_stored_snapshot};
+use super::snapshot_header::split_snapshot;
 use super::snapshot_migration::{migrate_snapshot, needs_migration};
 use super::state_machine::StateMachine;
 use super::types::{ControllerId, LogId, Vote, get_proposer_vote};

@@ -12,9 +12,11 @@ use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, RaftLogReader, StorageError};
 use tempfile::TempDir;
 
+use super::cluster_state::ClusterState;
 use super::log_file::{Identity, LogContents, LogFile, LogWrite};
 use super::log_store::LogStore;
-use super::snapshot::{ClusterState, SnapshotFile, split_snapshot};
+use super::snapshot::SnapshotFile;
+use super::snapshot_header::split_snapshot;
 use super::state_machine::StateMachine;
 use super::types::*;
 use crate::config::{ControllerConfig, Listener};
