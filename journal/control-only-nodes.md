@@ -38,3 +38,8 @@ comes from a list of the entries that were slower than all later ones. That is e
 would have given only a bucket.
 
 **Only a change with a pause gets its own cost.** A reading before the request takes a few milliseconds, and would move the faults of existing scenarios.
+
+## A mistake
+
+The stages of a request were first stored when its proposal returned. Under load, three of 36 changes then had none. The likely cause is that a client hedges
+after 500 ms and cancels its first request. They are now kept by idempotency key from before the proposal, and joined in `apply`.

@@ -17,6 +17,10 @@ comparing a design with them.
 | D | the same with `slow_heartbeats` | 63-140 | 4.2 | enrolled in 71 s. **First contact did not finish**: 92,000 of about 690,000 peerings were open after 210 s. Stopped at 330 s |
 | E | `small-sites-control-300000.toml` cut to 55,000 nodes, 3 controllers, no regions, `slow_heartbeats`, only rule changes. It kept the 20,000 sites and 50,000 grants | 83-109 | 1.7 | passed in 149 s |
 
+A repeat of A with seed 3, at a load of 37-83 on 4.8 cores, passed too. It enrolled in 26 s (A: 29), and its rotation took 23 s (32) and its renumber 9.7 s (4.6).
+A rule change reached 99% of the full agents in 285-381 ms and was answered in 760-1,381 ms. Its counts were 297 B and 5.8 packets for enrollment,
+7.5 B and 0.21-0.30 packets for a rule change, and 245 B and 5.1 packets for the rotation. So times vary by two between runs.
+
 500,000 nodes were not run. By the figures below they need about 38 GB, and 27 cores while idle. Run A had 25,000 control-only nodes on two threads in each
 process, and the later ones 8,000 on one.
 

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ceview_api::{EntryTime, Performance, Stage, StageTime};
 use ceview_model::ChangeId;
-use ceview_rollout::{ChangeKind, Mesh, Reply};
+use ceview_rollout::{ChangeKind, Command, Mesh, Reply};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -17,6 +17,7 @@ const MAX_STAGE_COUNT: usize = 2048;
 const MAX_LONGEST_COUNT: usize = 64;
 /// Bounds the lookups after each entry.
 const MAX_UNENFORCED_COUNT: usize = 64;
+const MAX_PROPOSAL_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct PerformanceRecorder(Mutex<Records>);
@@ -26,6 +27,8 @@ struct Records {
     /// Has no `stages` and no `cpu_time_us`.
     counters: Performance,
     stages: VecDeque<StageTime>,
+    /// The newest requests of this controller, by their idempotency keys.
+    proposals: VecDeque<(u128, Vec<(Stage, SystemTime)>)>,
     newest_change_id: Option<ChangeId>,
     unreleased_ids: Vec<ChangeId>,
     unenforced_ids: VecDeque<ChangeId>,
@@ -72,13 +75,23 @@ impl PerformanceRecorder {
     }
 
     /// Call after each entry. Its `apply` began at `committed_at`, and returned `reply`.
-    pub fn record_changes(&self, committed_at: SystemTime, reply: &Reply, mesh: &Mesh) {
+    pub fn record_changes(
+        &self,
+        committed_at: SystemTime,
+        command: &Command,
+        reply: &Reply,
+        mesh: &Mesh,
+    ) {
         let (mut records, now) = (self.0.lock(), SystemTime::now());
         // A retry, an abort or an approval returns the ID of an earlier change.
-        if let &Reply::Operated(Ok(Some(id))) = reply
+        if let (Command::Operate(request), &Reply::Operated(Ok(Some(id)))) = (command, reply)
             && records.newest_change_id < Some(id)
         {
             records.newest_change_id = Some(id);
+            let proposal = records.proposals.iter().find(|it| it.0 == request.idempotency_key);
+            for (stage, time) in proposal.map(|it| it.1.clone()).unwrap_or_default() {
+                records.add_stage(id, stage, time);
+            }
             records.add_stage(id, Stage::Committed, committed_at);
             records.add_stage(id, Stage::Applied, now);
             if mesh.get_change(id).is_ok_and(|change| change.kind == ChangeKind::Policy) {
@@ -105,13 +118,15 @@ impl PerformanceRecorder {
         }
     }
 
-    /// Keeps the `stages` of the request that `reply` answers, unless its change has some already.
-    pub fn record_request(&self, stages: &RequestStages, reply: &Reply) {
-        let &Reply::Operated(Ok(Some(id))) = reply else { return };
-        let mut records = self.0.lock();
-        if !records.stages.iter().any(|it| (it.change_id, it.stage) == (id.0, Stage::Received)) {
-            stages.0.lock().iter().for_each(|&(stage, time)| records.add_stage(id, stage, time));
+    /// Keeps `stages` until the entry with `idempotency_key` is applied. The request's handler may be
+    /// gone by then, because a client cancels it once another controller has answered.
+    pub fn record_proposal(&self, idempotency_key: u128, stages: &RequestStages) {
+        stages.record_stage(Stage::Proposed);
+        let proposals = &mut self.0.lock().proposals;
+        if proposals.len() == MAX_PROPOSAL_COUNT {
+            proposals.pop_front();
         }
+        proposals.push_back((idempotency_key, stages.0.lock().clone()));
     }
 
     pub fn read_performance(&self) -> Performance {

@@ -96,7 +96,7 @@ impl SharedState {
             self.precedence.record_outcome(request.idempotency_key, is_outdated);
         }
         let has_unfinished_step = mesh.has_unfinished_step();
-        self.performance.record_changes(committed_at, &reply, &mesh);
+        self.performance.record_changes(committed_at, &entry.command, &reply, &mesh);
         self.fan_out.edit(|fan_out| {
             fan_out.finish_entry(has_unfinished_step);
             if !fan_out.has_rule_backlog() {

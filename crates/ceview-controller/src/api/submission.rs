@@ -417,10 +417,8 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         ) {
             wait_for_hosts(&self.api).await;
         }
-        self.stages.record_stage(Stage::Proposed);
-        let reply = self.api.replica.propose(Command::Operate(Box::new(request))).await?;
-        self.api.state.performance.record_request(&self.stages, &reply);
-        match reply {
+        self.api.state.performance.record_proposal(request.idempotency_key, &self.stages);
+        match self.api.replica.propose(Command::Operate(Box::new(request))).await? {
             Reply::Operated(outcome) => {
                 if outcome.is_err() {
                     self.caller.revalidate(&self.api.read_state())?;
