@@ -287,7 +287,8 @@ fn a_standby_takes_over_within_two_seconds_and_a_returned_gateway_holds_no_chang
     for (active, standby) in [(0, 1), (1, 0)] {
         let [printer_address, server_address] =
             ["printer", "server"].map(|name| get_echo_address(&testbed, name));
-        let stream = wait_for_echo(&server.namespace, &printer_address.to_string());
+        let streams = [(&server.namespace, printer_address), (&printer, server_address)]
+            .map(|(client, address)| wait_for_echo(client, &address.to_string()));
         let acknowledged = testbed.cluster.get_node("printer")["generation"].as_u64();
         let started_at = Instant::now();
         gateways[active].power_off();
@@ -295,7 +296,7 @@ fn a_standby_takes_over_within_two_seconds_and_a_returned_gateway_holds_no_chang
         wait_for_new_connections(&printer, &[server_address]);
         println!("failover: {:.1?}", started_at.elapsed());
         assert!(started_at.elapsed() < MAX_GAP, "elapsed={:?}", started_at.elapsed());
-        exchange_echo(&stream).unwrap();
+        streams.iter().for_each(|stream| exchange_echo(stream).unwrap());
 
         // The failed gateway has a lease, and may only be cut off from the controllers.
         let policy = build_policy(&["tcp:7", &format!("udp:{}", 7 + active)]);
