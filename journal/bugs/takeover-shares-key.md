@@ -1,5 +1,7 @@
 # After a takeover, connections reached the earlier machine
 
+**Settled** from state version 6 by [fencing tokens](../fencing-tokens.md), which replaced the three expected failures below. The fresh keys remain where an agent of 0.4.0 takes part.
+
 **Found by** a model tester.
 
 **Symptom.** An online peer connected to the original, which had lost only its controllers, and a rotation stalled.

@@ -335,6 +335,7 @@ impl ControlLink {
             open.late_answer_count = if is_late { open.late_answer_count + 1 } else { 0 };
         }
         open.liveness.record_received(kind, now);
+        open.liveness.is_awaiting_view = !client.is_established();
         if client.is_established() {
             self.error = None;
             self.transfer.discard_held_chunks();

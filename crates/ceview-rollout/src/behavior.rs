@@ -18,6 +18,8 @@ pub enum Behavior {
     // Incarnations:
     /// A node that may have an earlier process publishes a fence, in place of getting fresh keys (R34).
     Fences,
+    /// A session from before a node's last resync neither connects the node nor offers keys for it (R28).
+    ReplacedSessions,
     // Restores:
     /// A restore assumes no peering, lease, address or node ID of the lost history.
     UnknownLostHistory,

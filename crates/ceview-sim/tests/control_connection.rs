@@ -83,6 +83,30 @@ fn node_that_defers_a_rule_change_leaves_a_silent_controller_within_two_seconds(
 }
 
 #[test]
+fn new_metered_node_leaves_a_controller_that_is_lost_before_the_first_view() -> Result<()> {
+    for step_count in 0.. {
+        let mut simulation = Simulation::new(1, 1, &Settings::default())?;
+        simulation.machines[0].is_metered = true;
+        // Four bytes arrive in each step, so the loss hits each message of the admission.
+        simulation.machines[0].attachment.downlink_bytes_per_second = Some(160);
+        simulation.run_until(SECOND, |it| it.machines[0].get_replica_index().is_some())?;
+        simulation.run_for(Duration::from_millis(simulation.step_ms * step_count))?;
+        let machine = &mut simulation.machines[0];
+        if machine.get_view().is_some() {
+            assert!(step_count > 10, "step_count={step_count}");
+            break;
+        }
+        let index = machine.get_replica_index().unwrap();
+        machine.replica_blocked_until_ms[index] = u64::MAX;
+        machine.attachment.downlink_bytes_per_second = None;
+        simulation
+            .run_until(9 * SECOND, |it| it.machines[0].get_view().is_some())
+            .with_context(|| format!("step_count={step_count}"))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn metered_nodes_return_within_seconds_of_a_majority() -> Result<()> {
     for outage in [12 * SECOND, 150 * SECOND, 30 * MINUTE] {
         let mut simulation = start_mesh(5, |machine| machine.is_metered = true)?;

@@ -84,6 +84,8 @@ pub(super) struct Liveness {
     /// When a controller with a leader last reported its head.
     last_served: Option<Instant>,
     is_welcomed: bool,
+    /// The backlog or snapshot that follows the `Welcome` is outstanding.
+    pub is_awaiting_view: bool,
     /// A part of a message has arrived.
     is_receiving: bool,
     /// Since when a transfer or a write has kept the node from acknowledging an update.
@@ -116,6 +118,7 @@ impl Liveness {
             last_answer_delay: Duration::ZERO,
             last_served: None,
             is_welcomed: false,
+            is_awaiting_view: true,
             is_receiving: false,
             ack_pending_since: None,
         }
@@ -255,10 +258,17 @@ impl Liveness {
     /// On a direct connection, updates and their acks replace heartbeats. Other messages do not, because a heartbeat also
     /// advances the node over the generations that do not affect it (R3).
     pub fn get_heartbeat_time(&self) -> Option<Instant> {
+        // No check request reaches a node that has yet to publish its endpoints, so a metered one
+        // saves no heartbeats until it has its view.
+        let max_unmetered_interval = HeartbeatSettings::new(false).interval + MAX_HEARTBEAT_JITTER;
+        let interval = match self.is_awaiting_view {
+            true => self.settings.interval.min(max_unmetered_interval),
+            false => self.settings.interval,
+        };
         let direct_time = match self.probe_sent_at {
-            Some(_) => self.last_sent + self.settings.interval,
+            Some(_) => self.last_sent + interval,
             None => {
-                let time = self.last_sent.min(self.last_head_received) + self.settings.interval;
+                let time = self.last_sent.min(self.last_head_received) + interval;
                 self.resamples_at.map_or(time, |resamples_at| resamples_at.min(time))
             }
         };
@@ -298,6 +308,7 @@ mod tests {
         let mut liveness =
             Liveness::new(HeartbeatSettings::new(is_metered), round_trip_time, 0.0, now);
         liveness.record_received(MessageKind::Welcome, now);
+        liveness.is_awaiting_view = false;
         liveness
     }
 

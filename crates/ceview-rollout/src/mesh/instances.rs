@@ -4,7 +4,7 @@ use ceview_model::{ChangeId, Generation, IdentityKey, InstanceId, NodeId};
 
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
-use crate::{ChangeKind, ClusterTime, EventKind, Gate, Mesh, Node, PublicKeys, Refusal};
+use crate::{Behavior, ChangeKind, ClusterTime, EventKind, Gate, Mesh, Node, PublicKeys, Refusal};
 
 impl Mesh {
     /// Returns the instance that the lease and the acknowledgements of `node` belong to.
@@ -51,6 +51,9 @@ impl Mesh {
             self.log_node_event(EventKind::NodeDuplicate, node_id, &predicate);
         }
         self.common.members.replace_instance(node_id, instance, now);
+        if self.common.version.supports(Behavior::ReplacedSessions) {
+            self.common.members.record_admission(node_id, now);
+        }
     }
 
     /// Returns the node that may replace `key` by a successor: one that has acknowledged nothing

@@ -4,7 +4,7 @@ use ceview_model::{Endpoints, Generation, NodeId};
 
 use super::peerings::PeeringDraft;
 use crate::generations::Draft;
-use crate::{Mesh, Notice, Observer, ReplicaId, Report};
+use crate::{Behavior, Mesh, Notice, Observer, ReplicaId, Report};
 
 /// Bounds the backlog of a node whose disk fails, counted back from its previous acknowledgement.
 /// A node that restarts from an earlier generation loads a snapshot.
@@ -108,6 +108,10 @@ impl Mesh {
                 Report::ReleaseLease { epoch } => {
                     self.common.members.release_lease(node_id, *epoch, observer)
                 }
+                // Another instance may have the node by now, and would lack these keys.
+                Report::OfferKeys { .. }
+                    if node.replica != Some(replica)
+                        && self.common.version.supports(Behavior::ReplacedSessions) => {}
                 Report::OfferKeys { request, keys } => {
                     if self.rotations.accept_offer(node_id, *request, **keys) {
                         observer.notify(node_id, Notice::IdentityRequired(keys.identity));

@@ -196,8 +196,8 @@ impl Fleet {
     }
 
     pub fn bring_online(&mut self, name: &str) {
-        self.frozen.remove(&self.get_id(name));
         self.report(name, Report::Return);
+        self.frozen.remove(&self.get_id(name));
         self.report(name, Report::Online);
         self.report(name, Report::RequestLease { request_id: 0 });
         self.report(name, Report::Status(NodeStatus { is_forwarding: true, error: None }));

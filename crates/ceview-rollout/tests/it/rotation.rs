@@ -282,7 +282,9 @@ fn a_large_step_continues_in_the_next_entry() {
     fleet.apply(Command::Reports {
         replica: crate::fleet::REPLICA,
         sequence: 0,
-        reports: (0..8200).map(offer).collect(),
+        reports: (0..8200)
+            .flat_map(|id| [(ceview_model::NodeId(id), Report::Online), offer(id)])
+            .collect(),
     });
     for expected_count in [8192, 8200] {
         assert_eq!(fleet.mesh.get_progress(id).steps[1].done_count, expected_count);

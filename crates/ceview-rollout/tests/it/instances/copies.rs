@@ -355,6 +355,29 @@ fn revoked_peers_confirm_their_stops_again_after_a_restore() {
 }
 
 #[test]
+fn late_reports_of_a_replaced_instance_give_its_node_no_keys() {
+    let [keys, late_keys] = [0, 1].map(get_server_keys);
+    let mut fleet = build_site();
+    fleet.take_offline("server");
+    let selection = NodeSelection::Node("server".into());
+    let id = fleet.submit(Action::RotateKeys { selection, deadline: None });
+    let request = fleet.mesh.get_change(id).unwrap().generation.unwrap();
+    // Instance 1 is admitted, and instance 2 takes over before any report of that session commits.
+    let admitted_at = fleet.mesh.now();
+    fleet.run_for(Duration::from_secs(1));
+    let mut admission = AdmissionRequest::new(build_hello(2, 2), keys.identity);
+    let Admission::Resync { resync, .. } = admission.admit(&fleet.mesh, REPLICA) else { panic!() };
+    fleet.freeze("server");
+    fleet.report("server", admission.handle_resync(resync, None));
+
+    fleet.report("server", Report::OnlineSince(admitted_at));
+    fleet.report("server", Report::OfferKeys { request, keys: late_keys.into() });
+
+    let identity_keys = Vec::from_iter(fleet.mesh.iter_identity_keys(fleet.get_id("server")));
+    assert_eq!(identity_keys, [keys.identity]);
+}
+
+#[test]
 fn an_old_disk_keeps_its_node_after_many_power_losses() {
     let mut fleet = build_site();
     let mut keys = get_server_keys(0);
