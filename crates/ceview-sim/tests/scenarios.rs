@@ -2,6 +2,8 @@
 
 #[path = "scenarios/fences.rs"]
 mod fences;
+#[path = "scenarios/queue.rs"]
+mod queue;
 
 use std::time::Duration;
 

@@ -1,0 +1,67 @@
+//! What holds the queue while the scanner and the server reach each other and no controller (R9).
+
+use ceview_rollout::Gate;
+
+use super::*;
+
+fn set_site_isolated(simulation: &mut Simulation, is_isolated: bool) -> Result<()> {
+    let until_ms = if is_isolated { u64::MAX } else { simulation.now_ms() };
+    let state = Some(if is_isolated { NodeState::Offline } else { NodeState::Live });
+    [SCANNER, SERVER].iter().for_each(|&slot| simulation.machines[slot].block_control(until_ms));
+    simulation.run_until(5 * MINUTE, |simulation| {
+        [SCANNER, SERVER].iter().all(|&slot| simulation.get_node_state(slot) == state)
+    })?;
+    simulation.run_for(SECOND)
+}
+
+/// Returns the state of the change after a few seconds.
+fn allow_ports(simulation: &mut Simulation, ports: &[u16]) -> Result<ChangeState> {
+    let grants = Vec::from_iter(ports.iter().map(|&port| Grant::allow_all(port)));
+    let id = change_rules(simulation, grants)?;
+    simulation.run_for(3 * SECOND)?;
+    Ok(get_state(simulation, id))
+}
+
+/// Asserts that `run` passes, and that the oracle reports `expected_violation` without `gate`.
+#[track_caller]
+fn assert_needs_gate(gate: Gate, expected_violation: &str, run: fn() -> Result<()>) {
+    run().unwrap();
+    Gate::set_removed(Some(gate));
+    let result = run();
+    Gate::set_removed(None);
+    let error = format!("{:#}", result.unwrap_err());
+    assert!(error.contains(expected_violation), "gate={gate:?}: {error}");
+}
+
+#[test]
+fn only_a_rollback_that_allows_every_remaining_flow_releases_the_queue() {
+    assert_needs_gate(Gate::SkippedRuleChanges, "P2", || {
+        let mut simulation = start_mesh()?;
+        set_site_isolated(&mut simulation, true)?;
+        assert_eq!(allow_ports(&mut simulation, &[1])?, ChangeState::Enforced);
+        for ports in [&[][..], &[2]] {
+            assert_eq!(allow_ports(&mut simulation, ports)?, ChangeState::Queued);
+        }
+        assert_eq!(allow_ports(&mut simulation, &[1, 2])?, ChangeState::Complete);
+        SCANNER_FLOWS.iter().for_each(|&it| assert_has_no_gap(&simulation, it));
+        set_site_isolated(&mut simulation, false)?;
+        simulation.converge(MINUTE)
+    });
+}
+
+#[test]
+fn a_removal_is_held_only_if_the_site_can_have_received_the_rule() {
+    assert_needs_gate(Gate::AdmissionBarrier, "passes both ends", || {
+        let mut simulation = start_mesh()?;
+        allow_ports(&mut simulation, &[1])?;
+        set_site_isolated(&mut simulation, true)?;
+        for ports in [&[1, 2][..], &[1], &[1, 2]] {
+            assert_eq!(allow_ports(&mut simulation, ports)?, ChangeState::Complete);
+        }
+        set_site_isolated(&mut simulation, false)?;
+        set_site_isolated(&mut simulation, true)?;
+        assert_eq!(allow_ports(&mut simulation, &[1])?, ChangeState::Enforced);
+        set_site_isolated(&mut simulation, false)?;
+        simulation.converge(MINUTE)
+    });
+}
