@@ -70,3 +70,9 @@ reason to acknowledge. Each flow now carries the generation that removed it.
 
 The oracle's P2 check is unchanged. The model check has six more configurations. It fails without the condition on a whole queue, without the
 barrier, and if any removed node counts as stopped.
+
+## An identical request
+
+A request that leaves the saved text and tags as they are saves nothing. The first version compared it with what the queue leaves. A black-box test
+then queued a retag, rolled back to a version with the same tags, and aborted the retag: the rollback had saved nothing, and its tags were lost. While
+changes are queued, only a repeat of the same operator's newest text counts as identical.

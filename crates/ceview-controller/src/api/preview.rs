@@ -26,7 +26,7 @@ pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refus
     };
     let compare = || diff_requested_flows(before, change);
     let (flows, preview) = run_in_parallel(compare, || simulate_request(before, request.clone()));
-    let is_unchanged = before.find_identical_change(change).is_some();
+    let is_unchanged = before.find_identical_change(change, &request.actor).is_some();
     let holds_queue = before.check_queue_hold(&request.action).is_some();
     let retag_count = change.retags.len() as u64;
     Ok(Preview { flows: Some(flows?), retag_count, is_unchanged, holds_queue, ..preview? })

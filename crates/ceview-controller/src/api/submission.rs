@@ -395,8 +395,8 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             let (event_sequence, basis) = (mesh.last_event_sequence(), Basis::from_mesh(&mesh));
             let result = prepare(&mesh);
             let identical_id = match &result {
-                Ok((Request { action: Action::ApplyPolicy(change), .. }, _)) => {
-                    mesh.find_identical_change(change)
+                Ok((Request { action: Action::ApplyPolicy(change), actor, .. }, _)) => {
+                    mesh.find_identical_change(change, actor)
                 }
                 _ => None,
             };

@@ -80,26 +80,35 @@ impl Mesh {
         Ok(queued.chain([requested]).collect())
     }
 
-    /// Returns the newest saved rule change, if the prepared `request` would leave the same text and
-    /// tags and have no other effect.
-    pub fn find_identical_change(&self, request: &PolicyRequest) -> Option<ChangeId> {
+    /// Returns the newest saved rule change, if the prepared `request` of `actor` would leave the same
+    /// text and tags and have no other effect.
+    pub fn find_identical_change(&self, request: &PolicyRequest, actor: &str) -> Option<ChangeId> {
         let (id, saved) = self.get_saved_policy();
         let newest = self.get_change(id).ok()?;
-        let releases_queue = request.is_overlapping && newest.state == ChangeState::Queued;
+        // A queued change can be aborted. It stands only for the same text from the same operator, and
+        // only if no abort of a retag can make the two differ.
+        let queue = self.policies.queue();
+        let needs_queue_entry = queue.back().is_some_and(|queued| {
+            request.is_overlapping
+                || queued.rules.is_none()
+                || request.edit.is_none()
+                || newest.actor != actor
+                || queue.iter().any(|it| !it.retags.is_empty())
+        });
         let sets_deadline = request.deadline.is_some() && newest.state < ChangeState::Complete;
         // What a change claimed before a restore says nothing about the nodes of the lost history.
-        if releases_queue || sets_deadline || !self.has_lost_history_ended() {
+        if needs_queue_entry || sets_deadline || !self.has_lost_history_ended() {
             return None;
         }
         let keeps_policy = request.edit.as_ref().is_none_or(|edit| {
             edit.rules.is_empty()
                 && self.policies.patch_texts(Some(edit)).is_ok_and(|it| *it.newest() == saved.text)
         });
-        let queued = keeps_policy.then(|| self.list_queued_identities())?;
         let keeps_identity = |(node_id, identity): &(NodeId, Arc<Identity>)| {
-            *self.common.members[*node_id].to_subject(&queued).identity == **identity
+            self.common.members[*node_id].record.identity == *identity
         };
-        self.resolve_retags(&request.retags).ok()?.iter().all(keeps_identity).then_some(id)
+        let retags = self.resolve_retags(&request.retags).ok()?;
+        (keeps_policy && retags.iter().all(keeps_identity)).then_some(id)
     }
 
     /// Lists every node as rules see it, with `identities` in place of the current ones.

@@ -264,3 +264,22 @@ fn only_the_removal_of_a_cleanly_stopped_node_needs_no_offline_peer() {
         }
     }
 }
+
+#[test]
+fn a_queued_change_stands_only_for_the_same_text_from_the_same_operator() {
+    let find_identical = |fleet: &Fleet, actor: &str| {
+        let request = Request::new(0, actor, build_request(fleet, &[1, 443]));
+        let action = fleet.mesh.prepare_request(request).unwrap().action;
+        let Action::ApplyPolicy(request) = action else { unreachable!() };
+        fleet.mesh.find_identical_change(&request, actor)
+    };
+    let mut fleet = build_isolated_site();
+    allow_ports(&mut fleet, &[443]);
+    let id = allow_ports(&mut fleet, &[1, 443]);
+    assert_eq!(["test", "other"].map(|actor| find_identical(&fleet, actor)), [Some(id), None]);
+    retag_scanner(&mut fleet, "tag:spare");
+    let id = allow_ports(&mut fleet, &[1, 443]);
+    assert_eq!(find_identical(&fleet, "test"), None);
+    fleet.bring_online("server-1");
+    assert_eq!(find_identical(&fleet, "other"), Some(id));
+}

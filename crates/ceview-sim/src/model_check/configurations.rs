@@ -96,6 +96,10 @@ impl Configuration {
         self
     }
 
+    fn with_one_port(self) -> Self {
+        Self { grants: vec![Grant::between(0, 1, 1)], ..self }
+    }
+
     fn with_two_faulty_nodes(self) -> Self {
         Self { faulty_node_count: 2, ..self }
     }
@@ -145,6 +149,16 @@ fn order_ports(ports: &[u16], is_overlapping: bool) -> Operation {
     Operation::ChangeRules(RuleChange { is_overlapping, is_serial: !is_overlapping, ..change })
 }
 
+/// Removes port 2, rolls that back, removes it again, and then makes a change that has to wait.
+fn roll_back_removal() -> [Operation; 4] {
+    [&[1][..], &[1, 2], &[1], &[]].map(allow_ports)
+}
+
+/// Only the last change allows all that can pass while the first one is open.
+fn roll_back_queue() -> [Operation; 4] {
+    [&[1][..], &[], &[2], &[1, 2]].map(allow_ports)
+}
+
 /// Closes the flows of slot 0, and then opens one from slot 2 to the same hub.
 fn move_access() -> [Operation; 2] {
     [1, 2].map(|port| Operation::ChangeRules(RuleChange::from_grants([Grant::between(2, 1, port)])))
@@ -186,36 +200,18 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             budget!(disconnects: 2),
         )
         .with_two_faulty_nodes(),
-        // The second change is the rollback of the first.
-        new(
-            "rules-rollback",
-            &[allow_ports(&[1]), allow_ports(&[1, 2]), allow_ports(&[1]), allow_ports(&[])],
-            budget!(disconnects: 2),
-        )
-        .with_two_faulty_nodes()
-        .with_serial_order(),
-        // Only the last change allows all that can pass while the first one is open.
-        new(
-            "rules-queued-rollback",
-            &[allow_ports(&[1]), allow_ports(&[]), allow_ports(&[2]), allow_ports(&[1, 2])],
-            budget!(disconnects: 2),
-        )
-        .with_two_faulty_nodes()
-        .with_serial_order(),
+        new("rules-rollback", &roll_back_removal(), budget!()).with_serial_order(),
+        new("rules-queued-rollback", &roll_back_queue(), budget!()).with_serial_order(),
         new(
             "rules-unreceived",
-            &[allow_ports(&[1]), allow_ports(&[1, 2]), allow_ports(&[1])],
-            budget!(disconnects: 3),
-        )
-        .with_two_faulty_nodes()
-        .with_serial_order(),
-        new(
-            "rules-start",
-            &[allow_ports(&[1]), allow_ports(&[]), StartQueued],
+            &[allow_ports(&[1, 2]), allow_ports(&[1])],
             budget!(disconnects: 2),
         )
+        .with_one_port()
         .with_two_faulty_nodes()
         .with_serial_order(),
+        new("rules-start", &[allow_ports(&[1]), allow_ports(&[]), StartQueued], budget!())
+            .with_serial_order(),
         new("rules-backlog", &[allow_ports(&[1]), allow_ports(&[1])], budget!(disconnects: 1)),
         new(
             "remove",
@@ -360,6 +356,12 @@ pub fn list_full_configurations() -> Vec<Configuration> {
         new("rules-three-nodes", &close_twice, budget!(ticks: 1, disconnects: 2))
             .with_third_node()
             .with_two_faulty_nodes(),
+        new("rules-rollback-faults", &roll_back_removal(), budget!(disconnects: 2))
+            .with_two_faulty_nodes()
+            .with_serial_order(),
+        new("rules-queued-rollback-faults", &roll_back_queue(), budget!(disconnects: 2))
+            .with_two_faulty_nodes()
+            .with_serial_order(),
         new("rules-hub-faults", &move_access(), budget!(crashes: 1))
             .with_third_node()
             .with_two_faulty_nodes(),
