@@ -24,3 +24,9 @@ Limits: probes cannot enumerate a firewall's exceptions. An input chain that dro
 addresses that are not among those peers, still fails the check, although that traffic works
 (`doctor_only_warns_of_a_host_firewall_that_admits_one_port`, expected to fail). A verdict of "warning" for every dropped reply would
 bring back the first bug.
+
+**Settled.** The check no longer has to enumerate the firewall. After a dropped reply it probes the TCP flows of the node's own rules in
+both directions, and fails only if they cover every rule. Otherwise its verdict is `inconclusive`, with exit status 3. An inbound
+probe repeats its SYN after the SYN-ACK, since a single one passes the chain that accepts only new flows. Counting the replies that
+the filter has seen was not built: they can precede the firewall's last change. The cost is that a firewall which drops everything
+under an allow-all rule now gives 3 instead of 1. The tests are in `system_tun/doctor.rs`.

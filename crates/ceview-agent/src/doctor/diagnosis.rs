@@ -347,6 +347,8 @@ fn check_agent(measurements: &Measurements) -> Outcome {
 }
 
 fn check_firewall(measurements: &Measurements) -> Outcome {
+    const INPUT_REMEDY: &str =
+        "accept that interface in the input chain, unless the chain lists the allowed flows";
     match measurements.firewall {
         None => Outcome::skipped("no kernel interface forwards the mesh's range"),
         Some(FirewallResult::Passed) => Outcome::ok("a flow passes through the kernel interface"),
@@ -355,15 +357,24 @@ fn check_firewall(measurements: &Measurements) -> Outcome {
             format!("this machine's firewall drops a new {protocol} flow into the --tun interface"),
             "accept that interface in the output chain, unless the chain lists the allowed flows",
         ),
+        Some(FirewallResult::AllowedFlowsPassed) => {
+            Outcome::ok("the flows that the rules allow with the node's peers pass")
+        }
         Some(FirewallResult::Selective) => Outcome::warning(
-            "this machine's firewall admits only some peers or protocols from the --tun interface",
-            "accept that interface in the input chain, unless the chain lists the allowed flows",
+            "this machine's firewall admits only some peers or ports from the --tun interface",
+            INPUT_REMEDY,
         ),
-        Some(FirewallResult::ReplyDropped(protocol)) => Outcome::failed(
+        Some(FirewallResult::AllowedFlowsDropped) => Outcome::failed(
+            "this machine's firewall drops every flow that the rules allow with the node's peers",
+            "accept the --tun interface in the input chain",
+        ),
+        Some(FirewallResult::Inconclusive(protocol)) => Outcome(
+            Verdict::Inconclusive,
             format!(
-                "this machine's firewall drops packets from the --tun interface, even {protocol} replies"
+                "this machine's firewall drops packets from the --tun interface, even {protocol} \
+                 replies; the probes cannot tell whether it admits other flows that the rules allow"
             ),
-            "accept that interface in the input chain",
+            Some(INPUT_REMEDY.into()),
         ),
     }
 }

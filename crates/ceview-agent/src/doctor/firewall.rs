@@ -1,62 +1,46 @@
-//! Tests whether the machine's firewall passes a flow through the kernel interface.
+//! Tests whether the machine's firewall passes flows through the kernel interface.
 //!
-//! A socket sends a datagram, and then a SYN, to the network address of the mesh's range, which no node
-//! has. The node writes a reply to the interface. A firewall that admits only replies passes that too.
+//! The first probes use the network address of the mesh's range, which no node has. If their replies
+//! are dropped, the firewall may still admit what matters, so the next ones use the node's own rules.
 
-use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddr};
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
-use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
+use ceview_model::{NodeView, Service, TCP};
 use futures::future::join_all;
-use tokio::net::{TcpSocket, UdpSocket};
-use tokio::sync::mpsc;
-use tokio::time::timeout;
 
+use super::packet_probes::{
+    DISCARD_PORT, ProbeResult, probe_inbound_tcp, probe_outbound_tcp, probe_outbound_udp,
+};
 use super::probes::find_application_source;
-use crate::command::Command;
-use crate::{NodeHandle, PacketBatch, PacketSender};
+use crate::NodeHandle;
 
-const DISCARD_PORT: u16 = 9;
-const ATTEMPT_COUNT: usize = 4;
-const REPLY_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_PROBED_PEER_COUNT: usize = 16;
-const TIME_TO_LIVE: u8 = 64;
+/// Each probe takes a file descriptor.
+const MAX_PROBE_COUNT: usize = 32;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FirewallResult {
     Passed,
-    /// Each has the name of the protocol.
+    /// Each flow that the rules allow with a peer passed, although other flows did not.
+    AllowedFlowsPassed,
+    /// It has the name of the protocol.
     RequestDropped(&'static str),
-    ReplyDropped(&'static str),
-    /// UDP replies were dropped, but TCP replies passed, at least from the address of a peer.
+    /// Some of the allowed flows passed.
     Selective,
+    /// No probe passed, and they covered every rule.
+    AllowedFlowsDropped,
+    /// No probe passed, but the rules allow flows that were not probed. It has the name of the protocol
+    /// whose replies are dropped.
+    Inconclusive(&'static str),
 }
 
-/// Takes the segments of the TCP probe from the node, since a reply needs their sequence number.
-pub(crate) struct SynCapture {
-    remote: Ipv4Addr,
-    local_port: u16,
-    sequence_numbers: mpsc::Sender<u32>,
-}
-
-impl SynCapture {
-    pub fn is_open(&self) -> bool {
-        !self.sequence_numbers.is_closed()
-    }
-
-    /// Returns whether the outbound `packet` belongs to the probe.
-    pub fn take_packet(&self, packet: &[u8]) -> bool {
-        if let Ok(SlicedPacket { net: Some(NetSlice::Ipv4(ip)), transport, .. }) =
-            SlicedPacket::from_ip(packet)
-            && let Some(TransportSlice::Tcp(tcp)) = transport
-            && (ip.header().destination_addr(), tcp.source_port()) == (self.remote, self.local_port)
-        {
-            let _ = self.sequence_numbers.try_send(tcp.sequence_number());
-            return true;
-        }
-        false
-    }
+/// A TCP flow with a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct AllowedFlow {
+    peer: Ipv4Addr,
+    port: u16,
+    is_inbound: bool,
 }
 
 /// Returns `None` if the node does not forward, or its range is not routed into the interface.
@@ -66,98 +50,76 @@ pub(super) async fn probe_firewall(node: &NodeHandle) -> Option<FirewallResult> 
         let addresses = node.client().view()?.local.addresses;
         let range =
             node.client().get_ranges().iter().find(|it| it.contains(&addresses.active()))?;
-        Some((addresses, range.network()))
+        // An exclusion can contain the network address.
+        Some((addresses, [range.network(), range.broadcast()]))
     };
-    let (addresses, remote) =
+    let (addresses, remotes) =
         node.read_node(read_addresses).await.filter(|_| is_forwarding())??;
-    let source = find_application_source(remote)?;
-    let local = addresses.iter().find(|&address| source == address)?;
-    let result = match probe_udp(node, local, remote).await? {
-        FirewallResult::Passed => probe_tcp(node, local, remote).await?,
-        failure @ FirewallResult::ReplyDropped(_) => {
-            let is_selective = probe_tcp_sources(node, local, remote).await?;
-            if is_selective { FirewallResult::Selective } else { failure }
+    let find_local = |remote| {
+        let source = find_application_source(remote)?;
+        Some((addresses.iter().find(|&address| source == address)?, remote))
+    };
+    let (local, remote) = remotes.into_iter().find_map(find_local)?;
+    let (protocol, result) = match probe_outbound_udp(node, local, remote).await? {
+        ProbeResult::Passed => {
+            ("TCP", probe_outbound_tcp(node, local, SocketAddrV4::new(remote, DISCARD_PORT)).await?)
         }
-        failure => failure,
+        failure => ("UDP", failure),
+    };
+    let result = match result {
+        ProbeResult::Passed => FirewallResult::Passed,
+        ProbeResult::OutputDropped => FirewallResult::RequestDropped(protocol),
+        ProbeResult::InputDropped => probe_allowed_flows(node, local, protocol).await?,
     };
     is_forwarding().then_some(result)
 }
 
-/// The node delivers a packet for its own address to the interface.
-async fn send_reply(node: &NodeHandle, reply: &[u8]) -> Option<()> {
-    let mut batch = PacketBatch::default();
-    batch.push(reply);
-    PacketSender { commands: node.commands.clone() }.send(batch).await.ok()
-}
-
-/// Answers the SYN with a reset, which leaves no connection behind.
-async fn probe_tcp(node: &NodeHandle, local: Ipv4Addr, remote: Ipv4Addr) -> Option<FirewallResult> {
-    let socket = TcpSocket::new_v4().ok()?;
-    socket.bind((local, 0).into()).ok()?;
-    let local_port = socket.local_addr().ok()?.port();
-    let (sequence_numbers, mut receiver) = mpsc::channel(1);
-    node.commands
-        .send(Command::CaptureSyn(SynCapture { remote, local_port, sequence_numbers }))
-        .await
-        .ok()?;
-    let mut has_request = false;
-    let answer_requests = async {
-        while let Some(sequence_number) = receiver.recv().await {
-            has_request = true;
-            let builder = PacketBuilder::ipv4(remote.octets(), local.octets(), TIME_TO_LIVE);
-            let builder = builder.tcp(DISCARD_PORT, local_port, 0, 0).rst();
-            let mut reset = Vec::new();
-            builder
-                .ack(sequence_number.wrapping_add(1))
-                .write(&mut reset, &[])
-                .expect("a vector takes any write");
-            send_reply(node, &reset).await;
-        }
+async fn probe_allowed_flows(
+    node: &NodeHandle,
+    local: Ipv4Addr,
+    dropped_protocol: &'static str,
+) -> Option<FirewallResult> {
+    let (flows, is_complete) =
+        node.read_node(|it| it.client().view().map(list_allowed_flows)).await??;
+    let probe_flow = async |AllowedFlow { peer, port, is_inbound }| match is_inbound {
+        true => probe_inbound_tcp(node, SocketAddrV4::new(local, port), peer).await,
+        false => probe_outbound_tcp(node, local, SocketAddrV4::new(peer, port)).await,
     };
-    let connect = socket.connect((remote, DISCARD_PORT).into());
-    let result = tokio::select! {
-        result = timeout(REPLY_TIMEOUT * ATTEMPT_COUNT as u32, connect) => result,
-        () = answer_requests => return None,
+    let results = join_all(flows.into_iter().map(probe_flow)).await;
+    // A port without a listener carries no traffic, whatever the firewall does.
+    let count_results = |is_passed| {
+        results.iter().flatten().filter(|&&it| (it == ProbeResult::Passed) == is_passed).count()
     };
-    Some(match result {
-        _ if !has_request => FirewallResult::RequestDropped("TCP"),
-        Ok(_) => FirewallResult::Passed,
-        Err(_) => FirewallResult::ReplyDropped("TCP"),
+    Some(match (count_results(true), count_results(false), is_complete) {
+        (1.., 0, true) => FirewallResult::AllowedFlowsPassed,
+        (1.., ..) => FirewallResult::Selective,
+        (0, 1.., true) => FirewallResult::AllowedFlowsDropped,
+        (0, ..) => FirewallResult::Inconclusive(dropped_protocol),
     })
 }
 
-async fn probe_udp(node: &NodeHandle, local: Ipv4Addr, remote: Ipv4Addr) -> Option<FirewallResult> {
-    // It stays unconnected, so that the node's ICMP error does not reach it.
-    let socket = UdpSocket::bind((local, 0)).await.ok()?;
-    let reply = build_reply(remote, local, socket.local_addr().ok()?.port());
-    for _ in 0..ATTEMPT_COUNT {
-        if let Err(error) = socket.send_to(&[], SocketAddr::from((remote, DISCARD_PORT))).await {
-            let is_dropped = error.kind() == ErrorKind::PermissionDenied;
-            return is_dropped.then_some(FirewallResult::RequestDropped("UDP"));
+/// Lists a flow for each TCP rule, direction and peer. Also returns whether those are all the flows
+/// that the rules allow with peers, and each rule has one.
+fn list_allowed_flows(view: &NodeView) -> (BTreeSet<AllowedFlow>, bool) {
+    let (local, mut flows) = (view.local.as_subject(), BTreeSet::new());
+    let mut is_complete = view.peers.len() <= MAX_PROBED_PEER_COUNT;
+    for rule in view.rules.as_slice() {
+        let Service { protocol, first_port, last_port } = rule.service;
+        let mut has_flow = false;
+        for peer in view.peers.values().take(MAX_PROBED_PEER_COUNT).filter(|_| protocol == TCP) {
+            let (remote, peer) = (peer.record.as_subject(), peer.record.addresses.active());
+            for (is_inbound, source, destination) in [(false, local, remote), (true, remote, local)]
+            {
+                if rule.source.matches(source) && rule.destination.matches(destination) {
+                    flows.insert(AllowedFlow { peer, port: first_port.max(1), is_inbound });
+                    has_flow = true;
+                }
+            }
         }
-        send_reply(node, &reply).await?;
-        if let Ok(result) = timeout(REPLY_TIMEOUT, socket.recv_from(&mut [0])).await {
-            return result.ok().map(|_| FirewallResult::Passed);
+        is_complete &= has_flow && first_port == last_port;
+        if flows.len() > MAX_PROBE_COUNT {
+            return (flows.into_iter().take(MAX_PROBE_COUNT).collect(), false);
         }
     }
-    Some(FirewallResult::ReplyDropped("UDP"))
-}
-
-/// Returns whether a TCP reply arrives from `remote` or from the address of a peer, as with a list of
-/// allowed protocols or sources. No segment leaves the machine.
-async fn probe_tcp_sources(node: &NodeHandle, local: Ipv4Addr, remote: Ipv4Addr) -> Option<bool> {
-    let list_addresses = |node: &ceview_node::Node| {
-        let peers = node.client().view().into_iter().flat_map(|view| view.peers.values());
-        Vec::from_iter(peers.map(|peer| peer.record.addresses.active()).take(MAX_PROBED_PEER_COUNT))
-    };
-    let sources = node.read_node(list_addresses).await?.into_iter().chain([remote]);
-    let results = join_all(sources.map(|source| probe_tcp(node, local, source))).await;
-    Some(results.iter().any(|result| matches!(result, Some(FirewallResult::Passed))))
-}
-
-fn build_reply(remote: Ipv4Addr, local: Ipv4Addr, local_port: u16) -> Vec<u8> {
-    let builder = PacketBuilder::ipv4(remote.octets(), local.octets(), TIME_TO_LIVE);
-    let mut bytes = Vec::new();
-    builder.udp(DISCARD_PORT, local_port).write(&mut bytes, &[]).expect("a vector takes any write");
-    bytes
+    (flows, is_complete)
 }

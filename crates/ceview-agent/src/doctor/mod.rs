@@ -4,6 +4,7 @@
 
 mod diagnosis;
 mod firewall;
+mod packet_probes;
 mod probes;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 pub(crate) use self::diagnosis::diagnose_exit;
-pub(crate) use self::firewall::SynCapture;
+pub(crate) use self::packet_probes::SynCapture;
 use crate::apps::tun::Collisions;
 use crate::control::NodeDialer;
 use crate::{NodeHandle, StatusReport};
@@ -24,6 +25,8 @@ pub enum Verdict {
     /// The node carries traffic, but slower, at more cost or with less redundancy than it could.
     Warning,
     Failed,
+    /// Every probe failed, but they cannot cover all that the node may carry.
+    Inconclusive,
     /// Another check's result leaves nothing to measure.
     Skipped,
 }

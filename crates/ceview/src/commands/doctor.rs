@@ -38,10 +38,16 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             },
         )?;
     print_result(options.json, &checks, |checks| format_checks(checks))?;
-    let Some(check) = checks.iter().find(|check| check.verdict == Verdict::Failed) else {
-        return Ok(());
+    let find_check = |verdict| checks.iter().find(|check| check.verdict == verdict);
+    let (check, failure) = match (find_check(Verdict::Failed), find_check(Verdict::Inconclusive)) {
+        (Some(it), _) => {
+            (it, Failure::failed(format!("this node cannot carry traffic: {}", it.finding)))
+        }
+        (_, Some(it)) => {
+            (it, Failure::unknown(format!("this node may not carry traffic: {}", it.finding)))
+        }
+        (None, None) => return Ok(()),
     };
-    let failure = Failure::failed(format!("this node cannot carry traffic: {}", check.finding));
     Err(failure.with_help(check.remedy.clone().unwrap_or_default()).into())
 }
 
@@ -50,6 +56,7 @@ fn format_verdict(verdict: Verdict) -> &'static str {
         Verdict::Ok => "ok",
         Verdict::Warning => "warning",
         Verdict::Failed => "FAILED",
+        Verdict::Inconclusive => "INCONCLUSIVE",
         Verdict::Skipped => "skipped",
     }
 }
