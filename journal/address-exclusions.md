@@ -54,6 +54,12 @@ until then. Each connection to a controller carries the list of exclusions. At s
 but no peer is outside the tunnel for the round trip until a controller names it, and a real resolver at a node's address is
 inside unless an uplink shares the range. Release 0.4.0 probed in both cases.
 
+## The upgrade, on real processes
+
+A cluster of 0.4.0 had a `--tun` node with a LAN and a resolver in the range. One TCP connection to each carried an echo every
+5 ms while the agent and the controller were upgraded and the upgrade was finalized. No echo failed or took 0.2 s. The preflight
+named both exclusions, and a third subnet that had a node in it. That run is not among the project's tests.
+
 ## What remains
 
 - A single controller that resolves its own name to loopback cannot know its address. A node can get it, which costs the

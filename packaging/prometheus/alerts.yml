@@ -1,4 +1,5 @@
 # Example alerts. Adjust the thresholds to the fleet.
+# A controller without a leader exports stale state, so alerts on the mesh ignore it.
 groups:
   - name: ceview
     rules:
@@ -39,7 +40,7 @@ groups:
           description: "`ceview controller status` gives the reason."
 
       - alert: CeviewChangeNotEnforced
-        expr: max by (job, kind) (ceview_oldest_unenforced_change_age_seconds{kind=~"policy|revocation"}) > 60
+        expr: max by (job, kind) (ceview_oldest_unenforced_change_age_seconds{kind=~"policy|revocation"} and on (instance) ceview_has_leader == 1) > 60
         labels:
           severity: page
         annotations:
@@ -47,7 +48,7 @@ groups:
           description: "`ceview change show ID` names what it waits for."
 
       - alert: CeviewRuleChangeOpen
-        expr: max by (job, kind) (ceview_oldest_open_change_age_seconds{kind=~"policy|revocation"}) > 600
+        expr: max by (job, kind) (ceview_oldest_open_change_age_seconds{kind=~"policy|revocation"} and on (instance) ceview_has_leader == 1) > 600
         labels:
           severity: ticket
         annotations:
@@ -55,7 +56,7 @@ groups:
           description: "`ceview change show ID` lists the flows. For a machine that is off, run `ceview node confirm-down NAME`."
 
       - alert: CeviewCutOffHeld
-        expr: max by (job) (ceview_held_cut_offs) > 0
+        expr: max by (job) (ceview_held_cut_offs and on (instance) ceview_has_leader == 1) > 0
         labels:
           severity: page
         annotations:
@@ -63,7 +64,7 @@ groups:
           description: "Find out why the nodes are late before running `ceview change approve-cut-off ID`."
 
       - alert: CeviewNodesFailing
-        expr: max by (job) (ceview_failing_nodes) > 0
+        expr: max by (job) (ceview_failing_nodes and on (instance) ceview_has_leader == 1) > 0
         for: 5m
         labels:
           severity: ticket
@@ -72,7 +73,7 @@ groups:
           description: "`ceview node list` shows their errors. Check the disk, and run `ceview doctor` on the node."
 
       - alert: CeviewProxiesBypassed
-        expr: sum by (job) (ceview_proxy_bypassing_sessions) > 0.1 * max by (job) (ceview_sessions{path="proxied"})
+        expr: sum by (job) (ceview_proxy_bypassing_sessions) > 0.1 * max by (job) (ceview_sessions{path="proxied"} and on (instance) ceview_has_leader == 1)
         for: 30m
         labels:
           severity: ticket
@@ -81,7 +82,7 @@ groups:
           description: "Run `ceview doctor` on a node whose `proxy` is null in `ceview node list --json`. A firewall may block the proxy's TCP port."
 
       - alert: CeviewProxiesDown
-        expr: max by (job) (ceview_proxies{state="down"}) > 0.25 * max by (job) (ceview_proxies{state="up"})
+        expr: max by (job) (ceview_proxies{state="down"} and on (instance) ceview_has_leader == 1) > 0.25 * max by (job) (ceview_proxies{state="up"} and on (instance) ceview_has_leader == 1)
         for: 30m
         labels:
           severity: ticket
@@ -90,7 +91,7 @@ groups:
           description: "Their nodes load the controllers directly. `ceview node list --tag TAG` shows the state of each."
 
       - alert: CeviewNodesCutOff
-        expr: max by (job) (ceview_nodes{state="cut_off"}) > 0
+        expr: max by (job) (ceview_nodes{state="cut_off"} and on (instance) ceview_has_leader == 1) > 0
         labels:
           severity: ticket
         annotations:
@@ -98,7 +99,7 @@ groups:
           description: "They resync when they return. `ceview node list --state cut_off` lists them; remove those that never will."
 
       - alert: CeviewFleetOffline
-        expr: sum by (job) (max by (job, state) (ceview_nodes{state=~"offline|cut_off"})) > 0.25 * max by (job) (ceview_nodes{state="live"})
+        expr: sum by (job) (max by (job, state) (ceview_nodes{state=~"offline|cut_off"} and on (instance) ceview_has_leader == 1)) > 0.25 * max by (job) (ceview_nodes{state="live"} and on (instance) ceview_has_leader == 1)
         for: 5m
         labels:
           severity: page

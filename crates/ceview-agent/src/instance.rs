@@ -3,13 +3,22 @@
 //! The directory's lock admits one process at a time. An exact copy of a machine has the same ID,
 //! so only the same lock in the same boot proves that an earlier agent has ended (R33).
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use ceview_model::{InstanceId, LockId};
+
+use crate::apps::tun::links::list_links;
+
+/// Has the last ID. That stays valid while the machine has the identifier behind it, even if a
+/// program has since set a MAC address, or another device precedes it. It proves nothing by itself.
+const ID_FILE_NAME: &str = "instance-id";
 
 /// The value of `addr_assign_type` for an address that the hardware itself stores.
 const PERMANENT_ADDRESS: &str = "0";
@@ -28,8 +37,30 @@ fn compute_instance_id_under(
     credentials: Option<&Path>,
     data_directory: &Path,
 ) -> io::Result<InstanceId> {
-    let machine = identify_machine(root, credentials);
-    Ok(InstanceId(hash_inode(&data_directory.metadata()?, machine.as_bytes())))
+    let metadata = data_directory.metadata()?;
+    let compute_id = |machine: &String| hash_inode(&metadata, machine.as_bytes());
+    let path = data_directory.join(ID_FILE_NAME);
+    let previous_id = read_value(&path).and_then(|text| text.parse().ok());
+    let devices = list_network_devices(root);
+    let addresses =
+        devices.iter().flat_map(|it| [&it.address].into_iter().chain(&it.permanent_address));
+    let boards = list_board_identifiers(root, credentials);
+    if let Some(id) = addresses.chain(&boards).map(compute_id).find(|&id| Some(id) == previous_id) {
+        return Ok(InstanceId(id));
+    }
+    // `/etc/machine-id` is of no use, because it is on the disk.
+    let first_address = devices.into_iter().find(|it| it.is_permanent).map(|it| it.address);
+    let Some(id) = first_address.iter().chain(&boards).map(compute_id).next() else {
+        // A machine without any hardware identifier is a new one after each boot.
+        let boot_id = read_value(&root.join("proc/sys/kernel/random/boot_id"));
+        return Ok(InstanceId(compute_id(
+            &boot_id.unwrap_or_else(|| rand::random::<u128>().to_string()),
+        )));
+    };
+    if let Err(error) = ceview_proto::write_secret_file(&path, id.to_string().as_bytes()) {
+        tracing::debug!(%error, ?path, "cannot record the instance ID");
+    }
+    Ok(InstanceId(id))
 }
 
 pub fn compute_lock_id(lock_file: &File, boot_id: u128) -> io::Result<LockId> {
@@ -51,29 +82,40 @@ fn hash_inode(file: &Metadata, scope: &[u8]) -> u64 {
     u64::from_le_bytes(digest).max(1)
 }
 
-/// `/etc/machine-id` is of no use, because it is on the disk. A machine without any hardware
-/// identifier is a new one after each boot.
-fn identify_machine(root: &Path, credentials: Option<&Path>) -> String {
-    find_permanent_mac_address(root)
-        .or_else(|| read_value(&root.join("sys/firmware/devicetree/base/serial-number")))
-        .or_else(|| read_value(&root.join("sys/class/dmi/id/product_uuid")))
-        .or_else(|| read_value(&credentials?.join("product_uuid")).filter(|it| it != NO_CREDENTIAL))
-        .or_else(|| read_value(&root.join("proc/sys/kernel/random/boot_id")))
-        .unwrap_or_else(|| rand::random::<u128>().to_string())
+fn list_board_identifiers(root: &Path, credentials: Option<&Path>) -> Vec<String> {
+    let paths = ["sys/firmware/devicetree/base/serial-number", "sys/class/dmi/id/product_uuid"];
+    let credential = credentials.and_then(|it| read_value(&it.join("product_uuid")));
+    let values = paths.into_iter().filter_map(|path| read_value(&root.join(path)));
+    values.chain(credential.filter(|it| it != NO_CREDENTIAL)).collect()
 }
 
-/// Returns the address of the first built-in network device. One on USB, such as a modem, may be
-/// absent at the next start.
-fn find_permanent_mac_address(root: &Path) -> Option<String> {
-    let interfaces = root.join("sys/class/net").read_dir().ok()?;
-    let addresses = interfaces.filter_map(|interface| {
-        let interface = interface.ok()?.path();
-        let device = interface.join("device").canonicalize().ok()?;
-        let is_built_in = !device.strip_prefix(root).ok()?.to_str()?.contains("/usb")
-            && read_value(&interface.join("addr_assign_type"))? == PERMANENT_ADDRESS;
-        is_built_in.then_some((device, read_value(&interface.join("address"))?))
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct NetworkDevice {
+    path: PathBuf,
+    address: String,
+    /// The hardware stores `address`, and no program has set one.
+    is_permanent: bool,
+    /// What the hardware stores, if a program has set another address.
+    permanent_address: Option<String>,
+}
+
+/// Lists the built-in devices in the order of their slots. One on USB, such as a modem, may be absent
+/// at the next start.
+fn list_network_devices(root: &Path) -> Vec<NetworkDevice> {
+    let links = LazyCell::new(|| list_links().unwrap_or_default());
+    let interfaces = root.join("sys/class/net").read_dir().into_iter().flatten().flatten();
+    let devices = interfaces.filter_map(|entry| {
+        let interface = entry.path();
+        let path = interface.join("device").canonicalize().ok()?;
+        let is_built_in = !path.strip_prefix(root).ok()?.to_str()?.contains("/usb");
+        let is_permanent = read_value(&interface.join("addr_assign_type"))? == PERMANENT_ADDRESS;
+        let find_link = || links.iter().find(|link| link.name == entry.file_name().as_bytes());
+        let permanent_address =
+            (!is_permanent).then(|| find_link()?.permanent_address.clone()).flatten();
+        let address = read_value(&interface.join("address"))?;
+        is_built_in.then_some(NetworkDevice { path, address, is_permanent, permanent_address })
     });
-    addresses.min().map(|(_, address)| address)
+    BTreeSet::from_iter(devices).into_iter().collect()
 }
 
 fn read_value(path: &Path) -> Option<String> {
@@ -119,6 +161,20 @@ mod tests {
         assert_ne!(compute_instance_id_under(root, None, &root.join("sys")).unwrap(), original);
         write_value(root, "sys/class/net/eth0/address", "another machine");
         assert_ne!(boot("4"), original);
+    }
+
+    #[test]
+    fn id_survives_an_address_that_a_program_sets_again() {
+        let root = tempfile::tempdir().unwrap();
+        let root = &root.path().canonicalize().unwrap();
+        let compute_id = || compute_instance_id_under(root, None, root).unwrap();
+        add_interface(root, "first0", "pci1", PERMANENT_ADDRESS);
+        add_interface(root, "second0", "pci2", PERMANENT_ADDRESS);
+        let original = compute_id();
+        write_value(root, "sys/class/net/first0/addr_assign_type", "3");
+        assert_eq!(compute_id(), original);
+        write_value(root, "sys/class/net/first0/address", "another machine");
+        assert_ne!(compute_id(), original);
     }
 
     #[test]

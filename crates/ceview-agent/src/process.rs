@@ -98,6 +98,10 @@ async fn run_nodes(
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // With a handler, a write past the file size limit fails instead of ending the process.
     drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
+    // Other daemons reload on SIGHUP, and systemd would not restart a service that it has ended.
+    if !std::io::IsTerminal::is_terminal(&std::io::stderr()) {
+        drop(signal(SignalKind::hangup())?);
+    }
     if let Some(name) = &options.apps.tun {
         apps::tun::bypass::enable_bypass(name)
             .with_context(|| format!("cannot create --tun {name:?}, which needs CAP_NET_ADMIN"))?;

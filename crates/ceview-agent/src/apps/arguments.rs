@@ -30,6 +30,10 @@ pub struct AppArgs {
     /// Answer DNS queries for NAME and NAME.ceview.internal, on UDP and TCP
     #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     pub(super) dns: Option<SocketAddr>,
+    /// Forward local queries for other domains to this server; repeatable [default: the other
+    /// nameservers of /etc/resolv.conf, if that lists the agent]
+    #[arg(long, value_name = "IP[:PORT]", requires = "dns", value_parser = parse_nameserver)]
+    pub(super) dns_upstream: Vec<SocketAddr>,
     /// Create a kernel interface instead of the userspace stack; needs CAP_NET_ADMIN
     // Off by default because it needs privileges and edits the machine's routes. Turn it on for
     // programs that cannot use a proxy or a forward. See journal/tun-interface.md.
@@ -39,6 +43,10 @@ pub struct AppArgs {
     /// Ignored. Units from before release 0.2.0 have it.
     #[arg(long = "tun-route", hide = true, requires = "tun")]
     tun_routes: Vec<Ipv4Net>,
+}
+
+fn parse_nameserver(text: &str) -> Result<SocketAddr, std::net::AddrParseError> {
+    text.parse().or_else(|_| Ok(SocketAddr::new(text.parse()?, 53)))
 }
 
 impl AppArgs {

@@ -1,9 +1,12 @@
 //! An authoritative DNS server for the names and addresses of nodes.
 
+mod upstream;
+
 use std::collections::VecDeque;
 use std::io;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Instant;
 
 use ceview_model::control::PeerTarget;
 use ceview_node::Node;
@@ -12,11 +15,14 @@ use hickory_proto::op::{Edns, Message, MessageType, Metadata, OpCode, Query, Res
 use hickory_proto::rr::rdata::PTR;
 use hickory_proto::rr::{DNSClass, Name, RData, Record, RecordType};
 use ipnet::IpNet;
+use parking_lot::Mutex;
 use smol_str::SmolStr;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 
+use self::upstream::Upstreams;
+use super::arguments::Transport;
 use super::server::{accept_next, limit_request_time, receive_request, serve_connections};
 use super::target::{DOMAIN, parse_target};
 use crate::{NodeHandle, Refusal};
@@ -71,14 +77,89 @@ fn convert_refusal(refusal: Refusal) -> ResponseCode {
     }
 }
 
-pub(super) async fn serve(socket: UdpListener, listener: TcpListener, node: NodeHandle) {
-    let serve_tcp = serve_connections(listener, Default::default(), |client| {
-        serve_client(client, node.clone())
-    });
-    tokio::join!(serve_datagrams(Arc::new(socket), &node), serve_tcp);
+struct Server {
+    node: NodeHandle,
+    upstreams: Upstreams,
+    /// When a lookup last timed out for lack of a controller.
+    timed_out_at: Mutex<Option<Instant>>,
 }
 
-async fn serve_datagrams(socket: Arc<UdpListener>, node: &NodeHandle) {
+impl Directory for Server {
+    /// A search domain makes each short name of a LAN host a lookup in the mesh. So once one has timed
+    /// out, the next ones wait only for a round trip, until a controller has answered again.
+    async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
+        let timed_out_at = *self.timed_out_at.lock();
+        let mut limit = None;
+        if let Some(time) = timed_out_at {
+            let read_limit =
+                move |it: &Node| (!it.is_served_since(time)).then(|| it.get_new_owner_timeout());
+            limit = self.node.read_node(read_limit).await.flatten();
+        }
+        let lookup = self.node.resolve(PeerTarget::Name(name));
+        let result = match limit {
+            Some(limit) => {
+                tokio::time::timeout(limit, lookup).await.or(Err(ResponseCode::ServFail))?
+            }
+            None => lookup.await,
+        };
+        if limit.is_none() && (timed_out_at.is_some() || result == Err(Refusal::PeeringTimeout)) {
+            *self.timed_out_at.lock() = (result == Err(Refusal::PeeringTimeout)).then(Instant::now);
+        }
+        result.map_err(convert_refusal)
+    }
+
+    async fn find_name(&self, address: Ipv4Addr) -> Result<SmolStr, ResponseCode> {
+        self.node.find_name(address).await
+    }
+}
+
+impl Server {
+    /// Forwards only for the machine's own programs, so that the agent is no open resolver.
+    async fn answer_query(
+        &self,
+        query: &[u8],
+        client: SocketAddr,
+        transport: Transport,
+    ) -> Option<Vec<u8>> {
+        let response = build_response(query, self).await?;
+        if read_response_code(&response) == Some(ResponseCode::Refused)
+            && client.ip().to_canonical().is_loopback()
+            && let Some(forwarded) = self.upstreams.forward_query(query, transport).await
+        {
+            return Some(forwarded);
+        }
+        Some(response)
+    }
+}
+
+fn read_response_code(message: &[u8]) -> Option<ResponseCode> {
+    Some(ResponseCode::from_low(message.get(3)? & 0xf))
+}
+
+/// Frames `message` for TCP.
+fn add_length_prefix(message: &[u8]) -> Vec<u8> {
+    [&(message.len() as u16).to_be_bytes()[..], message].concat()
+}
+
+/// Without `upstream_servers`, other domains go to the other nameservers of `/etc/resolv.conf`.
+pub(super) async fn serve(
+    socket: UdpListener,
+    listener: TcpListener,
+    node: NodeHandle,
+    upstream_servers: Vec<SocketAddr>,
+) {
+    let upstreams = match listener.local_addr() {
+        Ok(listen) if upstream_servers.is_empty() => Upstreams::System { listen },
+        _ => Upstreams::Fixed(upstream_servers),
+    };
+    let server = Arc::new(Server { node, upstreams, timed_out_at: Mutex::default() });
+    let serve_tcp = serve_connections(listener, Default::default(), |client| {
+        serve_client(client, server.clone())
+    });
+    tokio::join!(serve_datagrams(Arc::new(socket), &server), serve_tcp);
+}
+
+async fn serve_datagrams(socket: Arc<UdpListener>, server: &Arc<Server>) {
     let (mut queries, mut arrival_order) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
     loop {
         if let Ok((query, client)) = accept_next(receive_request(&socket), &mut queries).await {
@@ -87,22 +168,29 @@ async fn serve_datagrams(socket: Arc<UdpListener>, node: &NodeHandle) {
             }
             let is_full = arrival_order.len() == MAX_PENDING_QUERY_COUNT;
             arrival_order.pop_front_if(|_| is_full).inspect(AbortHandle::abort);
-            let (socket, node) = (socket.clone(), node.clone());
+            let (socket, server) = (socket.clone(), server.clone());
             arrival_order.push_back(queries.spawn(async move {
-                let Some(response) = build_response(&query, &node).await else { return Ok(()) };
+                let Some(response) =
+                    server.answer_query(&query, client.remote, Transport::Udp).await
+                else {
+                    return Ok(());
+                };
                 socket.send_to(&response, client).await
             }));
         }
     }
 }
 
-async fn serve_client(mut client: TcpStream, node: NodeHandle) -> io::Result<()> {
+async fn serve_client(mut client: TcpStream, server: Arc<Server>) -> io::Result<()> {
     loop {
         let length = limit_request_time(client.read_u16()).await?;
         let mut query = vec![0; length.into()];
         limit_request_time(client.read_exact(&mut query)).await?;
-        let Some(response) = build_response(&query, &node).await else { return Ok(()) };
-        client.write_all(&[&(response.len() as u16).to_be_bytes()[..], &response].concat()).await?;
+        let Some(response) = server.answer_query(&query, client.peer_addr()?, Transport::Tcp).await
+        else {
+            return Ok(());
+        };
+        client.write_all(&add_length_prefix(&response)).await?;
     }
 }
 

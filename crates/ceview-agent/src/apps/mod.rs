@@ -74,7 +74,12 @@ pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<App
     if let Some(address) = arguments.dns {
         let socket = bind_udp("--dns", address).await?;
         let listener = bind_tcp("--dns", socket.local_addr()?)?;
-        tasks.spawn(dns::serve(UdpListener::new(socket)?, listener, node.clone()));
+        tasks.spawn(dns::serve(
+            UdpListener::new(socket)?,
+            listener,
+            node.clone(),
+            arguments.dns_upstream.clone(),
+        ));
     }
     Ok(Apps { sockets, _tasks: tasks, _listener_permits })
 }

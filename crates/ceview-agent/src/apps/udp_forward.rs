@@ -5,13 +5,14 @@
 use std::fmt::Display;
 use std::hash::Hash;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_proto::UdpListener;
 use ceview_stack::UdpFlow;
 use foldhash::HashMap;
+use futures::TryFutureExt;
 use tokio::net::UdpSocket;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::task::JoinSet;
@@ -90,28 +91,52 @@ pub(super) async fn expose_port(listener: ceview_stack::UdpSocket, target: HostP
     run_sessions(&target, receive, get_peer, start_session).await;
 }
 
-async fn resolve_service(target: &HostPort) -> io::Result<SocketAddr> {
-    let addresses = look_up_host(&target.host, target.port).await?.into_iter();
-    // UDP cannot tell which address of `localhost` a service listens on, and IPv4 is the likelier.
-    Ok(addresses.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound)?)
+/// Lists IPv4 first, on which a service more likely listens.
+async fn resolve_service(target: &HostPort) -> io::Result<Vec<SocketAddr>> {
+    let mut addresses = look_up_host(&target.host, target.port).await?;
+    addresses.sort_by_key(SocketAddr::is_ipv6);
+    Ok(addresses)
 }
 
-/// The kernel fails a send for the ICMP error of an earlier datagram. The service may be back since
-/// then, also at another address.
+/// Tries each address of `target` once the current one has refused a datagram. The service may be back
+/// since then, also at another address.
 async fn send_to_service(service: &UdpSocket, target: &HostPort, payload: &[u8]) -> io::Result<()> {
-    if service.send(payload).await.is_err() {
-        service.connect(resolve_service(target).await?).await?;
-        service.send(payload).await?;
+    let Err(mut error) = send_and_check(service, payload).await else { return Ok(()) };
+    let get_peer_ip = || service.peer_addr().ok().map(|peer| peer.ip().to_canonical());
+    let (mut addresses, refused_ip) = (resolve_service(target).await?, get_peer_ip());
+    addresses.sort_by_key(|address| Some(address.ip()) == refused_ip);
+    for address in addresses {
+        // The socket would otherwise keep a source address of the other family.
+        if get_peer_ip().is_some_and(|ip| ip.is_ipv4() != address.is_ipv4()) {
+            rustix::net::connect_unspec(service)?;
+        }
+        match service.connect(address).and_then(|()| send_and_check(service, payload)).await {
+            Ok(()) => return Ok(()),
+            Err(cause) => error = cause,
+        }
     }
-    Ok(())
+    // The session outlasts a restart of the service.
+    if error.kind() == io::ErrorKind::ConnectionRefused { Ok(()) } else { Err(error) }
+}
+
+/// The kernel fails a send for the ICMP error of an earlier datagram. On loopback, the error for
+/// `payload` itself has arrived when the send returns.
+async fn send_and_check(service: &UdpSocket, payload: &[u8]) -> io::Result<()> {
+    service.send(payload).await?;
+    match service.peer_addr()?.ip().to_canonical().is_loopback() {
+        true => service.take_error()?.map_or(Ok(()), Err),
+        false => Ok(()),
+    }
 }
 
 async fn connect_service(target: &HostPort) -> io::Result<UdpSocket> {
-    let address = resolve_service(target).await?;
-    let socket = crate::routes::bind_unspecified(address)?;
-    socket.set_nonblocking(true)?;
-    let socket = UdpSocket::from_std(socket)?;
-    socket.connect(address).await?;
+    let addresses = resolve_service(target).await?;
+    let (first, last) = addresses.first().zip(addresses.last()).ok_or(io::ErrorKind::NotFound)?;
+    // An IPv6 socket serves both families.
+    let wildcard: IpAddr =
+        if last.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::from_std(ceview_proto::bind_udp_socket((wildcard, 0).into())?)?;
+    socket.connect(first).await?;
     Ok(socket)
 }
 

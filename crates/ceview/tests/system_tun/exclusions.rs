@@ -10,17 +10,21 @@ use crate::support::wait_until;
 use crate::tun_support::{Host, Testbed};
 use crate::{connect_to_server, is_leaked, serve_echo, start_pair, wait_for_echo};
 
-/// Restarts the agent of `host` with private `/etc/resolv.conf` and `/etc/hosts`.
-fn restart_with_etc_files(testbed: &Testbed, host: &mut Host, resolv_conf: &str, hosts: &str) {
+/// Gives the calling thread and its children private `/etc/resolv.conf` and `/etc/hosts`.
+pub fn bind_etc_files(testbed: &Testbed, resolv_conf: &str, hosts: &str) {
+    // SAFETY: a new mount namespace changes no file descriptor table.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+    run_script("mount --make-rprivate /");
+    for (name, content) in [("resolv.conf", resolv_conf), ("hosts", hosts)] {
+        let path = testbed.cluster.get_path(name);
+        std::fs::write(&path, content).unwrap();
+        run_script(&format!("mount --bind {path:?} /etc/{name}"));
+    }
+}
+
+pub fn restart_with_etc_files(testbed: &Testbed, host: &mut Host, resolv_conf: &str, hosts: &str) {
     host.namespace.run(|| {
-        // SAFETY: a new mount namespace changes no file descriptor table.
-        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
-        run_script("mount --make-rprivate /");
-        for (name, content) in [("resolv.conf", resolv_conf), ("hosts", hosts)] {
-            let path = testbed.cluster.get_path(name);
-            std::fs::write(&path, content).unwrap();
-            run_script(&format!("mount --bind {path:?} /etc/{name}"));
-        }
+        bind_etc_files(testbed, resolv_conf, hosts);
         host.agent.restart();
     });
 }
@@ -32,7 +36,7 @@ fn run_doctor(testbed: &Testbed, host: &Host) -> (Option<i32>, String) {
 }
 
 /// Answers each query for an A record on `address` of the router with `answer`.
-fn start_dns_server(address: &str, answer: [u8; 4]) {
+pub fn start_dns_server(address: &str, answer: [u8; 4]) {
     run_script(&format!("ip address add {address}/32 dev lo"));
     let socket = UdpSocket::bind((address, 53)).unwrap();
     std::thread::spawn(move || {

@@ -90,6 +90,33 @@ fn a_slow_change_of_addresses_delays_the_renumber_but_no_packet() {
     wait_without_gap(&stream, "complete");
 }
 
+/// Asks sock_diag for a protocol that has no module in place of UDP.
+const MISSING_UDP_DIAG_SOURCE: &str = r#"
+#include <linux/inet_diag.h>
+#include <linux/sock_diag.h>
+#include <linux/netlink.h>
+#include <sys/socket.h>
+ssize_t send(int descriptor, const void *bytes, size_t length, int flags) {
+    const struct nlmsghdr *header = bytes;
+    struct inet_diag_req_v2 *request = NLMSG_DATA(header);
+    if (length == NLMSG_LENGTH(sizeof *request) && header->nlmsg_type == SOCK_DIAG_BY_FAMILY
+        && request->sdiag_protocol == 17)
+        request->sdiag_protocol = 253;
+    return sendto(descriptor, bytes, length, flags, 0, 0);
+}"#;
+
+#[test]
+#[ignore = "needs root, iproute2 and cc"]
+fn a_udp_listener_holds_a_renumber_on_a_kernel_without_udp_diag() {
+    let (testbed, mut client, _server) = start_pair();
+    restart_with_library(&testbed, &mut client, MISSING_UDP_DIAG_SOURCE);
+    wait_for_echo(&client.namespace, "10.10.0.2:7");
+    let _listener = client.namespace.run(|| std::net::UdpSocket::bind("10.10.0.1:5140")).unwrap();
+    let id = testbed.run_json("renumber 100.64.0.0/10 --wait running")["id"].take();
+    let list_uses = || testbed.run_json(&format!("change old-addresses {id}")).to_string();
+    crate::support::wait_until(list_uses, |uses| uses.contains("5140"));
+}
+
 const FAILING_BIND_SOURCE: &str = r#"
 #include <errno.h>
 #include <sys/socket.h>

@@ -17,7 +17,7 @@ use netlink_sys::protocols::NETLINK_ROUTE;
 
 use super::firewall::IPV4_DESTINATION_OFFSET;
 use super::links::list_links;
-use super::netlink::{dump_objects, ignore_absence, send_request};
+use super::netlink::{RawMessage, dump_objects, ignore_absence, send_request};
 use super::routing::{create_object, delete_object, get_table};
 
 /// Before the filters to which `tc` gives a priority itself.
@@ -64,9 +64,15 @@ impl IngressFilter {
         )
     }
 
-    /// Leaves the qdiscs, which other programs may use by now.
+    /// Also deletes the qdisc of each such filter, unless another program has a filter on it.
     pub fn delete_filters(&self) -> io::Result<()> {
-        list_links()?.iter().try_for_each(|link| self.set_filter(link.index, &BTreeSet::new()))
+        for link in list_links()? {
+            if self.read_options(link.index)?.is_some() {
+                self.set_filter(link.index, &BTreeSet::new())?;
+                delete_unused_qdisc(link.index)?;
+            }
+        }
+        Ok(())
     }
 
     fn read_options(&self, link_index: u32) -> io::Result<Option<Vec<TcOption>>> {
@@ -93,13 +99,34 @@ impl IngressFilter {
     }
 }
 
-/// An existing `clsact` or `ingress` qdisc serves as well.
-fn add_qdisc(link_index: u32) -> io::Result<()> {
+fn build_qdisc(link_index: u32) -> TcMessage {
     let mut qdisc = TcMessage::with_index(link_index.cast_signed());
     qdisc.header.parent = TcHandle::CLSACT;
     qdisc.header.handle = TcHandle { minor: 0, ..TcHandle::CLSACT };
     qdisc.attributes.push(TcAttribute::Kind("clsact".into()));
-    let request = Message::NewQueueDiscipline(qdisc);
+    qdisc
+}
+
+fn delete_unused_qdisc(link_index: u32) -> io::Result<()> {
+    for minor in [TcHandle::MIN_INGRESS, TcHandle::MIN_EGRESS] {
+        let mut request = TcMessage::with_index(link_index.cast_signed());
+        request.header.parent = TcHandle { minor, ..TcHandle::CLSACT };
+        let filters: Vec<RawMessage> =
+            dump_objects(NETLINK_ROUTE, Message::GetTrafficFilter(request))?;
+        if !filters.is_empty() {
+            return Ok(());
+        }
+    }
+    match delete_object(Message::DelQueueDiscipline(build_qdisc(link_index))) {
+        // The qdisc is another program's `ingress`.
+        Err(error) if error.raw_os_error() == Some(libc::EINVAL) => Ok(()),
+        result => result,
+    }
+}
+
+/// An existing `clsact` or `ingress` qdisc serves as well.
+fn add_qdisc(link_index: u32) -> io::Result<()> {
+    let request = Message::NewQueueDiscipline(build_qdisc(link_index));
     match send_request(NETLINK_ROUTE, request, NLM_F_CREATE | NLM_F_EXCL) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
         result => result,

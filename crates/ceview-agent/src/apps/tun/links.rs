@@ -27,7 +27,9 @@ pub struct LinkUse {
 #[derive(Debug)]
 pub struct Link {
     pub index: u32,
-    name: Vec<u8>,
+    pub name: Vec<u8>,
+    /// The MAC address that the hardware stores, as sysfs prints one. Linux 5.6 reports it.
+    pub permanent_address: Option<String>,
     kind: Vec<u8>,
     master_index: Option<u32>,
     mtu: Option<u32>,
@@ -62,6 +64,8 @@ fn parse_link(RawMessage(bytes): &RawMessage) -> Option<Link> {
         index: header.index,
         name: find_string(attributes, libc::IFLA_IFNAME)?.into(),
         kind: find_string(info, libc::IFLA_INFO_KIND).unwrap_or_default().into(),
+        permanent_address: find_attribute(attributes, libc::IFLA_PERM_ADDRESS)
+            .map(|bytes| Vec::from_iter(bytes.iter().map(|it| format!("{it:02x}"))).join(":")),
         master_index: find_number(libc::IFLA_MASTER),
         mtu: find_number(libc::IFLA_MTU),
         max_segment_count: find_number(libc::IFLA_GSO_MAX_SEGS),
@@ -158,6 +162,7 @@ mod tests {
             name: name.into(),
             kind: kind.into(),
             master_index,
+            permanent_address: None,
             mtu: None,
             max_segment_count: None,
         });

@@ -10,7 +10,7 @@ mod dead_sockets;
 mod firewall;
 mod ingress;
 mod interface;
-mod links;
+pub(crate) mod links;
 mod local_flows;
 mod maintenance;
 mod nftables;
@@ -22,6 +22,7 @@ mod routing;
 mod rules;
 mod sockets;
 mod sysctl;
+mod udp_table;
 mod update;
 mod version_5;
 

@@ -99,7 +99,16 @@ fn list_sockets(protocol: u8, states: StateFlags) -> io::Result<Vec<(InetRequest
         let extensions = ExtensionFlags::empty();
         let request =
             InetRequest { family, protocol, extensions, states: states.clone(), socket_id };
-        for message in dump_objects(NETLINK_SOCK_DIAG, Message::InetRequest(request.clone()))? {
+        let messages = dump_objects(NETLINK_SOCK_DIAG, Message::InetRequest(request.clone()));
+        if protocol == UDP
+            && messages.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+        {
+            let ids = super::udp_table::read_udp_table(family, &states)?.into_iter();
+            sockets
+                .extend(ids.map(|socket_id| (InetRequest { socket_id, ..request.clone() }, false)));
+            continue;
+        }
+        for message in messages? {
             if let Message::InetResponse(response) = message {
                 let is_ipv6_only = response.nlas.contains(&Nla::SkV6Only(true));
                 let socket_id = response.header.socket_id;

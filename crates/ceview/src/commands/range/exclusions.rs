@@ -56,7 +56,7 @@ fn render_list(
     });
     let text = match exclusions.is_empty() {
         true => "No prefix is excluded.".into(),
-        false => format_table(["EXCLUDED", "BY"], rows),
+        false => format_table(["EXCLUDED", "BY"], rows).trim_end().to_owned(),
     };
     if collisions.is_empty() {
         return text;

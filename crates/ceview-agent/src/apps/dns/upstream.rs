@@ -1,0 +1,101 @@
+//! Forwards the queries for other domains, so that the agent can be a machine's only nameserver.
+//!
+//! musl asks all nameservers at once and takes the first answer, so another server's NXDOMAIN would
+//! hide a node.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use futures::future::select_ok;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpStream, UdpSocket};
+
+use crate::apps::arguments::Transport;
+use crate::apps::server::receive_datagram;
+use crate::descriptors::reserve_descriptor;
+
+const DNS_PORT: u16 = 53;
+/// Shorter than the 5 s after which a C library gives a nameserver up.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Where the queries for other domains go.
+pub enum Upstreams {
+    Fixed(Vec<SocketAddr>),
+    /// The other nameservers of `/etc/resolv.conf`, while that lists the agent's `listen` address.
+    System {
+        listen: SocketAddr,
+    },
+}
+
+impl Upstreams {
+    /// Returns the first response to `query` that is no failure, or `None` if there is none in time.
+    pub async fn forward_query(&self, query: &[u8], transport: Transport) -> Option<Vec<u8>> {
+        let servers = match *self {
+            Self::Fixed(ref servers) => servers.clone(),
+            Self::System { listen } if listen.port() != DNS_PORT => return None,
+            Self::System { listen } => {
+                select_other_servers(&std::fs::read("/etc/resolv.conf").ok()?, listen.ip())
+            }
+        };
+        let mut exchanges = (servers.into_iter())
+            .map(|server| Box::pin(exchange_query(server, query, transport)))
+            .peekable();
+        exchanges.peek()?;
+        let result = tokio::time::timeout(RESPONSE_TIMEOUT, select_ok(exchanges)).await;
+        Some(result.ok()?.ok()?.0)
+    }
+}
+
+/// Omits loopback servers, which may forward to the agent.
+fn select_other_servers(resolv_conf: &[u8], own: IpAddr) -> Vec<SocketAddr> {
+    let servers = resolv_conf::Config::parse_with_errors(resolv_conf).0.nameservers;
+    let servers = Vec::from_iter(servers.into_iter().map(IpAddr::from));
+    let is_listed = servers.iter().any(|&it| it == own || own.is_unspecified() && it.is_loopback());
+    let others = servers.into_iter().filter(|&it| is_listed && it != own && !it.is_loopback());
+    others.map(|address| SocketAddr::new(address, DNS_PORT)).collect()
+}
+
+async fn exchange_query(
+    server: SocketAddr,
+    query: &[u8],
+    transport: Transport,
+) -> io::Result<Vec<u8>> {
+    let _permit = reserve_descriptor()?;
+    let response = match transport {
+        Transport::Udp => {
+            let socket = crate::routes::bind_unspecified(server)?;
+            socket.set_nonblocking(true)?;
+            let socket = UdpSocket::from_std(socket)?;
+            socket.connect(server).await?;
+            socket.send(query).await?;
+            receive_datagram(&socket).await?.0
+        }
+        Transport::Tcp => {
+            let mut stream = TcpStream::connect(server).await?;
+            stream.write_all(&super::add_length_prefix(query)).await?;
+            let mut response = vec![0; stream.read_u16().await?.into()];
+            stream.read_exact(&mut response).await?;
+            response
+        }
+    };
+    let is_answer = response.get(..2) == query.get(..2)
+        && matches!(
+            super::read_response_code(&response),
+            Some(super::ResponseCode::NoError | super::ResponseCode::NXDomain)
+        );
+    is_answer.then_some(response).ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_other_nameservers_count_only_if_the_agent_is_one() {
+        let text = b"nameserver 127.0.0.1\nnameserver 127.0.0.53\nnameserver 192.0.2.1\n";
+        let expected = [SocketAddr::from(([192, 0, 2, 1], 53))];
+        assert_eq!(select_other_servers(text, [127, 0, 0, 1].into()), expected);
+        assert_eq!(select_other_servers(text, [127, 0, 0, 2].into()), []);
+    }
+}
