@@ -249,7 +249,7 @@ pub enum Action {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PolicyRequest {
-    /// From `Mesh::compile_policy`. `None` keeps the rules, for a change that only retags.
+    ///  `None` keeps the rules, for a change that only retags.
     /// `Mesh::prepare_request` replaces it with `edit`.
     pub policy: Option<CompiledPolicy>,
     /// New tags and users by node name, which take effect in the same generation as the rules.

@@ -9,7 +9,7 @@ use crate::clock::Clock;
 use crate::generations::{Draft, GenerationLog};
 use crate::membership::Members;
 use crate::peering::Peerings;
-use crate::{ClusterTime, FormatVersion, Node, Notice, Observer, Settings};
+use crate::{ClusterTime, FormatVersion, Node, Settings};
 
 /// A transition gets a shared reference to this, and returns a [`Draft`] for [`Common::publish`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,15 +30,8 @@ impl Common {
     }
 
     /// Applies the record edits of `draft`, and appends it as the next generation.
-    pub fn publish(&mut self, draft: Draft, observer: &mut dyn Observer) -> Generation {
-        let has_key_steps = draft.has_only_key_steps(&self.members);
+    pub fn publish(&mut self, draft: Draft) -> Generation {
         for operation in draft.iter_record_edits() {
-            if let Operation::SetIdentity(node_id, identity) = operation
-                && let terms = self.settings.get_lease_terms(identity)
-                && terms != self.settings.get_lease_terms(&self.members[*node_id].record.identity)
-            {
-                observer.notify(*node_id, Notice::LeaseTerms(terms));
-            }
             if let Operation::SetKeys(node_id, keys) = operation
                 && !self.version.omits_old_keys()
                 && !self.members[*node_id].record.keys.iter().all(|key| keys.contains(key))
@@ -47,12 +40,12 @@ impl Common {
             }
             self.members.edit_record(operation);
         }
-        self.generations.append(draft, has_key_steps, &self.members, self.clock.now(), observer)
+        self.generations.append(draft, &self.members, self.clock.now())
     }
 
-    pub fn publish_unless_empty(&mut self, draft: Draft, observer: &mut dyn Observer) {
+    pub fn publish_unless_empty(&mut self, draft: Draft) {
         if !draft.is_empty() {
-            self.publish(draft, observer);
+            self.publish(draft);
         }
     }
 
@@ -109,8 +102,8 @@ impl Common {
 
     /// Requires `node_id` to load a snapshot of the next generation or a later one. Its backlog
     /// stays, so that gates keep waiting for it until it has acknowledged that snapshot.
-    pub fn start_incarnation(&mut self, node_id: NodeId, observer: &mut dyn Observer) {
+    pub fn start_incarnation(&mut self, node_id: NodeId) {
         let (generation, now) = (self.generations.get_next_generation(), self.now());
-        self.members.start_incarnation(node_id, generation, now, &self.settings, observer);
+        self.members.start_incarnation(node_id, generation, now, &self.settings);
     }
 }

@@ -18,7 +18,7 @@ use self::delta_table::DeltaTable;
 pub(crate) use self::draft::Draft;
 use crate::membership::Members;
 use crate::node_map::{NodeMap, iter_ids};
-use crate::{ClusterTime, Node, Notice, Observer, PendingResponse, ResponseKind};
+use crate::{ClusterTime, Node, PendingResponse, ResponseKind};
 
 /// The generations that affect a node and may not be on its disk, each with the index of its delta.
 /// That of a node which keeps up needs no allocation.
@@ -156,39 +156,21 @@ impl GenerationLog {
 
     /// Appends `draft` as the next generation. Only active nodes receive it: the others get a
     /// snapshot when they become active.
-    pub fn append(
-        &mut self,
-        draft: Draft,
-        has_key_steps: bool,
-        members: &Members,
-        now: ClusterTime,
-        observer: &mut dyn Observer,
-    ) -> Generation {
+    pub fn append(&mut self, draft: Draft, members: &Members, now: ClusterTime) -> Generation {
         let head = self.extend_hash_chain(&draft.content);
         let (groups, table) = draft.into_deltas();
-        // Every notice leaves before the backlogs are written, which no node waits for.
+
         let is_active = |node_id: &NodeId| members.active().contains(node_id.0);
         let (mut deltas, mut audience) = (Vec::new(), Vec::new());
         for (delta, node_ids) in groups {
             let start = audience.len();
             for node_id in node_ids.into_iter().filter(is_active) {
-                if observer.is_watching(node_id) {
-                    observer.notify(
-                        node_id,
-                        Notice::Delta { head, delta: delta.clone(), has_key_steps },
-                    );
-                }
                 audience.push((node_id, deltas.len() as u32));
             }
             let node_count = (audience.len() - start) as u32;
             deltas.extend((node_count > 0).then_some(Some((delta, node_count))));
         }
         for node_id in table.iter_recipients().filter(is_active) {
-            if observer.is_watching(node_id)
-                && let Some(delta) = table.build_delta(node_id)
-            {
-                observer.notify(node_id, Notice::Delta { head, delta, has_key_steps });
-            }
             audience.push((node_id, TABLE_INDEX));
         }
         // This sort merges the presorted groups in linear time.

@@ -42,12 +42,12 @@ impl LegacyMesh {
         command: &[u8],
     ) -> Result<Vec<u8>, DecodeError> {
         let entry = Entry { stamp, command: encoding.decode(command)? };
-        Ok(Encoding::V2.encode(&self.0.apply(&entry, &mut ())))
+        Ok(Encoding::V2.encode(&self.0.apply(&entry)))
     }
 
     /// Makes the state version 5 without a log entry, for a state that no other replica shares.
     pub fn upgrade_to_version_5(&mut self) {
-        if self.0.upgrade_to_version_5(&mut ()) {
+        if self.0.upgrade_to_version_5() {
             self.0.mark_former_peerings_incomplete();
         }
     }

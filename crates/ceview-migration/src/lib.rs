@@ -4,12 +4,11 @@
 //! result only under the state machine that wrote them. This crate is a frozen copy of the state
 //! machine of release 0.4.0, and of the types that it stores, without everything that serves nodes
 //! or operators. [`LegacyMesh`] is its whole interface, and exchanges only bytes, so the current
-//! state machine and its types can change freely.
+//! state machine and its types can change freely. Only `mesh/preparation.rs` calls current code: the
+//! policy compiler, for a renumber in a log of release 0.1.0.
 //!
 //! Never change a decision here, even a wrong one: replicas have stored its result. The tests
 //! compare it with logs that each release recorded (`journal/frozen-state-machine.md`).
-
-#![allow(dead_code)]
 
 mod address_plan;
 mod address_pool;
@@ -20,14 +19,12 @@ mod clock;
 mod command;
 mod common;
 mod events;
-mod gates;
 mod generations;
 mod legacy_mesh;
 mod membership;
 mod mesh;
 mod model;
 mod node_map;
-mod observer;
 mod peering;
 mod policy_store;
 mod previous_release;
@@ -48,14 +45,11 @@ use change::{Change, ChangeKind, ChangeState};
 use clock::ClusterTime;
 use command::*;
 use events::{Event, EventKind};
-use gates::Gate;
 use membership::{CutOffReason, Lease, Node, NodeState};
 use mesh::{FormatVersion, HostAddresses, Mesh};
-use observer::{Notice, Observer};
 use policy_store::{PolicyVersion, VersionEntry, VersionState};
 use progress::{Hold, OldKey, OpenFlow, PendingResponse, ResponseKind};
 use refusal::{Refusal, RefusalKind};
-use retired_ranges::RetiredRange;
 use settings::Settings;
 use tokens::{Token, TokenHash, TokenScope};
 

@@ -29,7 +29,7 @@ use self::presence::ReplicaPresence;
 pub(crate) use self::stale_enrollments::StalenessCheck;
 use self::tag_index::TagIndex;
 use crate::node_map::NodeMap;
-use crate::{ClusterTime, Notice, Observer, Refusal, ReplicaId, Settings};
+use crate::{ClusterTime, Refusal, ReplicaId, Settings};
 
 /// Counters that nodes compare jump by this much in a new epoch, past any value that was lost.
 const EPOCH_COUNTER_STEP: u64 = 1 << 32;
@@ -208,7 +208,6 @@ impl Members {
         membership: Membership,
         now: ClusterTime,
         settings: &Settings,
-        observer: &mut dyn Observer,
     ) {
         let node = &mut self.nodes[node_id];
         (node.membership, node.status) = (membership, NodeStatus::default());
@@ -219,8 +218,7 @@ impl Members {
             node.cut_off_at = now + settings.offline_deadline;
         }
         self.active.remove(node_id.0);
-        self.set_presence(node_id, None, now, observer);
-        observer.notify(node_id, Notice::Readmit);
+        self.set_presence(node_id, None, now);
     }
 
     pub fn start_incarnation(
@@ -229,7 +227,6 @@ impl Members {
         snapshot_generation: Generation,
         now: ClusterTime,
         settings: &Settings,
-        observer: &mut dyn Observer,
     ) {
         let node = &mut self.nodes[node_id];
         let duration = settings.get_lease_duration(&node.record.identity);
@@ -237,7 +234,6 @@ impl Members {
         node.snapshot_generation = snapshot_generation;
         node.cut_off_at = node.cut_off_at.max(now + duration);
         node.offline_since = now;
-        observer.notify(node_id, Notice::Readmit);
     }
 
     /// Makes every member load a snapshot of `snapshot_generation` or a later one (R21).
@@ -246,15 +242,14 @@ impl Members {
         snapshot_generation: Generation,
         now: ClusterTime,
         settings: &Settings,
-        observer: &mut dyn Observer,
     ) {
         self.endpoints_version += EPOCH_COUNTER_STEP;
         for node_id in self.list_ids(Node::is_member) {
             // The lost history may have granted any node a lease a moment ago.
             self.nodes[node_id].lease.epoch += EPOCH_COUNTER_STEP;
             self.extend_lease(node_id, now, settings);
-            self.set_presence(node_id, None, now, observer);
-            self.start_incarnation(node_id, snapshot_generation, now, settings, observer);
+            self.set_presence(node_id, None, now);
+            self.start_incarnation(node_id, snapshot_generation, now, settings);
         }
     }
 

@@ -5,7 +5,7 @@
 
 mod actions;
 mod address_reports;
-mod admission;
+
 mod changes;
 mod cleanup;
 mod controller_hosts;
@@ -56,7 +56,7 @@ use crate::revocation::Revocations;
 use crate::rotation::Rotations;
 use crate::rule_change::RuleChanges;
 use crate::tokens::{TokenCleanup, Tokens};
-use crate::{ClusterTime, Command, Entry, Node, NodeSelection, Observer, Refusal, Reply, Settings};
+use crate::{ClusterTime, Command, Entry, Node, NodeSelection, Refusal, Reply, Settings};
 
 /// The replicated state. Cloning is cheap, because clones share what neither has written to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -96,7 +96,7 @@ pub struct Mesh {
 
 impl Mesh {
     /// Applies the next log entry, and then takes every step whose gate is open.
-    pub fn apply(&mut self, entry: &Entry, observer: &mut impl Observer) -> Reply {
+    pub fn apply(&mut self, entry: &Entry) -> Reply {
         self.common.clock.advance(entry.stamp);
         let now = self.now();
         if !self.common.version.is_migrating() {
@@ -109,28 +109,26 @@ impl Mesh {
             Command::Tick => Reply::Applied,
             Command::Reports { replica, sequence, reports } => {
                 if self.common.members.record_batch(*replica, *sequence, now) {
-                    self.apply_reports(*replica, reports, observer);
+                    self.apply_reports(*replica, reports);
                 }
                 Reply::Applied
             }
-            Command::Enroll(enrollments) => {
-                Reply::Enrolled(self.enroll_nodes(enrollments, observer))
-            }
-            Command::Operate(request) => Reply::Operated(self.apply_request(request, observer)),
+            Command::Enroll(enrollments) => Reply::Enrolled(self.enroll_nodes(enrollments)),
+            Command::Operate(request) => Reply::Operated(self.apply_request(request)),
         };
         // Rule changes go first, because their latency is the one that operators wait for.
-        self.advance_rule_changes(observer);
-        if self.check_timers(observer) {
-            self.advance_rule_changes(observer);
+        self.advance_rule_changes();
+        if self.check_timers() {
+            self.advance_rule_changes();
         }
-        self.advance_renumber(observer);
-        self.advance_rotations(observer);
+        self.advance_renumber();
+        self.advance_rotations();
         self.advance_revocations();
         reply
     }
 
     /// Runs the periodic work that is due, and returns whether there was any.
-    fn check_timers(&mut self, observer: &mut dyn Observer) -> bool {
+    fn check_timers(&mut self) -> bool {
         let now = self.now();
         if now < self.next_timer_check_at {
             return false;
@@ -140,18 +138,17 @@ impl Mesh {
             now,
             self.settings().replica_timeout,
             self.common.version,
-            observer,
         );
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_INTERVAL;
-            self.run_sweep(observer);
+            self.run_sweep();
         }
         self.common.members.advance_recovery(now);
         self.advance_enforcements();
         self.forget_dropped_peerings();
-        self.reconcile_peerings(observer);
+        self.reconcile_peerings();
         let retirements = self.rotations.draft_resync_retirements(&self.common);
-        self.common.publish_unless_empty(retirements, observer);
+        self.common.publish_unless_empty(retirements);
         true
     }
 

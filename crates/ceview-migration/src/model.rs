@@ -1,7 +1,5 @@
-//! Identifiers, rules, generations and the control messages that carry them.
-//!
-//! A controller holds the state of the whole mesh. A node holds a [`NodeView`]: the projection of
-//! that state onto itself and its peers. [`Update`]s move a view from one generation to a later one.
+//! The types of `ceview-model` and `ceview-policy` that log entries and the state hold, as release
+//! 0.4.0 has them.
 
 mod address_report;
 pub mod control;
@@ -12,9 +10,9 @@ mod proxy;
 mod record;
 mod release;
 mod rules;
-mod succession;
+
 mod text_patch;
-mod usage;
+
 mod view;
 
 pub use address_report::{
@@ -29,7 +27,6 @@ pub use proxy::{ControlPath, ProxyListener};
 pub use record::{Addresses, Endpoints, Identity, KeyStep, Keys, NodeRecord};
 pub use release::{Capabilities, Capability, Release};
 pub use rules::{Rule, RuleDelta, RuleSet, Selector, Service, Subject, UDP, subtract_services};
-pub use succession::KeyChain;
+
 pub use text_patch::TextPatch;
-pub use usage::UsageQuery;
 pub use view::{Delta, Operation, Peer};

@@ -15,7 +15,7 @@ pub(crate) use self::prepeering::Prepeering;
 use crate::generations::Draft;
 use crate::membership::Members;
 use crate::node_map::NodeMap;
-use crate::{ClusterTime, FormatVersion, Gate};
+use crate::{ClusterTime, FormatVersion};
 
 /// One end's half of a peering.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -211,12 +211,12 @@ impl Peerings {
         let is_unused = |pair: &(NodeId, NodeId)| {
             let (ends, generation) = ([pair.0, pair.1], self.dropped[pair]);
             let is_lagging = |ends: &[NodeId]| members.may_all_enforce_older(ends, generation, now);
-            let is_counted = ends.iter().any(|&end| members[end].is_member())
-                || !Gate::RevokedEnds.is_open(version.precedes_version_5());
+            let is_counted =
+                ends.iter().any(|&end| members[end].is_member()) || !(version.precedes_version_5());
             let is_used = is_counted && is_dropped_peering_used(ends, members, is_lagging)
                 || !version.precedes_version_5()
                     && ends.iter().all(|end| members.recovery().awaited().contains(end.0));
-            Gate::DroppedPeering.is_open(!is_used)
+            !is_used
         };
         let unused: Vec<_> = self.dropped.keys().copied().filter(is_unused).collect();
         for &(first, second) in &unused {

@@ -2,11 +2,11 @@
 //! differences, and nothing here parses a policy (R23, `journal/policy-store.md`).
 
 mod history;
-mod holder_index;
+
 mod texts;
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use crate::model::TextPatch;
 use crate::model::{ChangeId, Identity, NodeId, Rule, RuleDelta};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use self::history::Retag;
 pub use self::history::{PolicyVersion, VersionEntry, VersionState};
-use self::holder_index::HolderIndex;
+
 pub(crate) use self::texts::{TextId, TextLog};
 use crate::membership::Members;
 use crate::{CompiledPolicy, PolicyEdit, Refusal};
@@ -52,9 +52,6 @@ pub(crate) struct PolicyStore {
     version_bytes: usize,
     /// For each node that replaced another, the first node of that line.
     origins: imbl::OrdMap<NodeId, NodeId>,
-    /// That of the current rules. The first view that needs it builds it, outside `apply`.
-    #[serde(skip)]
-    holder_index: Arc<OnceLock<HolderIndex>>,
 }
 
 impl Default for PolicyStore {
@@ -86,7 +83,6 @@ impl PolicyStore {
             first_position,
             version_bytes: 0,
             origins: imbl::OrdMap::new(),
-            holder_index: Arc::default(),
         };
         store.version_bytes = store.count_version_bytes();
         store
@@ -97,7 +93,7 @@ impl PolicyStore {
     }
 
     fn set_current(&mut self, policy: CompiledPolicy) {
-        (self.current, self.holder_index) = (policy, Arc::default());
+        self.current = policy;
     }
 
     /// Makes the queued changes wait for earlier ones, whatever the settings say.

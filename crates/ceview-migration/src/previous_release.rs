@@ -3,10 +3,8 @@
 mod lateness;
 mod version_4;
 
-use crate::model::Capability;
-
 pub(crate) use self::lateness::LatenessByNode;
-use crate::{FormatVersion, Mesh, Node, Notice, Observer};
+use crate::{FormatVersion, Mesh};
 
 /// Each predicate names one way in which version 3 behaves differently.
 impl FormatVersion {
@@ -74,25 +72,20 @@ impl FormatVersion {
 
 impl Mesh {
     /// Returns whether the state had an earlier version.
-    pub(crate) fn upgrade_to_version_4(&mut self, observer: &mut dyn Observer) -> bool {
+    pub(crate) fn upgrade_to_version_4(&mut self) -> bool {
         if self.common.version >= FormatVersion::V4 {
             return false;
         }
         self.common.version = FormatVersion::V4;
-        self.convert_to_version_4(observer);
+        self.convert_to_version_4();
         true
     }
 
     /// Derives what version 4 adds from nothing but what version 3 stores.
-    fn convert_to_version_4(&mut self, observer: &mut dyn Observer) {
+    fn convert_to_version_4(&mut self) {
         self.hold_listening_nodes();
         let members = &self.common.members;
         self.tokens.revoke_replace_tokens(|name| members.find(name).is_err());
-        // Only a new `Welcome` lets a node acknowledge early.
-        let is_upgraded = |node: &Node| node.release.capabilities.contains(Capability::EarlyAcks);
-        for node_id in self.common.members.list_ids(is_upgraded) {
-            observer.notify(node_id, Notice::StateUpgraded);
-        }
         self.convert_deadlines();
         self.rule_changes.share_flows_of_version_3(&self.common);
         self.rotations.track_old_keys_of_version_3();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::model::{ChangeId, NodeId, Service};
+use crate::model::{NodeId, Service};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
@@ -10,23 +10,18 @@ use crate::{ClusterTime, FormatVersion};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
-    /// An earlier rule change is still open (R8, R9).
-    EarlierChange(ChangeId),
     /// Packets to old addresses are draining (R15).
     Drain { ends_at: ClusterTime },
     /// This many nodes of a staged renumber wait for `Action::Advance` (R26).
     Stage { node_count: u64 },
-    /// Services listen only on addresses that are going away (R25). `Mesh::list_listeners` names them.
+    /// Services listen only on addresses that are going away (R25).
     Listeners,
     /// Resolved by `Action::ApproveRetire`.
     RetireApproval,
-    /// Resolved by `Action::ApproveCutOff`.
-    CutOffApproval,
-    /// This many nodes may still run a history that a restore lost (R21).
-    LostHistory { node_count: u64 },
+
     /// Nodes that a restore lost may forward until `lease_end`, or else until they are confirmed down (R33).
     LostNodes { lease_end: Option<ClusterTime> },
-    /// The nodes of `Mesh::iter_unconfirmed_nodes` may hold a lease of settings that a restore lost (R33).
+    /// Unconfirmed nodes may hold a lease of settings that a restore lost (R33).
     LostLeases,
 }
 

@@ -26,7 +26,7 @@ use crate::generations::Draft;
 use crate::membership::Membership;
 use crate::node_map::iter_ids;
 use crate::waves::take_wave;
-use crate::{AddressPlan, ClusterTime, Gate, Refusal, RenumberRequest};
+use crate::{AddressPlan, ClusterTime, Refusal, RenumberRequest};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Renumber {
@@ -251,9 +251,7 @@ impl Renumber {
         // A node that was never switched still sends from its old address, and a peer accepts its
         // packets whichever of the peer's addresses they name.
         let mut never_switched = std::mem::take(&mut self.unswitched);
-        if !Gate::RevertedNodes.is_removed() {
-            never_switched -= &self.reverted;
-        }
+        never_switched -= &self.reverted;
         self.users -= never_switched;
         self.waves = vec![common.generations.get_next_generation()];
         (self.is_reverting, self.awaits_approval, self.drain_ends_at) = (true, false, None);
@@ -322,7 +320,7 @@ impl Renumber {
 
     /// Also returns the nodes that the wave switches.
     pub fn draft_switch_wave(&mut self, common: &Common) -> Option<(Draft, RoaringBitmap)> {
-        let expects_more = !Gate::AddressAccepted.is_open(common.is_enforced(self.accept));
+        let expects_more = !(common.is_enforced(self.accept));
         if !std::mem::take(&mut self.has_due_wave)
             && !self.wave_timer.is_due(common.now(), common.settings.step_timeout, expects_more)
         {
@@ -330,17 +328,15 @@ impl Renumber {
         }
         let mut ready = self.holds.exclude_held(&self.unswitched) & common.members.active();
         ready -= &self.unstored;
-        if !Gate::AddressAccepted.is_removed() {
-            ready -= common.generations.get_pending(self.accept);
-            // An acknowledgement from before a restore says nothing about a node's addresses (R21).
-            let required_ack = match common.version.precedes_version_5() {
-                true => self.accept,
-                false => self.accept.max(common.members.recovery().first_generation()),
-            };
-            // These have enrolled or resynced since, and have yet to acknowledge their snapshots.
-            let is_behind = |&index: &u32| common.members[NodeId(index)].acked < required_ack;
-            ready -= RoaringBitmap::from_iter(ready.iter().filter(is_behind));
-        }
+        ready -= common.generations.get_pending(self.accept);
+        // An acknowledgement from before a restore says nothing about a node's addresses (R21).
+        let required_ack = match common.version.precedes_version_5() {
+            true => self.accept,
+            false => self.accept.max(common.members.recovery().first_generation()),
+        };
+        // These have enrolled or resynced since, and have yet to acknowledge their snapshots.
+        let is_behind = |&index: &u32| common.members[NodeId(index)].acked < required_ack;
+        ready -= RoaringBitmap::from_iter(ready.iter().filter(is_behind));
         if ready.is_empty() {
             return None;
         }
@@ -417,14 +413,14 @@ impl Renumber {
     }
 
     fn are_all_switched(&self, common: &Common) -> bool {
-        Gate::AddressesSwitched.is_open(self.iter_unswitched(common).next().is_none())
+        self.iter_unswitched(common).next().is_none()
     }
 
     /// The gate of R15.
     fn are_old_addresses_unused(&self, common: &Common) -> bool {
         let is_acked =
             |&wave: &Generation| common.generations.get_pending(wave).is_disjoint(&self.users);
-        Gate::AddressWavesAcked.is_open(self.waves.iter().all(is_acked))
+        (self.waves.iter().all(is_acked))
             && self.are_all_switched(common)
             && self.iter_dropped_users(common).next().is_none()
     }

@@ -23,10 +23,6 @@ pub struct RetiredRange {
 pub(crate) struct RetiredRanges(Vec<RetiredRange>);
 
 impl RetiredRanges {
-    pub fn as_slice(&self) -> &[RetiredRange] {
-        &self.0
-    }
-
     /// Records that change `id` has retired the old addresses of `plan`.
     pub fn record_retirement(&mut self, id: ChangeId, plan: &AddressPlan) {
         self.0.retain(|it| it.range != plan.old_range);

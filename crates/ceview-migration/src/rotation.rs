@@ -23,7 +23,7 @@ use crate::clock::WaveTimer;
 use crate::common::Common;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
-use crate::{ClusterTime, Gate, PublicKeys, Refusal};
+use crate::{ClusterTime, PublicKeys, Refusal};
 
 /// The sets index the rotation's nodes by their [`KeyPhase`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -187,9 +187,6 @@ impl Rotations {
         }
         let queued = &self.open[&id].queued;
         node_ids.retain(|node_id| !queued.contains(node_id.0));
-        if Gate::QueuedRotation.is_removed() {
-            self.get_rotation_mut(id).queued.clear();
-        }
         let mut draft = Draft::default();
         draft.send_shared(node_ids, Operation::SetKeyRequest(Some(request)));
         draft

@@ -22,7 +22,7 @@ use crate::common::Common;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
 use crate::policy_store::QueuedRuleChange;
-use crate::{ClusterTime, Gate, OpenFlow, PendingResponse, ResponseKind};
+use crate::{ClusterTime, OpenFlow, PendingResponse, ResponseKind};
 
 type Identities = BTreeMap<NodeId, Arc<Identity>>;
 
@@ -78,10 +78,8 @@ impl RuleChanges {
     pub fn count_closed(&self) -> usize {
         let oldest_removal = self.silent_pairs.find_oldest_removal();
         let is_closed = |change: &&RuleChange| {
-            Gate::RemovedFlows.is_open(
-                matches!(&change.exposure, Exposure::Flows(flows) if flows.is_empty())
-                    && oldest_removal.is_none_or(|oldest| change.generation < oldest),
-            )
+            (matches!(&change.exposure, Exposure::Flows(flows) if flows.is_empty())
+                && oldest_removal.is_none_or(|oldest| change.generation < oldest))
         };
         self.iter().take_while(is_closed).count()
     }

@@ -4,7 +4,7 @@
 //! stores the edit once, and at most four bytes for each recipient. A replica builds a [`Delta`] only
 //! for the nodes that it serves (`journal/transition-steps.md`).
 
-use crate::model::{Delta, NodeId, Operation};
+use crate::model::{NodeId, Operation};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -66,12 +66,6 @@ impl DeltaTable {
 
     pub fn iter_recipients(&self) -> impl ExactSizeIterator<Item = NodeId> {
         self.recipients.iter().map(|&(node_id, _)| node_id)
-    }
-
-    /// Returns `None` unless `node_id` is a recipient.
-    pub fn build_delta(&self, node_id: NodeId) -> Option<Delta> {
-        let indexes = self.list_indexes(node_id)?.into_iter();
-        Some(indexes.map(|index| self.operations[index as usize].clone()).collect())
     }
 
     /// Returns the table of only those recipients that are in `nodes`.

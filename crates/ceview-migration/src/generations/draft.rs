@@ -10,7 +10,6 @@ use serde::Serialize;
 
 use super::delta_table::DeltaTable;
 use super::step::Step;
-use crate::membership::Members;
 use crate::node_map::iter_ids;
 use crate::peering::Peerings;
 
@@ -86,23 +85,6 @@ impl Draft {
 
     pub fn iter_record_edits(&self) -> impl Iterator<Item = &Operation> {
         self.record_edits.iter().map(|&index| &self.operations[index as usize])
-    }
-
-    /// Returns whether the draft is a wave of a rotation: apart from requests for keys, it only takes
-    /// the keys of records in `members` to their next step.
-    pub fn has_only_key_steps(&self, members: &Members) -> bool {
-        let is_step = |operation: &Operation| match operation {
-            Operation::SetKeys(node_id, keys) => {
-                members[*node_id].record.keys.apply_step(&keys.to_step()) == Some(**keys)
-            }
-            _ => false,
-        };
-        let is_request = |operation: &&Operation| matches!(operation, Operation::SetKeyRequest(_));
-        let request_count = self.operations.iter().filter(is_request).count();
-        self.shared.is_empty()
-            && !self.record_edits.is_empty()
-            && self.record_edits.len() + request_count == self.operations.len()
-            && self.iter_record_edits().all(is_step)
     }
 
     /// Makes the history hash depend on `value`.

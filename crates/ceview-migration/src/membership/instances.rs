@@ -8,7 +8,7 @@ use crate::model::{Generation, InstanceId, LockId, NodeId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterTime, Gate, Hold};
+use crate::{ClusterTime, Hold};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Instances {
@@ -150,13 +150,13 @@ impl Recovery {
         } else if now < self.lost_lease_end {
             Some(Hold::LostNodes { lease_end: Some(self.lost_lease_end) })
         } else {
-            (!Gate::LostHistory.is_open(self.unconfirmed.is_empty())).then_some(Hold::LostLeases)
+            (!(self.unconfirmed.is_empty())).then_some(Hold::LostLeases)
         }
     }
 
     /// Returns whether changes may complete. The rules, peerings, keys and addresses of the lost
     /// history are unknown, so no other gate can account for them.
     pub fn is_finished(&self) -> bool {
-        Gate::LostHistory.is_open(self.awaited.is_empty())
+        self.awaited.is_empty()
     }
 }

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use crate::model::control::{LeaseGrant, LeaseTerms};
-use crate::model::{Generation, Head, NodeId};
+use crate::model::{Generation, NodeId};
 
 use super::{Members, Node};
 use crate::node_map::iter_ids;
-use crate::{ClusterTime, Gate, Notice, Observer, Settings};
+use crate::{ClusterTime, Settings};
 
 /// A node's clock may run this much slower than a controller's: 1 part in 100.
 const DRIFT_DIVISOR: u32 = 100;
@@ -21,7 +20,7 @@ pub(super) fn compute_lease_end(now: ClusterTime, duration: Duration) -> Cluster
 
 impl Members {
     /// Records that `node_id` may forward for a whole lease from now, and returns that duration.
-    pub(super) fn extend_lease(
+    pub fn extend_lease(
         &mut self,
         node_id: NodeId,
         now: ClusterTime,
@@ -38,46 +37,10 @@ impl Members {
         duration
     }
 
-    pub fn grant_lease(
-        &mut self,
-        node_id: NodeId,
-        request_id: u64,
-        head: Head,
-        now: ClusterTime,
-        settings: &Settings,
-        observer: &mut dyn Observer,
-    ) {
-        let duration = self.extend_lease(node_id, now, settings);
-        let node = &self.nodes[node_id];
-        let terms = settings.get_lease_terms(&node.record.identity);
-        let grant = LeaseGrant {
-            request_id,
-            epoch: node.lease.epoch,
-            generation: if Gate::LeaseGeneration.is_removed() {
-                Generation(0)
-            } else {
-                head.generation
-            },
-            duration,
-            allows_offline_start: terms.allows_offline_start,
-        };
-        observer.notify(node_id, Notice::Lease { head, grant: Box::new(grant) });
-    }
-
     /// Releases only the newest lease: a late release must not end that of a restarted node.
-    pub fn release_lease(&mut self, node_id: NodeId, epoch: u64, observer: &mut dyn Observer) {
+    pub fn release_lease(&mut self, node_id: NodeId, epoch: u64) {
         if self.nodes[node_id].lease.epoch == epoch {
             self.end_lease(node_id);
-        }
-        observer.notify(node_id, Notice::LeaseReleased);
-        self.notify_released_lease(node_id, observer);
-    }
-
-    /// Makes a process renew if its copy has released the lease (R33): no lease has these terms.
-    pub(super) fn notify_released_lease(&self, node_id: NodeId, observer: &mut dyn Observer) {
-        if self.nodes[node_id].lease.is_released {
-            let terms = LeaseTerms { duration: Duration::ZERO, allows_offline_start: false };
-            observer.notify(node_id, Notice::LeaseTerms(terms));
         }
     }
 

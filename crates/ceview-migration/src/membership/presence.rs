@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Members;
 use super::failover::{Failover, MAX_FAILOVER_TIME, MAX_REPORT_INTERVAL};
-use crate::{ClusterTime, FormatVersion, Gate, Node, Notice, Observer, ReplicaId};
+use crate::{ClusterTime, FormatVersion, Node, ReplicaId};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaPresence {
@@ -24,17 +24,13 @@ impl ReplicaPresence {
     }
 }
 
-fn excuses_failover() -> bool {
-    !Gate::ControllerFailover.is_removed()
-}
-
 impl Members {
     /// Records that `replica` is alive, and returns whether its batch `sequence` is the newest.
     pub fn record_batch(&mut self, replica: ReplicaId, sequence: u64, now: ClusterTime) -> bool {
         let was_silent = |it: &ReplicaPresence| {
             it.node_count > 0 && now > it.last_report_at + MAX_REPORT_INTERVAL
         };
-        if excuses_failover() && self.replicas.get(&replica).is_some_and(was_silent) {
+        if self.replicas.get(&replica).is_some_and(was_silent) {
             // A replica that was frozen resumes with its connections.
             for node_id in self.list_ids(|node| node.replica == Some(replica)) {
                 self.nodes[node_id].failover_ends_at = now;
@@ -50,7 +46,7 @@ impl Members {
     /// `now` while its controller is silent.
     pub fn get_failover_end(&self, node: &Node, now: ClusterTime) -> ClusterTime {
         let presence = node.replica.and_then(|replica| self.replicas.get(&replica));
-        match excuses_failover() && presence.is_some_and(|it| !it.is_reporting(now)) {
+        match presence.is_some_and(|it| !it.is_reporting(now)) {
             true => now,
             false => node.failover_ends_at,
         }
@@ -68,26 +64,13 @@ impl Members {
     }
 
     /// Records that `replica` serves `node_id`, which ends any failover.
-    pub fn connect(
-        &mut self,
-        node_id: NodeId,
-        replica: ReplicaId,
-        now: ClusterTime,
-        observer: &mut dyn Observer,
-    ) {
+    pub fn connect(&mut self, node_id: NodeId, replica: ReplicaId, now: ClusterTime) {
         let failover_end = self.get_failover_end(&self.nodes[node_id], now);
         self.nodes[node_id].failover_ends_at = failover_end.min(now);
-        self.set_presence(node_id, Some(replica), now, observer);
-        self.notify_released_lease(node_id, observer);
+        self.set_presence(node_id, Some(replica), now);
     }
 
-    pub fn set_presence(
-        &mut self,
-        node_id: NodeId,
-        replica: Option<ReplicaId>,
-        now: ClusterTime,
-        observer: &mut dyn Observer,
-    ) {
+    pub fn set_presence(&mut self, node_id: NodeId, replica: Option<ReplicaId>, now: ClusterTime) {
         let node = &mut self.nodes[node_id];
         let previous = std::mem::replace(&mut node.replica, replica);
         if previous == replica {
@@ -102,7 +85,6 @@ impl Members {
             }
         }
         self.refresh_reachable(node_id, now);
-        observer.notify(node_id, Notice::Presence(replica));
     }
 
     /// Returns whether every replica that serves nodes has reported within the last second.
@@ -118,13 +100,7 @@ impl Members {
     }
 
     /// Marks the nodes of silent replicas offline.
-    pub fn expire_replicas(
-        &mut self,
-        now: ClusterTime,
-        timeout: Duration,
-        version: FormatVersion,
-        observer: &mut dyn Observer,
-    ) {
+    pub fn expire_replicas(&mut self, now: ClusterTime, timeout: Duration, version: FormatVersion) {
         let expired = self.replicas.iter().filter(|&(&replica, presence)| {
             now >= presence.last_report_at + timeout
                 && (version.ignores_blocked_failover()
@@ -133,10 +109,8 @@ impl Members {
         for replica in Vec::from_iter(expired.map(|(&replica, _)| replica)) {
             self.replicas.remove(&replica);
             for node_id in self.list_ids(|node| node.replica == Some(replica)) {
-                self.set_presence(node_id, None, now, observer);
-                if excuses_failover() {
-                    self.nodes[node_id].failover_ends_at = now + MAX_FAILOVER_TIME;
-                }
+                self.set_presence(node_id, None, now);
+                self.nodes[node_id].failover_ends_at = now + MAX_FAILOVER_TIME;
             }
         }
     }

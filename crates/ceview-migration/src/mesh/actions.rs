@@ -10,9 +10,7 @@ use crate::model::control::ClusterInfo;
 use crate::events::format_quantity;
 use crate::requests::Outcome;
 use crate::settings::{format_duration, validate_settings};
-use crate::{
-    Action, ChangeKind, EventKind, Mesh, Notice, Observer, Refusal, Request, Settings, TokenScope,
-};
+use crate::{Action, ChangeKind, EventKind, Mesh, Refusal, Request, Settings, TokenScope};
 
 impl Mesh {
     /// Returns the outcome of the request with `idempotency_key`, if it is final.
@@ -21,11 +19,7 @@ impl Mesh {
         self.requests.get(idempotency_key).cloned()
     }
 
-    pub(super) fn apply_request(
-        &mut self,
-        request: &Request,
-        observer: &mut dyn Observer,
-    ) -> Result<Option<ChangeId>, Refusal> {
+    pub(super) fn apply_request(&mut self, request: &Request) -> Result<Option<ChangeId>, Refusal> {
         let key = request.idempotency_key;
         if let Some(outcome) = self.get_request_outcome(key) {
             return outcome;
@@ -38,7 +32,7 @@ impl Mesh {
         if request.expected_event_sequence.is_some_and(|expected| expected != previous_sequence) {
             return Err(Refusal::conflict("the state has changed since the request was validated"));
         }
-        let outcome = self.apply_action(request, observer);
+        let outcome = self.apply_action(request);
         if let Some(message) = &request.message {
             self.changes.set_message_from(first_id, message);
             self.events.append_reason(previous_sequence, message);
@@ -50,11 +44,7 @@ impl Mesh {
         outcome
     }
 
-    fn apply_action(
-        &mut self,
-        request: &Request,
-        observer: &mut dyn Observer,
-    ) -> Result<Option<ChangeId>, Refusal> {
+    fn apply_action(&mut self, request: &Request) -> Result<Option<ChangeId>, Refusal> {
         let Request { action, actor, .. } = request;
         // An action that saves a change returns early, because saving writes the audit entry.
         let (change, message) = match action {
@@ -62,16 +52,16 @@ impl Mesh {
                 return self.queue_rule_change(change, request).map(Some);
             }
             Action::Renumber(renumber) => {
-                return self.start_renumber(renumber, request, observer).map(Some);
+                return self.start_renumber(renumber, request).map(Some);
             }
             Action::RotateKeys { selection, deadline } => {
-                return self.rotate_keys(selection, *deadline, actor, observer).map(Some);
+                return self.rotate_keys(selection, *deadline, actor).map(Some);
             }
             Action::RenameNode { name, new_name } => {
                 return self.rename_node(name, new_name, request).map(Some);
             }
-            Action::Revoke(name) => return self.revoke_node(name, actor, observer).map(Some),
-            Action::Remove(name) => return self.remove_node(name, actor, observer).map(Some),
+            Action::Revoke(name) => return self.revoke_node(name, actor).map(Some),
+            Action::Remove(name) => return self.remove_node(name, actor).map(Some),
             Action::Initialize { range } => {
                 self.addresses.initialize(*range)?;
                 (None, format!("initialize the mesh with range {range}"))
@@ -87,7 +77,7 @@ impl Mesh {
                 } else {
                     format!("set the controllers to {}", cluster.controllers.join(", "))
                 };
-                if !self.set_cluster(cluster, observer) {
+                if !self.set_cluster(cluster) {
                     return Ok(None);
                 }
                 (None, message)
@@ -97,26 +87,26 @@ impl Mesh {
                 return Ok(None);
             }
             Action::StartRecoveryEpoch => {
-                self.start_recovery_epoch(observer);
+                self.start_recovery_epoch();
                 self.mark_former_peerings_incomplete();
                 (None, format!("start recovery epoch {}", self.head().epoch))
             }
-            Action::SetSettings(settings) => (None, self.set_settings(settings, observer)?),
+            Action::SetSettings(settings) => (None, self.set_settings(settings)?),
             Action::ReplaceSettings { expected, settings } => {
                 if **expected != *self.common.settings {
                     return Err(Refusal::conflict("the settings were changed concurrently"));
                 }
-                (None, self.set_settings(settings, observer)?)
+                (None, self.set_settings(settings)?)
             }
             Action::UpgradeToVersion2 | Action::UpgradeToVersion3 => return Ok(None),
             Action::UpgradeToVersion4 => {
-                if !self.upgrade_to_version_4(observer) {
+                if !self.upgrade_to_version_4() {
                     return Ok(None);
                 }
                 (None, "upgrade the mesh state to version 4".into())
             }
             Action::UpgradeToVersion5 => {
-                if !self.upgrade_to_version_5(observer) {
+                if !self.upgrade_to_version_5() {
                     return Ok(None);
                 }
                 self.mark_former_peerings_incomplete();
@@ -125,7 +115,7 @@ impl Mesh {
             Action::Refuse(refusal) => return Err(refusal.clone()),
             Action::Audit(message) => (None, message.clone()),
             Action::Abort(id) => {
-                self.abort_change(*id, request, observer)?;
+                self.abort_change(*id, request)?;
                 (Some(*id), format!("abort change {id}"))
             }
             Action::Advance { id, selection } => {
@@ -133,7 +123,7 @@ impl Mesh {
                 (Some(*id), format!("advance {subject} in change {id}"))
             }
             Action::Revert { id, selection } => {
-                let subject = self.revert_nodes(*id, selection, observer)?;
+                let subject = self.revert_nodes(*id, selection)?;
                 (Some(*id), format!("revert {subject} in change {id}"))
             }
             Action::ApproveRetire(id) => {
@@ -141,7 +131,7 @@ impl Mesh {
                 (Some(*id), format!("approve retiring the old addresses of change {id}"))
             }
             &Action::ReleaseRange(range) => {
-                self.release_range(range, observer)?;
+                self.release_range(range)?;
                 (None, format!("release the retired range {range}"))
             }
             Action::ApproveCutOff(id) => {
@@ -156,11 +146,9 @@ impl Mesh {
                 (Some(id), format!("set the deadline of change {id} to {deadline} from now"))
             }
             Action::ConfirmDown(name) => {
-                (None, self.confirm_down_with_audit(std::slice::from_ref(name), request, observer)?)
+                (None, self.confirm_down_with_audit(std::slice::from_ref(name), request)?)
             }
-            Action::ConfirmAllDown(names) => {
-                (None, self.confirm_down_with_audit(names, request, observer)?)
-            }
+            Action::ConfirmAllDown(names) => (None, self.confirm_down_with_audit(names, request)?),
             Action::ImportInventory(reservations) => {
                 let count = self.import_inventory(reservations)?;
                 (None, format!("reserve {} from an inventory", format_quantity(count, "node")))
@@ -183,11 +171,10 @@ impl Mesh {
         &mut self,
         names: &[smol_str::SmolStr],
         request: &Request,
-        observer: &mut dyn Observer,
     ) -> Result<String, Refusal> {
         let (last, others) =
             names.split_last().ok_or_else(|| Refusal::invalid("no node is named"))?;
-        self.confirm_all_down(names, observer)?;
+        self.confirm_all_down(names)?;
         if !self.common.version.precedes_version_5() {
             self.forget_dropped_peerings();
         }
@@ -201,11 +188,7 @@ impl Mesh {
     }
 
     /// Returns the message for the audit log.
-    fn set_settings(
-        &mut self,
-        settings: &Settings,
-        observer: &mut dyn Observer,
-    ) -> Result<String, Refusal> {
+    fn set_settings(&mut self, settings: &Settings) -> Result<String, Refusal> {
         validate_settings(settings)?;
         let previous = std::mem::replace(&mut self.common.settings, Arc::new(settings.clone()));
         if let Some(renumber) = &mut self.renumber
@@ -214,17 +197,11 @@ impl Mesh {
             renumber.resize_drain(previous.drain, settings.drain);
         }
         self.prepeering.request(self.now());
-        for node in self.common.members.iter() {
-            let terms = settings.get_lease_terms(&node.record.identity);
-            if terms != previous.get_lease_terms(&node.record.identity) {
-                observer.notify(node.id(), Notice::LeaseTerms(terms));
-            }
-        }
         Ok(settings.describe_edit(&previous))
     }
 
     /// Returns whether the description changed.
-    fn set_cluster(&mut self, cluster: &ClusterInfo, observer: &mut dyn Observer) -> bool {
+    fn set_cluster(&mut self, cluster: &ClusterInfo) -> bool {
         let mut cluster = ClusterInfo { version: self.cluster.version, ..cluster.clone() };
         if cluster == *self.cluster {
             return false;
@@ -232,26 +209,19 @@ impl Mesh {
         // The wall clock keeps versions increasing across a restore from an old backup.
         cluster.version = (cluster.version + 1).max(self.common.clock.unix_ms());
         self.cluster = Arc::new(cluster);
-        for node in self.common.members.iter().filter(|node| node.is_member()) {
-            observer.notify(node.id(), Notice::Cluster(self.cluster.clone()));
-        }
+
         true
     }
 
-    fn abort_change(
-        &mut self,
-        id: ChangeId,
-        request: &Request,
-        observer: &mut dyn Observer,
-    ) -> Result<(), Refusal> {
+    fn abort_change(&mut self, id: ChangeId, request: &Request) -> Result<(), Refusal> {
         let change = self.changes.find_open(id)?;
         if change.is_aborting {
             return Ok(());
         }
         match change.kind {
             ChangeKind::Policy => self.abort_rule_change(id),
-            ChangeKind::Renumber => self.abort_renumber(request, observer),
-            ChangeKind::KeyRotation => self.abort_rotation(id, observer),
+            ChangeKind::Renumber => self.abort_renumber(request),
+            ChangeKind::KeyRotation => self.abort_rotation(id),
             ChangeKind::Revocation => Err(Refusal::conflict(format!(
                 "change {id} is a revocation, which cannot be undone"
             ))

@@ -8,7 +8,7 @@ use crate::model::control::OldAddressUse;
 use crate::model::{AddressReport, NodeId};
 
 use crate::address_reports::HeldAddress;
-use crate::{Mesh, Notice, Observer, ReplicaId};
+use crate::{Mesh, ReplicaId};
 
 impl Mesh {
     /// Returns the unowned addresses that a kernel interface holds, which no new node gets (R24).
@@ -72,7 +72,6 @@ impl Mesh {
         node_id: NodeId,
         replica: ReplicaId,
         report: &Arc<AddressReport>,
-        observer: &mut dyn Observer,
     ) {
         // A replica that the node has left can deliver a report late. A newer one counts anyway,
         // because the acknowledgement that follows it does.
@@ -82,10 +81,6 @@ impl Mesh {
             || has_left && previous.is_some_and(|it| it.generation >= report.generation)
         {
             return;
-        }
-        // A renumber may have started since the admission, when the interface was not known.
-        if report.interface.is_some() && previous.is_none_or(|it| it.interface.is_none()) {
-            observer.notify(node_id, Notice::Ranges(self.list_ranges()));
         }
         self.address_reports.insert(node_id, report.clone(), self.now());
         self.update_listener_hold(node_id);

@@ -9,20 +9,16 @@ use smol_str::SmolStr;
 use crate::generations::Draft;
 use crate::membership::Membership;
 use crate::rotation::{KeyPhase, Readmission};
-use crate::{CutOffReason, EventKind, Gate, Mesh, Node, NodeState, Observer, Refusal, Resync};
+use crate::{CutOffReason, EventKind, Mesh, Node, NodeState, Refusal, Resync};
 
 impl Mesh {
-    pub(super) fn confirm_all_down(
-        &mut self,
-        names: &[SmolStr],
-        observer: &mut dyn Observer,
-    ) -> Result<(), Refusal> {
+    pub(super) fn confirm_all_down(&mut self, names: &[SmolStr]) -> Result<(), Refusal> {
         let (mut staged, mut active_ids) = (self.clone(), BTreeSet::new());
         for name in names {
             active_ids.extend(staged.confirm_down(name)?);
         }
         *self = staged;
-        self.cut_off_nodes(&Vec::from_iter(active_ids), CutOffReason::ConfirmedDown, observer);
+        self.cut_off_nodes(&Vec::from_iter(active_ids), CutOffReason::ConfirmedDown);
         Ok(())
     }
 
@@ -54,18 +50,10 @@ impl Mesh {
         Ok(is_active.then_some(node_id))
     }
 
-    pub(super) fn cut_off_nodes(
-        &mut self,
-        node_ids: &[NodeId],
-        reason: CutOffReason,
-        observer: &mut dyn Observer,
-    ) {
+    pub(super) fn cut_off_nodes(&mut self, node_ids: &[NodeId], reason: CutOffReason) {
         let mut draft = Draft::default();
         for &node_id in node_ids {
-            self.deactivate_node(node_id, Membership::CutOff(reason), observer);
-            if Gate::LeaseOutlivesCutOff.is_removed() {
-                self.common.members.end_lease(node_id);
-            }
+            self.deactivate_node(node_id, Membership::CutOff(reason));
             draft.edit_record(&self.common.peerings, Operation::SetCutOff(node_id, true));
             let keys = self.common.members[node_id].record.keys;
             if !matches!(keys, Keys::Single(_)) {
@@ -78,19 +66,14 @@ impl Mesh {
             let generation = self.common.generations.get_next_generation();
             renumber.observe_cut_offs(node_ids, generation, &self.common);
         }
-        self.common.publish_unless_empty(draft, observer);
+        self.common.publish_unless_empty(draft);
     }
 
     /// Takes `node_id` out of every gate except those that count leases.
-    pub(super) fn deactivate_node(
-        &mut self,
-        node_id: NodeId,
-        membership: Membership,
-        observer: &mut dyn Observer,
-    ) {
+    pub(super) fn deactivate_node(&mut self, node_id: NodeId, membership: Membership) {
         self.deadlines.record_departure(node_id, &self.changes, &self.common);
         let (now, head, common) = (self.now(), self.head(), &mut self.common);
-        common.members.deactivate(node_id, membership, now, &common.settings, observer);
+        common.members.deactivate(node_id, membership, now, &common.settings);
         common.generations.trim_backlog(node_id, head.generation);
         self.rotations.deactivate_node(node_id, common);
     }
@@ -103,7 +86,6 @@ impl Mesh {
         node_id: NodeId,
         resync: &Resync,
         deferred_rotations: &mut Vec<NodeId>,
-        observer: &mut dyn Observer,
     ) {
         let node = &self.common.members[node_id];
         if !node.is_member() {
@@ -163,7 +145,7 @@ impl Mesh {
         }
         draft.add_to_hash(&node_id);
         self.set_instance(node_id, resync.instance);
-        self.common.start_incarnation(node_id, observer);
+        self.common.start_incarnation(node_id);
         let predicate =
             format!("resynced as incarnation {}", self.common.members[node_id].incarnation);
         self.log_node_event(EventKind::NodeResynced, node_id, &predicate);
@@ -193,14 +175,14 @@ impl Mesh {
         (self.head().epoch + 1).max(unix_ms / 1000)
     }
 
-    pub(super) fn start_recovery_epoch(&mut self, observer: &mut dyn Observer) {
+    pub(super) fn start_recovery_epoch(&mut self) {
         let epoch = self.get_next_epoch(self.common.clock.unix_ms());
         let common = &mut self.common;
         common.generations.set_epoch(epoch);
         let (generation, now) = (common.generations.get_next_generation(), common.now());
-        common.members.start_recovery_epoch(generation, now, &common.settings, observer);
+        common.members.start_recovery_epoch(generation, now, &common.settings);
         if common.version.is_migrating() {
-            common.publish(Draft::default(), observer);
+            common.publish(Draft::default());
             return;
         }
         common.members.start_recovery(generation, now);
@@ -227,6 +209,6 @@ impl Mesh {
         for id in Vec::from_iter(self.iter_open_changes().map(|change| change.id)) {
             self.restart_deadline(id);
         }
-        self.common.publish(Draft::default(), observer);
+        self.common.publish(Draft::default());
     }
 }

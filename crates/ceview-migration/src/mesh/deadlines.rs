@@ -11,8 +11,8 @@ use crate::generations::Draft;
 use crate::node_map::iter_ids;
 use crate::rule_change::OpenFlowIndex;
 use crate::{
-    Change, ChangeKind, ClusterTime, CutOffReason, EventKind, Gate, Mesh, NodeState, Observer,
-    PendingResponse, ResponseKind,
+    Change, ChangeKind, ClusterTime, CutOffReason, EventKind, Mesh, NodeState, PendingResponse,
+    ResponseKind,
 };
 
 /// A deadline that would cut off more nodes than this, and over half the fleet, needs approval.
@@ -63,13 +63,9 @@ impl Mesh {
     }
 
     /// `silent_nodes` has the nodes that are silent and since when, in ID order.
-    pub(super) fn enforce_deadlines(
-        &mut self,
-        silent_nodes: &[(NodeId, ClusterTime)],
-        observer: &mut dyn Observer,
-    ) {
+    pub(super) fn enforce_deadlines(&mut self, silent_nodes: &[(NodeId, ClusterTime)]) {
         if self.common.version.is_migrating() {
-            return self.enforce_deadlines_of_version_2(observer);
+            return self.enforce_deadlines_of_version_2();
         }
         let counts_lateness = self.common.version.counts_lateness_for_each_change();
         let near = self.iter_open_changes().filter(|change| self.is_deadline_near(change));
@@ -93,10 +89,10 @@ impl Mesh {
                 Some(sweep) => self.find_late_nodes(id, sweep),
                 None => (self.count_lateness(id), 0),
             };
-            self.cut_off_late_nodes(id, &late_nodes, unresponsive_count, observer);
+            self.cut_off_late_nodes(id, &late_nodes, unresponsive_count);
             if self.changes.get(id).kind == ChangeKind::KeyRotation {
                 self.rotations.accept_one_sided_confirmations(id, &self.common, |_| true);
-                self.probe_unconfirmed_nodes(id, observer);
+                self.probe_unconfirmed_nodes(id);
             }
         }
     }
@@ -114,8 +110,7 @@ impl Mesh {
     /// Returns whether a cut-off would gain change `id` nothing, because it has to wait anyway.
     fn is_deadline_suspended(&self, id: ChangeId) -> bool {
         let renumber = self.renumber.as_ref().filter(|renumber| renumber.id() == id);
-        let is_waiting = renumber.is_some_and(|it| it.awaits_operator_or_drain(&self.common));
-        !Gate::SuspendedDeadline.is_open(!is_waiting)
+        renumber.is_some_and(|it| it.awaits_operator_or_drain(&self.common))
     }
 
     fn suspend_renumber_deadline(&mut self) {
@@ -203,7 +198,7 @@ impl Mesh {
 
     /// A confirmation needs both ends of a tunnel, and a silent end counts as connected for its
     /// whole heartbeat timeout. A generation that changes nothing shows which of them is silent.
-    fn probe_unconfirmed_nodes(&mut self, id: ChangeId, observer: &mut dyn Observer) {
+    fn probe_unconfirmed_nodes(&mut self, id: ChangeId) {
         if self.now() > self.changes.get(id).deadline + self.settings().grace {
             return;
         }
@@ -215,7 +210,7 @@ impl Mesh {
         for node_id in iter_ids(&nodes).filter(|&node_id| self.count_backlog(node_id) == 0) {
             draft.send(node_id, Operation::SetCutOff(node_id, false));
         }
-        self.common.publish_unless_empty(draft, observer);
+        self.common.publish_unless_empty(draft);
     }
 
     /// The nodes of an outage become late one by one, so the hold counts all unresponsive ones, and
@@ -225,7 +220,6 @@ impl Mesh {
         id: ChangeId,
         late_nodes: &RoaringBitmap,
         unresponsive_count: u64,
-        observer: &mut dyn Observer,
     ) {
         let earlier_count = match self.common.version.precedes_version_5() || late_nodes.is_empty()
         {
@@ -240,7 +234,7 @@ impl Mesh {
         let was_held = self.changes.set_cut_off_held(id, is_held);
         if !is_held {
             let node_ids: Vec<_> = iter_ids(late_nodes).collect();
-            self.cut_off_nodes(&node_ids, CutOffReason::Deadline(id), observer);
+            self.cut_off_nodes(&node_ids, CutOffReason::Deadline(id));
             let names = node_ids.iter().map(|&node_id| self.common.members[node_id].name().clone());
             self.changes.record_cut_offs(id, names);
         } else if !was_held {

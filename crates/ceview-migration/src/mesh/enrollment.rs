@@ -11,7 +11,7 @@ use smol_str::SmolStr;
 use super::new_addresses::Allocators;
 use crate::generations::Draft;
 use crate::membership::{Membership, StalenessCheck};
-use crate::{Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, TokenScope};
+use crate::{Enrollment, EventKind, Mesh, Node, Refusal, Reservation, TokenScope};
 
 const MAX_TAG_COUNT: usize = 64;
 
@@ -147,7 +147,6 @@ impl Mesh {
     pub(super) fn enroll_nodes(
         &mut self,
         enrollments: &[Enrollment],
-        observer: &mut dyn Observer,
     ) -> Vec<Result<NodeId, Refusal>> {
         let NamedNodes { networks, names } = self.list_named_nodes();
         let held = self.list_held_addresses().into_keys().map(Ipv4Net::from);
@@ -164,17 +163,16 @@ impl Mesh {
             if !self.rotations.keys().are_unused(&enrollment.keys) {
                 return Err(Refusal::conflict("another node has this WireGuard key"));
             }
-            let node_id = self.claim_name(enrollment, &names, &mut allocators, observer)?;
-            self.activate_node(node_id, enrollment, observer);
+            let node_id = self.claim_name(enrollment, &names, &mut allocators)?;
+            self.activate_node(node_id, enrollment);
             draft.add_to_hash(&self.common.members[node_id].record);
             addresses.extend(self.common.members[node_id].record.addresses.iter());
             Ok(node_id)
         };
         let results = enrollments.iter().map(&mut enroll).collect();
         if !draft.is_empty() {
-            self.common.publish(draft, observer);
+            self.common.publish(draft);
             self.prepeering.request(self.now());
-            self.announce_resolver_nodes(|address| addresses.contains(&address), observer);
         }
         results
     }
@@ -185,7 +183,6 @@ impl Mesh {
         enrollment: &Enrollment,
         selected_names: &BTreeSet<SmolStr>,
         allocators: &mut Allocators,
-        observer: &mut dyn Observer,
     ) -> Result<NodeId, Refusal> {
         let (hash, name) = (enrollment.token_hash, &enrollment.name);
         let mut token = self.authenticate(hash, self.common.clock.unix_ms())?.clone();
@@ -233,7 +230,6 @@ impl Mesh {
                     &actor,
                     format!("replace {name}"),
                     self.get_automatic_deadline(),
-                    observer,
                 );
                 if let Some(renumber) = &mut self.renumber {
                     renumber.transfer_holds(id, self.common.members.get_next_id(), &self.common);
@@ -275,12 +271,7 @@ impl Mesh {
         }
     }
 
-    fn activate_node(
-        &mut self,
-        node_id: NodeId,
-        enrollment: &Enrollment,
-        observer: &mut dyn Observer,
-    ) {
+    fn activate_node(&mut self, node_id: NodeId, enrollment: &Enrollment) {
         let mut addresses = self.common.members[node_id].record.addresses;
         if let Some(renumber) = &mut self.renumber {
             addresses = renumber.add_node(node_id, addresses, &self.common);
@@ -289,7 +280,7 @@ impl Mesh {
         let token_id = Some(enrollment.token_hash.to_id());
         self.common.members.enroll(node_id, enrollment.keys.wireguard, addresses, token_id);
         self.common.record_membership_change(node_id);
-        self.common.start_incarnation(node_id, observer);
+        self.common.start_incarnation(node_id);
         let predicate = format!("enrolled with token {}", enrollment.token_hash.to_id());
         self.log_node_event(EventKind::NodeEnrolled, node_id, &predicate);
     }

@@ -60,7 +60,7 @@ impl Default for FormatVersion {
 }
 
 impl Mesh {
-    /// Appends the bytes of [`Mesh::encode`] to `sink`, a few at a time.
+    /// Appends the encoded state to `sink`, a few at a time.
     pub fn encode_into(&self, sink: &mut impl Extend<u8>) {
         Encoding::V2.encode_into(&(self.common.version, self), sink);
     }

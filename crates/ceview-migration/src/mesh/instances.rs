@@ -4,14 +4,14 @@ use crate::model::{ChangeId, IdentityKey, InstanceId, NodeId};
 
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
-use crate::{ChangeKind, ClusterTime, EventKind, Gate, Mesh, Node, PublicKeys, Refusal};
+use crate::{ChangeKind, ClusterTime, EventKind, Mesh, Node, PublicKeys, Refusal};
 
 impl Mesh {
     /// Returns whether `instance` has to be refused, because another one of `node` is connected.
     pub(super) fn is_duplicate(&self, node: &Node, instance: InstanceId) -> bool {
         // A lease is not required, or two instances without one would keep displacing each other.
         let is_connected = node.replica.is_some() && !node.lease.is_released;
-        !Gate::FirstInstance.is_open(node.instances.accepts(instance) || !is_connected)
+        !node.instances.accepts(instance) && is_connected
     }
 
     /// Returns whether `instance` needs keys of its own, because the one that it replaces may still

@@ -6,8 +6,8 @@ use crate::model::control::{PeerTarget, PeeringRefusal};
 use crate::model::{Generation, Keys, NodeId, Operation, Peer};
 use foldhash::HashMap;
 
+use crate::Mesh;
 use crate::generations::Draft;
-use crate::{Mesh, Observer};
 
 /// A generation that adds and drops peerings.
 #[derive(Default)]
@@ -158,7 +158,7 @@ impl Mesh {
         }
     }
 
-    pub(super) fn reconcile_peerings(&mut self, observer: &mut dyn Observer) {
+    pub(super) fn reconcile_peerings(&mut self) {
         let rules = &self.policies.current().rules;
         let Some(plan) = self.prepeering.take_edits(&self.common, rules) else { return };
         let mut peerings = PeeringDraft::default();
@@ -172,6 +172,6 @@ impl Mesh {
                 self.add_peering(&mut peerings, first, second);
             }
         }
-        self.common.publish_unless_empty(peerings.draft, observer);
+        self.common.publish_unless_empty(peerings.draft);
     }
 }

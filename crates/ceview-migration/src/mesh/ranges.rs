@@ -1,14 +1,13 @@
 //! Tells the nodes which ranges belong to the mesh, and releases retired ones (R27).
 
 use std::net::Ipv4Addr;
-use std::sync::Arc;
 
 use crate::model::control::PeerTarget;
 use crate::model::{AddressReport, DependencyKind, NodeId};
 use ipnet::Ipv4Net;
 
 use crate::renumber::Renumber;
-use crate::{Mesh, Notice, Observer, Refusal, RetiredRange};
+use crate::{Mesh, Refusal};
 
 fn iter_resolvers(report: &AddressReport) -> impl Iterator<Item = Ipv4Addr> {
     let dependencies = report.interface.iter().flat_map(|interface| &interface.dependencies);
@@ -16,21 +15,6 @@ fn iter_resolvers(report: &AddressReport) -> impl Iterator<Item = Ipv4Addr> {
 }
 
 impl Mesh {
-    pub fn get_retired_ranges(&self) -> &[RetiredRange] {
-        self.retired_ranges.as_slice()
-    }
-
-    /// Returns the ranges that a kernel interface routes: those in use, and the retired ones.
-    pub fn list_ranges(&self) -> Arc<[Ipv4Net]> {
-        let mut ranges = self.list_active_ranges();
-        for retired in self.get_retired_ranges() {
-            if !ranges.contains(&retired.range) {
-                ranges.push(retired.range);
-            }
-        }
-        ranges.into()
-    }
-
     /// Returns the range of the mesh, or both ranges of an open renumber.
     fn list_active_ranges(&self) -> Vec<Ipv4Net> {
         match self.renumber.as_ref().and_then(Renumber::get_unretired_plan) {
@@ -39,21 +23,12 @@ impl Mesh {
         }
     }
 
-    /// Gives the ranges to every node, for its kernel interface or its DNS server.
-    pub(super) fn announce_ranges(&self, observer: &mut dyn Observer) {
-        let ranges = self.list_ranges();
-        for node in self.iter_nodes().filter(|node| node.is_member()) {
-            observer.notify(node.id(), Notice::Ranges(ranges.clone()));
-        }
-    }
-
     /// Follows the step that retires the old addresses of the open renumber.
-    pub(super) fn retire_old_range(&mut self, observer: &mut dyn Observer) {
+    pub(super) fn retire_old_range(&mut self) {
         if !self.common.version.releases_range_at_retirement()
             && let Some((id, plan)) = self.addresses.iter_retired_plans().last()
         {
             self.retired_ranges.record_retirement(id, plan);
-            self.announce_ranges(observer);
         }
     }
 
@@ -67,21 +42,6 @@ impl Mesh {
         }
     }
 
-    /// Iterates over the resolvers that `node_id` has reported. Earlier state versions ignore them.
-    pub(super) fn iter_node_resolvers(&self, node_id: NodeId) -> impl Iterator<Item = Ipv4Addr> {
-        let report = self.address_reports.get(node_id).map(|(report, _)| report);
-        let report = report.filter(|_| !self.common.version.precedes_version_5());
-        report.into_iter().flat_map(iter_resolvers)
-    }
-
-    /// Like [`Self::iter_node_resolvers`], for the addresses that a node has.
-    pub(super) fn iter_assigned_resolvers(
-        &self,
-        node_id: NodeId,
-    ) -> impl Iterator<Item = Ipv4Addr> {
-        self.iter_node_resolvers(node_id).filter(|&it| self.addresses.get_owner(it).is_some())
-    }
-
     /// Like [`Self::iter_node_resolvers`], for every node with a kernel interface.
     pub(super) fn iter_all_resolvers(&self) -> impl Iterator<Item = (NodeId, Ipv4Addr)> {
         let reports = self.address_reports.iter_kernel_nodes();
@@ -89,39 +49,7 @@ impl Mesh {
         reports.flat_map(|(node_id, report)| iter_resolvers(report).map(move |it| (node_id, it)))
     }
 
-    /// Tells each node of its resolvers that pass `has_new_owner`, which it routes outside the tunnel.
-    pub(super) fn announce_resolver_nodes(
-        &self,
-        has_new_owner: impl Fn(Ipv4Addr) -> bool,
-        observer: &mut dyn Observer,
-    ) {
-        for (node_id, address) in self.iter_all_resolvers().filter(|it| has_new_owner(it.1)) {
-            observer.notify(node_id, Notice::ResolverIsNode(address));
-        }
-    }
-
-    /// Tells `node_id` if the refused `target` is both its resolver and a node, for which its machine
-    /// would otherwise send clear text.
-    pub(super) fn identify_resolver(
-        &self,
-        node_id: NodeId,
-        target: &PeerTarget,
-        observer: &mut dyn Observer,
-    ) {
-        let &PeerTarget::Address(address) = target else { return };
-        let has_owner = |address| self.addresses.get_owner(address).is_some();
-        if self.iter_node_resolvers(node_id).any(|resolver| resolver == address)
-            && (has_owner(address) || self.addresses.find_successor(address).is_some_and(has_owner))
-        {
-            observer.notify(node_id, Notice::ResolverIsNode(address));
-        }
-    }
-
-    pub(super) fn release_range(
-        &mut self,
-        range: Ipv4Net,
-        observer: &mut dyn Observer,
-    ) -> Result<(), Refusal> {
+    pub(super) fn release_range(&mut self, range: Ipv4Net) -> Result<(), Refusal> {
         if self.list_active_ranges().contains(&range) {
             return Err(Refusal::conflict(format!("{range} is in use"))
                 .with_help("a range can be released once a renumber has retired it"));
@@ -133,11 +61,7 @@ impl Mesh {
                 return Err(refusal);
             }
             self.released_ranges = self.released_ranges.iter().copied().chain([range]).collect();
-            for (node_id, _) in self.address_reports.iter_kernel_nodes() {
-                observer.notify(node_id, Notice::ReleasedRanges(self.released_ranges.clone()));
-            }
         }
-        self.announce_ranges(observer);
         Ok(())
     }
 }

@@ -11,8 +11,8 @@ use crate::policy_store::PolicyStore;
 use crate::renumber::Renumber;
 use crate::rule_change::draft_readdressed_rules;
 use crate::{
-    AddressPlan, ChangeKind, Mesh, NodeSelection, Observer, PolicyTranslation, PolicyVersion,
-    Refusal, RenumberRequest, Request,
+    AddressPlan, ChangeKind, Mesh, NodeSelection, PolicyTranslation, PolicyVersion, Refusal,
+    RenumberRequest, Request,
 };
 
 impl Mesh {
@@ -51,7 +51,6 @@ impl Mesh {
         &mut self,
         request: &RenumberRequest,
         origin: &Request,
-        observer: &mut dyn Observer,
     ) -> Result<ChangeId, Refusal> {
         let plan = Arc::new(self.plan_renumber(request)?);
         let description = match plan.is_within_range() {
@@ -71,20 +70,13 @@ impl Mesh {
             self.addresses.translate_quarantine(renumber.plan());
         }
         self.renumber = Some(renumber);
-        self.announce_ranges(observer);
-        let accept = self.publish_target_addresses(draft, policies, observer);
+        let accept = self.publish_target_addresses(draft, policies);
         self.hold_listening_nodes();
-        let plan = self.get_open_renumber().plan();
-        self.announce_resolver_nodes(|address| plan.get_old(address).is_some(), observer);
         self.mark_started(id, accept);
         Ok(id)
     }
 
-    pub(super) fn abort_renumber(
-        &mut self,
-        origin: &Request,
-        observer: &mut dyn Observer,
-    ) -> Result<(), Refusal> {
+    pub(super) fn abort_renumber(&mut self, origin: &Request) -> Result<(), Refusal> {
         let id = self.get_open_renumber().id();
         let Some(plan) = self.get_open_renumber().get_unretired_plan().map(AddressPlan::reverse)
         else {
@@ -97,7 +89,7 @@ impl Mesh {
         let policies = self.translate_policies(&plan, id, "abort the renumber", origin)?;
         let renumber = self.renumber.as_mut().expect("an open renumber has state");
         let draft = renumber.start_reverting(plan, &self.common);
-        self.publish_target_addresses(draft, policies, observer);
+        self.publish_target_addresses(draft, policies);
         let renumber = self.renumber.as_mut().expect("an open renumber has state");
         renumber.update_listener_holds(&self.common);
         self.changes.mark_aborting(id);
@@ -176,7 +168,6 @@ impl Mesh {
         &mut self,
         id: ChangeId,
         selection: &'a NodeSelection,
-        observer: &mut dyn Observer,
     ) -> Result<&'a str, Refusal> {
         let (node_ids, subject) = self.select_stage(id, selection)?;
         let node_ids = node_ids.iter().map(|node_id| node_id.0).collect();
@@ -191,7 +182,7 @@ impl Mesh {
             renumber.validate_revert(&node_ids, &self.common)?;
         }
         if let Some(draft) = renumber.draft_revert(&node_ids, &self.common) {
-            let wave = self.common.publish(draft, observer);
+            let wave = self.common.publish(draft);
             renumber.observe_wave(wave, &self.common);
         }
         self.restart_deadline(id);
@@ -218,26 +209,26 @@ impl Mesh {
         renumber.ok_or_else(|| Refusal::invalid(format!("change {id} is not a renumber")))
     }
 
-    pub(super) fn advance_renumber(&mut self, observer: &mut dyn Observer) {
+    pub(super) fn advance_renumber(&mut self) {
         let Some(renumber) = &mut self.renumber else { return };
         let (id, mut is_enforced, mut has_retired) = (renumber.id(), false, false);
         if renumber.get_unretired_plan().is_some() {
             if let Some((draft, switched)) = renumber.draft_switch_wave(&self.common) {
-                let wave = self.common.publish(draft, observer);
+                let wave = self.common.publish(draft);
                 self.enforcements.record_switch_wave(id, wave, &switched);
                 renumber.observe_wave(wave, &self.common);
             }
             renumber.forget_acked_waves(&self.common);
             is_enforced = renumber.is_enforced(&self.enforcements, &self.common);
             if let Some(draft) = renumber.draft_retirement(&mut self.addresses, &self.common) {
-                let retire = self.common.publish(draft, observer);
+                let retire = self.common.publish(draft);
                 self.address_reports.record_retirement(retire, &self.addresses, &self.common);
                 has_retired = true;
             }
         }
         let is_finished = renumber.is_finished(self.changes.get(id).deadline, &self.common);
         if has_retired {
-            self.retire_old_range(observer);
+            self.retire_old_range();
             self.trim_retired_plans();
             if !self.common.version.precedes_version_5() {
                 self.addresses.record_next_node_id(id, self.common.members.get_next_id());
@@ -280,12 +271,7 @@ impl Mesh {
     }
 
     /// Changes target addresses and the rules that match them in one generation (R10).
-    fn publish_target_addresses(
-        &mut self,
-        mut draft: Draft,
-        policies: PolicyStore,
-        observer: &mut dyn Observer,
-    ) -> Generation {
+    fn publish_target_addresses(&mut self, mut draft: Draft, policies: PolicyStore) -> Generation {
         let previous_rules = self.policies.current().rules.clone();
         self.rule_changes.search_open_flows(&self.common, &previous_rules);
         self.policies = policies;
@@ -295,7 +281,7 @@ impl Mesh {
             draft_readdressed_rules(&mut draft, [&previous_rules, rules], &self.common.members);
             self.prepeering.clear(self.now());
         }
-        self.common.publish(draft, observer)
+        self.common.publish(draft)
     }
 }
 

@@ -4,19 +4,14 @@ use crate::model::{Endpoints, Generation, NodeId};
 
 use super::peerings::PeeringDraft;
 use crate::generations::Draft;
-use crate::{Mesh, Notice, Observer, ReplicaId, Report};
+use crate::{Mesh, ReplicaId, Report};
 
 /// Bounds the backlog of a node whose disk fails, counted back from its previous acknowledgement.
 /// A node that restarts from an earlier generation loads a snapshot.
 const MAX_UNSTORED_GENERATION_COUNT: u64 = 1024;
 
 impl Mesh {
-    pub(super) fn apply_reports(
-        &mut self,
-        replica: ReplicaId,
-        reports: &[(NodeId, Report)],
-        observer: &mut dyn Observer,
-    ) {
+    pub(super) fn apply_reports(&mut self, replica: ReplicaId, reports: &[(NodeId, Report)]) {
         let now = self.now();
         let mut peerings = PeeringDraft::default();
         let (mut resyncs, mut deferred_rotations) = (Draft::default(), Vec::new());
@@ -25,7 +20,7 @@ impl Mesh {
             let has_moved = node.replica.is_some_and(|current| current != replica);
             match report {
                 Report::Offline if node.replica == Some(replica) => {
-                    self.common.members.set_presence(node_id, None, now, observer);
+                    self.common.members.set_presence(node_id, None, now);
                 }
                 // Resyncs have their own pass, since they change who receives a generation.
                 Report::Offline | Report::Resync(_) => {}
@@ -39,19 +34,16 @@ impl Mesh {
                 // Both sessions end: `replica` may only have lagged, and otherwise the node has to
                 // repeat what the late `Identify` and `Lock` have overwritten.
                 &Report::OnlineSince(time)
-                    if node.replica != Some(replica) && time < node.admitted_at =>
-                {
-                    observer.notify(node_id, Notice::Readmit)
-                }
+                    if node.replica != Some(replica) && time < node.admitted_at => {}
                 Report::Online | Report::OnlineSince(_) => {
                     if let &Report::OnlineSince(time) = report {
                         self.common.members.record_admission(node_id, time);
                     }
                     self.address_reports.record_connection(node_id);
-                    self.common.members.connect(node_id, replica, now, observer)
+                    self.common.members.connect(node_id, replica, now)
                 }
                 Report::Identify { instance, release } => {
-                    self.common.members.identify(node_id, *instance, release, now, observer)
+                    self.common.members.identify(node_id, *instance, release, now)
                 }
                 &Report::Ack { epoch, generation } => {
                     self.record_ack(node_id, epoch, generation, generation)
@@ -71,28 +63,18 @@ impl Mesh {
                     self.common.members.set_proxy_listener(node_id, listener.clone())
                 }
                 Report::Addresses(report) => {
-                    self.record_address_report(node_id, replica, report, observer);
-                    for address in self.iter_assigned_resolvers(node_id) {
-                        observer.notify(node_id, Notice::ResolverIsNode(address));
-                    }
+                    self.record_address_report(node_id, replica, report);
                 }
                 // That session has ended, so the node could neither use this lease nor release it.
                 Report::RequestLease { .. }
                     if node.replica != Some(replica)
                         && !self.common.version.precedes_version_5() => {}
-                Report::RequestLease { request_id } => {
+                Report::RequestLease { .. } => {
                     if !self.common.version.precedes_version_5() {
                         self.common.members.forget_released_lease(node_id);
                     }
                     let (head, settings) = (self.head(), &self.common.settings);
-                    self.common.members.grant_lease(
-                        node_id,
-                        *request_id,
-                        head,
-                        now,
-                        settings,
-                        observer,
-                    );
+                    self.common.members.extend_lease(node_id, now, settings);
                     if !self.common.version.precedes_version_5() {
                         self.common.members.suspect_stored_lease(
                             node_id,
@@ -103,12 +85,10 @@ impl Mesh {
                     }
                 }
                 Report::ReleaseLease { epoch } => {
-                    self.common.members.release_lease(node_id, *epoch, observer)
+                    self.common.members.release_lease(node_id, *epoch)
                 }
                 Report::OfferKeys { request, keys } => {
-                    if self.rotations.accept_offer(node_id, *request, **keys) {
-                        observer.notify(node_id, Notice::IdentityRequired(keys.identity));
-                    }
+                    self.rotations.accept_offer(node_id, *request, **keys);
                 }
                 Report::ConfirmKeys { generation, owners } => {
                     for &owner in owners {
@@ -117,11 +97,8 @@ impl Mesh {
                 }
                 Report::RequestPeering(target) => match self.resolve_peer_target(node_id, target) {
                     Ok(peer) => self.add_peering(&mut peerings, node_id, peer),
-                    Err(reason) => {
+                    Err(_) => {
                         self.record_refused_target(node_id, target);
-                        self.identify_resolver(node_id, target, observer);
-                        let target = target.clone();
-                        observer.notify(node_id, Notice::PeeringRefused { target, reason });
                     }
                 },
                 Report::Idle(peers) => {
@@ -133,11 +110,11 @@ impl Mesh {
                     uses.iter().for_each(|&old_use| self.record_old_address_use(node_id, old_use))
                 }
                 Report::SetEndpoints(endpoints) => {
-                    self.set_endpoints(node_id, endpoints, &mut peerings, observer)
+                    self.set_endpoints(node_id, endpoints, &mut peerings)
                 }
             }
         }
-        self.common.publish_unless_empty(peerings.draft, observer);
+        self.common.publish_unless_empty(peerings.draft);
         for (node_id, report) in reports {
             if let Report::Resync(resync) = report
                 && self
@@ -146,11 +123,11 @@ impl Mesh {
                     .get(*node_id)
                     .is_some_and(|node| node.incarnation == resync.incarnation)
             {
-                self.resync_node(&mut resyncs, *node_id, resync, &mut deferred_rotations, observer);
+                self.resync_node(&mut resyncs, *node_id, resync, &mut deferred_rotations);
             }
         }
-        self.common.publish_unless_empty(resyncs, observer);
-        self.start_deferred_rotation(deferred_rotations, observer);
+        self.common.publish_unless_empty(resyncs);
+        self.start_deferred_rotation(deferred_rotations);
     }
 
     fn record_ack(&mut self, node_id: NodeId, epoch: u64, acked: Generation, stored: Generation) {
@@ -169,7 +146,6 @@ impl Mesh {
         node_id: NodeId,
         endpoints: &Endpoints,
         peerings: &mut PeeringDraft,
-        observer: &mut dyn Observer,
     ) {
         let version = self.common.members[node_id].endpoints.version;
         let mut endpoints = Endpoints { version, ..endpoints.clone() };
@@ -179,12 +155,8 @@ impl Mesh {
         }
         // A peer ignores endpoints that arrive before the generation that adds the node.
         if peerings.has_record(node_id) {
-            self.common.publish(std::mem::take(peerings).draft, observer);
+            self.common.publish(std::mem::take(peerings).draft);
         }
-        let endpoints = self.common.members.set_endpoints(node_id, endpoints);
-        for peer in self.iter_peers(node_id) {
-            let endpoints = endpoints.clone();
-            observer.notify(peer, Notice::Endpoints { peer: node_id, endpoints });
-        }
+        self.common.members.set_endpoints(node_id, endpoints);
     }
 }

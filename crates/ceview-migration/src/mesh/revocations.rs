@@ -7,32 +7,15 @@ use smol_str::SmolStr;
 
 use crate::generations::Draft;
 use crate::membership::Membership;
-use crate::{ChangeKind, ChangeState, Mesh, Node, Observer, Refusal};
+use crate::{ChangeKind, ChangeState, Mesh, Node, Refusal};
 
 impl Mesh {
-    pub(super) fn revoke_node(
-        &mut self,
-        name: &str,
-        actor: &SmolStr,
-        observer: &mut dyn Observer,
-    ) -> Result<ChangeId, Refusal> {
+    pub(super) fn revoke_node(&mut self, name: &str, actor: &SmolStr) -> Result<ChangeId, Refusal> {
         let node_id = self.find_node(name)?.id();
-        Ok(self.end_membership(
-            node_id,
-            Membership::Revoked,
-            actor,
-            format!("revoke {name}"),
-            None,
-            observer,
-        ))
+        Ok(self.end_membership(node_id, Membership::Revoked, actor, format!("revoke {name}"), None))
     }
 
-    pub(super) fn remove_node(
-        &mut self,
-        name: &str,
-        actor: &SmolStr,
-        observer: &mut dyn Observer,
-    ) -> Result<ChangeId, Refusal> {
+    pub(super) fn remove_node(&mut self, name: &str, actor: &SmolStr) -> Result<ChangeId, Refusal> {
         let node_id = self.find_node(name)?.id();
         let id = self.end_membership(
             node_id,
@@ -40,7 +23,6 @@ impl Mesh {
             actor,
             format!("remove {name}"),
             None,
-            observer,
         );
         for address in self.common.members[node_id].record.addresses.iter() {
             self.addresses.release(address, self.common.clock.now());
@@ -56,14 +38,13 @@ impl Mesh {
         actor: &SmolStr,
         description: String,
         deadline: Option<Duration>,
-        observer: &mut dyn Observer,
     ) -> ChangeId {
         let id = self.save_change(ChangeKind::Revocation, actor, description, deadline);
         if !self.common.version.is_migrating() {
             self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
         }
         self.revocations.keep_awaiting_peer(node_id, &self.common);
-        self.deactivate_node(node_id, membership, observer);
+        self.deactivate_node(node_id, membership);
         if membership == Membership::Removed {
             self.common.record_membership_change(node_id);
         }
@@ -76,7 +57,7 @@ impl Mesh {
         for peer in self.iter_peers(node_id).collect::<Vec<_>>() {
             self.drop_peering(&mut draft, node_id, peer);
         }
-        let generation = self.common.publish(draft, observer);
+        let generation = self.common.publish(draft);
         self.mark_started(id, generation);
         self.revocations.insert(id, node_id, generation);
         self.prepeering.request(self.now());

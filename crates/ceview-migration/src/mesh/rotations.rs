@@ -7,7 +7,7 @@ use roaring::RoaringBitmap;
 use smol_str::SmolStr;
 
 use crate::events::format_quantity;
-use crate::{ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Observer, Refusal};
+use crate::{ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Refusal};
 
 /// The actor of a rotation that no operator submitted.
 pub(crate) const AUTOMATIC_ACTOR: &str = "ceview";
@@ -28,7 +28,6 @@ impl Mesh {
         selection: &NodeSelection,
         deadline: Option<Duration>,
         actor: &SmolStr,
-        observer: &mut dyn Observer,
     ) -> Result<ChangeId, Refusal> {
         let (mut node_ids, subject) = self.select_nodes(selection)?;
         node_ids.retain(|&node_id| self.common.members.is_member(node_id));
@@ -37,11 +36,11 @@ impl Mesh {
         }
         let description = format!("rotate the keys of {subject}");
         let id = self.save_change(ChangeKind::KeyRotation, actor, description, deadline);
-        self.start_rotation(id, node_ids, observer);
+        self.start_rotation(id, node_ids);
         Ok(id)
     }
 
-    pub(super) fn rotate_expired_keys(&mut self, observer: &mut dyn Observer) {
+    pub(super) fn rotate_expired_keys(&mut self) {
         let (now, Some(lifetime)) = (self.now(), self.common.settings.key_lifetime) else { return };
         // A node that has resynced beside an offline peer is in no rotation while one queues it.
         let queued = match self.common.version.precedes_version_5() {
@@ -63,23 +62,19 @@ impl Mesh {
             let description =
                 format!("rotate the keys of {} nodes at key_lifetime", node_ids.len());
             let id = self.save_automatic_rotation(description, None);
-            self.start_rotation(id, node_ids, observer);
+            self.start_rotation(id, node_ids);
         }
     }
 
     /// Rotates nodes that resynced with superseded keys, because offline peers need those.
-    pub(super) fn start_deferred_rotation(
-        &mut self,
-        node_ids: Vec<NodeId>,
-        observer: &mut dyn Observer,
-    ) {
+    pub(super) fn start_deferred_rotation(&mut self, node_ids: Vec<NodeId>) {
         if !node_ids.is_empty() {
             let description = format!(
                 "rotate the keys of {} after a resync",
                 format_quantity(node_ids.len(), "node")
             );
             let id = self.save_automatic_rotation(description, Some(Duration::ZERO));
-            self.start_rotation(id, node_ids, observer);
+            self.start_rotation(id, node_ids);
             self.rotations.mark_deferred(id);
         }
     }
@@ -93,10 +88,10 @@ impl Mesh {
         self.save_change(ChangeKind::KeyRotation, &AUTOMATIC_ACTOR.into(), description, deadline)
     }
 
-    fn start_rotation(&mut self, id: ChangeId, node_ids: Vec<NodeId>, observer: &mut dyn Observer) {
+    fn start_rotation(&mut self, id: ChangeId, node_ids: Vec<NodeId>) {
         let owners: RoaringBitmap = node_ids.iter().map(|node_id| node_id.0).collect();
         let draft = self.rotations.draft_start(id, node_ids, &self.common);
-        let request = self.common.publish(draft, observer);
+        let request = self.common.publish(draft);
         self.mark_started(id, request);
         if !self.common.version.omits_old_keys() {
             // The request omits the nodes that are cut off, or busy with an earlier rotation.
@@ -105,32 +100,28 @@ impl Mesh {
         }
     }
 
-    pub(super) fn abort_rotation(
-        &mut self,
-        id: ChangeId,
-        observer: &mut dyn Observer,
-    ) -> Result<(), Refusal> {
+    pub(super) fn abort_rotation(&mut self, id: ChangeId) -> Result<(), Refusal> {
         let draft = self.rotations.draft_abort(id)?;
-        self.common.publish(draft, observer);
+        self.common.publish(draft);
         self.changes.mark_aborting(id);
         self.restart_deadline(id);
         Ok(())
     }
 
-    pub(super) fn advance_rotations(&mut self, observer: &mut dyn Observer) {
+    pub(super) fn advance_rotations(&mut self) {
         for id in self.rotations.iter_ids().collect::<Vec<_>>() {
             if let Some(draft) = self.rotations.draft_request_wave(id, &self.common) {
-                self.common.publish(draft, observer);
+                self.common.publish(draft);
             }
             if let Some(draft) = self.rotations.draft_accept_wave(id, &self.common) {
-                self.common.publish(draft, observer);
+                self.common.publish(draft);
             }
             if let Some((draft, switched)) = self.rotations.draft_switch_wave(id, &self.common) {
-                let wave = self.common.publish(draft, observer);
+                let wave = self.common.publish(draft);
                 self.enforcements.record_switch_wave(id, wave, &switched);
             }
             if let Some(draft) = self.rotations.draft_retire_wave(id, &self.common) {
-                self.common.publish(draft, observer);
+                self.common.publish(draft);
             }
             self.rotations.forget_acked_waves(id, self.changes.get(id).deadline, &self.common);
             if self.rotations.is_enforced(id, &self.enforcements, &self.common) {

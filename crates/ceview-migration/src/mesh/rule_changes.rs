@@ -9,8 +9,7 @@ use crate::events::format_quantity;
 use crate::membership::Membership;
 use crate::policy_store::QueuedRuleChange;
 use crate::{
-    ChangeKind, ClusterTime, Gate, Mesh, Observer, PolicyBasis, PolicyRequest, PolicyVersion,
-    Refusal, Request,
+    ChangeKind, ClusterTime, Mesh, PolicyBasis, PolicyRequest, PolicyVersion, Refusal, Request,
 };
 
 const MAX_QUEUE_LENGTH: usize = 512;
@@ -123,7 +122,7 @@ impl Mesh {
         Ok(())
     }
 
-    pub(super) fn advance_rule_changes(&mut self, observer: &mut dyn Observer) {
+    pub(super) fn advance_rule_changes(&mut self) {
         let mut cost = 0;
         loop {
             let rules = &self.policies.current().rules;
@@ -137,7 +136,7 @@ impl Mesh {
             if !self.may_start_rule_change() || cost >= MAX_START_COST && !is_migrating {
                 return;
             }
-            self.start_rule_change(observer);
+            self.start_rule_change();
             cost += self.policies.current().rules.as_slice().len()
                 + self.common.members.by_name().len();
         }
@@ -154,8 +153,7 @@ impl Mesh {
                 && !awaits_recovery
                 && self.iter_lost_flow_ends().next().is_none()
         };
-        !self.policies.queue().is_empty()
-            && (self.may_overlap() || Gate::PreviousRuleChange.is_open(are_flows_closed()))
+        !self.policies.queue().is_empty() && (self.may_overlap() || (are_flows_closed()))
     }
 
     /// Returns whether the oldest queued change may start while removed flows can pass (R9).
@@ -206,7 +204,7 @@ impl Mesh {
                 || members.find_oldest_report().is_none_or(|it| it >= due_at && it > started_at))
     }
 
-    fn start_rule_change(&mut self, observer: &mut dyn Observer) {
+    fn start_rule_change(&mut self) {
         let previous_rules = self.policies.current().rules.clone();
         let queued =
             self.policies.start_next(&self.common.members).expect("a rule change is queued");
@@ -221,7 +219,7 @@ impl Mesh {
         let rules = &self.policies.current().rules;
         let (draft, affects_peerings) =
             self.rule_changes.draft_start(&queued, previous_rules, rules, &self.common);
-        let generation = self.common.publish(draft, observer);
+        let generation = self.common.publish(draft);
         self.mark_started(queued.id, generation);
         if affects_peerings {
             self.prepeering.invalidate(self.now());

@@ -6,7 +6,7 @@
 use crate::model::{Generation, NodeId};
 
 use crate::change::get_silence_start;
-use crate::{ClusterTime, CutOffReason, Mesh, Observer};
+use crate::{ClusterTime, CutOffReason, Mesh};
 
 /// What one pass finds among the active nodes. The lists are in ID order.
 struct NodeScan {
@@ -18,15 +18,15 @@ struct NodeScan {
 }
 
 impl Mesh {
-    pub(super) fn run_sweep(&mut self, observer: &mut dyn Observer) {
+    pub(super) fn run_sweep(&mut self) {
         let active_count = self.common.members.active().len();
         let mut scan = self.scan_active_nodes();
-        self.cut_off_nodes(&scan.lease_expired, CutOffReason::LeaseExpired, observer);
-        self.enforce_deadlines(&scan.silent, observer);
+        self.cut_off_nodes(&scan.lease_expired, CutOffReason::LeaseExpired);
+        self.enforce_deadlines(&scan.silent);
         if self.common.members.active().len() < active_count {
             scan = self.scan_active_nodes();
         }
-        self.rotate_expired_keys(observer);
+        self.rotate_expired_keys();
         self.rotations.disregard_earlier_instances(&self.common);
         self.rotations.forget_refused_keys(&self.common);
         let oldest = scan.oldest_generation.unwrap_or(self.head().generation);

@@ -21,8 +21,8 @@ use ceview_model::encoding::Encoding;
 use self::layout::MeshV2;
 use crate::membership::Membership;
 use crate::{
-    Action, Command, DecodeError, Entry, FormatVersion, Mesh, Node, Observer, PendingResponse,
-    RefusalKind, Reply, Report, Request,
+    Action, Command, DecodeError, Entry, FormatVersion, Mesh, Node, PendingResponse, RefusalKind,
+    Reply, Report, Request,
 };
 
 impl FormatVersion {
@@ -49,7 +49,7 @@ impl Mesh {
 
     fn replay_entry(&mut self, mut entry: Entry) -> Result<(), DecodeError> {
         self.adapt_command(&mut entry.command);
-        let reply = self.apply(&entry, &mut ());
+        let reply = self.apply(&entry);
         if self.common.version.is_migrating() {
             self.tokens.forget_imports();
             return Ok(());
@@ -100,7 +100,7 @@ impl Mesh {
         }
     }
 
-    pub(super) fn enforce_deadlines_of_version_2(&mut self, observer: &mut dyn Observer) {
+    pub(super) fn enforce_deadlines_of_version_2(&mut self) {
         let (now, grace) = (self.now(), self.settings().grace);
         let overdue = self.iter_open_changes().filter(|change| now >= change.deadline);
         for (id, generation) in
@@ -113,7 +113,7 @@ impl Mesh {
             let flows = self.index_open_flows(generation..=generation, &|_| true);
             let responses = self.list_responses_among(id, &flows, &|_| true).into_iter();
             let late_nodes = responses.filter(is_late).map(|it| it.node_id.0).collect();
-            self.cut_off_late_nodes(id, &late_nodes, 0, observer);
+            self.cut_off_late_nodes(id, &late_nodes, 0);
         }
     }
 

@@ -133,15 +133,6 @@ impl Keys {
         self.iter().any(|valid| valid == key)
     }
 
-    /// Returns the step of a rotation that leads to these keys.
-    pub fn to_step(self) -> KeyStep {
-        match self {
-            Self::Accepting { new, .. } => KeyStep::Accept(Arc::new(new)),
-            Self::Switched { .. } => KeyStep::Switch,
-            Self::Single(_) => KeyStep::Retire,
-        }
-    }
-
     /// Returns `None` unless `step` is the next one of a rotation.
     pub fn apply_step(self, step: &KeyStep) -> Option<Self> {
         match (self, step) {

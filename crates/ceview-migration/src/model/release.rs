@@ -6,30 +6,8 @@ use smol_str::SmolStr;
 /// A behavior that an earlier release lacks. The value is a bit index, and is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Capability {
-    /// Since 0.2.0: reads added fields, and ignores messages of a later release.
-    ExtensibleMessages = 0,
-    /// Since 0.2.0: a flow keeps its addresses in the tunnel, and those on old ones are reported.
-    FlowAddresses = 1,
-    /// Since 0.2.0: joins `Chunk` messages.
-    Chunks = 8,
-    /// Since 0.2.0: acts on a [`crate::model::Prompt`], and takes `Detached` as the answer to a heartbeat.
-    Prompts = 9,
-    // Release 0.2.0 used index 10 for answering a `Ping`.
-    /// Since 0.3.0: takes an `EarlyAck`. A controller withholds it until the state is upgraded.
-    EarlyAcks = 16,
-    /// Since 0.3.0: reads `Rejection::LostEnrollment`.
-    LostEnrollments = 17,
-    /// Since 0.3.0: applies `Operation::AdvanceKeys`.
-    KeySteps = 18,
-    /// Since 0.4.0: relays verify tags that cover a frame's payload, and answer keepalives on request.
-    /// A controller withholds it until the state is upgraded, because a node uses every relay.
-    RelayVersion2 = 28,
-    /// Since 0.4.0: an agent obeys `ResyncRequired::are_keys_optional`.
+    /// Since 0.4.0: an agent can decline fresh keys in a resync.
     OptionalKeys = 29,
-    /// Since 0.4.0: applies `Operation::RemoveIdlePeer`.
-    IdleDrops = 33,
-    /// Since 0.4.0: reads `ResyncReason::Revoked`.
-    StopConfirmations = 41,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.

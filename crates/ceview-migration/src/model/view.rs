@@ -14,7 +14,7 @@ pub struct Peer {
     pub endpoints: Arc<Endpoints>,
 }
 
-/// One edit of a [`NodeView`]. A `NodeId` names the node itself or one of its peers.
+/// One edit of a node's view. A `NodeId` names the node itself or one of its peers.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Operation {
     EditRules(Arc<RuleDelta>),
@@ -25,10 +25,10 @@ pub enum Operation {
     SetKeys(NodeId, Arc<Keys>),
     SetCutOff(NodeId, bool),
     SetKeyRequest(Option<Generation>),
-    /// The short form of a `SetKeys`. Only sessions produce it, for [`crate::model::Capability::KeySteps`].
+    /// The short form of a `SetKeys`. Only sessions produce it.
     AdvanceKeys(NodeId, KeyStep),
     /// A `RemovePeer` whose only cause is that both ends have reported the peering idle. It needs
-    /// [`crate::model::Capability::IdleDrops`].
+    /// the capability `IdleDrops`.
     RemoveIdlePeer(NodeId),
 }
 

@@ -57,10 +57,9 @@ pub enum VersionState {
     Aborted,
 }
 
-/// A version with its position in the order of taking effect.
+/// A version with its state.
 #[derive(Clone, Copy, Debug)]
 pub struct VersionEntry<'a> {
-    pub position: u64,
     pub state: VersionState,
     pub version: &'a PolicyVersion,
 }
@@ -120,11 +119,9 @@ impl PolicyStore {
             false => (state, version),
             true => (VersionState::Aborted, version),
         });
-        let end = self.first_position + (self.history.len() + self.queue.len()) as u64;
-        (0..end)
-            .rev()
-            .zip(queued.chain(past))
-            .map(|(position, (state, version))| VersionEntry { position, state, version })
+        queued
+            .chain(past)
+            .map(|(state, version)| VersionEntry { state, version })
             .filter(move |entry| is_listed(entry.version))
     }
 

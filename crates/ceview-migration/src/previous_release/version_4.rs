@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::model::{Capability, Identity, NodeId};
+use crate::model::{Identity, NodeId};
 
-use crate::{FormatVersion, Mesh, Node, Notice, Observer, Settings};
+use crate::{FormatVersion, Mesh, Node, Settings};
 
 impl FormatVersion {
     /// Returns whether [`Mesh::apply`] must decide as release 0.3.0 does, down to the texts of
@@ -18,11 +18,11 @@ impl FormatVersion {
 
 impl Mesh {
     /// Returns whether the state had an earlier version.
-    pub(crate) fn upgrade_to_version_5(&mut self, observer: &mut dyn Observer) -> bool {
+    pub(crate) fn upgrade_to_version_5(&mut self) -> bool {
         if !self.common.version.precedes_version_5() {
             return false;
         }
-        self.upgrade_to_version_4(observer);
+        self.upgrade_to_version_4();
         self.common.version = FormatVersion::V5;
         let now = self.now();
         for node_id in self.list_offline_start_nodes() {
@@ -46,12 +46,7 @@ impl Mesh {
         // Version 4 stored its default, which cannot be told from an operator's choice.
         Arc::make_mut(&mut self.common.settings).is_overlapping = false;
         self.common.members.expire_enrollments_before(self.head().generation);
-        // Only a new `Welcome` tells a node that every relay is upgraded.
-        let is_upgraded =
-            |node: &Node| node.release.capabilities.contains(Capability::RelayVersion2);
-        for node_id in self.common.members.list_ids(is_upgraded) {
-            observer.notify(node_id, Notice::StateUpgraded);
-        }
+
         true
     }
 

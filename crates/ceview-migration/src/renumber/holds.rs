@@ -5,10 +5,10 @@ use crate::model::NodeId;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::Hold;
 use crate::common::Common;
 use crate::membership::Membership;
 use crate::node_map::iter_ids;
-use crate::{Gate, Hold};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Holds {
@@ -26,13 +26,7 @@ impl Holds {
 
     /// Returns `node_ids` without the nodes that are held.
     pub fn exclude_held(&self, node_ids: &RoaringBitmap) -> RoaringBitmap {
-        let mut released = node_ids.clone();
-        for (gate, held) in [(Gate::Stage, &self.staged), (Gate::Listeners, &self.listening)] {
-            if !gate.is_removed() {
-                released -= held;
-            }
-        }
-        released
+        node_ids - &self.staged - &self.listening
     }
 
     /// A node that enrolls while other nodes wait for their stage waits too.
@@ -95,7 +89,7 @@ impl Holds {
     }
 
     pub fn get_hold(&self, common: &Common) -> Option<Hold> {
-        if !Gate::Listeners.is_open(self.list_listening(common).is_empty()) {
+        if !(self.list_listening(common).is_empty()) {
             return Some(Hold::Listeners);
         }
         let node_count = self.staged.intersection_len(common.members.active());

@@ -4,11 +4,11 @@ use crate::model::{Addresses, NodeId, NodeRecord, Service};
 use roaring::RoaringBitmap;
 
 use super::{Renumber, draft_addresses};
+use crate::Refusal;
 use crate::common::Common;
 use crate::events::format_examples;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
-use crate::{Gate, Refusal};
 
 impl Renumber {
     /// Refuses to take back those of `node_ids` whose names would stop reaching a service.
@@ -31,7 +31,7 @@ impl Renumber {
         };
         let nodes = self.services.iter_nodes().filter(is_switched);
         let nodes = Vec::from_iter(nodes.filter_map(describe_node));
-        if Gate::RevertListeners.is_open(nodes.is_empty()) {
+        if nodes.is_empty() {
             return Ok(());
         }
         let nodes = format_examples(nodes.iter(), ", ");

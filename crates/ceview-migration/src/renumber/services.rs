@@ -9,8 +9,6 @@ use std::net::Ipv4Addr;
 use crate::model::{AddressReport, Addresses, InterfaceReport, Listener, NodeId, UDP};
 use serde::{Deserialize, Serialize};
 
-use crate::Gate;
-
 /// Linux gives clients the ports from here on. Unlike in TCP, a client's socket looks like a server's.
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
@@ -30,10 +28,7 @@ impl BoundServices {
         let mut services = self.0.remove(&node_id).unwrap_or_default();
         match report.list_sole_addresses(addresses) {
             Some(reported) => {
-                services.retain(|it, _| {
-                    (it.protocol != UDP || it.port < FIRST_EPHEMERAL_PORT)
-                        && !Gate::StoppedListener.is_removed()
-                });
+                services.retain(|it, _| it.protocol != UDP || it.port < FIRST_EPHEMERAL_PORT);
                 for (listener, sole_address) in reported {
                     services.remove(&listener);
                     let has_capacity = services.len() < AddressReport::MAX_BINDING_COUNT;

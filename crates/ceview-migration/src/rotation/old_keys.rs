@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{KeyPhase, Rotations};
 use crate::common::Common;
 use crate::node_map::iter_ids;
-use crate::{Gate, Hold, OldKey};
+use crate::{Hold, OldKey};
 
 /// Bounds the time of one sweep (R23).
 const SWEPT_NODE_COUNT: u32 = 8192;
@@ -98,5 +98,5 @@ fn find_unaware_peer(owner: NodeId, common: &Common) -> Option<NodeId> {
     });
     let unknown = iter_ids(unconfirmed).find(|&peer| peer != owner);
     let unknown = unknown.filter(|_| dropped_in >= members.recovery().first_generation());
-    known.map(|(&peer, _)| peer).or(unknown).filter(|_| !Gate::UnawarePeer.is_removed())
+    known.map(|(&peer, _)| peer).or(unknown)
 }

@@ -4,10 +4,10 @@ use crate::model::{Generation, IdentityKey, NodeId, Operation};
 use roaring::RoaringBitmap;
 
 use super::{KeyPhase, MissedRotation, NodeKeys, Rotations};
+use crate::PublicKeys;
 use crate::common::Common;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
-use crate::{Gate, PublicKeys};
 
 pub(crate) enum Readmission {
     /// The node needs new keys, and has offered none that answer its request.
@@ -63,8 +63,7 @@ impl Rotations {
         let peers = common.peerings.get(node_id).keys().copied();
         let unaware_peers: RoaringBitmap =
             iter_unaware_peers(node_id, peers, missed.request, common).map(|peer| peer.0).collect();
-        let is_needed =
-            !Gate::ResyncAcked.is_open(unaware_peers.is_empty()) && !common.version.is_migrating();
+        let is_needed = !(unaware_peers.is_empty()) && !common.version.is_migrating();
         let record_key = common.members[node_id].record.keys.active();
         let used_keys = match missed.new_keys.filter(|new| new.wireguard == record_key) {
             Some(switched) => [Some(keys), Some(switched)],

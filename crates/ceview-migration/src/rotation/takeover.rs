@@ -2,7 +2,6 @@
 //!
 //! Peers and relays know a node by its WireGuard key, and would follow whichever machine spoke last.
 
-use crate::model::control::Hello;
 use crate::model::{Generation, IdentityKey, NodeId};
 
 use super::resync::iter_unaware_peers;
@@ -15,7 +14,7 @@ use crate::node_map::iter_ids;
 /// A machine without hardware identifiers takes its node over after each crash.
 const MAX_DISPLACED_KEY_COUNT: usize = 16;
 /// Leaves room in a node's key ring, and in its `Hello`, for one more offer.
-pub(super) const MAX_LISTENING_KEY_COUNT: usize = Hello::MAX_PROOF_COUNT;
+pub(super) const MAX_LISTENING_KEY_COUNT: usize = 4;
 
 impl Rotations {
     /// Returns the node of a displaced instance with `held_keys`. That instance can take the node

@@ -9,7 +9,7 @@ use crate::common::Common;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
 use crate::waves::{MAX_WAVE_NODE_COUNT, take_wave};
-use crate::{ClusterTime, Gate, PublicKeys};
+use crate::{ClusterTime, PublicKeys};
 
 impl AcceptWave {
     fn is_ready(&self, common: &Common) -> bool {
@@ -109,10 +109,10 @@ impl Rotations {
         let is_active = |&id: &u32| common.members.active().contains(id);
         let draft = Draft::from_step(&common.peerings, &nodes, |node_id| {
             let peers = common.peerings.get(node_id).keys();
-            let peers = peers.filter(|_| !Gate::PeersConfirmed.is_removed());
+
             let peers = RoaringBitmap::from_sorted_iter(peers.map(|id| id.0).filter(is_active));
             let mut unconfirmed = peers.expect("peers are sorted");
-            if !Gate::OwnerConfirmed.is_removed() && is_active(&node_id.0) {
+            if is_active(&node_id.0) {
                 unconfirmed.insert(node_id.0);
             }
             let switch = KeySwitch { generation, switched_at: now, unconfirmed };

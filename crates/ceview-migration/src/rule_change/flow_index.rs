@@ -18,7 +18,6 @@ struct Part {
     first_index: usize,
     /// Only a suspected instance can be behind the removals before this index (R33).
     first_known_index: usize,
-    pairs: Vec<Pair>,
     ends: RoaringBitmap,
 }
 
@@ -29,7 +28,7 @@ impl Part {
         pairs: Vec<Pair>,
     ) -> Self {
         let ends = pairs.iter().flatten().map(|end| end.0).collect();
-        Self { removals, first_index, first_known_index, pairs, ends }
+        Self { removals, first_index, first_known_index, ends }
     }
 
     /// Returns the removals from index `start` that precede `generation`, and that of `generation`.

@@ -10,8 +10,8 @@ use crate::model::{Generation, NodeId, Service};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::OpenFlow;
 use crate::common::Common;
-use crate::{Gate, OpenFlow};
 
 /// A source and a destination.
 pub(super) type Pair = [NodeId; 2];
@@ -43,8 +43,7 @@ pub(super) struct SilentPairs {
 pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
     // Version 4 forgot the peering of two revoked nodes without an acknowledgement from either.
     let are_both_revoked = || {
-        !common.version.is_migrating()
-            && !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()))
+        !common.version.is_migrating() && !(ends.iter().any(|&end| common.members[end].is_member()))
     };
     common.members.may_all_enforce_older(&ends, generation, common.now())
         && (common.peerings.get(ends[0]).contains_key(&ends[1]) || are_both_revoked())

@@ -9,7 +9,7 @@ use crate::membership::failover::MAX_FAILOVER_TIME;
 use crate::membership::leases::compute_lease_end;
 use crate::membership::{Members, Membership, Node};
 use crate::node_map::iter_ids;
-use crate::{ClusterTime, Gate, Notice, Observer, Settings};
+use crate::{ClusterTime, Settings};
 
 /// Further ones are merged into the newest.
 const MAX_EARLIER_INSTANCE_COUNT: usize = 4;
@@ -28,7 +28,6 @@ impl Members {
         instance: InstanceId,
         release: &Release,
         now: ClusterTime,
-        observer: &mut dyn Observer,
     ) {
         let node = &mut self.nodes[node_id];
         if node.instances.accepts(instance) {
@@ -37,7 +36,6 @@ impl Members {
             // Two instances were admitted while none was known. The second one's acknowledgements
             // may be on their way, and must not count for the first.
             freeze_current_instance(node, now);
-            observer.notify(node_id, Notice::Readmit);
         }
     }
 
@@ -129,7 +127,7 @@ impl Members {
 
 /// Makes gates count the current instance as it is now, until its lease ends.
 fn freeze_current_instance(node: &mut Node, now: ClusterTime) {
-    if Gate::EarlierInstance.is_open(!node.is_leased(now)) {
+    if !node.is_leased(now) {
         return;
     }
     let instance = EarlierInstance { acked: node.acked, lease_expires_at: node.lease.expires_at };
