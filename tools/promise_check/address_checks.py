@@ -8,7 +8,7 @@ from typing import NamedTuple
 from .fleet import FLOWS, TUN_NODES
 from .history import Dial, Violation
 from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS, list_proxy_faults
-from .timeline import Timeline
+from .timeline import WRITE_RETRY_SECONDS, Timeline
 from .traffic import SOCKET_TIMEOUT_SECONDS
 from .traffic_checks import MAX_GAP_SECONDS, is_required
 
@@ -53,6 +53,8 @@ def check_dials(timeline: Timeline) -> Iterator[Violation]:
             yield Violation("P2", f"{description}: {dial.responder} answered")
         elif timeline.is_impaired((dial.source, *past_owners), dial.start - 1, dial.end):
             continue
+        elif _is_range_unstored(timeline, dial, assignments[dial.address]):
+            continue
         elif dial.responder != dial.destination and _is_address_valid(timeline, dial):
             yield Violation("P4", f"{description}: valid, but got {dial.responder or dial.error}")
         elif dial.end - dial.start > SOCKET_TIMEOUT_SECONDS and _is_address_valid(timeline, dial):
@@ -63,6 +65,20 @@ def check_dials(timeline: Timeline) -> Iterator[Violation]:
             yield Violation("R16", f"{description}: {dial.responder} answers a retired address")
         elif not owners and _is_refusal_late(timeline, dial):
             yield Violation("R16", f"{description}: slow refusal of a retired address")
+
+
+def _is_range_unstored(timeline: Timeline, dial: Dial, assignments: list[Assignment]) -> bool:
+    """R27: a `--tun` node refuses a flow in a range that a full disk has kept it from storing."""
+    disks = [fault for fault in timeline.history.faults if fault[:2] == ("disk", dial.source)]
+    return (
+        dial.source in TUN_NODES
+        and (dial.error or "").startswith("PermissionError")
+        and any(
+            disk.start < assignment.start < dial.end and dial.start < disk.end + WRITE_RETRY_SECONDS
+            for disk in disks
+            for assignment in assignments
+        )
+    )
 
 
 def _is_refusal_late(timeline: Timeline, dial: Dial) -> bool:
