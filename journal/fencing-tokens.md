@@ -37,7 +37,7 @@ The differences in CPU time are within the noise, except for renewals. The desig
 
 | `cargo bench -p ceview-tunnel --bench hub -- 20000` | before | with tokens | every node has a fence |
 |---|---|---|---|
-| the hub's CPU time for 20,000 first contacts | 2.8-2.8 s | 2.5-2.7 s | 2.4-3.0 s |
+| the hub's CPU time for 20,000 first contacts | 2.8 s | 2.5-2.7 s | 2.4-3.0 s |
 | the same for a rotation of all keys | 2.7-3.3 s | 2.8-3.2 s | 2.7-3.2 s |
 | handshakes for both | 40,000 | 40,000 | 40,000 |
 | memory for each end of a tunnel | 2.7 KB | 2.9 KB | 2.9 KB |

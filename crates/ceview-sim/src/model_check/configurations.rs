@@ -249,7 +249,6 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         new("rules-failover", &close, budget!(failovers: 1, shutdowns: 1, rollbacks: 1)),
         new("rules-clone", &close, budget!(ticks: 1, clones: 1, disconnects: 1)),
         new("exact-clone", &[], budget!(exact_clones: 1, displacements: 3)),
-        new("clone-restore", &[], budget!(clones: 1, disconnects: 1, restores: 1)),
         new("offline-start-fence", &[], budget!(early_reports: 2, crashes: 2)).with_offline_start(),
         new("revoke-clone", &[Revoke(1)], budget!(ticks: 1, clones: 1, disconnects: 1)),
         new(
@@ -445,6 +444,7 @@ pub fn list_full_configurations() -> Vec<Configuration> {
         )
         .without_peerings(),
         new("move-abort-peering", &move_and_abort, peering),
+        new("clone-restore", &[], budget!(clones: 1, disconnects: 1, restores: 1)),
         new("rules-clone-leases", &close_twice[..1], budget!(ticks: 2, clones: 1))
             .with_short_leases(),
         new(
