@@ -4,9 +4,8 @@ use anyhow::{Result, ensure};
 
 use super::formation::MAX_SMALL_VOTER_COUNT;
 use super::log_store::LogStore;
-use super::state_machine::StateMachine;
-
 use super::membership_report::MembershipReport;
+use super::state_machine::StateMachine;
 
 #[derive(Clone)]
 pub struct MembershipReporter {

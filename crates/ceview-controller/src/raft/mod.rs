@@ -7,8 +7,8 @@
 //! - network: `peer_connections` makes connections, `network` sends Raft's messages and `server` answers;
 //! - restart: `recovery` holds the rule (R20) and `startup` carries it out; `rollback`,
 //!   `log_history`, `directory_marker` and `state_replacement` cover a disk with one or two voters;
-//!   `formation` keeps an image of such a disk from starting, with `formation_file` and
-//!   `formation_tasks`; `migration` comes first for a directory of release 0.1.0;
+//!   `formation` keeps an image of such a disk from starting, with `formation_file`, `disk_status`
+//!   and `formation_tasks`; `migration` comes first for a directory of release 0.1.0;
 //! - requests: `requests` sends them to `leader`, which executes what `planning` has checked;
 //! - tasks: `lifecycle` starts and stops them, `leadership` keeps an unfit controller from
 //!   leading, and `maintenance` has the other periodic ones.

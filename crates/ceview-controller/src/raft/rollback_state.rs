@@ -7,10 +7,9 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 use super::log_history::LogHistory;
-use super::types::LogId;
-
 use super::membership_report::MembershipReport;
 use super::membership_reporter::MembershipReporter;
+use super::types::LogId;
 
 /// Why a controller stops Raft.
 pub enum RollbackVerdict {

@@ -9,7 +9,7 @@ use ipnet::Ipv4Net;
 use roaring::RoaringBitmap;
 
 use crate::node_map::iter_ids;
-use crate::{Behavior, CompiledPolicy, Mesh, Refusal};
+use crate::{Behavior, CompiledPolicy, Mesh, Node, Refusal};
 
 /// For this long after a restore, a policy may have been written for the lost history.
 const LOST_POLICY_PERIOD: Duration = Duration::from_secs(30 * 86_400);
@@ -33,6 +33,17 @@ impl SkipOffset {
 impl Mesh {
     fn assumes_no_lost_history(&self) -> bool {
         self.common.version.supports(Behavior::UnknownLostHistory)
+    }
+
+    /// Warns of a restore at state version 5 for which the upgrade could start to queue rule changes.
+    pub(super) fn describe_unconfirmed_restore(&self) -> Option<String> {
+        (!self.assumes_no_lost_history() && !self.has_lost_history_ended()).then(|| {
+            format!(
+                "rule changes can queue until the last restore is confirmed: run `ceview node \
+                 confirm-down` for {} and for each node that will not resync",
+                Node::LOST_NODES_NAME
+            )
+        })
     }
 
     pub(super) fn get_skip_offset(&self) -> Option<SkipOffset> {

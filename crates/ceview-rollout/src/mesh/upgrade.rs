@@ -6,7 +6,9 @@ impl Mesh {
     /// Describes what the upgrade would take from users, one line for each finding. An operator has
     /// to accept the findings before the upgrade is proposed.
     pub fn list_upgrade_warnings(&self) -> Vec<String> {
-        self.list_exclusion_warnings()
+        let mut warnings = self.list_exclusion_warnings();
+        warnings.extend(self.describe_unconfirmed_restore());
+        warnings
     }
 
     /// Returns whether the state had an earlier version.

@@ -98,3 +98,13 @@ fn each_record_names_the_first_restored_epoch_that_had_it() {
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
     assert_eq!(list_epochs(&fleet), [Some(0), Some(epoch)]);
 }
+
+#[test]
+fn the_upgrade_warns_of_a_restore_until_it_is_confirmed() {
+    let mut fleet = Fleet::new(&[]);
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V5);
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    assert!(fleet.mesh.list_upgrade_warnings()[0].contains("nodes~lost"));
+    confirm_down(&mut fleet, "nodes~lost");
+    assert!(fleet.mesh.list_upgrade_warnings().is_empty());
+}
