@@ -307,13 +307,17 @@ test("usage and impact are unknown once both ends are silent", async () => {
 
 test("a queued or aborted policy does not look like the one in force", async () => {
   const removal = await cluster.applyPolicy(formatPolicy(443, ""), ["--wait", "running"]);
-  const allowAll = JSON.stringify({ grants: [{ src: ["*"], dst: ["*"], ip: ["*"] }] });
-  const { id } = await cluster.applyPolicy(allowAll, [
+  const allowUdp = JSON.stringify({ grants: [{ src: ["*"], dst: ["*"], ip: ["udp:*"] }] });
+  const { id } = await cluster.applyPolicy(allowUdp, [
     "--no-overlap",
     "--wait=saved",
     "-m",
     "Ticket 12",
   ]);
+  await page.goto(`${url}#changes?id=${id}`);
+  await waitForText("can still pass and hold the queue");
+  await waitForText(`ceview change start ${id}`);
+  await assertFitsPhone("queued-change");
   await openScreen("Policy");
   await waitForText("In force", findCard(`Policy #${removal.id}`));
   await page.getByRole("link", { name: `#${id}` }).click();
