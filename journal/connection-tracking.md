@@ -62,6 +62,10 @@ is synced. A restart costs two datagrams for each peer, and two for each idle TC
 A wrong guess: the agent was assumed to list the kernel's sockets before it forwards. Only its acknowledgements wait for the interface. Until
 the list arrives, the filter now discards the segments of unknown connections instead of resetting them.
 
+Another wrong guess: that the tracker can always know every connection. A standby gateway knows none of its device's, and would have reset
+them. The node of a device now asks the peer. "I opened it" needs no proof, because the peer's own rule has to allow that. "You opened it" is
+not enough for the peer's segments, so the gateway probes the device, whose answer confirms it.
+
 ## Tests that required a guess
 
 | removed test | replaced by |

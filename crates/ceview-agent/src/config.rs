@@ -32,6 +32,8 @@ pub struct NodeConfig {
     pub waits_for_listeners: bool,
     /// Acknowledges nothing until `--tun` has installed its routes and reported its listeners.
     pub awaits_interface: bool,
+    /// The node stands for a device behind this gateway, whose connections outlive the gateway.
+    pub is_device: bool,
     pub hooks: Hooks,
     pub platform: Arc<dyn Platform>,
 }
@@ -49,6 +51,7 @@ impl NodeConfig {
             is_metered: false,
             waits_for_listeners: false,
             awaits_interface: false,
+            is_device: false,
             hooks: Hooks::default(),
             platform: Arc::new(OperatingSystem),
         }

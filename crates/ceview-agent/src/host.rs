@@ -151,6 +151,7 @@ impl Host {
             seed: rand::random(),
         };
         let mut node = Node::new(client, link, Entropy::System, read_now(), read_clocks().unix_ms);
+        node.set_device(config.is_device);
         node.restore_flows(&stored_flows, config.awaits_interface, get_flow_clock(), read_now());
         let task = Box::new(NodeTask::new(
             node,

@@ -40,6 +40,8 @@ pub enum Capability {
     // Flows, indexes 54 to 57:
     /// Since 0.5.0: reads `PeeringRefusal::NotEnrolled` and `PeeringRefusal::Revoked`.
     MembershipRefusals = 54,
+    /// Since 0.5.0: tells a peer which end has opened one of their TCP connections.
+    InitiatorQueries = 55,
     // Sites and devices, indexes 58 to 61:
 }
 
@@ -65,6 +67,7 @@ impl Capabilities {
         .with(Capability::IdleDrops)
         .with(Capability::StopConfirmations)
         .with(Capability::MembershipRefusals)
+        .with(Capability::InitiatorQueries)
         .with(Capability::RelayVersion2)
         .with(Capability::OptionalKeys);
 

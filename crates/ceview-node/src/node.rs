@@ -59,6 +59,8 @@ pub struct Node {
     is_forwarding: bool,
     /// The view comes from the disk, and the node has not forwarded since.
     has_restarted: bool,
+    /// The applications run on a device behind this gateway.
+    is_device: bool,
     /// The node forwards from its disk, and the data plane has yet to learn of the relays.
     needs_initial_relays: bool,
     /// The controllers have refused this instance, so it uses no relay.
@@ -99,6 +101,7 @@ impl Node {
         let unix_time = Duration::from_millis(unix_ms.max(client.get_handshake_unix_ms()));
         let mut node = Self {
             has_restarted: client.view().is_some(),
+            is_device: false,
             needs_initial_relays: false,
             is_refused: false,
             is_uplink_ipv4: true,
@@ -453,6 +456,7 @@ impl Node {
         let config =
             Config { entropy: self.entropy, unix_time: unix_time + (now.instant - instant) };
         self.data_plane = self.client.view().map(|view| DataPlane::new(config, view, now.instant));
+        self.set_device(self.is_device);
     }
 
     /// Gives a new connection the reports that only the data plane can list.

@@ -69,11 +69,17 @@ fn every_flow_message_has_a_sample_that_decodes_to_the_same_value() {
 
     let decode = |bytes: &[u8]| FlowMessage::decode(&[&[2], bytes, &[0; 32]].concat());
     let ticket = crate::filter::Ticket { key: 300, lifetime_s: 5, contents: vec![8, 9] };
+    let ends = ("10.0.0.1:300".parse().unwrap(), "10.0.0.2:7".parse().unwrap());
     let samples: [(&[u8], _); _] = [
         (&[0], FlowMessage::RestartNotice),
         (&[1, 172, 2], FlowMessage::RestartAck { ticket_count: 300 }),
         (&[2, 172, 2, 5, 2, 8, 9], FlowMessage::Ticket(ticket)),
         (&[3, 2, 8, 9], FlowMessage::ReturnedTicket(vec![8, 9])),
+        (&[4, 10, 0, 0, 1, 172, 2, 10, 0, 0, 2, 7], FlowMessage::InitiatorQuery(ends)),
+        (
+            &[5, 10, 0, 0, 1, 172, 2, 10, 0, 0, 2, 7, 1, 1],
+            FlowMessage::InitiatorAnswer { ends, is_initiator: Some(true) },
+        ),
     ];
     for (bytes, expected) in &samples {
         assert_eq!(decode(bytes).as_ref(), Some(expected));

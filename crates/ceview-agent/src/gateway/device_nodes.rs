@@ -137,7 +137,8 @@ impl DeviceRunner {
         stop: &mut oneshot::Receiver<StopMode>,
     ) -> Result<StopMode, AgentError> {
         let name = format_device_name(self.node_id);
-        let config = NodeConfig { name: name.clone(), ..self.config.borrow().clone() };
+        let config =
+            NodeConfig { name: name.clone(), is_device: true, ..self.config.borrow().clone() };
         let node = self.host.start_node(config).await?;
         let device = Arc::new(Device::new(self.lan_address, self.router.lan.clone(), node.clone()));
         self.router.devices.write().insert(self.lan_address, device.clone());

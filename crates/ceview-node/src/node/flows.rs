@@ -8,7 +8,16 @@ use super::Node;
 use crate::suspend::Now;
 
 impl Node {
-    /// See [`DataPlane::restore_flows`]. Call it right after [`Self::new`]. If the node
+    /// See [`DataPlane::expect_unlisted_connections`]. Call it before [`Self::restore_flows`].
+    pub fn set_device(&mut self, is_device: bool) {
+        self.is_device = is_device;
+        self.data_plane
+            .iter_mut()
+            .filter(|_| is_device)
+            .for_each(DataPlane::expect_unlisted_connections);
+    }
+
+    /// See [`DataPlane::restore_flows`]. Call it before any input. If the node
     /// `has_interface`, [`Self::declare_connections`] has to follow.
     pub fn restore_flows(
         &mut self,

@@ -1,7 +1,8 @@
 //! What the connection trackers of two peers tell each other, inside their tunnel.
 //!
 //! A node announces its restart. Its peer then probes their TCP connections, because the applications
-//! may be gone, and returns the node's tickets. Release 0.4.0 takes these messages for keepalives.
+//! may be gone, and returns the node's tickets. The node of a device, which can have moved to another
+//! gateway, asks for the initiators of its connections. Release 0.4.0 takes these messages for keepalives.
 
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Context, DataPlane};
 use crate::HashMap;
-use crate::filter::{FlowRecord, HeldTickets, Ticket, TicketKey, get_max_flow_count};
+use crate::filter::{
+    Direction, FilterContext, FlowEnds, FlowRecord, HeldTickets, Ticket, TicketKey,
+    get_max_flow_count,
+};
+use crate::packet::build_keepalive;
 use crate::time::{Backoff, Deadline};
 use crate::tunnel::TunnelContext;
 use crate::tunnel::message::FLOW_MESSAGE_PREFIX;
@@ -39,6 +44,13 @@ pub(crate) enum FlowMessage {
     Ticket(Ticket),
     /// Has the contents of a ticket that the receiver has issued.
     ReturnedTicket(Vec<u8>),
+    /// Asks which end has opened the TCP connection between these ends, the sender's first.
+    InitiatorQuery(FlowEnds),
+    /// `ends` are those of the query. `is_initiator` is `None` if the sender has no such connection.
+    InitiatorAnswer {
+        ends: FlowEnds,
+        is_initiator: Option<bool>,
+    },
 }
 
 impl FlowMessage {
@@ -56,6 +68,8 @@ impl FlowMessage {
 /// A restart that one peer has not acknowledged.
 #[derive(Default)]
 struct PendingNotice {
+    /// The peer keeps no connection whose local socket is gone, so the notice can wait for a session.
+    can_wait: bool,
     backoff: Backoff,
     /// Counts the notices that had a session.
     sent_count: u8,
@@ -178,9 +192,10 @@ impl DataPlane {
             if has_session && notice.sent_count == 0 {
                 notice.backoff = Backoff::default();
             }
-            // Only a peer that may keep a dead connection is worth a handshake.
-            is_notice_due = notice.backoff.is_due(deadline)
-                && (has_session || tracker.has_absent_sockets(now))
+            if !has_session && notice.backoff.is_due(deadline) {
+                notice.can_wait = notice.can_wait || !tracker.has_absent_sockets(now);
+            }
+            is_notice_due = (has_session || !notice.can_wait)
                 && notice.backoff.take_round(deadline, first_interval, max_interval).is_some();
             if is_notice_due {
                 notice.sent_count += u8::from(has_session);
@@ -215,6 +230,26 @@ impl DataPlane {
                     self.poll_peer(context, peer_id);
                 }
             }
+            FlowMessage::InitiatorQuery(ends @ (remote, local)) => {
+                let initiator =
+                    (state.filter.tracker.find_initiator((local, remote))).or_else(|| {
+                        let is_peers =
+                            view.peers.get(&peer_id)?.record.addresses.contains(*remote.ip());
+                        self.flow_store
+                            .untracked
+                            .find_initiator((local, remote))
+                            .filter(|_| is_peers)
+                    });
+                let is_initiator = initiator.map(|it| it == Direction::Outbound);
+                self.send_flow_message(
+                    context,
+                    peer_id,
+                    &FlowMessage::InitiatorAnswer { ends, is_initiator },
+                );
+            }
+            FlowMessage::InitiatorAnswer { ends, is_initiator } => {
+                self.handle_initiator_answer(context, peer_id, ends, is_initiator)
+            }
             FlowMessage::Ticket(ticket) => {
                 let max_count = (get_max_flow_count(view) / FLOWS_PER_TICKET).min(MAX_TICKET_COUNT);
                 let tickets = &mut state.exchange.get_or_insert_default().held_tickets;
@@ -233,6 +268,45 @@ impl DataPlane {
                     self.flow_store.record_flow(peer_id, record.clone());
                     self.restore_records(context, vec![(peer_id, record)]);
                 }
+            }
+        }
+    }
+
+    /// The segment that caused the query is lost, and its retransmission repeats the query if necessary.
+    pub(super) fn query_initiator(
+        &mut self,
+        context: &mut Context<'_>,
+        peer_id: NodeId,
+        ends: FlowEnds,
+    ) {
+        self.send_flow_message(context, peer_id, &FlowMessage::InitiatorQuery(ends));
+    }
+
+    fn handle_initiator_answer(
+        &mut self,
+        context: &mut Context<'_>,
+        peer_id: NodeId,
+        ends @ (local, remote): FlowEnds,
+        is_peer_initiator: Option<bool>,
+    ) {
+        let (view, untracked) = (context.view, &mut self.flow_store.untracked);
+        let Some(peer) = view.get_record(peer_id) else { return };
+        if !untracked.is_unlisted
+            || !view.local.addresses.contains(*local.ip())
+            || !peer.addresses.contains(*remote.ip())
+        {
+            return;
+        }
+        let initiator =
+            if is_peer_initiator == Some(true) { Direction::Inbound } else { Direction::Outbound };
+        untracked.insert_claim(peer_id, ends, initiator);
+        // Only the application can confirm that it has opened the connection, and it may only be reading.
+        let filter_context =
+            FilterContext::new(view, peer, &self.rule_version, untracked, context.now);
+        if is_peer_initiator == Some(false) && filter_context.can_open_outbound(ends) {
+            // A socket answers a segment outside its window with an acknowledgement.
+            for sequence in [0, 1 << 31] {
+                context.output.append_packet(&build_keepalive((remote, local), sequence, 0, 0));
             }
         }
     }

@@ -206,6 +206,10 @@ impl DataPlane {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),
             Err(Denial::Consumed) => return Ok(()),
+            Err(Denial::UnknownInitiator(ends)) => {
+                self.query_initiator(context, peer_id, ends);
+                return Ok(());
+            }
             Err(denial @ (Denial::InvalidAddress | Denial::ConnectionGone)) => {
                 // The peer may continue a flow that this node has lost or reset.
                 let bytes = output.get_staged_packet();

@@ -223,6 +223,10 @@ impl DataPlane {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),
             Err(Denial::Consumed | Denial::ConnectionGone) => return Ok(()),
+            Err(Denial::UnknownInitiator(ends)) => {
+                self.query_initiator(context, peer_id, ends);
+                return Ok(());
+            }
             Err(Denial::OrphanFragment) => {
                 return Err(Failure::Dropped(DropReason::OrphanFragment));
             }

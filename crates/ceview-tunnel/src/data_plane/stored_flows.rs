@@ -47,6 +47,12 @@ impl DataPlane {
         (self.has_host_sockets, self.flow_store.untracked.is_incomplete) = (true, true);
     }
 
+    /// States that the applications run on another machine, whose connections nothing can list. The
+    /// filter then asks the peer about an unknown one, and never takes it for closed.
+    pub fn expect_unlisted_connections(&mut self) {
+        self.flow_store.untracked.is_unlisted = true;
+    }
+
     /// States which TCP connections the machine has from before this run.
     pub fn declare_connections(&mut self, host: HostConnections, now: Instant) {
         self.has_host_sockets = true;
@@ -119,9 +125,12 @@ impl DataPlane {
             records.into_iter().partition(|(peer_id, _)| view.peers.contains_key(peer_id));
         let mut peer_ids = Vec::from_iter(known.iter().map(|&(peer_id, _)| peer_id));
         for (peer_id, record) in known {
-            let address = record.get_remote_address();
+            let (address, connection) = (record.get_remote_address(), record.to_connection());
             let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(&self.shared));
             state.filter.tracker.restore_flow(record, get_max_flow_count(view), context.now);
+            if let Some((ends, _)) = connection.filter(|_| self.flow_store.untracked.is_unlisted) {
+                state.filter.tracker.confirm_connection(ends);
+            }
             if !view.peers[&peer_id].record.addresses.contains(address) {
                 self.add_former_owner(address, peer_id);
             }

@@ -97,6 +97,8 @@ pub(crate) enum Denial {
     Consumed,
     /// The inbound segment belongs to a connection whose local end does not exist.
     ConnectionGone,
+    /// The segment belongs to a connection between these ends, whose initiator only the peer knows.
+    UnknownInitiator(FlowEnds),
     OrphanFragment,
 }
 
@@ -186,8 +188,7 @@ impl Filter {
                 let mut expired = self.tracker.flows.get(ports).iter();
                 let expired = expired
                     .find(|it| it.addresses.application == application && it.may_be_connected());
-                // A record of release 0.4.0 does not say whether its connection is open.
-                let recorded = context.untracked.find_previous_initiator(context.peer.id, ports);
+                let recorded = context.untracked.find_unconfirmed_initiator(context.peer.id, ports);
                 (expired.map(|flow| flow.initiator))
                     .or_else(|| context.untracked.find_initiator(ports.to_ends(application)))
                     .or(recorded.filter(|_| direction == Direction::Outbound))
@@ -221,10 +222,14 @@ impl Filter {
         if is_unknown_connection && context.untracked.is_incomplete {
             return Err(Denial::Consumed);
         }
+        if is_unknown_connection && context.can_query_peer {
+            return Err(Denial::UnknownInitiator(ports.to_ends(addresses.application)));
+        }
         let is_socket_absent = is_unknown_connection
+            && !context.untracked.is_unlisted
             && direction == Direction::Inbound
             && self.tracker.iter_connections(now, ports).next().is_none()
-            && context.untracked.find_previous_initiator(context.peer.id, ports).is_none();
+            && context.untracked.find_unconfirmed_initiator(context.peer.id, ports).is_none();
         if *kind == SegmentKind::EchoReply || !context.allows(initiator, ports) {
             return Err(if is_socket_absent { Denial::ConnectionGone } else { Denial::NotAllowed });
         }

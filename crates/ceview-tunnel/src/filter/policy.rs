@@ -2,10 +2,10 @@
 
 use std::time::Instant;
 
-use ceview_model::{NodeRecord, NodeView, RuleSet, TCP};
+use ceview_model::{Capability, NodeRecord, NodeView, RuleSet, TCP};
 use serde::{Deserialize, Serialize};
 
-use super::flow::{Flow, FlowPorts, REVOKED_TIMEOUT};
+use super::flow::{Flow, FlowEnds, FlowPorts, REVOKED_TIMEOUT};
 use super::translation::TunnelAddresses;
 use super::{Direction, RuleVersion, UntrackedConnections};
 use crate::RefusalReason;
@@ -30,6 +30,8 @@ pub(crate) struct FilterContext<'a> {
     pub peer: &'a NodeRecord,
     pub rule_version: &'a RuleVersion,
     pub untracked: &'a UntrackedConnections,
+    /// The local connections are unlisted, and the peer tells their initiators.
+    pub can_query_peer: bool,
     pub max_flow_count: usize,
     pub now: Instant,
 }
@@ -44,7 +46,10 @@ impl<'a> FilterContext<'a> {
         now: Instant,
     ) -> Self {
         let (rules, local, max_flow_count) = (&view.rules, &view.local, get_max_flow_count(view));
-        Self { rules, local, peer, rule_version, untracked, max_flow_count, now }
+        let can_query_peer = untracked.is_unlisted
+            && (view.peers.get(&peer.id))
+                .is_some_and(|it| it.endpoints.capabilities.contains(Capability::InitiatorQueries));
+        Self { rules, local, peer, rule_version, untracked, can_query_peer, max_flow_count, now }
     }
 
     pub(super) fn allows(&self, initiator: Direction, ports: FlowPorts) -> bool {
@@ -52,6 +57,11 @@ impl<'a> FilterContext<'a> {
             initiator.orient(self.local.as_subject(), self.peer.as_subject());
         let port = ports.get_service_port(initiator);
         !self.peer.is_cut_off && self.rules.allows(source, destination, ports.protocol, port)
+    }
+
+    /// Returns whether the local node may open a TCP connection between `ends`.
+    pub fn can_open_outbound(&self, ends: FlowEnds) -> bool {
+        self.allows(Direction::Outbound, FlowPorts::split_ends(TCP, ends).0)
     }
 
     /// Returns whether the inbound `packet` may open a flow.

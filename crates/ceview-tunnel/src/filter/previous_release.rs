@@ -66,7 +66,7 @@ pub(super) fn read_flows(
                 .max(stored.unix_time.saturating_sub(Duration::from_secs(stopped_unix_s.into()))),
         };
         if record.protocol == TCP {
-            untracked.previous_release.insert(key, initiator);
+            untracked.unconfirmed.insert(key, initiator);
         } else {
             datagram_flows.insert(key, (initiator, DATAGRAM_TIMEOUT.saturating_sub(idle_time)));
         }

@@ -98,6 +98,12 @@ impl ConnectionTracker {
         flow.map(|flow| flow.tcp.local_socket = LocalSocket::Present).is_some()
     }
 
+    /// Returns the initiator of the newest TCP connection on the ports of `ends`. The peer can see it
+    /// on other addresses.
+    pub fn find_initiator(&self, ends: FlowEnds) -> Option<Direction> {
+        self.flows.get(FlowPorts::split_ends(TCP, ends).0).first().map(|flow| flow.initiator)
+    }
+
     pub fn has_open_connection(&self, ends: FlowEnds, now: Instant) -> bool {
         let (ports, addresses) = FlowPorts::split_ends(TCP, ends);
         let mut connections = self.iter_connections(now, ports);

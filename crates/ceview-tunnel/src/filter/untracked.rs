@@ -28,10 +28,13 @@ pub struct HostConnections {
 pub(crate) struct UntrackedConnections {
     /// The driver has yet to declare the connections that are older than the data plane.
     pub is_incomplete: bool,
+    /// Nothing can list the connections, because they are those of a device behind a gateway.
+    pub is_unlisted: bool,
     current: BTreeMap<FlowEnds, Direction>,
     previous: BTreeMap<FlowEnds, Direction>,
-    /// The open and closed connections that a run of release 0.4.0 has recorded.
-    pub(super) previous_release: HashMap<(NodeId, FlowPorts), Direction>,
+    /// Initiators that count only once the local end shows that their connection exists: the records
+    /// of release 0.4.0, which include closed connections, and what peers say.
+    pub(super) unconfirmed: HashMap<(NodeId, FlowPorts), Direction>,
 }
 
 impl UntrackedConnections {
@@ -47,21 +50,36 @@ impl UntrackedConnections {
         self.previous.remove(&ends);
     }
 
+    /// Takes the word of `peer_id` on the `initiator` of their connection between `ends`. That lets the
+    /// peer send only if it claims the connection for itself, for which it needs a rule.
+    pub fn insert_claim(&mut self, peer_id: NodeId, ends: FlowEnds, initiator: Direction) {
+        match initiator {
+            _ if self.find_initiator(ends).is_some() => {}
+            Direction::Inbound => self.insert(ends, initiator),
+            Direction::Outbound => {
+                if self.unconfirmed.len() >= GENERATION_SIZE {
+                    self.unconfirmed.clear();
+                }
+                self.unconfirmed.insert((peer_id, FlowPorts::split_ends(TCP, ends).0), initiator);
+            }
+        }
+    }
+
     /// Iterates over the older generation first.
     pub(super) fn iter(&self) -> impl Iterator<Item = (FlowEnds, Direction)> {
         self.previous.iter().chain(&self.current).map(|(&ends, &initiator)| (ends, initiator))
     }
 
-    pub(super) fn find_initiator(&self, ends: FlowEnds) -> Option<Direction> {
+    pub fn find_initiator(&self, ends: FlowEnds) -> Option<Direction> {
         self.current.get(&ends).or_else(|| self.previous.get(&ends)).copied()
     }
 
-    pub(super) fn find_previous_initiator(
+    pub(super) fn find_unconfirmed_initiator(
         &self,
         peer_id: NodeId,
         ports: FlowPorts,
     ) -> Option<Direction> {
-        self.previous_release.get(&(peer_id, ports)).copied()
+        self.unconfirmed.get(&(peer_id, ports)).copied()
     }
 
     /// Returns the initiator of the connection of `host` between `ends`, which has no entry. `peer_id`
@@ -77,7 +95,7 @@ impl UntrackedConnections {
         let (ports, _) = FlowPorts::split_ends(TCP, ends);
         (host.connections.get(&ends).copied().flatten().map(to_initiator))
             .or_else(|| self.find_initiator(ends))
-            .or_else(|| self.find_previous_initiator(peer_id?, ports))
+            .or_else(|| self.find_unconfirmed_initiator(peer_id?, ports))
             .unwrap_or_else(|| to_initiator(host.listening_ports.contains(&ends.0.port())))
     }
 }

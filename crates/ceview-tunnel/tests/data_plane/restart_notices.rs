@@ -4,8 +4,8 @@ use ceview_model::{TCP, UDP};
 use ceview_tunnel::{DropReason, RefusalReason};
 
 use crate::filter::{
-    BOTH, assert_passes, build_client_segment, create_network, get_client, get_server,
-    open_connection,
+    BOTH, assert_passes, build_client_segment, build_server_segment, create_network, get_client,
+    get_server, open_connection,
 };
 use crate::initiators::{declare_socket, does_pass, reconnect};
 use crate::support::packets::{build_tcp, build_udp, parse_reset};
@@ -96,6 +96,38 @@ fn keepalive_with_stored_numbers_ends_only_a_connection_that_the_peer_lacks() {
         let expected = Vec::from_iter((!has_socket).then_some(RefusalReason::ConnectionGone));
         assert_eq!(network[0].take_refusals(), expected);
         assert_eq!(has_reset(&mut network, 0), !has_socket);
+    }
+}
+
+/// A standby gateway has no record of its device's connections.
+#[test]
+fn device_on_another_gateway_learns_each_initiator_from_its_peer() {
+    let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
+    let segments = [build_client_segment(), build_server_segment()];
+    for case in 0..16 {
+        let [device, first_sender, kept_rule] = [case & 1, case >> 1 & 1, case >> 2 & 1];
+        let mut network = create_network(&rules[..1 + (case >> 3)]);
+        open_connection(&mut network);
+        network.restart_without_flows(device);
+        network[device].data_plane.expect_unlisted_connections();
+        reconnect(&mut network, device);
+        network.transfer(first_sender, 1 - first_sender, &segments[first_sender]);
+        if first_sender != device && device == 0 {
+            // The peer's word does not let its own segments pass. The device answers the probes.
+            assert!(!does_pass(&mut network, 1, &segments[1]), "case={case}");
+            assert_eq!(network.transfer(1, 0, &segments[1]).len(), 2, "case={case}");
+            assert_passes(&mut network, 0, &segments[0]);
+        }
+        assert!(!has_reset(&mut network, 0) && !has_reset(&mut network, 1), "case={case}");
+        for sender in [first_sender, 1 - first_sender] {
+            assert!(does_pass(&mut network, sender, &segments[sender]), "case={case}");
+        }
+        network.set_rules(&[device], &rules[kept_rule..=kept_rule]);
+        assert_eq!(
+            does_pass(&mut network, device, &segments[device]),
+            kept_rule == 0,
+            "case={case}"
+        );
     }
 }
 

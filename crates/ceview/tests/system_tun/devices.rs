@@ -277,6 +277,38 @@ fn printers_of_two_sites_with_one_prefix_keep_their_flows_through_every_change()
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
+fn connections_of_a_device_survive_a_takeover_whichever_end_opened_them_and_sends_first() {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    let site = Site::create("north", 101);
+    let printer = site.add_printer(&testbed, "printer");
+    let mut gateways = site.add_gateway_pair(&testbed, "printer");
+    testbed.cluster.apply_policy(&build_policy(&["tcp:7", "tcp:9100"]), "complete");
+    let mut streams = Vec::new();
+    for (client, name, host) in
+        [(&printer, "server", &server.namespace), (&server.namespace, "printer", &printer)]
+    {
+        let mut address = get_echo_address(&testbed, name);
+        wait_for_echo(client, &address.to_string());
+        address.set_port(9100);
+        let listener = host.run(|| std::net::TcpListener::bind("0.0.0.0:9100")).unwrap();
+        let connect =
+            || (client.run(|| TcpStream::connect(address)).unwrap(), listener.accept().unwrap().0);
+        let ((first, first_accepted), (second, second_accepted)) = (connect(), connect());
+        streams.extend([(first, first_accepted), (second_accepted, second)]);
+    }
+    gateways[0].power_off();
+    wait_for_new_connections(&printer, &[get_echo_address(&testbed, "server")]);
+    for (index, (mut writer, reader)) in streams.into_iter().enumerate() {
+        reader.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+        std::io::Write::write_all(&mut writer, b"1").unwrap();
+        let result = crate::app_support::read_array(&reader).map_err(|error| error.kind());
+        assert_eq!(result, Ok(*b"1"), "index={index}");
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
 fn a_standby_takes_over_within_two_seconds_and_a_returned_gateway_holds_no_change() {
     let mut testbed = Testbed::start();
     let server = start_server(&mut testbed);
