@@ -29,7 +29,14 @@ that goes on for 24 MiB, or pauses without a FIN, has a live writer.
 A connection whose two copies had ended used to be dropped with up to 1 MiB still unacknowledged in the stack. A stop would not have seen
 it. It now stays until the peer has acknowledged everything.
 
+## Cost
+
+With three idle connections, five stops took 84 to 132 ms, against 75 to 105 ms for 0.4.0, at a load average of 107 on 32 cores. The
+difference is the 20 ms for which the agent reads ahead. The unit was not run under systemd.
+
 ## What each part gains
+
+The parts were built together. Each row names the test that was written for the part, and no part was measured with the others removed.
 
 | part | test |
 |---|---|

@@ -44,7 +44,9 @@ The rest of the design keeps the evidence, so that no allowed flow pays for the 
 
 ## What each part gains
 
-| part | tests that it turns from failing to passing |
+The parts were built together, and none was measured with the others removed. Nearly all of these cases were expected failures in 0.4.0.
+
+| part | tests |
 |---|---|
 | no inference from ports | `unrecorded_datagram_flow_follows_the_rule_of_its_first_sender`, `datagram_flow_follows_its_first_sender_after_a_reverse_flow_on_its_ports_has_expired` |
 | stored expiry | `recently_expired_flow_stays_closed_after_a_restart` |
