@@ -33,12 +33,12 @@ impl Replica {
             && !accepts_old_images
         {
             let message = format!(
-                "controller {} has run as the only voter for longer than its formation period, so a \
-                 snapshot of its disk from that time would start as a second cluster",
+                "controller {} has settled as the only voter, so an image of its disk would start \
+                 as a second cluster",
                 self.id
             );
-            let help = "delete such snapshots, which backups from `ceview controller backup` are \
-                        not, and join with --accept-old-images";
+            let help = "delete the images and snapshots of that disk, and join with \
+                        --accept-old-images; the files of `ceview controller backup` can stay";
             return Err(Refusal::conflict(message).with_help(help).into());
         }
         if !is_bound {
