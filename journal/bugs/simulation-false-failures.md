@@ -19,3 +19,8 @@ the first update that the node applies after its fault.
 
 **Seed 7367618** reported a lockout of a node that had been removed and deleted. The check read the node's ID from its process, which
 had just shut down. It now reads the disk if there is no process.
+
+## A confirmation for a node that was still live
+
+In seed 21012587 a metered node resynced after a restore, could not acknowledge on its full disk, and was wiped. The simulated operator confirmed it down 12 s later,
+within its heartbeat timeout, and the controllers rightly refused. The operator now waits until the node is no longer live.

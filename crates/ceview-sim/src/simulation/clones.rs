@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use ceview_model::InstanceId;
-use ceview_rollout::{Action, Hold, Node};
+use ceview_rollout::{Action, Hold, Node, NodeState};
 
 use super::cluster::Proposal;
 use super::underlay::get_address_slot;
@@ -134,8 +134,11 @@ impl Simulation {
         let awaits_unconfirmed_nodes = |id| {
             matches!(mesh.get_progress(id).hold, Some(Hold::LostLeases | Hold::LostHistory { .. }))
         };
+        // A machine that has just stopped is still live, and the controllers refuse to confirm it down.
+        let is_down =
+            |it: &&Node| !is_running(it, false) && it.get_state(mesh.now()) != NodeState::Live;
         if mesh.iter_open_changes().any(|change| awaits_unconfirmed_nodes(change.id))
-            && let Some(node) = mesh.iter_unconfirmed_nodes().find(|it| !is_running(it, false))
+            && let Some(node) = mesh.iter_unconfirmed_nodes().find(is_down)
         {
             return Some(node.get_unique_name());
         }
