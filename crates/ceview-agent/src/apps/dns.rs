@@ -51,7 +51,13 @@ impl Directory for NodeHandle {
             let mut ranges = node.client().get_ranges().iter().filter(|it| it.contains(&address));
             // A node without a kernel interface learns a new range only when it next connects.
             let is_known = own.contains(address) || node.data_plane()?.find_peer(address).is_some();
-            Some(is_known || ranges.any(|range| own.iter().any(|own| range.contains(&own))))
+            let is_excluded =
+                node.client().get_exclusions().is_some_and(|it| it.contains(address.into()));
+            Some(
+                is_known
+                    || !is_excluded
+                        && ranges.any(|range| own.iter().any(|own| range.contains(&own))),
+            )
         };
         if !self.read_node(is_in_mesh).await.flatten().ok_or(ResponseCode::ServFail)? {
             return Err(ResponseCode::Refused);

@@ -92,7 +92,11 @@ pub(crate) fn diagnose_exit(error: &AgentError) -> Check {
 }
 
 fn check_routes(measurements: &Measurements) -> Outcome {
-    let is_overlay = |ip| measurements.overlay_addresses.iter().any(|&it| ip == IpAddr::V4(it));
+    let is_shared =
+        |address| measurements.collisions.iter().any(|it| it.shared_addresses.contains(address));
+    let is_overlay = |ip| {
+        measurements.overlay_addresses.iter().any(|it| ip == IpAddr::V4(*it) && !is_shared(it))
+    };
     let mut paths = measurements.iter_paths();
     if let Some(path) = paths.clone().find(|path| path.source.is_some_and(is_overlay)) {
         let finding = format!("the route to controller={} leads into the tunnel", path.remote);

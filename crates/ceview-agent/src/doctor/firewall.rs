@@ -56,7 +56,7 @@ pub(super) async fn probe_firewall(node: &NodeHandle) -> Option<FirewallResult> 
     let (addresses, remotes) =
         node.read_node(read_addresses).await.filter(|_| is_forwarding())??;
     let find_local = |remote| {
-        let source = find_application_source(remote)?;
+        let source = find_application_source(remote).ok()?;
         Some((addresses.iter().find(|&address| source == address)?, remote))
     };
     let (local, remote) = remotes.into_iter().find_map(find_local)?;

@@ -1,6 +1,7 @@
 //! Measures the paths from a node to each address of each controller.
 
 use std::future::poll_fn;
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -111,9 +112,10 @@ pub(super) async fn measure_network(subject: &Subject, has_tun: bool) -> Measure
     let other_family_peers = peers.iter().filter(|(.., endpoints)| {
         !endpoints.is_empty() && !status.endpoints.is_empty() && endpoints.iter().all(lacks_family)
     });
-    let is_unrouted = |address: &Ipv4Addr| {
-        let source = find_application_source(*address);
-        !status.addresses.iter().any(|&local| source == Some(local.into()))
+    let is_unrouted = |address: &Ipv4Addr| match find_application_source(*address) {
+        Ok(source) => !status.addresses.iter().any(|&local| source == local),
+        // The agent prohibits a range that it cannot store, and reports that itself.
+        Err(error) => error.kind() != io::ErrorKind::PermissionDenied,
     };
     let peer_addresses = peers.iter().filter(|_| has_tun).map(|&(_, address, _)| address);
     let probe_proxy = async |it: ProxyReport| (it.clone(), dialer.probe_proxy(it.address).await);
@@ -144,9 +146,8 @@ pub(super) async fn measure_network(subject: &Subject, has_tun: bool) -> Measure
 }
 
 /// Returns the source address that the kernel gives an application's packets. It sends nothing.
-pub(super) fn find_application_source(destination: Ipv4Addr) -> Option<IpAddr> {
-    let socket = std::net::UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
-    socket.connect((destination, 1)).and_then(|()| socket.local_addr()).ok().map(|it| it.ip())
+pub(super) fn find_application_source(destination: Ipv4Addr) -> io::Result<IpAddr> {
+    ceview_proto::find_source_address((destination, 1).into())
 }
 
 async fn probe_controller(dialer: &NodeDialer, name: &str) -> Controller {

@@ -133,7 +133,10 @@ impl Mesh {
         let mut table = self.exclusions.clone();
         table.set_controller_prefixes(&unowned.map(Ipv4Net::from).collect());
         let is_changed = table.update_announcement(&self.list_ranges());
-        table.delete_withdrawn(|it| self.iter_nodes_behind_exclusions(it).next().is_none());
+        let revisions = self.iter_interfaces().map(|(_, report)| report.exclusion_revision);
+        let min_revision = std::cell::LazyCell::new(move || revisions.min());
+        table.delete_withdrawn(|revision| min_revision.is_none_or(|min| min >= revision));
+        drop(min_revision);
         self.exclusions = table;
         if is_changed {
             for node in self.iter_nodes().filter(|node| node.is_member()) {

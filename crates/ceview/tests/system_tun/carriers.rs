@@ -53,6 +53,8 @@ fn an_uplink_with_the_own_overlay_address_carries_only_outbound_connections() {
     wait_for_echo(&client.namespace, "10.10.0.2:7");
     testbed.cluster.submit_change(&["key", "rotate", "--all"], "complete");
     connect_to_server(&client, &server);
+    let (status, text) = crate::exclusions::run_doctor(&testbed, &client);
+    assert!(status == Some(0) && text.contains("an uplink also has address=10.10.0.1"), "{text}");
 
     client.run_script("ip address add 192.0.2.9/32 dev eth0");
     // A source in the mesh's range would be dropped for every destination.

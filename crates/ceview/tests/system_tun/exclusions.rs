@@ -29,7 +29,7 @@ pub fn restart_with_etc_files(testbed: &Testbed, host: &mut Host, resolv_conf: &
     });
 }
 
-fn run_doctor(testbed: &Testbed, host: &Host) -> (Option<i32>, String) {
+pub fn run_doctor(testbed: &Testbed, host: &Host) -> (Option<i32>, String) {
     let directory = host.agent.data_directory.to_str().unwrap();
     let output = testbed.cluster.run_command(&["doctor", "--data-dir", directory]);
     (output.status.code(), String::from_utf8(output.stdout).unwrap())

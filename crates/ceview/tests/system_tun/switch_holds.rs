@@ -78,6 +78,7 @@ fn a_node_opens_no_flow_in_a_range_that_it_cannot_store() {
     assert!(!crate::is_leaked(&client, "100.64.0.2"));
     assert_eq!(client.resolve_name("server").octets(), [10, 10, 0, 2]);
     crate::wait_for_echo(&client.namespace, "10.10.0.2:7");
+    assert_eq!(client.agent.run_check("routes")["verdict"], "ok");
 
     set_disk_full(&client, false);
     crate::wait_for_echo(&client.namespace, "100.64.0.2:7");
