@@ -25,5 +25,6 @@ than the kernel answers would never acknowledge. Conntrack entries are deleted a
 ## Result
 
 `a_slow_change_of_addresses_delays_the_renumber_but_no_packet` makes adding and deleting an address take 3 s each, and
-allows no echo to take 2 s. Each update now reads the whole kernel state, which deleted three caches. In return, a slow dump of the
+allows no echo to take 2 s. With the agent of release 0.4.0, one took 3.06 s.
+Each update now reads the whole kernel state, which deleted three caches. In return, a slow dump of the
 links delays a renumber's acknowledgement.
