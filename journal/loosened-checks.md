@@ -32,3 +32,7 @@ A model that had written none of these allowances removed each in turn, or compa
   it had no audience. The check was wrong, and now omits the pairs of a node that was revoked in an earlier generation and not yet replaced.
 - **Seed 11, R16.** The agent of 0.3.0 refused a retired address after 2.7 s. The check itself stalled for 1 s of that, at a load average
   of over 60. It counts as failed, and nothing was changed for it.
+
+## Not yet confirmed by another reader
+
+`address_checks.py` accepts `EACCES` from a `--tun` node whose full disk kept it from storing a new range (`frozen-state-machine.md`).

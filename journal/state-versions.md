@@ -158,3 +158,7 @@ revisions of a policy history that 0.2.0 rebuilt at that entry.
 
 It waits for every member, as a restart of the whole cluster waits for every voter (R20). With only a majority, two controllers
 could each migrate another log under one epoch.
+
+## Version 6
+
+`apply` now knows only versions 5 and 6, and `frozen-state-machine.md` says where the others went.

@@ -48,3 +48,5 @@ stream now also waits up to 5 s for data in the kernel's send buffer.
 A model tester found that an upgraded agent passes on an abort that follows a complete response, which 0.3.0 did not. A reader's agent of 0.3.0 then
 discards the unread part, with a reset. Suppressing that reset would leave half-closed connections open again, so no fix was tried.
 `an_agent_of_the_previous_release_delivers_the_response_of_an_aborted_server` is expected to fail.
+
+**The case with an agent of 0.3.0 no longer applies.** Programs of 0.3.0 are refused, and the expected failure is deleted (`../frozen-state-machine.md`).

@@ -8,3 +8,6 @@
 `membership`, is optional in this release too.
 
 **Test.** `status_names_a_lagging_first_controller`, expected to fail.
+
+**Fixed.** The status now has `state_version`. If it is missing, the command warns that the controller runs an earlier release, and
+`finalize-upgrade` asks the others (`status_and_finalizing_name_a_lagging_first_controller`, `../frozen-state-machine.md`).

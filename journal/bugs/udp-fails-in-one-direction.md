@@ -61,3 +61,5 @@ behind NAT that sends to a public server, before and after. An idle node pays no
 
 **Still open.** Gaps are 1.7 s to over 25 s, as before these fixes. Causes 1 and 3 of the first part are in that agent's own code, and it does not follow
 a `FallbackNotice`. No change of the other end was tried. `an_agent_of_the_previous_release_falls_back_in_time_without_outbound_udp` is expected to fail.
+
+**The case with an agent of 0.3.0 no longer applies.** Programs of 0.3.0 are refused, and the expected failure is deleted (`../frozen-state-machine.md`).

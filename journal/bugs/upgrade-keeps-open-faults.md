@@ -44,3 +44,6 @@ on a retirement in which it has no part. An acknowledgement of the bound now end
   names it. Otherwise the private key is erased. An agent that erased no key would stay cut off in the usual case, in which no offer
   was committed, and offering an earlier key again would defeat the rotation. The node's newer keys are signed by the erased one, but
   accepting that chain outside a restore would change admission for every node. That was not built.
+
+**Since then.** Programs of 0.3.0 are refused, so only the damage in stored state remains. The tests named above are now recorded logs in
+`replay-upgrades.zlib` (`../frozen-state-machine.md`).

@@ -67,3 +67,23 @@ impl UpgradeStatus {
         Err(Problem { code: ProblemCode::Conflict, message, help: Some(help.into()) })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn warnings_refuse_the_upgrade_until_they_are_accepted() {
+        let status = UpgradeStatus {
+            state_version: 5,
+            latest_state_version: 6,
+            pending_controllers: Vec::new(),
+            warnings: vec!["dock loses 10.10.0.1".into()],
+        };
+        let validate = |accepts_warnings| {
+            status.validate_request(&FinalizeUpgradeRequest { accepts_warnings })
+        };
+        assert!(validate(false).unwrap_err().message.contains("dock loses 10.10.0.1"));
+        assert!(validate(true).is_ok());
+    }
+}
