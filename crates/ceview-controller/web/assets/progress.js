@@ -112,7 +112,7 @@ function renderStragglers({ total_count, count_by_tag, nodes }, tagLimit) {
   return createElement("div.stragglers", [
     renderTable(["Stragglers by tag", "", ">Nodes"], tagRows, "The stragglers have no tags."),
     renderTable(
-      ["Awaited longest", "State", "Response", "Since", "Wait ends", "Cut off"],
+      ["Awaited longest", "State", "Response", "Since", "Wait ends", "Cut off if silent"],
       nodeRows,
       "",
     ),

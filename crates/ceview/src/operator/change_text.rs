@@ -236,7 +236,7 @@ pub fn render_stragglers(heading: &str, stragglers: &Stragglers) -> String {
         "{heading} {}, until {end}\n{}{}{by_tag}",
         count_stragglers(stragglers),
         indent(&format_table(
-            ["NODE", "AWAITED", "SINCE", "WAIT ENDS", "CUT OFF", "STATE"],
+            ["NODE", "AWAITED", "SINCE", "WAIT ENDS", "CUT OFF IF SILENT", "STATE"],
             stragglers.nodes.iter().map(to_row)
         )),
         format_omitted(stragglers.nodes.len(), stragglers.total_count),
