@@ -3,7 +3,7 @@
 ## Problem
 
 Teams share one file, one permission and one queue. [Exact blockers](queue-blockers.md) shorten the queue, but a removal that an isolated site holds
-still delays every other team. In `day-unattended.toml` that was 132 of 200 changes.
+still delays every other team.
 
 Rules only add access, so the policy can be a union of named parts. A flow that passes is then allowed by some part, and P2 holds for the union if
 each part has only its old and its new version in force. That is the argument for one queue for each part.

@@ -66,9 +66,22 @@ clients that order the states, so `provisional` is a flag that the command line 
 A later change named such a node without `~earlier`, because it compared the node's acknowledgement with its own generation, which the node had no
 reason to acknowledge. Each flow now carries the generation that removed it.
 
+## The unattended day
+
+`scenarios/faults/long/day-unattended.toml`, one run each, at a load average of 40 to 90 on 32 cores. Both passed the history checker.
+
+| | changes of 200 that took over 3 s to be `complete` | the longest |
+|---|---|---|
+| 0.4.0 | 133 | 204 s |
+| now | 13 | 15 s |
+
+The scenario favors this design: it toggles the same rules, so a later change soon restores what a held one removed, and the dead servers may never
+have had the rule. A removal that stays, of a rule that an isolated pair has, still holds the queue for a lease. The gains of the single cases were
+not measured apart, and nothing here was timed at 40,000 nodes.
+
 ## Checks
 
-The oracle's P2 check is unchanged. The model check has six more configurations. It fails without the condition on a whole queue, without the
+The oracle's P2 check is unchanged. The model check has six more quick configurations, and two of about a million states. It fails without the condition on a whole queue, without the
 barrier, and if any removed node counts as stopped.
 
 ## An identical request

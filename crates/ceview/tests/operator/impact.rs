@@ -253,8 +253,9 @@ fn restart_of_one_end_closes_its_connections_and_of_both_makes_the_impact_unknow
     });
     site.agents[0].restart();
     site.agents[0].wait_until_forwarding();
-    assert_eq!(site.preview_grants(&[])["unknown_pair_count"], 1);
-    site.cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "neither end reported");
+    let impact = site.preview_grants(&[]);
+    assert_eq!([&impact["open_count"], &impact["unknown_pair_count"]], [0, 1], "{impact}");
+    site.cluster.refuse("policy apply policy.hujson --max-ended 100", 1, "neither end reported");
 }
 
 #[test]
