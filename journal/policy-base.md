@@ -24,6 +24,14 @@ the saved text. A change is undone if it added something that the submission rem
 The first draft compared only the base with the saved text. That misses a rule which was added and removed, or queued and aborted, in
 between: a file taken from a pipe at that time brings it back. So each version since the base is compared, up to 16 MiB of text.
 
+## What a model tester found
+
+| case | cause | fix |
+|---|---|---|
+| An older file removed a rule with an address after a renumber | The renumber had rewritten the element, so it no longer equalled the one that the other operator added | An edit of addresses is refused if a renumber follows another operator's edit. The same holds for the operator's own rollback |
+| An older file undid a reordering of an IP set | I had assumed that no order matters | An IP set with `remove` is also one ordered element |
+| An older file passed after the operator had applied a newer one | The base was the later of the file's and the last apply | The file's base wins |
+
 ## Cost
 
 `policy get | jq ... | policy apply -` needs `--if-match` to remove or alter what another operator has added since the caller's last apply.
@@ -32,7 +40,7 @@ Additions need nothing.
 ## What remains
 
 A file that `policy get` wrote, and that is then overwritten with older contents, equals a deliberate edit. The operator's own last apply
-is a base for all of that operator's files, because a fresh pipeline runner has nothing else.
+is the base of a file without a recorded one, because a fresh pipeline runner has nothing else.
 
 ## Adapted test
 

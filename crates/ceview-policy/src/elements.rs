@@ -24,6 +24,12 @@ impl Elements {
                     let path = format!("{name} {:?}", it.name.as_str());
                     elements.insert_values(&path, &it.value, text);
                     elements.0.insert(path);
+                    // A `remove` entry makes the order of an IP set significant.
+                    if name == "ipsets" && text[it.start()..it.end()].contains("remove") {
+                        let mut element = format!("ordered {:?} ", it.name.as_str());
+                        write_canonical(&it.value, text, &mut element);
+                        elements.0.insert(element);
+                    }
                 }),
                 value => elements.insert_values(&name, value, text),
             }
@@ -53,6 +59,10 @@ impl Elements {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn may_have_literals(&self) -> bool {
+        self.0.iter().any(|element| crate::may_have_literals(element))
     }
 
     /// Returns whether an edit from `before` to `after` adds one of these elements.
@@ -104,6 +114,18 @@ mod tests {
             \"hosts\":{\"printer\":\"10.10.0.9\"},/* TICKET-7 */\
             \"groups\":{\"group:empty\":[],\"group:ops\":[\"bo@example.com\",\"ada@example.com\"]}}";
         assert_eq!(count_missing(text), 0);
+    }
+
+    #[test]
+    fn the_order_of_an_ip_set_counts_if_it_removes_addresses() {
+        let parse = |first: &str, second: &str| {
+            Elements::parse(&format!(r#"{{"ipsets": {{"ipset:a": ["{first}", "{second}"]}}}}"#))
+        };
+        for (entry, is_equal) in [("add 10.10.1.5", true), ("remove 10.10.0.5", false)] {
+            let [before, after] =
+                [parse(entry, "add 10.10.0.0/24"), parse("add 10.10.0.0/24", entry)];
+            assert_eq!(before.unwrap().subtract(&after.unwrap()).is_empty(), is_equal, "{entry}");
+        }
     }
 
     #[test]

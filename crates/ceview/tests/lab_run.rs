@@ -240,9 +240,9 @@ settings.overlap = false
 faults = [{ name = "island", kind = "isolate", nodes = "all", until = "queued.done+2s" }]
 changes = [
   { name = "close", at = "island.start", wait = "saved", action.policy.remove = "legacy" },
-  { name = "open", wait = "complete", action.policy.add = "legacy" },
+  { name = "next", wait = "complete", action.policy.remove = "echo" },
 ]
-expectations = [{ name = "queued", at = "open.saved", change = "open", state = "queued", within = "0s" }]"#;
+expectations = [{ name = "queued", at = "next.saved", change = "next", state = "queued", within = "0s" }]"#;
     let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(0);
     assert!(report["changes"][1]["queued_ms"].as_f64().unwrap() > 1000.0, "{report}");
 }

@@ -66,7 +66,7 @@ fn files_that_root_creates_belong_to_the_owner_of_the_data_directory() {
     );
     let entries = data_directory.read_dir().unwrap();
     let owners: Vec<_> = entries.map(|entry| entry.unwrap().metadata().unwrap().uid()).collect();
-    assert_eq!(owners, [SERVICE_ID; 4]);
+    assert_eq!(owners, [SERVICE_ID; 5]);
 }
 
 #[test]

@@ -111,8 +111,8 @@ pub struct WriteQuery {
     /// The reason, in up to 1,000 bytes. It is kept with the change and in the audit log.
     pub message: Option<String>,
     /// The `id` of the policy of which the submitted text is an edit. Unless `force` or `if_match` is
-    /// set, a text is refused if it undoes what another operator has changed since that policy and
-    /// since the caller's own last one.
+    /// set, a text is refused if it undoes what another operator has changed since that policy.
+    /// The default is the caller's own last policy.
     pub last_read: Option<u64>,
     /// Undo the changes that other operators have made to the policy since `last_read`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -39,12 +39,29 @@ fn a_read_is_the_base_only_of_the_file_that_received_it() {
     // A file that has the other operator's change needs no base, whatever its order is.
     write_file("merged.hujson", &[new, foreign, own]);
     cluster.run_expecting_success("policy apply merged.hujson");
+    cluster.refuse("policy apply own.hujson", 1, "change 2 by ada");
 
     // The other operator removes a rule from a current file, and the merged file would restore it.
     download_policy(&cluster, &other);
     cluster.apply_grants(&[foreign, own], &other);
     cluster.run_expecting_success("policy get");
     cluster.refuse("policy apply merged.hujson", 1, "change 4 by ada");
+}
+
+#[test]
+fn a_renumber_hides_no_edit_by_another_operator() {
+    let own = ("*", "*", "tcp:1");
+    let literal = ("*", "10.10.1.5", "tcp:2");
+    for (base, edited) in [(&[own][..], &[own, literal][..]), (&[own, literal], &[own])] {
+        let cluster = Cluster::start_with_inventory();
+        let other = add_operator(&cluster, "ada");
+        cluster.write_file("own.hujson", render_policy(base));
+        cluster.run_expecting_success("policy apply own.hujson");
+        download_policy(&cluster, &other);
+        cluster.apply_grants(edited, &other);
+        cluster.run_expecting_success("renumber 10.200.0.0/16 --staged");
+        cluster.refuse("policy apply own.hujson", 1, "change 2 by ada");
+    }
 }
 
 #[test]

@@ -53,6 +53,11 @@ impl<'a> Submission<'a> {
         removed.has_addition(&before, &after) || added.has_addition(&after, &before)
     }
 
+    /// Returns whether the submission adds or removes an element that a renumber could rewrite.
+    pub fn edits_literals(&mut self) -> bool {
+        self.get_edit().iter().any(Elements::may_have_literals)
+    }
+
     fn get_edit(&mut self) -> &[Elements; 2] {
         self.edit.get_or_insert_with(|| {
             let [saved, submitted] =

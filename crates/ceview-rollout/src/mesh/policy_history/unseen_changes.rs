@@ -18,7 +18,7 @@ pub struct UnseenChanges {
 
 impl Mesh {
     /// Finds the changes and aborts by other operators that `text` and `retags` from `actor` would
-    /// undo. `text` is an edit of the result of change `last_read_id`, or of the actor's last text.
+    /// undo. `text` is an edit of the result of change `last_read_id`, or else of the actor's last text.
     pub fn find_unseen_changes(
         &self,
         actor: &str,
@@ -52,10 +52,21 @@ impl Mesh {
         };
         let seen_id = self.find_last_seen_change(actor, last_read_id);
         let (mut descriptions, mut previous_text) = (Vec::new(), None);
-        for VersionEntry { version, .. } in self.iter_rule_changes_after(seen_id) {
-            if version.actor != actor
-                && (has_common_retag(version)
-                    || submission.undoes_edit(version.previous_text, version.text))
+        // A renumber or a rollback rewrites elements, which then no longer equal those of an earlier edit.
+        let mut is_rewritten = false;
+        let mut unchecked_end = u64::MAX;
+        for VersionEntry { version, position, .. } in self.iter_rule_changes_after(seen_id) {
+            let later_count = std::mem::replace(&mut unchecked_end, position) - position;
+            let mut later = self.policies.iter_started_from(position).take(later_count as usize);
+            is_rewritten |=
+                later.any(|it| it.kind == ChangeKind::Renumber) && submission.edits_literals();
+            let (before_id, after_id) = (version.previous_text, version.text);
+            if version.actor == actor {
+                is_rewritten |=
+                    !version.is_text_from_actor && submission.undoes_edit(before_id, after_id);
+            } else if has_common_retag(version)
+                || is_rewritten && version.edits_text()
+                || submission.undoes_edit(before_id, after_id)
             {
                 descriptions.push(describe_version(version, "by", &version.actor));
                 previous_text = Some(version.previous_text);
@@ -150,16 +161,17 @@ impl Mesh {
         // An unknown ID after the newest was read before a restore.
         let last_read_id = last_read_id
             .filter(|&id| id <= self.get_saved_policy().0 || self.find_policy_version(id).is_ok());
-        // A caller that tracks its reads names its own change until it has read the policy again.
+        if let Some(id) = last_read_id {
+            return id;
+        }
         let own =
             self.policies.iter_versions().filter(|VersionEntry { state, version, .. }| {
                 version.actor == actor
                     && version.is_text_from_actor
                     && (*state != VersionState::Aborted
-                        || last_read_id.is_none()
-                            && self.find_last_actor(version.id) != Some(actor))
+                        || self.find_last_actor(version.id) != Some(actor))
             });
-        let mut last_id = last_read_id.unwrap_or_default();
+        let mut last_id = ChangeId::default();
         for VersionEntry { state, version, .. } in own {
             last_id = last_id.max(version.id);
             if state == VersionState::Superseded {
