@@ -9,7 +9,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
-/// Starts the line of [`Config::membership`]. Release 0.3.0 would refuse it as a key.
+/// Starts the line of [`Config::membership`]. It is a comment in TOML.
 const MEMBERSHIP_PREFIX: &str = "# membership: ";
 
 /// Returns the bearer token for `secret`. Controllers store the hash of this text.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{
     Endpoints, FencingToken, Generation, Head, IdentityKey, InstanceId, KeyChain, LockId, NodeId,
-    NodeView, Release, UpdateError, WireguardKey,
+    NodeView, UpdateError, WireguardKey,
 };
 use ceview_tunnel::relay::NetworkFault;
 use ipnet::Ipv4Net;
@@ -110,8 +110,6 @@ pub struct ControlClient {
     persistence: Persistence,
     phase: Phase,
     is_heartbeat_due: bool,
-    /// The release in the last `Welcome` message.
-    controller_release: Release,
     confirmations: Confirmations,
     peering_requests: PeeringRequests,
     unsent_idle_peers: BTreeSet<NodeId>,
@@ -165,7 +163,7 @@ impl ControlClient {
             persistence,
             phase: Phase::Disconnected,
             is_heartbeat_due: false,
-            controller_release: Release::default(),
+
             confirmations: Confirmations::default(),
             peering_requests: PeeringRequests::default(),
             unsent_idle_peers: BTreeSet::new(),
@@ -194,10 +192,6 @@ impl ControlClient {
 
     pub fn instance(&self) -> InstanceId {
         self.config.instance
-    }
-
-    pub fn controller_release(&self) -> &Release {
-        &self.controller_release
     }
 
     pub fn persisted_head(&self) -> Option<Head> {

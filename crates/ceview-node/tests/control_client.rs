@@ -28,7 +28,6 @@ struct Harness {
     clock: ClockReading,
     generated_key_count: u8,
     lease_terms: Option<LeaseTerms>,
-    controller_release: Release,
 }
 
 fn build_head(generation: u64) -> Head {
@@ -98,7 +97,6 @@ impl Harness {
             clock,
             generated_key_count: 0,
             lease_terms: None,
-            controller_release: Release::CURRENT,
         };
         harness.persist();
         assert!(harness.connect().enrollment.is_some());
@@ -132,7 +130,7 @@ impl Harness {
             node_id: LOCAL,
             incarnation: 1,
             peering_idle_timeout: Duration::MAX,
-            release: self.controller_release.clone(),
+            release: Release::CURRENT,
             lease_terms: self.lease_terms,
             address: None,
         });

@@ -75,7 +75,7 @@ pub struct RuleUsage {
     pub last_used_unix_ms: Option<u64>,
     pub open_count: u64,
     /// How far back the reports cover every pair of nodes that the entry relates. It is 0 if neither
-    /// end of some pair reported. Controllers of release 0.2.0 omit it.
+    /// end of some pair reported.
     pub observed_ms: Option<u64>,
 }
 

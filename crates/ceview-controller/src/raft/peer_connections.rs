@@ -339,9 +339,9 @@ impl PeerConnections {
 
 fn describe_obsolete_peer(id: ControllerId) -> String {
     format!(
-        "controller {id} runs release 0.3.0 or earlier, which cannot share a cluster with release {}; \
-         install that release on every controller, or first upgrade each to 0.4.0 to avoid an outage",
-        env!("CARGO_PKG_VERSION")
+        "controller {id} runs release 0.3.0 or earlier, which can share a cluster only with \
+         releases up to 0.4.0; install the latest release on every controller, or first upgrade each \
+         to 0.4.0 to avoid an outage"
     )
 }
 

@@ -108,7 +108,6 @@ impl ControlClient {
                 }
                 self.validate_node_id(node_id)?;
                 self.phase = Phase::AwaitingView;
-                self.controller_release = release;
                 if let Some(terms) = lease_terms {
                     self.lease.handle_terms(terms);
                 }

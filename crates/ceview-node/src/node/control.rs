@@ -374,7 +374,6 @@ impl Node {
             controller,
             relays: self.controller_addresses.clone(),
             is_metered,
-            capabilities: self.client.controller_release().capabilities,
         };
         self.run_unchecked(now, output, |plane, context| plane.set_underlay(context, underlay));
     }

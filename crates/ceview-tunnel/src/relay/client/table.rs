@@ -2,8 +2,6 @@
 
 use std::net::SocketAddr;
 
-use ceview_model::Capabilities;
-
 /// Every node takes its standby from this many relays, and looks for its peers at all of them.
 const MAX_RELAY_COUNT: usize = 8;
 
@@ -18,8 +16,6 @@ pub struct Underlay {
     pub relays: Vec<Vec<SocketAddr>>,
     /// Spaces keepalives and checks out.
     pub is_metered: bool,
-    /// From the controller's `Welcome`.
-    pub capabilities: Capabilities,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -12,8 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{
-    Addresses, Capabilities, Endpoints, Keys, NodeId, Operation, Peer, Rule, RuleSet, Selector,
-    Service, UDP,
+    Addresses, Endpoints, Keys, NodeId, Operation, Peer, Rule, RuleSet, Selector, Service, UDP,
 };
 use ceview_tunnel::relay::{Hop, RelayDirectory, RelayServer, Underlay};
 use ceview_tunnel::{
@@ -92,8 +91,6 @@ pub struct Network {
     pub step_time: Duration,
     /// Every datagram that was sent, with its address after NAT, while this is `Some`.
     pub capture: Option<Vec<Datagram>>,
-    /// What the controllers announce.
-    pub capabilities: Capabilities,
     /// The relays that run.
     pub relays: BTreeMap<SocketAddr, RelayServer>,
     /// The keys that a relay still has for a node, because its controller lags.
@@ -170,7 +167,6 @@ impl Network {
             get_extra_delay: |_| Duration::ZERO,
             step_time: Duration::from_micros(200),
             capture: None,
-            capabilities: Capabilities::SUPPORTED,
             relays: BTreeMap::from([(
                 RELAY,
                 RelayServer::new(PrivateKey::from_bytes(rng.random())),
@@ -426,8 +422,7 @@ impl Network {
     ) {
         let local_addresses = vec![self[index].socket_address];
         let relays = relays.iter().map(|&relay| vec![to_ipv6(relay), relay]).collect();
-        let capabilities = self.capabilities;
-        let underlay = Underlay { local_addresses, controller, relays, is_metered, capabilities };
+        let underlay = Underlay { local_addresses, controller, relays, is_metered };
         self.call(index, |data_plane, context| data_plane.set_underlay(context, underlay));
     }
 
