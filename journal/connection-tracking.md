@@ -68,6 +68,10 @@ Another wrong guess: that the tracker can always know every connection. A standb
 them. The node of a device now asks the peer. "I opened it" needs no proof, because the peer's own rule has to allow that. "You opened it" is
 not enough for the peer's segments, so the gateway probes the device, whose answer confirms it.
 
+That still left a guess. If the peer had no record either, or ran 0.4.0, the first segment's sender became the initiator. Between two devices of one
+gateway, three streaming connections of three then outlived the `complete` removal of their rule. The gateway now resets such a connection at both ends.
+Keeping it while both directions are allowed was not built: rules for single ports rarely allow that, and the removal of an unrelated rule would end it.
+
 ## Tests that required a guess
 
 | removed test | replaced by |

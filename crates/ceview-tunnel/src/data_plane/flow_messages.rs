@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use ceview_model::{NodeId, NodeView};
+use ceview_model::{Capability, NodeId, NodeView};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, DataPlane};
@@ -240,6 +240,13 @@ impl DataPlane {
                             .find_initiator((local, remote))
                             .filter(|_| is_peers)
                     });
+                if initiator.is_none() {
+                    if self.flow_store.untracked.is_incomplete {
+                        return;
+                    }
+                    // The query shows that the peer has no record either.
+                    self.handle_initiator_answer(context, peer_id, (local, remote), None);
+                }
                 let is_initiator = initiator.map(|it| it == Direction::Outbound);
                 self.send_flow_message(
                     context,
@@ -279,7 +286,12 @@ impl DataPlane {
         peer_id: NodeId,
         ends: FlowEnds,
     ) {
-        self.send_flow_message(context, peer_id, &FlowMessage::InitiatorQuery(ends));
+        let Some(peer) = context.view.peers.get(&peer_id) else { return };
+        if peer.endpoints.capabilities.contains(Capability::InitiatorQueries) {
+            self.send_flow_message(context, peer_id, &FlowMessage::InitiatorQuery(ends));
+        } else {
+            self.handle_initiator_answer(context, peer_id, ends, None);
+        }
     }
 
     fn handle_initiator_answer(
@@ -297,13 +309,19 @@ impl DataPlane {
         {
             return;
         }
-        let initiator =
-            if is_peer_initiator == Some(true) { Direction::Inbound } else { Direction::Outbound };
-        untracked.insert_claim(peer_id, ends, initiator);
-        // Only the application can confirm that it has opened the connection, and it may only be reading.
+        match is_peer_initiator {
+            Some(true) => return untracked.insert_claim(peer_id, ends, Direction::Inbound),
+            Some(false) => untracked.insert_claim(peer_id, ends, Direction::Outbound),
+            None => untracked.insert_orphan(ends),
+        }
+        // The application may only be reading. Its answer to a probe confirms that it has opened the
+        // connection, or has the sequence number for the reset of an orphan.
         let filter_context =
             FilterContext::new(view, peer, &self.rule_version, untracked, context.now);
-        if is_peer_initiator == Some(false) && filter_context.can_open_outbound(ends) {
+        if filter_context.allows_connection(Direction::Outbound, ends)
+            || is_peer_initiator.is_none()
+                && filter_context.allows_connection(Direction::Inbound, ends)
+        {
             // A socket answers a segment outside its window with an acknowledgement.
             for sequence in [0, 1 << 31] {
                 context.output.append_packet(&build_keepalive((remote, local), sequence, 0, 0));

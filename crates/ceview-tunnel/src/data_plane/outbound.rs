@@ -222,7 +222,10 @@ impl DataPlane {
         let (AddressPair { local: source, remote: destination }, remote_port) = match verdict {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),
-            Err(Denial::Consumed | Denial::ConnectionGone) => return Ok(()),
+            Err(Denial::Consumed) => return Ok(()),
+            Err(Denial::ConnectionGone) => {
+                return Err(Failure::Refused(RefusalReason::ConnectionGone));
+            }
             Err(Denial::UnknownInitiator(ends)) => {
                 self.query_initiator(context, peer_id, ends);
                 return Ok(());

@@ -48,7 +48,7 @@ impl DataPlane {
     }
 
     /// States that the applications run on another machine, whose connections nothing can list. The
-    /// filter then asks the peer about an unknown one, and never takes it for closed.
+    /// filter then asks the peer about an unknown one, and resets it only if the peer has no record either.
     pub fn expect_unlisted_connections(&mut self) {
         self.flow_store.untracked.is_unlisted = true;
     }

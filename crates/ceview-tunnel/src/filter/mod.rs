@@ -95,7 +95,7 @@ pub(crate) enum Denial {
     InvalidAddress,
     /// The packet is discarded without an answer, although no rule denies it.
     Consumed,
-    /// The inbound segment belongs to a connection whose local end does not exist.
+    /// The segment gets a reset, because its connection has no local end or no known initiator.
     ConnectionGone,
     /// The segment belongs to a connection between these ends, whose initiator only the peer knows.
     UnknownInitiator(FlowEnds),
@@ -222,11 +222,14 @@ impl Filter {
         if is_unknown_connection && context.untracked.is_incomplete {
             return Err(Denial::Consumed);
         }
-        if is_unknown_connection && context.can_query_peer {
-            return Err(Denial::UnknownInitiator(ports.to_ends(addresses.application)));
+        if is_unknown_connection && context.untracked.is_unlisted {
+            let ends = ports.to_ends(addresses.application);
+            return Err(match context.untracked.orphans.contains(&ends) {
+                true => Denial::ConnectionGone,
+                false => Denial::UnknownInitiator(ends),
+            });
         }
         let is_socket_absent = is_unknown_connection
-            && !context.untracked.is_unlisted
             && direction == Direction::Inbound
             && self.tracker.iter_connections(now, ports).next().is_none()
             && context.untracked.find_unconfirmed_initiator(context.peer.id, ports).is_none();

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use ceview_model::{Capability, NodeRecord, NodeView, RuleSet, TCP};
+use ceview_model::{NodeRecord, NodeView, RuleSet, TCP};
 use serde::{Deserialize, Serialize};
 
 use super::flow::{Flow, FlowEnds, FlowPorts, REVOKED_TIMEOUT};
@@ -30,8 +30,6 @@ pub(crate) struct FilterContext<'a> {
     pub peer: &'a NodeRecord,
     pub rule_version: &'a RuleVersion,
     pub untracked: &'a UntrackedConnections,
-    /// The local connections are unlisted, and the peer tells their initiators.
-    pub can_query_peer: bool,
     pub max_flow_count: usize,
     pub now: Instant,
 }
@@ -46,10 +44,7 @@ impl<'a> FilterContext<'a> {
         now: Instant,
     ) -> Self {
         let (rules, local, max_flow_count) = (&view.rules, &view.local, get_max_flow_count(view));
-        let can_query_peer = untracked.is_unlisted
-            && (view.peers.get(&peer.id))
-                .is_some_and(|it| it.endpoints.capabilities.contains(Capability::InitiatorQueries));
-        Self { rules, local, peer, rule_version, untracked, can_query_peer, max_flow_count, now }
+        Self { rules, local, peer, rule_version, untracked, max_flow_count, now }
     }
 
     pub(super) fn allows(&self, initiator: Direction, ports: FlowPorts) -> bool {
@@ -59,9 +54,9 @@ impl<'a> FilterContext<'a> {
         !self.peer.is_cut_off && self.rules.allows(source, destination, ports.protocol, port)
     }
 
-    /// Returns whether the local node may open a TCP connection between `ends`.
-    pub fn can_open_outbound(&self, ends: FlowEnds) -> bool {
-        self.allows(Direction::Outbound, FlowPorts::split_ends(TCP, ends).0)
+    /// Returns whether the rules allow a TCP connection between `ends` that `initiator` opens.
+    pub fn allows_connection(&self, initiator: Direction, ends: FlowEnds) -> bool {
+        self.allows(initiator, FlowPorts::split_ends(TCP, ends).0)
     }
 
     /// Returns whether the inbound `packet` may open a flow.

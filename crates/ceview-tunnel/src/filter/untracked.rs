@@ -10,7 +10,7 @@ use ceview_model::{NodeId, TCP};
 
 use super::Direction;
 use super::flow::{FlowEnds, FlowPorts};
-use crate::HashMap;
+use crate::{HashMap, HashSet};
 
 /// At least this many of the newest connections are kept, and at most twice as many.
 const GENERATION_SIZE: usize = 65_536;
@@ -35,6 +35,8 @@ pub(crate) struct UntrackedConnections {
     /// Initiators that count only once the local end shows that their connection exists: the records
     /// of release 0.4.0, which include closed connections, and what peers say.
     pub(super) unconfirmed: HashMap<(NodeId, FlowPorts), Direction>,
+    /// The unlisted connections whose initiator neither end knows. No rule can be evaluated for them.
+    pub(super) orphans: HashSet<FlowEnds>,
 }
 
 impl UntrackedConnections {
@@ -48,6 +50,7 @@ impl UntrackedConnections {
     pub(super) fn remove(&mut self, ends: FlowEnds) {
         self.current.remove(&ends);
         self.previous.remove(&ends);
+        self.orphans.remove(&ends);
     }
 
     /// Takes the word of `peer_id` on the `initiator` of their connection between `ends`. That lets the
@@ -63,6 +66,14 @@ impl UntrackedConnections {
                 self.unconfirmed.insert((peer_id, FlowPorts::split_ends(TCP, ends).0), initiator);
             }
         }
+    }
+
+    /// Makes the filter reset the connection between `ends`, unless it learns of its initiator.
+    pub fn insert_orphan(&mut self, ends: FlowEnds) {
+        if self.orphans.len() >= GENERATION_SIZE {
+            self.orphans.clear();
+        }
+        self.orphans.insert(ends);
     }
 
     /// Iterates over the older generation first.

@@ -108,9 +108,7 @@ fn device_on_another_gateway_learns_each_initiator_from_its_peer() {
         let [device, first_sender, kept_rule] = [case & 1, case >> 1 & 1, case >> 2 & 1];
         let mut network = create_network(&rules[..1 + (case >> 3)]);
         open_connection(&mut network);
-        network.restart_without_flows(device);
-        network[device].data_plane.expect_unlisted_connections();
-        reconnect(&mut network, device);
+        take_over_devices(&mut network, &[device]);
         network.transfer(first_sender, 1 - first_sender, &segments[first_sender]);
         if first_sender != device && device == 0 {
             // The peer's word does not let its own segments pass. The device answers the probes.
@@ -129,6 +127,58 @@ fn device_on_another_gateway_learns_each_initiator_from_its_peer() {
             "case={case}"
         );
     }
+}
+
+/// Restarts `devices` as on a standby gateway.
+fn take_over_devices(network: &mut Network, devices: &[usize]) {
+    for &device in devices {
+        network.restart_without_flows(device);
+        network[device].data_plane.expect_unlisted_connections();
+        reconnect(network, device);
+    }
+}
+
+/// The peer is another device that has moved, or runs release 0.4.0.
+#[test]
+fn connection_whose_initiator_neither_end_can_tell_is_reset_after_a_takeover() {
+    let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
+    let segments = [build_client_segment(), build_server_segment()];
+    for devices in [BOTH, &[0], &[1]] {
+        for sender in [0, 1] {
+            let label = format!("devices={devices:?} sender={sender}");
+            let mut network = create_network(&rules);
+            open_connection(&mut network);
+            if let &[device] = devices {
+                for peer in network[device].view.peers.values_mut() {
+                    std::sync::Arc::make_mut(&mut peer.endpoints).capabilities = Default::default();
+                }
+            }
+            take_over_devices(&mut network, devices);
+            BOTH.iter().for_each(|&index| network[index].inbox.clear());
+            network.send(sender, &segments[sender]);
+            network.run_for(seconds(1));
+            for &device in devices {
+                assert_eq!(network[device].take_packets().len(), 2, "no probes: {label}");
+            }
+            for index in [sender, 1 - sender] {
+                network[index].inbox.clear();
+                assert!(!does_pass(&mut network, index, &segments[index]), "{label}");
+                assert!(has_reset(&mut network, index), "index={index} {label}");
+            }
+            open_connection(&mut network);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the stream waits for its client")]
+fn subscription_under_a_one_way_rule_continues_after_a_takeover() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    let reply = build_udp(get_server(), get_client(), b"stream");
+    assert_passes(&mut network, 0, &build_udp(get_client(), get_server(), b"subscribe"));
+    assert_passes(&mut network, 1, &reply);
+    take_over_devices(&mut network, &[0]);
+    assert!((0..20).any(|_| does_pass(&mut network, 1, &reply)), "the stream waits for its client");
 }
 
 /// Makes the writes of the node `index` fail from now on.
