@@ -36,6 +36,11 @@ The controllers decide, so two gateways never both hold valid keys. The LAN only
 - A gateway that is revoked keeps its devices' private keys, and a node that is only cut off can resync. So those keys are replaced by hashes, for which
   nobody has a private key. That needs no check in the admission.
 
+A failed uplink first stopped the devices for 18 s, or 53 s with `--metered`. The beacon said "connected" until the control connection's own timeout,
+and the standby then counted 10 s more. The beacon now changes when a heartbeat is 1.5 s overdue, and the standby counts 5 s, which covers a redial.
+It sends a heartbeat of its own meanwhile, because both gateways can be behind the failed link, and its claim would arrive after that link's return.
+A takeover within 2 s would need several heartbeats a second, and would follow each failure of a controller, so it was not built.
+
 ## The last hop
 
 | option | why not |

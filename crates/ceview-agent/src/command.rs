@@ -30,6 +30,7 @@ pub(crate) enum Command {
     SetListenersBound,
     SetGatewayReport(Box<ceview_model::GatewayReport>),
     HandleRouteChange,
+    RequestHeartbeat,
     ShutDown,
     Crash,
 }

@@ -122,7 +122,8 @@ impl Supervisor {
         let read_state = |node: &Node| {
             // A gateway that is cut off, revoked or a duplicate carries nothing.
             let assignment = node.get_gateway_assignment().filter(|_| node.is_forwarding());
-            (assignment.cloned(), node.client().cluster().clone(), node.client().is_established())
+            let is_connected = node.has_responsive_controller(Instant::now());
+            (assignment.cloned(), node.client().cluster().clone(), is_connected)
         };
         let Some((assignment, cluster, is_connected)) = self.node.read_node(read_state).await
         else {
@@ -148,6 +149,9 @@ impl Supervisor {
                 None => self.nodes.suspend_nodes().await,
             }
             self.assignment = assignment;
+        }
+        if self.router.election.lock().take_heartbeat_request() {
+            self.node.request_heartbeat().await;
         }
         let status = self.router.election.lock().build_status();
         if self.status.replace(status.clone()).as_ref() != Some(&status) {

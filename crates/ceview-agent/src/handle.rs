@@ -137,6 +137,10 @@ impl NodeHandle {
         self.send_command(Command::SetGatewayReport(Box::new(report))).await;
     }
 
+    pub(crate) async fn request_heartbeat(&self) {
+        self.send_command(Command::RequestHeartbeat).await;
+    }
+
     /// Makes the node check whether its address has changed. [`crate::watch_routes`] calls it.
     pub async fn handle_route_change(&self) {
         self.send_command(Command::HandleRouteChange).await;

@@ -173,6 +173,10 @@ impl ControlLink {
         self.open.as_ref().is_some_and(|open| open.liveness.is_awaiting_reply())
     }
 
+    pub fn is_reply_overdue(&self, now: Instant) -> bool {
+        self.open.as_ref().is_some_and(|open| open.liveness.is_reply_overdue(now))
+    }
+
     pub fn poll_timeout(&self, client: &ControlClient) -> Option<Instant> {
         let liveness = self.open.as_ref().map(|open| &open.liveness);
         let is_moving_to_proxy =

@@ -16,8 +16,12 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TICK_COUNT: u32 = 3;
 /// After this many, it claims the group.
 const SILENT_TICK_COUNT: u32 = 6;
-/// It also claims a group whose gateway has had no controller for longer than a failover takes.
-const DISCONNECTED_TICK_COUNT: u32 = 100;
+/// It also claims a group whose gateway has had no responsive controller for longer than a redial takes.
+const DISCONNECTED_TICK_COUNT: u32 = 50;
+/// Before that, it tests its own connection, because the two gateways can share the failed uplink.
+const HEARTBEAT_TICK_COUNT: u32 = 10;
+/// It needs a controller for this long itself, because either gateway can return first from an outage.
+const CONNECTED_TICK_COUNT: u32 = 100;
 const MAX_PROBES_PER_TICK: usize = 64;
 
 #[derive(Default)]
@@ -38,6 +42,9 @@ pub(super) struct Election {
     assignment: Arc<GatewayAssignment>,
     /// One for each group of `assignment`.
     states: Vec<GroupState>,
+    /// The consecutive ticks in which this gateway had a responsive controller.
+    connected_tick_count: u32,
+    is_heartbeat_due: bool,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -107,13 +114,17 @@ impl Election {
         }
     }
 
-    /// `is_connected` says whether this gateway has a session with a controller.
+    /// `is_connected` says whether this gateway has a responsive controller.
     pub fn handle_tick(&mut self, is_connected: bool) -> TickOutput {
         let mut output = TickOutput::default();
+        self.connected_tick_count =
+            if is_connected { self.connected_tick_count.saturating_add(1) } else { 0 };
         for (group, state) in self.assignment.groups.iter().zip(&mut self.states) {
             state.silent_tick_count = state.silent_tick_count.saturating_add(1);
             state.disconnected_tick_count =
                 if is_connected { state.disconnected_tick_count.saturating_add(1) } else { 0 };
+            self.is_heartbeat_due |= group.active_gateway != self.gateway_id
+                && state.disconnected_tick_count == HEARTBEAT_TICK_COUNT;
             if group.active_gateway != self.gateway_id
                 && state.silent_tick_count >= PROBE_TICK_COUNT
             {
@@ -132,12 +143,20 @@ impl Election {
         output
     }
 
+    /// Returns whether the gateway's node has to send a heartbeat now.
+    pub fn take_heartbeat_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_heartbeat_due)
+    }
+
     pub fn build_status(&self) -> GatewayStatus {
         let mut status = GatewayStatus { revision: self.assignment.revision, ..Default::default() };
         for ((group, state), index) in self.iter_groups().zip(0..) {
             let has_failed = match state.silent_tick_count >= SILENT_TICK_COUNT {
                 true => state.has_heard_device,
-                false => state.disconnected_tick_count >= DISCONNECTED_TICK_COUNT,
+                false => {
+                    state.disconnected_tick_count >= DISCONNECTED_TICK_COUNT
+                        && self.connected_tick_count >= CONNECTED_TICK_COUNT
+                }
             };
             let is_claimed = group
                 .active_gateway
@@ -219,13 +238,29 @@ mod tests {
     fn a_standby_claims_from_a_gateway_without_a_controller_only_if_it_has_one() {
         for is_standby_connected in [true, false] {
             let [mut active, mut standby] = [1, 2].map(|id| start_election(id, Some(1), 5));
-            for _ in 0..DISCONNECTED_TICK_COUNT {
+            for _ in 0..CONNECTED_TICK_COUNT {
                 assert!(!is_claiming(&standby));
                 deliver_beacons(&mut active, false, &mut standby);
                 assert_eq!(standby.handle_tick(is_standby_connected), TickOutput::default());
             }
             assert_eq!(is_claiming(&standby), is_standby_connected);
         }
+    }
+
+    #[test]
+    fn a_connected_standby_tests_its_own_uplink_and_claims_after_five_seconds() {
+        let [mut active, mut standby] = [1, 2].map(|id| start_election(id, Some(1), 5));
+        for is_active_connected in [true, false] {
+            let mut heartbeat_count = 0;
+            for _ in 0..if is_active_connected { CONNECTED_TICK_COUNT } else { 49 } {
+                assert!(!is_claiming(&standby));
+                deliver_beacons(&mut active, is_active_connected, &mut standby);
+                standby.handle_tick(true);
+                heartbeat_count += u32::from(standby.take_heartbeat_request());
+            }
+            assert_eq!(heartbeat_count, u32::from(!is_active_connected));
+        }
+        assert!(is_claiming(&standby));
     }
 
     #[test]

@@ -30,7 +30,7 @@ pub(super) struct Beacon {
     pub via: smol_str::SmolStr,
     pub gateway_id: NodeId,
     pub term: u64,
-    /// The gateway has a session with a controller.
+    /// The gateway has a controller that answers its heartbeats in time.
     pub is_connected: bool,
 }
 

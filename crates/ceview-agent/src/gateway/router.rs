@@ -27,7 +27,7 @@ pub(super) struct Router {
     pub election: Mutex<Election>,
     /// The devices whose nodes run here, by LAN address.
     pub devices: RwLock<HashMap<Ipv4Addr, Arc<Device>>>,
-    /// When the gateway's node was last seen to have a session with a controller.
+    /// When the gateway's node was last seen to have a responsive controller.
     pub connected_at: Mutex<Option<Instant>>,
 }
 

@@ -82,6 +82,7 @@ impl NodeTask {
             }
             Command::SetGatewayReport(report) => self.node.set_gateway_report(*report),
             Command::HandleRouteChange => self.handle_route_change(turn),
+            Command::RequestHeartbeat => self.node.request_heartbeat(crate::clock::read_now()),
             Command::ShutDown => {
                 self.flush_output(turn);
                 self.flush_send_queues();

@@ -144,6 +144,12 @@ impl Liveness {
         self.probe_sent_at.is_some()
     }
 
+    /// Returns whether a heartbeat has been unanswered for longer than a busy controller takes.
+    pub fn is_reply_overdue(&self, now: Instant) -> bool {
+        let timeout = BASE_REPLY_TIMEOUT + 4 * self.get_end_to_end_round_trip();
+        self.probe_sent_at.is_some_and(|sent_at| now >= sent_at + timeout)
+    }
+
     /// Returns since when the node has waited for an answer.
     pub fn get_probe_time(&self) -> Option<Instant> {
         self.probe_sent_at

@@ -262,6 +262,11 @@ impl Node {
         message.inspect(|_| self.link.record_sent(now.instant))
     }
 
+    /// Returns whether the node has a session whose controller answers its heartbeats in time.
+    pub fn has_responsive_controller(&self, now: std::time::Instant) -> bool {
+        self.client.is_established() && !self.link.is_reply_overdue(now)
+    }
+
     /// Sends a heartbeat now, and dials another controller if it gets no answer.
     pub fn request_heartbeat(&mut self, now: Now) {
         self.link.request_heartbeat(&mut self.client, now.instant);

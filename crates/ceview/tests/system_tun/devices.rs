@@ -309,6 +309,33 @@ fn connections_of_a_device_survive_a_takeover_whichever_end_opened_them_and_send
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
+fn a_takeover_resets_both_ends_of_a_connection_between_two_of_its_devices() {
+    let testbed = Testbed::start();
+    let site = Site::create("north", 101);
+    let printer = site.add_printer(&testbed, "printer");
+    let via = &site.gateway_tag;
+    testbed
+        .run_json(&format!("node add camera --tag printer --via {via} --lan-address 192.168.1.41"));
+    let camera = site.add_device_host("192.168.1.41");
+    let mut gateways = site.add_gateway_pair(&testbed, "printer");
+    testbed.cluster.apply_policy(&build_policy(&["*"]), "complete");
+    let echo_address = get_echo_address(&testbed, "camera");
+    wait_for_echo(&printer, &echo_address.to_string());
+    let listener = camera.run(|| std::net::TcpListener::bind("0.0.0.0:9100")).unwrap();
+    let client = printer.run(|| TcpStream::connect((echo_address.ip(), 9100))).unwrap();
+    let (mut server, _) = listener.accept().unwrap();
+    gateways[0].power_off();
+    wait_for_new_connections(&printer, &[echo_address]);
+    std::io::Write::write_all(&mut server, b"1").unwrap();
+    for stream in [client, server] {
+        stream.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+        let result = crate::app_support::read_array::<1>(&stream).map_err(|error| error.kind());
+        assert_eq!(result, Err(ErrorKind::ConnectionReset));
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
 fn a_standby_takes_over_within_two_seconds_and_a_returned_gateway_holds_no_change() {
     let mut testbed = Testbed::start();
     let server = start_server(&mut testbed);
@@ -352,8 +379,11 @@ fn a_standby_takes_over_from_a_gateway_that_has_lost_only_its_controllers() {
     let site = Site::create("north", 101);
     let printer = site.add_printer(&testbed, "printer");
     let [first, _second] = site.add_gateway_pair(&testbed, "printer");
+    let started_at = Instant::now();
     first.namespace.run(|| run_script("ip route delete default"));
     wait_for_gateways(&testbed, "printer", "second", &["first"]);
+    let elapsed = started_at.elapsed();
+    assert!(elapsed < Duration::from_secs(10) + MAX_GAP, "elapsed={elapsed:?}");
     wait_for_new_connections(&printer, &[get_echo_address(&testbed, "server")]);
     // The first gateway still runs its node, and must not draw the router's frames to its port.
     let stream =
@@ -361,6 +391,47 @@ fn a_standby_takes_over_from_a_gateway_that_has_lost_only_its_controllers() {
     assert_streams_survive(&[&stream], || {
         testbed.cluster.submit_change(&["key", "rotate", "--node", "printer"], "complete");
     });
+}
+
+/// Makes the controller unreachable from the hosts in the subnet `203.0.{number}.0/24`.
+fn block_controller(number: u8) {
+    run_script(&format!(
+        "nft 'add table ip outage
+              add chain ip outage input {{ type filter hook input priority 0; }}
+              add rule ip outage input ip saddr 203.0.{number}.0/24 meta l4proto tcp drop
+              add chain ip outage output {{ type filter hook output priority 0; }}
+              add rule ip outage output ip daddr 203.0.{number}.0/24 meta l4proto tcp drop'"
+    ));
+}
+
+/// Powers the active gateway off while the subnet `blocked_number` has no controller. Returns whether
+/// the server, which is in subnet 1, then reaches the printer of the site in subnet 101.
+fn is_device_reachable_after_takeover(blocked_number: u8) -> bool {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    let site = Site::create("north", 101);
+    let printer = site.add_printer(&testbed, "printer");
+    let mut gateways = site.add_gateway_pair(&testbed, "printer");
+    let addresses = ["printer", "server"].map(|name| get_echo_address(&testbed, name));
+    wait_for_new_connections(&server.namespace, &addresses[..1]);
+    block_controller(blocked_number);
+    wait_for_new_connections(&printer, &addresses[1..]);
+    gateways[0].power_off();
+    server.namespace.run(|| TcpStream::connect_timeout(&addresses[0], 4 * MAX_GAP)).is_ok()
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the standby does not take over")]
+fn a_standby_takes_over_without_a_controller() {
+    assert!(is_device_reachable_after_takeover(101), "the standby does not take over");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the peer lacks the new keys")]
+fn a_peer_without_a_controller_reaches_a_device_after_a_takeover() {
+    assert!(is_device_reachable_after_takeover(1), "the peer lacks the new keys");
 }
 
 #[test]
