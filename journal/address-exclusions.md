@@ -72,3 +72,11 @@ named both exclusions, and a third subnet that had a node in it. That run is not
 
 `exclusions.rs` in `ceview-rollout` and in `system_tun`, `a_node_opens_no_flow_in_a_range_that_it_cannot_store` and
 `a_withdrawal_is_reported_only_once_the_disk_lacks_the_exclusion`. The tests of the probes are deleted with them.
+
+## What a model tester then found
+
+| find | fix |
+|---|---|
+| a userspace node stored an exclusion, missed its withdrawal, and sent clear text at its first offline start with `--tun` | a node without a kernel interface stores no prefix |
+| 31 container networks pushed a LAN in the range out of the report | networks in the ranges are reported first. For an agent of 0.4.0, the upgrade can only name the node |
+| the upgrade did not announce that programs lose a gateway on a /30 | it has a warning for those |

@@ -81,7 +81,7 @@ pub struct FlowSummary {
 pub struct InterfaceReport {
     /// The services that listen only on the address that the open or next renumber retires.
     pub listeners: Vec<Listener>,
-    /// Sorted, so that routes are the first to be truncated.
+    /// The most important first, so that routes outside the mesh's ranges are the first to be truncated.
     pub dependencies: Vec<Dependency>,
     /// The sockets that listen on an overlay address, and during a renumber then those that listen
     /// on every address. `None` from an agent of release 0.2.0.

@@ -101,6 +101,7 @@ pub struct ControlClient {
     node_resolvers: BTreeSet<Ipv4Addr>,
     exclusions: Option<Arc<ceview_model::Exclusions>>,
     pub(crate) awaits_interface: bool,
+    has_interface: bool,
     min_epoch: u64,
     lock_id: LockId,
     key_ring: KeyRing,
@@ -156,6 +157,7 @@ impl ControlClient {
             node_resolvers: stored.header.node_resolvers,
             exclusions: stored.header.exclusions,
             awaits_interface: false,
+            has_interface: false,
             key_ring: KeyRing::restore(stored.header.keys, epoch),
             retired_keys: stored.header.retired_keys,
             fencing_token: lease.get_token(),
@@ -307,6 +309,7 @@ impl ControlClient {
         if !self.is_write_due(now.boot_ms) {
             return None;
         }
+        let exclusions = self.get_storable_exclusions();
         Some(self.persistence.start_write(self.state.as_ref(), || Header {
             keys: self.key_ring.get_all().to_vec(),
             retired_keys: self.retired_keys.clone(),
@@ -316,7 +319,7 @@ impl ControlClient {
             min_epoch: self.min_epoch,
             lost_ranges: self.lost_ranges.clone(),
             node_resolvers: self.node_resolvers.clone(),
-            exclusions: self.exclusions.clone(),
+            exclusions,
             old_address_uses: self.old_address_reports.list_uncommitted_uses(),
             lease: self.lease.to_stored(self.config.instance, now),
             listen_port: self.listen_port,

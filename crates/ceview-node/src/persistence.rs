@@ -161,7 +161,7 @@ pub(crate) struct Persistence {
     pub stored_exclusions: Option<Arc<Exclusions>>,
     /// Those of the last header that a write has started with.
     written_ranges: Arc<[Ipv4Net]>,
-    written_exclusions: Option<Arc<Exclusions>>,
+    pub written_exclusions: Option<Arc<Exclusions>>,
     is_header_dirty: bool,
     /// The next write is a checkpoint, which makes `pending_log` unnecessary.
     needs_checkpoint: bool,

@@ -655,6 +655,17 @@ fn a_new_range_is_unstored_until_a_write_succeeds() {
 }
 
 #[test]
+fn a_node_without_a_kernel_interface_stores_no_excluded_prefix() {
+    let mut harness = Harness::start(false);
+    let prefixes = ["10.10.5.0/24".parse().unwrap()].into();
+    let exclusions = ceview_model::Exclusions { revision: 0, prefixes };
+    harness.receive(ControllerMessage::Exclusions(exclusions.into()));
+    harness.persist();
+    harness.restart();
+    assert!(harness.client.get_exclusions().unwrap().prefixes.is_empty());
+}
+
+#[test]
 fn a_withdrawal_is_reported_only_once_the_disk_lacks_the_exclusion() {
     let mut harness = Harness::start(false);
     let send_exclusions = |harness: &mut Harness, revision, prefixes: &[&str]| {
@@ -662,6 +673,7 @@ fn a_withdrawal_is_reported_only_once_the_disk_lacks_the_exclusion() {
         let exclusions = ceview_model::Exclusions { revision, prefixes };
         harness.receive(ControllerMessage::Exclusions(exclusions.into()));
     };
+    [true, false].into_iter().for_each(|it| harness.client.set_awaits_interface(it));
     send_exclusions(&mut harness, 1, &["10.10.5.0/24"]);
     harness.persist();
     send_exclusions(&mut harness, 1, &["10.10.5.0/24", "10.10.6.0/24"]);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use ceview_model::control::PeerTarget;
-use ceview_model::{FlowSummary, InterfaceReport, NodeView, ViewChange};
+use ceview_model::{DependencyKind, FlowSummary, InterfaceReport, NodeView, ViewChange};
 use ceview_node::{ClientEvent, Node, Now, Refusal};
 use ceview_tunnel::OldFlowScan;
 use ipnet::Ipv4Net;
@@ -259,9 +259,16 @@ impl NodeTask {
                 )
             },
         )));
+        // A long report is truncated, and the networks in the mesh's ranges matter most.
+        let (ranges, mut dependencies) =
+            (self.node.client().get_ranges(), kernel.dependencies.clone());
+        dependencies.sort_by_key(|it| {
+            it.kind > DependencyKind::Gateway
+                && !ranges.iter().any(|range| range.contains(&it.network))
+        });
         let report = InterfaceReport {
             exclusion_revision: storage.exclusion_revision,
-            ..InterfaceReport::new(own, &kernel.bindings, kernel.dependencies.clone())
+            ..InterfaceReport::new(own, &kernel.bindings, dependencies)
         };
         self.node.set_interface_report(report, now.instant);
         self.node.set_local_flows(&kernel.local_flows, now.instant);

@@ -172,3 +172,20 @@ impl ClusterAddresses {
         Ok([&self.exempt.warnings[..], &self.unannounced.warnings].concat())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn without_exclusions_only_a_separate_peer_address_in_a_range_is_refused() {
+        let ranges = ["10.10.0.0/16".parse().unwrap()];
+        let check_addresses = |peer: &str, node: &str| {
+            check_peer_outside_ranges(&[peer.parse().unwrap()], &[node.parse().unwrap()], &ranges)
+        };
+        let refusal = check_addresses("10.10.1.2:7101", "192.0.2.1:7100").unwrap_err();
+        assert!(refusal.message.contains("no route to the peer address 10.10.1.2:7101"));
+        assert!(check_addresses("10.10.1.2:7101", "10.10.1.2:7100").is_ok());
+        assert!(check_addresses("10.11.1.2:7101", "192.0.2.1:7100").is_ok());
+    }
+}

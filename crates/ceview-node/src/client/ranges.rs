@@ -36,11 +36,17 @@ impl ControlClient {
             .map_or(0, |(current, _)| current.revision)
     }
 
+    /// A withdrawal waits only for kernel interfaces, so any other node stores no prefix. Its first
+    /// start with `--tun` could otherwise use an exclusion in which a node has an address by then.
+    pub(super) fn get_storable_exclusions(&self) -> Option<Arc<Exclusions>> {
+        self.exclusions.clone().map(|it| if self.has_interface { it } else { Arc::default() })
+    }
+
     /// Returns whether the exclusions changed.
     pub(super) fn apply_exclusions(&mut self, exclusions: Arc<Exclusions>) -> bool {
         let is_changed = self.exclusions.replace(exclusions) != self.exclusions;
-        if is_changed {
-            self.node_resolvers.clear();
+        self.node_resolvers.clear();
+        if self.get_storable_exclusions() != self.persistence.written_exclusions {
             self.persistence.mark_header_dirty();
         }
         is_changed
@@ -55,6 +61,7 @@ impl ControlClient {
     /// Nothing is acknowledged meanwhile (R25).
     pub fn set_awaits_interface(&mut self, awaits_interface: bool) {
         self.awaits_interface = awaits_interface;
+        self.has_interface |= awaits_interface;
     }
 
     /// Returns whether `address` is news to a node that has no exclusions yet.

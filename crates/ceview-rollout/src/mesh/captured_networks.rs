@@ -150,6 +150,32 @@ impl Mesh {
             })
         }));
         let ranges = self.list_ranges();
+        let gateways = self.iter_interfaces().flat_map(|(node, interface)| {
+            let all = &interface.dependencies;
+            // The warning for a larger subnet covers its gateway.
+            let is_listed = |gateway: Ipv4Net, range| {
+                all.iter().any(|it| {
+                    it.kind != DependencyKind::Route
+                        && it.network.contains(&gateway)
+                        && it.is_captured_by(range, all)
+                })
+            };
+            let is_lost = |it: &&Dependency| {
+                it.kind == DependencyKind::Gateway
+                    && ranges
+                        .iter()
+                        .any(|&range| range.contains(&it.network) && !is_listed(it.network, range))
+            };
+            all.iter().find(is_lost).map(|it| format!("{} of {}", it.network.addr(), node.name()))
+        });
+        let gateways = Vec::from_iter(gateways);
+        if !gateways.is_empty() {
+            warnings.push(format!(
+                "programs will still route through these gateways, but reach the gateways themselves \
+                 only after `ceview range exclude`: {}",
+                format_examples(gateways.iter(), ", ")
+            ));
+        }
         let is_in_range = |&[first, last]: &[_; 2]| {
             ranges.iter().any(|range| first <= range.broadcast() && range.network() <= last)
         };

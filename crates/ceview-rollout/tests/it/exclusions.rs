@@ -163,13 +163,16 @@ fn the_address_of_a_controller_is_excluded_unless_a_node_has_it() {
 
 #[test]
 fn the_upgrade_excludes_the_reported_networks_and_announces_each_loss() {
-    use DependencyKind::{Resolver, Route, Subnet};
+    use DependencyKind::{Gateway, Resolver, Route, Subnet};
     let mut fleet = Fleet::new_site();
     fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V5);
     set_controller_hosts(&mut fleet, &[("one", [10, 10, 9, 9]), ("two", [10, 10, 0, 3])]);
     let networks = [
         (Resolver, "10.10.0.2/32"),
         (Resolver, "10.10.7.53/32"),
+        (Gateway, "10.10.5.1/32"),
+        (Gateway, "10.10.12.1/32"),
+        (Subnet, "10.10.12.0/30"),
         (Subnet, "10.10.0.0/31"),
         (Subnet, "10.10.5.0/24"),
         (Route, "10.10.6.0/24"),
@@ -180,6 +183,7 @@ fn the_upgrade_excludes_the_reported_networks_and_announces_each_loss() {
         "resolver 10.10.7.53/32 of server-1 stays outside the tunnel",
         "programs on server-1 will reach only nodes in subnet 10.10.0.0/31",
         "subnet 10.10.5.0/24 of server-1 stays outside the tunnel",
+        "only after `ceview range exclude`: 10.10.12.1 of server-1",
     ];
     let warnings = fleet.mesh.list_upgrade_warnings();
     assert_eq!(warnings.len(), expected.len(), "{warnings:#?}");

@@ -59,7 +59,11 @@ fn a_local_subnet_is_reachable_only_while_it_is_excluded() {
     let (testbed, mut client, _server) = start_pair();
     serve_echo(&Namespace::open_current());
     run_script("ip address add 10.10.7.53/24 dev port1");
-    client.run_script("ip address add 10.10.7.200/24 dev eth0");
+    // The other subnets exceed the size of a report, and precede this one in the order of addresses.
+    client.run_script(
+        "for n in $(seq 70); do ip address add 10.1.$n.1/24 dev eth0; done
+         ip address add 10.10.7.200/24 dev eth0",
+    );
     let list_exclusions = || testbed.run_json("range exclusions");
     let list = wait_until(list_exclusions, |list| list["collision_count"] == 1);
     assert_eq!(list["collisions"][0]["reported_by"]["names"][0], "client");

@@ -83,3 +83,17 @@ fn a_node_opens_no_flow_in_a_range_that_it_cannot_store() {
     set_disk_full(&client, false);
     crate::wait_for_echo(&client.namespace, "100.64.0.2:7");
 }
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn an_unstored_range_stays_closed_after_the_deadline() {
+    let (testbed, client, _server) = crate::start_pair();
+    set_disk_full(&client, true);
+    testbed.run_json("renumber 100.64.0.0/10 --deadline 3s --wait complete");
+    wait_until(|| client.get_address(), |address| address.octets()[0] == 100);
+    assert!(crate::get_route(&client, "100.64.0.2").contains("Permission denied"));
+    wait_until(
+        || client.agent.get_status().to_string(),
+        |it| it.contains("is closed on this machine"),
+    );
+}
