@@ -13,11 +13,17 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [early-acknowledgements](early-acknowledgements.md): acknowledging before the write
 - [wait-or-overlap](wait-or-overlap.md): whether a rule change waits for an earlier removal
 - [remaining-access](remaining-access.md): naming the access that outlasts a change
+- [queue-blockers](queue-blockers.md): queuing a rule change only while a forbidden flow can pass
+- [wait-predictions](wait-predictions.md): saying when a wait ends
+- [policy-parts](policy-parts.md): a design for policies that several teams own
 - [leases-and-cut-off](leases-and-cut-off.md): leases, liveness and starting without a controller
 - [deadlines](deadlines.md): whom a deadline cut off in 0.2.0
 - [unresponsive-time](unresponsive-time.md): whom a deadline cuts off from state version 4
 - [renumber-holds](renumber-holds.md): holds, reverts and the approval of a renumber
 - [clones-and-restores](clones-and-restores.md): cloned disks and restored backups
+- [fencing-tokens](fencing-tokens.md): refusing the earlier processes of a node
+- [unknown-lost-history](unknown-lost-history.md): what a restore may not assume
+- [address-exclusions](address-exclusions.md): giving each address to one network
 - [late-proposals](late-proposals.md): enrollments and requests that commit late or twice
 - [transition-steps](transition-steps.md): the time spent applying a log entry
 - [fleet-scale-apply](fleet-scale-apply.md): the same at 400,000 nodes, and the bytes that nodes receive
@@ -26,6 +32,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 
 - [policy-dialect](policy-dialect.md): where the dialect differs from Tailscale's
 - [policy-store](policy-store.md): storing and applying policies
+- [policy-base](policy-base.md): which version a policy file is an edit of
 - [flow-diff](flow-diff.md): which flows open and close, and policy tests
 - [text-diff](text-diff.md): comparing policy texts in bounded time
 - [live-impact](live-impact.md): which connections a change would end
@@ -39,11 +46,13 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [raft-storage-and-transport](raft-storage-and-transport.md): Raft's log, snapshots and connections
 - [log-writes](log-writes.md): what a controller writes to disk
 - [controller-restart](controller-restart.md): restarting on a disk that may be old
+- [formation-period](formation-period.md): no fork from an image of the first controller
 - [lagging-controllers](lagging-controllers.md): a controller whose applied state lags
 - [controller-certificates](controller-certificates.md): the authority and node identities
 - [controller-memory](controller-memory.md): memory at 40,000 nodes
 - [connection-limits](connection-limits.md): limits on connections
 - [state-versions](state-versions.md): changing the state machine after a release
+- [frozen-state-machine](frozen-state-machine.md): replaying the logs of old releases
 - [message-evolution](message-evolution.md): adding fields and variants to messages
 
 ## The control connection
@@ -51,6 +60,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [control-connection](control-connection.md): heartbeats, failover and the metered budget
 - [control-packets](control-packets.md): what a direct connection costs in packets, and which mechanisms were deleted
 - [proxies](proxies.md): the design of control-session proxies
+- [http-proxy](http-proxy.md): networks whose only exit is an HTTP proxy
 - [transition-bytes](transition-bytes.md): what a rule change carries in a rotation, and shorter elections
 - [ten-times-the-fleet](ten-times-the-fleet.md): 400,000 nodes, and overload that made nodes move
 - [fan-out](fan-out.md): the time from a commit to the last node
@@ -64,6 +74,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [handshake-pacing](handshake-pacing.md): pacing the handshakes of a rotation
 - [retry-budget](retry-budget.md): retries to absent peers
 - [flow-addresses](flow-addresses.md): the addresses of a flow in a renumber
+- [connection-tracking](connection-tracking.md): knowing a flow's direction after a restart
 - [path-mtu](path-mtu.md): paths with a small MTU
 - [nat-traversal](nat-traversal.md): NAT traversal and the relay
 - [relay-routes](relay-routes.md): reaching a relay without UDP, or in another address family
@@ -84,6 +95,9 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [node-storage](node-storage.md): how a host stores thousands of nodes
 - [key-erasure](key-erasure.md): erasing a retired key from the disk
 - [tcp-stack](tcp-stack.md): the userspace TCP stack
+- [agent-stop](agent-stop.md): delivering acknowledged bytes when the agent stops
+- [devices](devices.md): hosts without an agent
+- [kernel-configuration-thread](kernel-configuration-thread.md): keeping netlink off the packet path
 - [tun-interface](tun-interface.md): the optional kernel interface
 - [tun-isolation](tun-isolation.md): keeping that interface closed when other programs edit the network
 
@@ -96,6 +110,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [fault-scenarios](fault-scenarios.md): faults on real processes
 - [promise-check](promise-check.md): an independent check of the promises
 - [loosened-checks](loosened-checks.md): which allowances of the checks were removed, and why the others stay
+- [parallel-tests](parallel-tests.md): running all tests in one pool
 - [code-review](code-review.md): what reviews by models found
 
 ## The lab and measurements
@@ -104,5 +119,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [lab-emulation](lab-emulation.md): emulating networks and disks outside the agent
 - [lab-traffic](lab-traffic.md): traffic that does not disturb what it measures
 - [lab-figures](lab-figures.md): figures that include the slowest cases
+- [control-only-nodes](control-only-nodes.md): loading the controllers without a data plane
+- [control-plane-baseline](control-plane-baseline.md): where the control plane breaks first as the fleet grows
 - [baseline](baseline.md): the first measured commit
 - [many-machines](many-machines.md): the freight workload on 100 and 1,000 machines

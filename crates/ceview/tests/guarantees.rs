@@ -1,4 +1,5 @@
-//! Every test and scenario that `docs/guarantees.md` cites exists, and runs in CI.
+//! Every test and scenario that `docs/guarantees.md` cites exists, and runs in CI. The same holds for
+//! `docs/known-issues.md`.
 
 use std::path::{Path, PathBuf};
 
@@ -50,4 +51,26 @@ fn every_cited_test_and_scenario_runs_in_ci() {
         !is_scenario && !tests.iter().any(|test| test == name)
     });
     assert!(citations.is_empty(), "CI does not run {citations:?}");
+}
+
+#[test]
+fn known_issues_are_exactly_the_expected_failures() {
+    let sources = list_sources(&Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
+    let mut tests = Vec::new();
+    for text in sources.iter().map(|path| std::fs::read_to_string(path).unwrap()) {
+        let rests = text.split(concat!("#[should", "_panic")).skip(1);
+        let signatures = rests.filter_map(|rest| rest.split_once("fn ")?.1.split_once('('));
+        tests.extend(signatures.map(|(name, _)| name.to_owned()));
+    }
+    let rows = include_str!("../../../docs/known-issues.md").lines();
+    let cells = rows.filter(|row| row.starts_with('|')).filter_map(|row| row.rsplit('|').nth(1));
+    let spans = cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));
+    let citations = Vec::from_iter(spans.filter(|span| !span.starts_with(".ci/run")));
+    let unlisted = tests.iter().filter(|name| !citations.iter().any(|it| name.contains(it)));
+    let untested = citations.iter().filter(|it| !tests.iter().any(|name| name.contains(**it)));
+    let (unlisted, untested) = (Vec::from_iter(unlisted), Vec::from_iter(untested));
+    assert!(
+        unlisted.is_empty() && untested.is_empty(),
+        "unlisted={unlisted:?} untested={untested:?}"
+    );
 }
