@@ -90,7 +90,9 @@ impl FormationFile {
             let stored: MountIdentity =
                 toml::from_str(&std::fs::read_to_string(&self.path).ok()?).ok()?;
             let current = MountIdentity::read(&self.path.with_file_name(".")).ok()?;
-            Some(stored.file_system_id.is_some() && !stored.contradicts(&current))
+            // A FUSE file system need not implement `statfs`, so any one fact shows a whole file.
+            let is_whole = stored.list_facts().into_iter().any(Option::is_some);
+            Some(is_whole && !stored.contradicts(&current))
         };
         matches_mount() != Some(true) && self.is_bound()
     }
@@ -114,6 +116,7 @@ mod tests {
                 toml::to_string(&MountIdentity { boot_id: Some("1".into()), ..current() }).unwrap(),
                 true,
             ),
+            (toml::to_string(&MountIdentity { file_system_id: None, ..current() }).unwrap(), false),
             (String::new(), true),
             ("boot_id = ".into(), true),
         ] {
