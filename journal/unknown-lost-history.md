@@ -65,6 +65,7 @@ also after a failed dial. [An earlier attempt](bugs/revoked-in-lost-history.md) 
 | `after_a_restore_only_a_pair_with_a_removed_flow_holds_the_queue` | deleted: it required the opposite. The test of two known peers now runs at version 5 |
 | the tests of `complete` after a restore | their rule change overlaps, so that it starts |
 | `a_restored_cluster_skips_the_addresses_that_the_lost_history_allocated` | 39 new addresses avoid the 50 lost ones, not 50 |
+| `a_second_restore_does_not_return_to_the_skipped_addresses` | its exact address includes the offsets of both epochs |
 | `a_restore_keeps_the_stops_of_revoked_peers` | no backup can hold a later stop. It now requires the release after the next dial |
 | `a_node_that_the_lost_history_revoked_returns_from_another_endpoint` | moved to the simulation, where an hour takes seconds |
 | the black-box `test_read_before_restore_permits_no_overwrite` | its rule change right after the restore has `--overlap`, because it would wait for the confirmation |

@@ -18,6 +18,25 @@ of the state forward was no option, because the replicated clock gains at most a
 
 A prediction can still be too early: an approval can hold a mass cut-off, and a peer owes no confirmation if the key's owner is cut off first.
 
+## Remedies and dry runs of the queue
+
+A black-box test followed the commands that a queued change lists. `policy rollback` was offered for every held removal. Behind a queued
+retag, behind a change that removes what the held one added, after a restore, and at state version 5, it undid all queued changes and
+released nothing.
+
+| option | objection |
+|---|---|
+| Exclude those four cases | A second copy of the gate, which misses a removal of over 256 port ranges and a rollback that is refused |
+| Apply the rollback to a copy of the state, and list it if it starts and leaves no flow that holds the queue | Chosen. Each `change show` of such a change costs a policy compilation and a start, which was not timed on a large fleet. Polls with `limit=0` get no remedies |
+
+The same test found three more texts that did not follow the gate:
+
+- A dry run reported a queue only if an earlier change held it, and a change showed only its first hold. Both now list every wait of a
+  restore (`restore_holds`), and the remedies have a command for each.
+- The warning that a change holds the queue counted rules that were only queued. It now applies the barriers that their start would set.
+  It still warns of a pair that also blocks the change itself, because `change start` makes that warning true.
+- The client counted an unchanged outcome as a saved write.
+
 ## `enforced` and earlier rules
 
 A policy was `enforced` while a live node [still loaded an earlier change](bugs/enforced-before-an-earlier-change.md).

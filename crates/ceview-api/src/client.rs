@@ -81,7 +81,8 @@ impl Client {
         Self { write_query, ..self }
     }
 
-    /// Returns whether a controller has confirmed a write of this client or of a clone.
+    /// Returns whether a controller has saved a write of this client or of a clone. An unchanged
+    /// outcome saves nothing.
     pub fn has_saved_write(&self) -> bool {
         self.has_saved_write.load(Ordering::Relaxed)
     }
@@ -147,11 +148,12 @@ impl Client {
     ) -> Result<Outcome, ClientError> {
         let hold_time = SURVEY_DURATION * u32::from(query.dry_run || query.max_ended.is_some());
         let idempotency_key = (!query.dry_run).then(rand::random);
-        parse_json(
-            &self
-                .post_bytes(format!("{path}?{}", to_query(query)), body, idempotency_key, hold_time)
-                .await?,
-        )
+        let path_and_query = format!("{path}?{}", to_query(query));
+        let body = self.post_bytes(path_and_query, body, idempotency_key, hold_time).await?;
+        let outcome = parse_json::<Outcome>(&body);
+        let is_unchanged = outcome.as_ref().is_ok_and(|outcome| outcome.is_unchanged);
+        self.has_saved_write.fetch_or(!query.dry_run && !is_unchanged, Ordering::Relaxed);
+        outcome
     }
 
     /// Returns change `id` as soon as its state is `until`, a later one or a final one.
@@ -432,11 +434,11 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, ClientError> {
-        parse_json(
-            &self
-                .post_bytes(path.into(), to_json(body), Some(rand::random()), Duration::ZERO)
-                .await?,
-        )
+        let idempotency_key = Some(rand::random());
+        let body =
+            self.post_bytes(path.into(), to_json(body), idempotency_key, Duration::ZERO).await?;
+        self.has_saved_write.store(true, Ordering::Relaxed);
+        parse_json(&body)
     }
 
     async fn list<T: DeserializeOwned>(
@@ -510,9 +512,7 @@ impl Client {
 
     async fn send(&self, call: &Call) -> Result<Bytes, ClientError> {
         let send = |index, is_final| self.transport.send(index, call, is_final);
-        let body = self.failover.run(&self.transport.addresses, call, self.timeout, send).await?;
-        self.has_saved_write.fetch_or(call.idempotency_key.is_some(), Ordering::Relaxed);
-        Ok(body)
+        self.failover.run(&self.transport.addresses, call, self.timeout, send).await
     }
 }
 

@@ -94,9 +94,12 @@ pub struct ChangeDetail {
     /// Those of them that need a copy or an old disk which is only suspected. They are listed last.
     #[serde(default)]
     pub suspected_flow_count: u64,
-    /// The commands that end or explain the wait.
+    /// The commands that end or explain the wait. Empty if `limit` is 0.
     #[serde(default)]
     pub remedies: Vec<Remedy>,
+    /// Every wait that a restore causes. `hold` may be one of them.
+    #[serde(default)]
+    pub restore_holds: Vec<Hold>,
     /// The nodes that the deadline has cut off, cut to the request's `limit`.
     #[serde(default)]
     pub cut_off_nodes: Vec<String>,

@@ -15,6 +15,9 @@ pub struct Preview {
     pub is_unchanged: bool,
     /// How many nodes the change would affect, offline ones included.
     pub audience_count: u64,
+    /// The rule change would not start at once, because of `queued_behind` or `restore_holds`.
+    #[serde(default)]
+    pub is_queued: bool,
     /// The open rule change behind which this one would queue.
     pub queued_behind: Option<u64>,
     /// The rule change removes a flow between offline nodes, so later ones would queue behind it.
@@ -40,6 +43,9 @@ pub struct Preview {
     pub collisions: Vec<Collision>,
     /// What a renumber would wait for besides nodes.
     pub hold: Option<Hold>,
+    /// What the change would wait for because of a restore, to start or to complete.
+    #[serde(default)]
+    pub restore_holds: Vec<Hold>,
     /// The nodes that are not live and would keep the change from completing.
     pub stragglers: Stragglers,
     /// Removed traffic that could go on between those nodes.

@@ -8,16 +8,19 @@ use ceview_api::{AddressMap, AddressMove, Collision, FlowChange, FlowDiff, NodeS
 use ceview_model::{Addresses, ChangeId, NodeId};
 use ceview_policy::diff_texts;
 use ceview_rollout::{
-    Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, PendingResponse, PolicyRequest,
-    Progress, Refusal, Reply, Request, ResponseKind, Stamp,
+    Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, OpenFlow, PendingResponse,
+    PolicyRequest, Progress, Refusal, Reply, Request, ResponseKind, Stamp,
 };
 
 use super::context::get_unix_ms;
-use super::convert::{describe_address_plan, get_node_state, to_change, to_change_kind};
+use super::convert::{describe_address_plan, get_node_state, to_change_kind};
 use super::old_addresses::list_old_address_uses;
 use super::paging::resolve_limit;
 use super::policy_queries::{diff_flows, iter_unrevoked_nodes};
-use super::progress::{describe_hold, describe_progress, get_known_node};
+use super::progress::{
+    describe_flows, describe_hold, describe_restore_holds, describe_stragglers, get_known_node,
+    list_awaited_nodes,
+};
 
 /// Previews `request`, which `before` has prepared.
 pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refusal> {
@@ -87,16 +90,14 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
     if let (Action::ApplyPolicy(change), ChangeState::Queued) =
         (&mut request.action, after.get_change(id)?.state)
     {
+        preview.is_queued = true;
         if let Some(Hold::EarlierChange(earlier)) = after.get_progress(id).hold {
             preview.queued_behind = Some(earlier.0);
         }
         change.is_overlapping = true;
         (after, _) = apply_to_copy(before, request.clone())?;
-        // One entry starts only a part of a long queue.
-        while after.get_change(id)?.state == ChangeState::Queued {
-            apply_command(&mut after, Command::Tick);
-        }
     }
+    preview.restore_holds = describe_restore_holds(&after, id);
     let change = after.get_change(id)?;
     if let Some(plan) = after.get_address_plan(id) {
         preview.hold = after.get_renumber_hold().map(|hold| describe_hold(&after, id, hold));
@@ -109,11 +110,14 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
             preview.collisions = collisions.collect();
         }
     }
-    let (address_map, detail) = run_in_parallel(
+    let (address_map, (stragglers, open_flows, open_flow_count)) = run_in_parallel(
         || describe_moves(before, &after, id, &request.action),
         || {
             let progress = predict_stragglers(&after, id, change.kind);
-            describe_progress(&after, to_change(&after, change), &progress, resolve_limit(None))
+            let (flows, limit) = (&progress.open_flows, resolve_limit(None));
+            let stragglers =
+                describe_stragglers(&after, list_awaited_nodes(&after, id, &progress), limit);
+            (stragglers, describe_flows(&after, flows, limit), flows.len() as u64)
         },
     );
     let audience_count = match (&request.action, &address_map) {
@@ -130,9 +134,9 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
         kind,
         audience_count,
         address_map,
-        stragglers: detail.stragglers,
-        open_flows: detail.open_flows,
-        open_flow_count: detail.open_flow_count,
+        stragglers,
+        open_flows,
+        open_flow_count,
         ..preview
     })
 }
@@ -182,10 +186,38 @@ fn apply_command(mesh: &mut Mesh, command: Command) -> Reply {
 fn apply_to_copy(mesh: &Mesh, request: Request) -> Result<(Mesh, Option<ChangeId>), Refusal> {
     let request = Request { idempotency_key: rand::random(), message: None, ..request };
     let mut copy = mesh.clone();
-    match apply_command(&mut copy, Command::Operate(Box::new(request))) {
-        Reply::Operated(outcome) => Ok((copy, outcome?)),
-        Reply::Applied | Reply::Enrolled(_) => Ok((copy, None)),
+    let change_id = match apply_command(&mut copy, Command::Operate(Box::new(request))) {
+        Reply::Operated(outcome) => outcome?,
+        Reply::Applied | Reply::Enrolled(_) => None,
+    };
+    // One entry starts only a part of a long queue.
+    let mut previous_id = None;
+    while let oldest_id @ Some(_) = find_oldest_queued_id(&copy)
+        && oldest_id != previous_id
+    {
+        previous_id = oldest_id;
+        apply_command(&mut copy, Command::Tick);
     }
+    Ok((copy, change_id))
+}
+
+fn find_oldest_queued_id(mesh: &Mesh) -> Option<ChangeId> {
+    let mut queued = mesh.iter_open_changes().filter(|it| it.state == ChangeState::Queued);
+    queued.find(|change| change.kind == ChangeKind::Policy).map(|change| change.id)
+}
+
+/// Returns whether a rollback to version `target_id` would start at once, and leave no flow that
+/// holds the queue.
+pub fn predict_rollback_release(mesh: &Mesh, target_id: ChangeId) -> Result<bool, Refusal> {
+    let action = Action::ApplyPolicy(mesh.plan_rollback(target_id)?.0);
+    let request = mesh.prepare_request(Request::new(0, "dry run", action))?;
+    let (after, Some(id)) = apply_to_copy(mesh, request)? else { return Ok(false) };
+    Ok(after.get_change(id)?.state != ChangeState::Queued
+        && !predict_stragglers(&after, id, ChangeKind::Policy).open_flows.iter().any(holds_queue))
+}
+
+pub fn holds_queue(flow: &OpenFlow) -> bool {
+    !flow.is_suspected && !flow.is_from_revoked_node()
 }
 
 /// Returns what change `id` would still wait for after every live node has done its part.
@@ -198,7 +230,9 @@ fn predict_stragglers(mesh: &Mesh, id: ChangeId, kind: ChangeKind) -> Progress {
     if kind == ChangeKind::Policy {
         let open_flows = mesh.predict_open_flows(id, is_absent);
         let awaited = open_flows.iter().filter(|flow| !flow.is_from_revoked_node());
-        let ends: BTreeSet<_> = awaited.flat_map(|flow| [flow.source, flow.destination]).collect();
+        let mut ends =
+            BTreeSet::from_iter(awaited.flat_map(|flow| [flow.source, flow.destination]));
+        ends.extend(mesh.iter_unsynced_node_ids().filter(|&node_id| is_absent(node_id)));
         let responses = ends.into_iter().map(|end| build_response(end, ResponseKind::Ack));
         return Progress {
             pending_responses: responses.collect(),

@@ -35,24 +35,38 @@ pub fn describe_progress(
     });
     let awaited = list_awaited_nodes(mesh, id, progress);
     let hold = progress.hold.map(|hold| describe_hold(mesh, id, hold));
-    let (suspected_flows, known_flows): (Vec<_>, Vec<_>) =
-        progress.open_flows.iter().partition(|flow| flow.is_suspected);
-    let flows = known_flows.iter().chain(&suspected_flows).take(limit);
+    let (restore_holds, flows) = (describe_restore_holds(mesh, id), &progress.open_flows);
+    // Clients poll with `limit` 0, and a remedy can cost a dry run.
+    let remedies = match limit {
+        0 => Vec::new(),
+        _ => list_remedies(mesh, &change, hold.as_ref(), &restore_holds, &awaited, flows),
+    };
     ChangeDetail {
-        remedies: list_remedies(mesh, &change, hold.as_ref(), &awaited, &progress.open_flows),
+        remedies,
+        restore_holds,
         change,
         steps: steps.collect(),
         hold,
         stragglers: describe_stragglers(mesh, awaited, limit),
-        open_flows: flows.map(|flow| describe_flow(mesh, flow)).collect(),
-        open_flow_count: progress.open_flows.len() as u64,
-        suspected_flow_count: suspected_flows.len() as u64,
+        open_flows: describe_flows(mesh, flows, limit),
+        open_flow_count: flows.len() as u64,
+        suspected_flow_count: flows.iter().filter(|flow| flow.is_suspected).count() as u64,
         cut_off_nodes: cut_off_nodes().take(limit).map(ToString::to_string).collect(),
         cut_off_count: cut_off_nodes().count() as u64,
         old_keys: old_keys.collect(),
         old_key_count: progress.old_keys.len() as u64,
         lagging_nodes: Some(describe_lagging_nodes(mesh, id, limit)),
     }
+}
+
+pub fn describe_restore_holds(mesh: &Mesh, id: ChangeId) -> Vec<Hold> {
+    mesh.list_restore_holds(id).into_iter().map(|hold| describe_hold(mesh, id, hold)).collect()
+}
+
+/// Describes at most `limit` of `flows`, with the suspected ones last.
+pub fn describe_flows(mesh: &Mesh, flows: &[rollout::OpenFlow], limit: usize) -> Vec<OpenFlow> {
+    let (suspected, known): (Vec<_>, Vec<_>) = flows.iter().partition(|flow| flow.is_suspected);
+    known.iter().chain(&suspected).take(limit).map(|flow| describe_flow(mesh, flow)).collect()
 }
 
 fn describe_lagging_nodes(mesh: &Mesh, id: ChangeId, limit: usize) -> LaggingNodes {
@@ -175,7 +189,7 @@ impl AwaitedNode<'_> {
 }
 
 /// The longest-waiting node is first.
-fn list_awaited_nodes<'a>(
+pub fn list_awaited_nodes<'a>(
     mesh: &'a Mesh,
     id: ChangeId,
     progress: &Progress,
@@ -196,7 +210,7 @@ fn list_awaited_nodes<'a>(
     awaited
 }
 
-fn describe_stragglers(mesh: &Mesh, awaited: Vec<AwaitedNode<'_>>, limit: usize) -> Stragglers {
+pub fn describe_stragglers(mesh: &Mesh, awaited: Vec<AwaitedNode<'_>>, limit: usize) -> Stragglers {
     let mut stragglers = Stragglers { total_count: awaited.len() as u64, ..Stragglers::default() };
     for &AwaitedNode { node, until_unix_ms, .. } in &awaited {
         stragglers.live_count += u64::from(get_node_state(mesh, node) == NodeState::Live);

@@ -7,6 +7,7 @@ use ceview_api::{Change, ChangeKind, ChangeState, Hold, HoldKind, NodeState, Rem
 use ceview_rollout::{self as rollout, Behavior, Mesh, Node, OpenFlow};
 
 use super::convert::get_node_state;
+use super::preview::{holds_queue, predict_rollback_release};
 use super::progress::AwaitedNode;
 
 fn build_remedy(command: String, purpose: impl Into<String>) -> Remedy {
@@ -17,10 +18,14 @@ pub fn list_remedies(
     mesh: &Mesh,
     change: &Change,
     hold: Option<&Hold>,
+    restore_holds: &[Hold],
     awaited: &[AwaitedNode<'_>],
     flows: &[OpenFlow],
 ) -> Vec<Remedy> {
-    let mut remedies = hold.map(|hold| list_hold_remedies(change, hold)).unwrap_or_default();
+    let other_holds =
+        restore_holds.iter().filter(|it| hold.is_none_or(|hold| hold.command != it.command));
+    let holds = hold.into_iter().chain(other_holds);
+    let mut remedies = Vec::from_iter(holds.flat_map(|hold| list_hold_remedies(change, hold)));
     remedies.extend(list_node_remedies(mesh, change, awaited, flows));
     if change.kind == ChangeKind::Policy && change.state < ChangeState::Complete {
         remedies.extend(list_queue_remedies(mesh, change, hold, flows));
@@ -63,13 +68,21 @@ fn list_node_remedies(
             .map(AwaitedNode::get_name)
     };
     let get_state = |awaited: &AwaitedNode<'_>| get_node_state(mesh, awaited.node);
+    let is_reserved = |awaited: &AwaitedNode<'_>| get_state(awaited) == NodeState::Reserved;
     let names = [
         (
-            find_name(&|it| !it.wait.is_for_earlier_instance && get_state(it) != NodeState::Live),
+            awaited.iter().any(is_reserved).then(|| "--state reserved".into()),
+            "only if no machine runs under a reserved name",
+        ),
+        (
+            find_name(&|it| {
+                !it.wait.is_for_earlier_instance
+                    && !matches!(get_state(it), NodeState::Live | NodeState::Reserved)
+            }),
             "only if it is certainly powered off",
         ),
         (
-            find_name(&|it| it.wait.is_for_earlier_instance),
+            find_name(&|it| it.wait.is_for_earlier_instance && !is_reserved(it)),
             "only if no copy or old disk of it runs, or will start offline",
         ),
         (
@@ -88,6 +101,7 @@ fn list_node_remedies(
 }
 
 /// Lists the ways out of the queue for the open rule change `change`, which is in it or holds it.
+/// A rollback undoes every later change, so it is listed only if its dry run releases the queue.
 fn list_queue_remedies(
     mesh: &Mesh,
     change: &Change,
@@ -95,7 +109,7 @@ fn list_queue_remedies(
     flows: &[OpenFlow],
 ) -> Vec<Remedy> {
     let is_queued = change.state == ChangeState::Queued;
-    if !is_queued && flows.iter().all(|flow| flow.is_suspected || flow.is_from_revoked_node()) {
+    if !is_queued && !flows.iter().any(holds_queue) {
         return Vec::new();
     }
     let rule_changes =
@@ -105,6 +119,7 @@ fn list_queue_remedies(
     if let Some(removal_id) = removal_id
         && let Some(previous) =
             rule_changes().find(|it| it.id.0 < removal_id && it.generation.is_some())
+        && predict_rollback_release(mesh, previous.id).unwrap_or(false)
     {
         remedies.push(build_remedy(
             format!("ceview policy rollback {}", previous.id),
@@ -114,15 +129,19 @@ fn list_queue_remedies(
     let newest_id = mesh.get_saved_policy().0;
     if mesh.get_change(newest_id).is_ok_and(|newest| newest.state == rollout::ChangeState::Queued) {
         let id = if is_queued { change.id } else { newest_id.0 };
+        let risk = match flows.is_empty() {
+            true => "while the rules that a restore lost may still run",
+            false => "while those flows can pass",
+        };
         remedies.push(match mesh.format_version().supports(Behavior::UnrestrictedLog) {
             true => build_remedy(
                 format!("ceview change start {id}"),
-                format!("start the queue up to change {id}, while those flows can pass"),
+                format!("start the queue up to change {id}, {risk}"),
             ),
             // A rollback to the newest version changes nothing, and its `--overlap` releases the queue.
             false => build_remedy(
                 format!("ceview policy rollback {newest_id} --if-match {newest_id} --overlap"),
-                "start the whole queue, while those flows can pass",
+                format!("start the whole queue, {risk}"),
             ),
         });
     }

@@ -42,7 +42,8 @@ impl Mesh {
         let (old_rules, new_rules) =
             (&self.get_saved_policy().1.rules, self.build_rules_after(request));
         let versions = [(&**old_rules, &old_retags[..]), (&*new_rules, &new_retags[..])];
-        let pairs = self.rule_changes.select_losing_pairs(pairs, versions, &self.common);
+        let pairs =
+            self.rule_changes.select_losing_pairs(pairs, versions, &self.policies, &self.common);
         let pairs =
             Vec::from_iter(pairs.iter().map(|pair| pair.map(|end| &self.common.members[end])));
         let end = pairs

@@ -122,6 +122,33 @@ impl Mesh {
         unsynced
     }
 
+    /// Lists every wait of change `id` that a restore causes. [`Progress::hold`] has at most one.
+    pub fn list_restore_holds(&self, id: ChangeId) -> Vec<Hold> {
+        let Ok(change) = self.changes.find_open(id) else { return Vec::new() };
+        let recovery = self.common.members.recovery();
+        let mut removal_hold = recovery.get_removal_hold(self.now());
+        let mut node_count = 0;
+        if change.state != ChangeState::Queued {
+            node_count = recovery.awaited().len();
+            removal_hold.take_if(|_| !is_started_removal(change));
+        } else {
+            let mut awaits_lost_nodes = false;
+            let blockers = self.policies.queue().list_blockers(&self.rule_changes, &self.common);
+            for blocker in blockers.take_while(|_| change.kind == ChangeKind::Policy) {
+                node_count += u64::from(matches!(blocker, Blocker::LostHistory(_)));
+                awaits_lost_nodes |= blocker == Blocker::LostNodes;
+            }
+            removal_hold.take_if(|_| !awaits_lost_nodes);
+        }
+        let unsynced_hold = (node_count > 0).then_some(Hold::LostHistory { node_count });
+        unsynced_hold.into_iter().chain(removal_hold).collect()
+    }
+
+    /// Iterates over the nodes without which no change completes after a restore.
+    pub fn iter_unsynced_node_ids(&self) -> impl Iterator<Item = NodeId> {
+        iter_ids(self.common.members.recovery().awaited()).filter(|&id| self.get_node(id).is_some())
+    }
+
     /// Returns whether `change` is enforced, and waits only for suspected instances (R33).
     pub fn is_provisional(&self, change: &Change) -> bool {
         change.state == ChangeState::Enforced

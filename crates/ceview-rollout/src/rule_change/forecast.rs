@@ -5,11 +5,13 @@ use std::sync::Arc;
 use ceview_model::{Identity, NodeId, RuleSet, subtract_services};
 use foldhash::HashMap;
 
-use super::RuleChanges;
 use super::barriers::{iter_peered_pairs, list_offline_nodes};
 use super::service_lookup::ServiceLookup;
 use super::silent_pairs::{Pair, RemovedServices};
+use super::{RuleChange, RuleChanges};
+use crate::Behavior;
 use crate::common::Common;
+use crate::policy_store::PolicyStore;
 
 /// Rules, and the retags that apply with them.
 pub(crate) type TaggedRules<'a> = (&'a RuleSet, &'a [(NodeId, Arc<Identity>)]);
@@ -22,11 +24,12 @@ pub(crate) fn list_offline_pairs(common: &Common) -> Vec<Pair> {
 
 impl RuleChanges {
     /// Returns those of the offline `pairs` that can pass a flow which the first of `versions` allows
-    /// and the second denies.
+    /// and the second denies. The first is what the queue of `policies` leaves.
     pub fn select_losing_pairs(
         &self,
         pairs: Vec<Pair>,
         versions: [TaggedRules<'_>; 2],
+        policies: &PolicyStore,
         common: &Common,
     ) -> Vec<Pair> {
         let mut lookups = versions.map(|(rules, retags)| ServiceLookup::new(rules, retags, common));
@@ -40,7 +43,17 @@ impl RuleChanges {
             (pair, removed.clone())
         }));
         flows.retain(|(_, removed)| !removed.services.is_empty());
-        self.barriers.restrict_flows(&mut flows, common);
+        let mut barriers = self.barriers.clone();
+        // A queued change that adds a flow sets these barriers when it starts, so no pair receives it.
+        if !flows.is_empty()
+            && !policies.queue().is_empty()
+            && common.version.supports(Behavior::ExactRemovedFlows)
+            && self.iter().all(RuleChange::is_searched)
+        {
+            let rules = &policies.current().rules;
+            barriers.insert_offline_pairs(rules, &self.silent_pairs, common, &mut ());
+        }
+        barriers.restrict_flows(&mut flows, common);
         flows.into_iter().map(|(pair, _)| pair).collect()
     }
 }

@@ -188,6 +188,22 @@ fn a_request_is_warned_exactly_if_it_will_hold_the_queue() {
 }
 
 #[test]
+fn the_removal_of_a_rule_that_is_only_queued_is_not_warned_of() {
+    for (ports, holds_queue) in [(&[22, 443][..], false), (&[22, 80], true)] {
+        let mut fleet = build_isolated_site();
+        allow_ports(&mut fleet, &[443]);
+        allow_ports(&mut fleet, &[80, 443]);
+        let Action::ApplyPolicy(request) = build_request(&fleet, ports) else { unreachable!() };
+        let action = Action::ApplyPolicy(PolicyRequest { is_overlapping: true, ..request });
+        let request = fleet.mesh.prepare_request(Request::new(0, "test", action.clone())).unwrap();
+        assert_eq!(fleet.mesh.check_queue_hold(&request.action).is_some(), holds_queue);
+        let id = fleet.submit(action);
+        fleet.run_for(SECOND);
+        assert_eq!(fleet.get_state(id) != ChangeState::Complete, holds_queue, "ports={ports:?}");
+    }
+}
+
+#[test]
 fn a_wait_for_suspected_disks_is_provisional_and_names_no_current_instance() {
     let mut fleet = Fleet::new_site();
     let tags = ["tag:scanner".into(), "tag:server".into()];

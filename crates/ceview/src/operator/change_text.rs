@@ -64,7 +64,7 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
     let sections = [
         format!("Change {}: {}\n{}", change.id, change.description, indent(&fields)),
         indent(&render_steps(detail)),
-        render_hold(detail),
+        render_hold(detail) + &render_other_holds(detail),
         render_stragglers("Waits for", &detail.stragglers),
         render_suspended_deadline(detail),
         render_remaining_flows(detail),
@@ -156,7 +156,14 @@ pub fn render_queue_cause(detail: &ChangeDetail) -> String {
             render_stragglers("Waits for", &detail.stragglers),
         ),
     };
-    cause + &render_remedies(&detail.remedies)
+    cause + &render_other_holds(detail) + &render_remedies(&detail.remedies)
+}
+
+/// Renders the waits of a restore that `detail.hold` omits.
+fn render_other_holds(detail: &ChangeDetail) -> String {
+    let message = detail.hold.as_ref().map(|hold| &hold.message);
+    let holds = detail.restore_holds.iter().filter(|hold| Some(&hold.message) != message);
+    holds.map(|hold| format!("Also waits because {}\n", hold.message)).collect()
 }
 
 /// Renders the open flows, and apart from them those that need a suspected instance.

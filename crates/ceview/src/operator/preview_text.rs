@@ -1,6 +1,8 @@
 //! Renders a dry run, and the difference between two policies.
 
-use ceview_api::{AddressMap, AddressMove, ChangeKind, Collision, FlowChange, FlowDiff, Preview};
+use ceview_api::{
+    AddressMap, AddressMove, ChangeKind, Collision, FlowChange, FlowDiff, Hold, Preview,
+};
 
 use super::change_text::{join_sections, render_open_flows, render_stragglers};
 use super::format::{
@@ -24,6 +26,8 @@ pub fn render_preview(preview: &Preview) -> String {
     }
     if let Some(id) = preview.queued_behind {
         headline += &format!("It would queue behind change {id}, unless --overlap is given.\n");
+    } else if preview.is_queued {
+        headline += "It would queue until no two machines can run the rules that a restore lost, unless --overlap is given.\n";
     }
     if !preview.released_changes.is_empty() {
         headline += &format!("It would {}.\n", describe_release(&preview.released_changes));
@@ -42,16 +46,35 @@ pub fn render_preview(preview: &Preview) -> String {
         render_collisions(&preview.collisions),
         preview
             .hold
-            .as_ref()
-            .map(|it| format!("It would wait because {}.\n", it.message))
-            .unwrap_or_default(),
+            .iter()
+            .map(render_hold)
+            .chain(preview.restore_holds.iter().map(render_restore_hold))
+            .collect(),
         text_diff.map(render_rewritten_literals).unwrap_or_default(),
         match preview.kind {
-            Some(_) if stragglers.total_count == 0 => "No offline node would hold it up.\n".into(),
+            Some(_)
+                if stragglers.total_count == 0
+                    && !preview.is_queued
+                    && preview.restore_holds.is_empty() =>
+            {
+                "No offline node would hold it up.\n".into()
+            }
             _ => render_stragglers("Completion would wait for", &stragglers),
         },
         render_open_flows("Could still flow", open_flows, preview.open_flow_count),
     ])
+}
+
+fn render_hold(hold: &Hold) -> String {
+    format!("It would wait because {}.\n", hold.message)
+}
+
+fn render_restore_hold(hold: &Hold) -> String {
+    let command = hold
+        .command
+        .as_ref()
+        .map(|command| format!("  If none of them runs, `{command}` ends that wait.\n"));
+    render_hold(hold) + &command.unwrap_or_default()
 }
 
 /// `ids` are the changes that a request completes or starts.

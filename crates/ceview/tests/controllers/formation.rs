@@ -1,6 +1,7 @@
 //! Disk images and reboots while a cluster forms, and after it has settled.
 
 use std::path::Path;
+use std::time::Instant;
 
 use ceview_api::{Client, Config};
 
@@ -78,10 +79,12 @@ fn an_isolated_image_answers_no_operator_or_node_from_before_the_growth_and_rejo
     cluster.kill(&[0, 1, 2]);
 
     start_from_image(&mut cluster, 0);
-    let _agent = spawn_agent(&cluster, "truck", "");
     wait_until_blocked(&cluster, 0, "may be an old image");
+    let (_agent, agent_started_at) = (spawn_agent(&cluster, "truck", ""), Instant::now());
+    while agent_started_at.elapsed() < 15 * SHORT_TIMEOUT {
+        assert!(!is_forwarding(&cluster, "truck"), "a revoked node has a lease");
+    }
     assert_unavailable(&cluster, &old_config);
-    assert!(!is_forwarding(&cluster, "truck"), "a revoked node has a lease");
     old_config.save(&cluster.get_path("old.toml")).unwrap();
     let join = cluster.format_creation(3, "join --config old.toml --timeout 2s");
     assert!(!cluster.build_command(&join).output().unwrap().status.success(), "the image grew");

@@ -6,21 +6,25 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::administration::{Agent, wait_for_agent};
-use crate::cluster::{Cluster, wait_until};
-use crate::old_disks::spawn_agent;
+use crate::cluster::{Cluster, build_policy, wait_until};
+use crate::old_disks::{spawn_agent, start_live_agent};
 
 fn restore_backup(cluster: &mut Cluster) {
     run_restore(cluster, "restore backup --accept-loss");
 }
 
 fn run_restore(cluster: &mut Cluster, command: &str) {
+    run_unconfirmed_restore(cluster, command);
+    // Every node enrolls before the backup.
+    cluster.run("node confirm-down nodes~lost");
+}
+
+fn run_unconfirmed_restore(cluster: &mut Cluster, command: &str) {
     cluster.kill(&[0]);
     std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
     std::fs::remove_file(cluster.get_path("operator.toml")).unwrap();
     cluster.create(0, command);
     cluster.grow_to(1);
-    // Every node enrolls before the backup.
-    cluster.run("node confirm-down nodes~lost");
 }
 
 #[track_caller]
@@ -342,4 +346,83 @@ fn max_ended_trusts_no_record_that_starts_at_an_enrollment_after_a_restore() {
         1,
         "neither end reported",
     );
+}
+
+/// Saves `text` as a policy that has to queue, and returns the ID of its change.
+fn queue_policy(cluster: &Cluster, text: &str) -> u64 {
+    std::fs::write(cluster.get_path("policy.hujson"), text).unwrap();
+    let output = cluster.run("policy apply policy.hujson --wait saved --json");
+    let change: Value = serde_json::from_str(&output).unwrap();
+    assert_eq!(change["state"], "queued");
+    change["id"].as_u64().unwrap()
+}
+
+fn list_remedy_commands(cluster: &Cluster, id: u64) -> Vec<String> {
+    let detail = wait_for_json(cluster, &format!("change show {id}"), |_| true);
+    let remedies = detail["remedies"].as_array().unwrap().iter();
+    remedies.map(|it| it["command"].as_str().unwrap().replace("ceview ", "")).collect()
+}
+
+#[test]
+fn a_dry_run_after_a_restore_predicts_the_queue_and_the_wait_for_completion() {
+    let mut cluster = Cluster::start(1);
+    cluster.run("controller backup backup");
+    run_unconfirmed_restore(&mut cluster, "restore backup --accept-loss");
+    std::fs::write(cluster.get_path("policy.hujson"), build_policy(1)).unwrap();
+    let predict_waits = |options: &str| {
+        let text = cluster.run(&format!("policy apply policy.hujson --dry-run {options}"));
+        ["It would queue", "confirm-down nodes~lost", "No offline node"].map(|it| text.contains(it))
+    };
+    assert_eq!(predict_waits(""), [true, true, false]);
+    assert_eq!(predict_waits("--overlap"), [false, true, false]);
+    cluster.run("node confirm-down nodes~lost");
+    assert_eq!(predict_waits(""), [false, false, true]);
+    cluster.run("policy apply policy.hujson --wait complete --wait-timeout 30s");
+}
+
+#[test]
+fn the_remedies_after_a_restore_release_a_queue_that_reserved_names_hold() {
+    let mut cluster = Cluster::start(1);
+    let inventory = "name,address,tags,user\nr1,,tag:a,\nr2,,tag:a,\nr3,,tag:a,\n";
+    std::fs::write(cluster.get_path("inventory.csv"), inventory).unwrap();
+    cluster.run("inventory import inventory.csv");
+    cluster.run("controller backup backup");
+    run_unconfirmed_restore(&mut cluster, "restore backup --accept-loss");
+    let id = queue_policy(&cluster, &build_policy(1));
+    let mut commands = list_remedy_commands(&cluster, id);
+    commands.retain(|command| command.starts_with("node "));
+    assert_eq!(commands, ["node confirm-down nodes~lost", "node confirm-down --state reserved"]);
+    commands.iter().for_each(|command| drop(cluster.run(command)));
+    cluster.run(&format!("change wait {id} --until complete --timeout 30s"));
+}
+
+#[test]
+fn a_removal_that_a_backup_holds_names_the_restore_and_offers_no_rollback() {
+    let mut cluster = Cluster::start(1);
+    let render_policy = |port| {
+        format!(r#"{{"grants": [{{"src": ["tag:a"], "dst": ["tag:b"], "ip": ["tcp:{port}"]}}]}}"#)
+    };
+    let apply_policy = |port| {
+        std::fs::write(cluster.get_path("policy.hujson"), render_policy(port)).unwrap();
+        cluster.run("policy apply policy.hujson");
+    };
+    apply_policy(1);
+    let agents = ["a", "b"].map(|name| {
+        let token = cluster.run(&format!("token create --tag {name}"));
+        start_live_agent(&cluster, name, &format!("--token {token}"))
+    });
+    wait_for_json(&cluster, "node show a", |node| node["peer_count"] == 1);
+    drop(agents);
+    wait_for_json(&cluster, "node list --state offline", |nodes| nodes[1].is_object());
+    apply_policy(2);
+    assert!(list_remedy_commands(&cluster, 2).contains(&"policy rollback 1".into()));
+    cluster.run("controller backup backup");
+    run_unconfirmed_restore(&mut cluster, "restore backup --accept-loss");
+
+    let id = queue_policy(&cluster, &render_policy(3));
+    for id in [2, id] {
+        let text = cluster.run(&format!("change show {id}"));
+        assert!(text.contains("restore lost") && text.contains("nodes~lost"), "{text}");
+        assert!(!text.contains("rollback"), "{text}");
+    }
 }

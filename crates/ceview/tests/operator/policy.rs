@@ -256,18 +256,13 @@ fn a_queued_change_names_the_pairs_that_hold_it_and_the_commands_that_release_it
         assert_eq!(output.status, expected_status, "{output:?}");
         assert_contains(
             &output.stderr,
-            &[
-                "queued behind change 2",
-                "tcp:443",
-                "ceview node confirm-down s",
-                "ceview policy rollback 1",
-                expected,
-            ],
+            &["queued behind change 2", "tcp:443", "ceview node confirm-down s", expected],
         );
+        assert!(!output.stderr.contains("rollback"), "a rollback waits behind a retag: {output:?}");
     }
     assert_contains(
         &cluster.run_expecting_success("change show 4"),
-        &["hold the queue", "scanner  server", "rollback 1", release, "ceview change abort 4"],
+        &["hold the queue", "scanner  server", release, "ceview change abort 4"],
     );
     assert_contains(
         &cluster.run_expecting_success("policy explain scanner server 443"),
@@ -280,6 +275,34 @@ fn a_queued_change_names_the_pairs_that_hold_it_and_the_commands_that_release_it
     assert_eq!(cluster.get_json("policy rollback 1 --wait complete")["state"], "complete");
     let notes = cluster.get_json("policy explain scanner server 443")["notes"].take();
     assert_eq!(notes, json!(["scanner is offline", "server is offline"]));
+}
+
+/// Queues `queued_services` behind a held change from tcp:443 to tcp:80, and asserts that a rollback
+/// is listed as a remedy, and releases the queue, exactly if `is_released`.
+fn assert_rollback_remedy(queued_services: &[&'static str], is_released: bool) {
+    let cluster = Cluster::start_with_nodes();
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+    let build_grant = |service| ("tag:scanner", "tag:server", service);
+    cluster.apply_grants(&[build_grant("tcp:80")], "");
+    assert_contains(&cluster.run_expecting_success("change show 2"), &["policy rollback 1"]);
+    let grants = Vec::from_iter(queued_services.iter().copied().map(build_grant));
+    assert_eq!(cluster.apply_grants(&grants, "--wait saved")["state"], "queued");
+    for id in [2, 3] {
+        let text = cluster.run_expecting_success(&format!("change show {id}"));
+        assert_eq!(text.contains("policy rollback 1"), is_released, "{text}");
+    }
+    cluster.run_expecting_success("policy rollback 1 --wait saved");
+    assert_eq!(cluster.get_json("change show 3")["state"] != "queued", is_released);
+}
+
+#[test]
+fn a_rollback_that_releases_the_queue_is_a_remedy() {
+    assert_rollback_remedy(&["tcp:80", "tcp:81"], true);
+}
+
+#[test]
+fn a_rollback_behind_the_removal_of_what_the_held_change_added_is_no_remedy() {
+    assert_rollback_remedy(&["tcp:81"], false);
 }
 
 #[test]
@@ -508,7 +531,8 @@ fn an_identical_rule_change_saves_nothing_and_returns_the_saved_one() {
     ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
     cluster.apply_grants(&[], "");
     assert_eq!(cluster.apply_grants(&[("*", "*", "icmp:*")], "--wait saved")["state"], "queued");
-    assert_eq!(cluster.run("policy apply policy.hujson --wait-timeout 300ms").status, 3);
+    let output = cluster.run("policy apply policy.hujson --wait-timeout 300ms");
+    assert_eq!((output.status, output.stderr.contains("was saved")), (3, false), "{output:?}");
     let change = cluster.get_json("policy apply policy.hujson --overlap");
     assert_eq!(json!([change["id"], change["state"]]), json!([5, "enforced"]));
 }

@@ -309,11 +309,12 @@ fn renumbers_before_and_after_a_second_restore_allocate_different_addresses() {
 #[test]
 fn a_second_restore_does_not_return_to_the_skipped_addresses() {
     let mut fleet = Fleet::with_range("10.10.0.0/24", &[]);
-    let [first, second] = ["printer", "camera"].map(|name| {
-        fleet.views.clear();
+    for _ in 0..2 {
         fleet.operate(Action::StartRecoveryEpoch).unwrap();
-        fleet.enroll(name).unwrap();
-        fleet.get_record(name).addresses.active().octets()[3]
-    });
-    assert!(first >= 254 / 2 && second.checked_sub(first) >= Some(253 / 4), "{first} {second}");
+    }
+    assert_eq!(fleet.mesh.head().epoch, 2);
+    fleet.enroll("printer").unwrap();
+    // The restores skip a half and then a quarter of 254, plus the offsets of epochs 1 and 2.
+    let host = 1 + (127 + 19) + (63 + 7);
+    assert_eq!(fleet.get_record("printer").addresses.active(), Ipv4Addr::new(10, 10, 0, host));
 }
