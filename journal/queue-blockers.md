@@ -36,6 +36,29 @@ By the time that someone rolls back, other changes have usually queued. They can
 
 A file that restores the held rule and keeps another team's queued removal therefore still waits. Policy parts are the remedy for that.
 
+### What a skipped change reports
+
+The first version gave a skipped change the states of the rollback and nothing else. A black-box test queued the removal of a port, rolled back past
+it, and saw `change wait` succeed while a connection on that port had never been interrupted. The oracle missed it, because it let any two changes
+share a generation. It now allows that only for a change that was queued, could not overlap, retags nothing, and names the last one as its successor.
+
+| option | objection |
+|---|---|
+| A new value of `state` | Clients of 0.4.0 cannot parse it |
+| End it as `aborted` | The later rules often keep its edits, and P2 takes the old rules of the last change from the change before it |
+| Fail every wait for it | The owner of an edit that is now in force would submit it again |
+| `superseded_by`, and `is_undone` from a comparison of rules | Chosen. A wait fails if it is undone, and warns otherwise |
+
+The comparison is of rules and not of flows, so a later, wider rule that opens the same port gives only the warning. A client that reads `state` alone
+still sees `complete`.
+
+### When a skip is evaluated
+
+The first version evaluated the whole condition once for each state of the queue. Only its part on rules depends on the queue alone: pairs return
+meanwhile, and a partial rollback then stayed queued for a day. The review now stores the flows that the rollback still denies, and each entry
+checks those. It also keeps up to 8 such results while the queue grows, because computing one for each prefix would take a pass over the rules for
+each queued change. The shortest prefix that is ready starts, which supersedes the fewest changes.
+
 ## Rules that a pair never received
 
 An acknowledgement is only a lower bound. A node that is offline in the state may have been admitted by a replica whose report was lost, and
@@ -89,3 +112,8 @@ barrier, and if any removed node counts as stopped.
 A request that leaves the saved text and tags as they are saves nothing. The first version compared it with what the queue leaves. A black-box test
 then queued a retag, rolled back to a version with the same tags, and aborted the retag: the rollback had saved nothing, and its tags were lost. While
 changes are queued, only a repeat of the same operator's newest text counts as identical.
+
+The first version also answered without a log entry, so the idempotency key had no outcome. An attempt that waited at a paused controller was prepared
+again after the client's next change, was then a difference, and reopened a closed port. `Action::RepeatChange` now commits the outcome, with no change,
+generation or audit entry. It is always proposed, because a controller cannot know that it has the only attempt. State version 5 has no such entry,
+and saves an identical request as 0.4.0 does.

@@ -32,6 +32,8 @@ pub enum Behavior {
     ProvisionalChanges,
     /// The removal of a node that has stopped cleanly waits for no offline peer (R8).
     TrustedStops,
+    /// A request that repeats the saved policy and tags records its outcome, and saves no change (R1).
+    RepeatedChanges,
     // Sites and devices:
 }
 

@@ -79,6 +79,18 @@ pub struct Change {
     /// The names of the nodes that the deadline has cut off.
     #[serde(with = "ceview_model::encoding::added")]
     pub cut_off_nodes: BTreeSet<SmolStr>,
+    /// Set on a queued rule change that a later one skipped. It then follows that one's states.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub supersession: Option<Supersession>,
+}
+
+/// No node has had the rules of a change, because a later one started in the same generation (R9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Supersession {
+    /// The change whose rules that generation has.
+    pub successor_id: ChangeId,
+    /// Those rules lack one that the skipped change added, or have one that it removed.
+    pub is_undone: bool,
 }
 
 impl Change {
@@ -169,6 +181,7 @@ impl ChangeLog {
             ended_unix_ms: None,
             cut_off_nodes: BTreeSet::new(),
             message: None,
+            supersession: None,
         };
         self.all.insert(id, Arc::new(change));
         self.open.insert(id);
@@ -220,6 +233,10 @@ impl ChangeLog {
         for id in Vec::from_iter(self.all.range(first_id..).map(|(&id, _)| id)) {
             self.get_mut(id).message = Some(message.clone());
         }
+    }
+
+    pub fn mark_superseded(&mut self, id: ChangeId, supersession: Supersession) {
+        self.get_mut(id).supersession = Some(supersession);
     }
 
     pub fn mark_aborting(&mut self, id: ChangeId) {

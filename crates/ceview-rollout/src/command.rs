@@ -333,6 +333,9 @@ pub enum Action {
         reservations: Vec<Reservation>,
         devices: Vec<crate::DeviceRow>,
     },
+    /// Makes this saved rule change the outcome of a request that only repeats it, and changes nothing
+    /// else. An earlier attempt that is still on its way can then not undo a later change.
+    RepeatChange(ChangeId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

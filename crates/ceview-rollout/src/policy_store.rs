@@ -34,6 +34,16 @@ pub(crate) struct QueuedRuleChange {
     pub version: Arc<PolicyVersion>,
 }
 
+impl QueuedRuleChange {
+    /// Returns whether `rules` lack a rule that this change adds, or have one that it removes.
+    pub fn is_undone_by(&self, rules: &RuleSet) -> bool {
+        let is_present = |rule| rules.as_slice().binary_search(rule).is_ok();
+        self.rules.as_ref().is_some_and(|delta| {
+            !delta.added.iter().all(is_present) || delta.removed.iter().any(is_present)
+        })
+    }
+}
+
 /// What one rule change does to the rules and identities that the changes before it leave.
 pub struct PolicyStep {
     /// `None` for a request that is not saved yet.

@@ -63,6 +63,13 @@ pub struct Change {
     /// never seen and cannot rule out. It holds no queue.
     #[serde(default)]
     pub is_provisional: bool,
+    /// The later rule change that skipped this queued one. No node has had this change's rules, and its
+    /// `state` and times are those of the later change.
+    #[serde(default)]
+    pub superseded_by: Option<u64>,
+    /// The change is superseded by rules that lack one that it added, or have one that it removed.
+    #[serde(default)]
+    pub is_undone: bool,
     pub saved_unix_ms: u64,
     pub started_unix_ms: Option<u64>,
     /// A rule change that completes past a silent node gets this time later, once that node has

@@ -84,6 +84,8 @@ pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
         is_aborting: change.is_aborting && change.state != rollout::ChangeState::Aborted,
         held_node_count: mesh.count_held_nodes(change.id),
         is_provisional: mesh.is_provisional(change),
+        superseded_by: change.supersession.map(|it| it.successor_id.0),
+        is_undone: change.supersession.is_some_and(|it| it.is_undone),
         saved_unix_ms: change.saved_unix_ms,
         started_unix_ms: change.started_unix_ms,
         enforced_unix_ms: change.enforced_unix_ms,

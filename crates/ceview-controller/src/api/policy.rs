@@ -70,6 +70,7 @@ async fn roll_back_policy(submission: Submission) -> JsonResult<Outcome> {
     let prepare = move |mesh: &Mesh| {
         let (plan, mut warnings) = mesh.plan_rollback(ChangeId(id))?;
         warnings.extend(describe_restored_tags(&plan.retags));
+        warnings.extend(mesh.describe_undone_changes(&plan));
         let rollout::PolicyRequest { policy, retags, restored_id, next_node_id, .. } = plan;
         let request = rollout::PolicyRequest {
             policy,

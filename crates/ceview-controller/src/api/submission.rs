@@ -80,13 +80,12 @@ struct Prepared {
 /// The result of a write that was not refused.
 struct Committed {
     change_id: Option<ChangeId>,
-    is_unchanged: bool,
     warnings: Vec<String>,
 }
 
 impl Committed {
     fn new(change_id: Option<ChangeId>, warnings: Vec<String>) -> Self {
-        Self { change_id, is_unchanged: false, warnings }
+        Self { change_id, warnings }
     }
 }
 
@@ -229,12 +228,12 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             // An earlier attempt may have been saved, so the refusal takes the usual path.
             prepare = Arc::new(move |_| Err(refusal.clone()));
         }
-        let Committed { change_id, is_unchanged, warnings } =
-            self.commit(prepare).await.map_err(|error| {
-                let outcome = self.api.read_state().get_request_outcome(key);
-                ApiError { is_final: matches!(outcome, Some(Err(_))), ..error }
-            })?;
+        let Committed { change_id, warnings } = self.commit(prepare).await.map_err(|error| {
+            let outcome = self.api.read_state().get_request_outcome(key);
+            ApiError { is_final: matches!(outcome, Some(Err(_))), ..error }
+        })?;
         let mesh = self.api.read_state();
+        let is_unchanged = mesh.is_request_unchanged(key);
         let change = change_id.and_then(|id| mesh.get_change(id).ok());
         let change = change.map(|it| to_change(&mesh, it));
         Ok(Json(Outcome { change, is_unchanged, preview: None, warnings }))
@@ -329,9 +328,12 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
                 Err(refusal) => break refusal,
             };
             self.caller.authorize_action(&self.api, &request.action)?;
-            if let change_id @ Some(_) = prepared.identical_id {
-                return Ok(Committed { change_id, is_unchanged: true, warnings });
-            }
+            let request = match prepared.identical_id {
+                Some(id) => {
+                    Request::new(self.idempotency_key, &request.actor, Action::RepeatChange(id))
+                }
+                None => request,
+            };
             let refusal = match self.propose(request).await? {
                 Ok(change_id) => return Ok(Committed::new(change_id, warnings)),
                 Err(refusal) => refusal,

@@ -37,7 +37,9 @@ export function renderBadge(state) {
 }
 
 /** @param {Change} change */
-export function renderChangeBadge({ state, is_aborting, is_provisional, held_node_count }) {
+export function renderChangeBadge(change) {
+  const { state, is_aborting, is_provisional, held_node_count } = change;
+  if (change.superseded_by) return renderBadge("superseded");
   if (is_aborting && state !== "aborted") return renderBadge("aborting");
   if (is_provisional) return renderBadge("provisional");
   return renderBadge(state === "enforced" && held_node_count > 0 ? "staged" : state);

@@ -21,6 +21,11 @@ impl Mesh {
         self.requests.get(idempotency_key).cloned()
     }
 
+    /// Returns whether the request with `idempotency_key` only repeated the change that it returned.
+    pub fn is_request_unchanged(&self, idempotency_key: u128) -> bool {
+        self.requests.is_unchanged(idempotency_key)
+    }
+
     pub(super) fn apply_request(
         &mut self,
         request: &Request,
@@ -120,6 +125,10 @@ impl Mesh {
                 (None, "upgrade the mesh state to version 6".into())
             }
             Action::Refuse(refusal) => return Err(refusal.clone()),
+            &Action::RepeatChange(id) => {
+                self.requests.mark_unchanged(request.idempotency_key);
+                return Ok(Some(id));
+            }
             Action::Audit(message) => (None, message.clone()),
             Action::Abort(id) => {
                 self.abort_change(*id, request, observer)?;

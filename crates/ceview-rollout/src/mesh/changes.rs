@@ -122,7 +122,13 @@ impl Mesh {
     }
 
     fn log_change_state(&mut self, id: ChangeId) {
-        let state = self.changes.get(id).state;
-        self.log_event(EventKind::ChangeState(state), Some(id), format!("change {id} is {state}"));
+        let &Change { state, supersession, .. } = self.changes.get(id);
+        let message = match supersession.map(|it| it.successor_id) {
+            Some(successor_id) => {
+                format!("change {id} is superseded by change {successor_id}, which is {state}")
+            }
+            None => format!("change {id} is {state}"),
+        };
+        self.log_event(EventKind::ChangeState(state), Some(id), message);
     }
 }

@@ -8,7 +8,7 @@ use ceview_policy::{Policy, PolicyError, PolicyErrors, TestedNodes};
 use ipnet::Ipv4Net;
 
 use super::enrollment::normalize_identity;
-use crate::{ChangeState, CompiledPolicy, Mesh, PolicyRequest, PolicyStep, Refusal};
+use crate::{Behavior, ChangeState, CompiledPolicy, Mesh, PolicyRequest, PolicyStep, Refusal};
 
 fn to_invalid(error: PolicyErrors) -> Refusal {
     Refusal::invalid(error.to_string())
@@ -83,6 +83,10 @@ impl Mesh {
     /// Returns the newest saved rule change, if the prepared `request` of `actor` would leave the same
     /// text and tags and have no other effect.
     pub fn find_identical_change(&self, request: &PolicyRequest, actor: &str) -> Option<ChangeId> {
+        // State version 5 can record the outcome of a request only by saving a change.
+        if !self.common.version.supports(Behavior::RepeatedChanges) {
+            return None;
+        }
         let (id, saved) = self.get_saved_policy();
         let newest = self.get_change(id).ok()?;
         // A queued change can be aborted. It stands only for the same text from the same operator, and

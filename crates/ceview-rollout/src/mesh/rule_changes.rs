@@ -1,16 +1,16 @@
 //! Queues rule changes, and starts and completes them in saved order (R6, R9).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, Identity, NodeId};
 
-use crate::events::format_quantity;
+use crate::events::{format_examples, format_quantity};
 use crate::membership::Membership;
 use crate::policy_store::QueuedRuleChange;
 use crate::{
     ChangeKind, ClusterTime, Gate, Mesh, Observer, PolicyBasis, PolicyRequest, PolicyVersion,
-    Refusal, Request,
+    Refusal, Request, Supersession,
 };
 
 const MAX_QUEUE_LENGTH: usize = 512;
@@ -72,6 +72,23 @@ impl Mesh {
             texts,
         );
         Ok(id)
+    }
+
+    /// Names the queued changes whose rules or tags the unprepared `rollback` undoes.
+    pub fn describe_undone_changes(&self, rollback: &PolicyRequest) -> Option<String> {
+        let identities = BTreeMap::from_iter(rollback.retags.iter().map(|it| (&it.name, it)));
+        let is_retagged = |(_, identity): &(NodeId, Arc<Identity>)| {
+            identities.get(&identity.name).is_some_and(|&restored| *restored != **identity)
+        };
+        let undone = Vec::from_iter(self.policies.queue().iter().filter(|queued| {
+            rollback.restored_id.is_some_and(|id| id < queued.id)
+                && (rollback.policy.as_ref().is_some_and(|it| queued.is_undone_by(&it.rules))
+                    || queued.retags.iter().any(is_retagged))
+        }));
+        let names = undone.iter().map(|it| format!("change {} by {}", it.id, it.version.actor));
+        let quantity = format_quantity(undone.len(), "queued change");
+        (!undone.is_empty())
+            .then(|| format!("this rollback undoes {quantity}: {}", format_examples(names, ", ")))
     }
 
     pub(super) fn check_address_version(&self, request: &PolicyRequest) -> Result<(), Refusal> {
@@ -218,6 +235,12 @@ impl Mesh {
             &mut self.common,
             observer,
         );
+        let (last, skipped) = started.split_last().expect("a change starts");
+        for queued in skipped {
+            let is_undone = queued.is_undone_by(rules);
+            self.changes
+                .mark_superseded(queued.id, Supersession { successor_id: last.id, is_undone });
+        }
         started.iter().for_each(|queued| self.mark_started(queued.id, generation));
         self.enforcements.insert_backlog(started[0].id, &self.changes, &self.common);
         if affects_peerings {

@@ -15,6 +15,9 @@ use crate::common::Common;
 use crate::policy_store::{PolicyStore, QueuedRuleChange};
 use crate::{Behavior, Gate};
 
+/// A review keeps this many skips to changes that are no longer the newest. Each log entry reads them.
+const MAX_OLDER_SKIP_COUNT: usize = 8;
+
 /// A reason why the oldest queued change cannot start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Blocker {
@@ -39,6 +42,19 @@ pub(crate) struct RuleQueue(VecDeque<QueuedRuleChange>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct QueueReview {
     basis: ReviewBasis,
+    denied_pairs: SilentPairs,
+    /// Shortest first.
+    #[serde(with = "ceview_model::encoding::added")]
+    skips: Vec<QueueSkip>,
+}
+
+/// The `count` oldest queued changes, which can start as one generation once nothing blocks them.
+/// Nodes return and leases end while the queue stays the same, so each log entry checks that again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct QueueSkip {
+    count: usize,
+    last_id: ChangeId,
+    /// The removed flows that the last of these changes does not allow again.
     denied_pairs: SilentPairs,
 }
 
@@ -106,20 +122,38 @@ impl RuleChanges {
         let is_blocked = |started: &Self| {
             !Gate::PreviousRuleChange.is_open(queue.list_blockers(started, common).next().is_none())
         };
-        self.review.take_if(|review| Some(review.basis) != queue.get_basis());
+        let outdated = self.review.take_if(|review| Some(review.basis) != queue.get_basis());
         let Some(basis) = queue.get_basis() else { return 0 };
         if !is_blocked(self) {
             return 1;
         }
-        if self.review.is_some() || !common.version.supports(Behavior::ExactRemovedFlows) {
-            return 0;
+        if self.review.is_none() && common.version.supports(Behavior::ExactRemovedFlows) {
+            let denied_pairs = self.apply_oldest(policies, common);
+            self.review = Some(QueueReview { basis, denied_pairs, skips: Vec::new() });
+            if !is_blocked(self) {
+                return 1;
+            }
+            let older_skips = outdated.into_iter().flat_map(|review| review.skips);
+            let older_skips = older_skips.filter(|skip| self.should_retain_skip(skip, queue));
+            let newest_skip = self.plan_skip(policies, common);
+            let skips = older_skips.take(MAX_OLDER_SKIP_COUNT).chain(newest_skip).collect();
+            self.review.as_mut().expect("the review was just set").skips = skips;
         }
-        self.review =
-            Some(QueueReview { basis, denied_pairs: self.apply_oldest(policies, common) });
-        match is_blocked(self) {
-            false => 1,
-            true if self.may_start_whole_queue(policies, common) => queue.len(),
-            true => 0,
+        let mut skips = self.review.iter().flat_map(|review| &review.skips);
+        let is_ready = |skip: &&QueueSkip| {
+            list_blockers_among(&skip.denied_pairs, self, common).next().is_none()
+        };
+        skips.find(is_ready).map_or(0, |skip| skip.count)
+    }
+
+    /// Returns whether `skip` still has the oldest changes of a longer `queue`, and its last change can
+    /// allow a removed flow again.
+    fn should_retain_skip(&self, skip: &QueueSkip, queue: &RuleQueue) -> bool {
+        skip.count < queue.len() && {
+            let QueuedRuleChange { id, rules: delta, retags, .. } = &queue[skip.count - 1];
+            let restores_service =
+                || delta.as_ref().is_some_and(|it| self.silent_pairs.has_service_of(&it.added));
+            *id == skip.last_id && (!retags.is_empty() || restores_service())
         }
     }
 
@@ -135,17 +169,17 @@ impl RuleChanges {
         self.silent_pairs.subtract_allowed(ServiceLookup::new(&rules, retags, common), common)
     }
 
-    /// Returns whether the newest queued change can start although older ones wait, as a rollback of
-    /// the removal that they wait for can. No node then ever has the rules of an older one.
+    /// Returns a skip if the newest queued change may start although older ones wait, as a rollback of
+    /// the removal that they wait for may. No node then ever has the rules of an older one.
     ///
     /// Its old rules are those of the change before it. So whatever can pass now, by the current rules
     /// or as a removed flow, has to be allowed by one of these two.
-    fn may_start_whole_queue(&self, policies: &PolicyStore, common: &Common) -> bool {
+    fn plan_skip(&self, policies: &PolicyStore, common: &Common) -> Option<QueueSkip> {
         let queue = policies.queue();
         let (newest, saved) = (&queue[queue.len() - 1], &policies.get_saved().1.rules);
         let mut older = queue.iter().take(queue.len() - 1);
         if queue.len() == 1 || older.any(|queued| !queued.retags.is_empty()) {
-            return false;
+            return None;
         }
         let mut previous = saved.clone();
         newest.rules.iter().for_each(|it| Arc::make_mut(&mut previous).apply_delta(&it.invert()));
@@ -153,10 +187,10 @@ impl RuleChanges {
         // A rule selects other nodes after a retag, so only an equal rule with equal tags covers it.
         let is_restored =
             |rule| newest.retags.is_empty() && saved.as_slice().binary_search(rule).is_ok();
-        Gate::SkippedRuleChanges.is_open(lost.iter().all(is_restored)) && {
+        Gate::SkippedRuleChanges.is_open(lost.iter().all(is_restored)).then(|| {
             let lookup = ServiceLookup::new(saved, &newest.retags, common);
             let denied_pairs = self.silent_pairs.subtract_allowed(lookup, common);
-            list_blockers_among(&denied_pairs, self, common).next().is_none()
-        }
+            QueueSkip { count: queue.len(), last_id: newest.id, denied_pairs }
+        })
     }
 }

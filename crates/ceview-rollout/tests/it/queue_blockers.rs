@@ -111,6 +111,61 @@ fn a_rollback_behind_queued_changes_starts_them_in_its_own_generation() {
     assert_eq!(fleet.get_view("scanner-2").rules.as_slice().len(), 2);
 }
 
+fn get_supersession(fleet: &Fleet, id: ChangeId) -> Option<(ChangeId, bool)> {
+    fleet.mesh.get_change(id).unwrap().supersession.map(|it| (it.successor_id, it.is_undone))
+}
+
+#[test]
+fn a_skipped_change_is_superseded_and_says_whether_it_is_undone() {
+    let mut fleet = build_isolated_site();
+    let versions = [&[443][..], &[443, 80], &[443, 80, 81], &[80, 81], &[22, 80, 443]];
+    let ids = versions.map(|ports| allow_ports(&mut fleet, ports));
+    let [kept, undone] = [false, true].map(|is_undone| Some((ids[4], is_undone)));
+    assert_eq!(ids.map(|id| get_supersession(&fleet, id)), [None, kept, undone, undone, None]);
+}
+
+#[test]
+fn a_rollback_names_the_queued_rules_and_tags_that_it_undoes() {
+    let mut fleet = build_isolated_site();
+    let removal = allow_ports(&mut fleet, &[443]);
+    let (edit, retag) = (allow_ports(&mut fleet, &[443, 80]), retag_scanner(&mut fleet, "tag:a"));
+    let warnings = [removal, edit, retag]
+        .map(|id| fleet.mesh.describe_undone_changes(&fleet.mesh.plan_rollback(id).unwrap().0));
+    let expected = [
+        Some(format!("2 queued changes: change {edit} by test, change {retag} by test")),
+        Some(format!("1 queued change: change {retag} by test")),
+        None,
+    ];
+    assert_eq!(warnings, expected.map(|it| it.map(|it| format!("this rollback undoes {it}"))));
+}
+
+#[test]
+fn a_partial_rollback_behind_queued_changes_starts_once_the_other_pair_returns() {
+    let first_pair = ("tag:scanner", "tag:server", "tcp:22");
+    let second_pair = ("tag:camera", "tag:recorder", "tcp:22");
+    let unrelated = ("tag:a", "tag:b", "tcp:1");
+    // Two more changes leave a queue that cannot start as a whole, because an older one retags.
+    for has_later_changes in [false, true] {
+        let names = ["server-1", "scanner-1", "camera-1", "recorder-1"];
+        let mut fleet = Fleet::new(&names);
+        fleet.apply_grants(&[first_pair, second_pair]);
+        fleet.run_for(2 * SECOND);
+        names.iter().for_each(|name| fleet.take_offline(name));
+        let [_, skipped, rollback] =
+            [&[][..], &[unrelated], &[unrelated, first_pair]].map(|it| fleet.apply_grants(it));
+        if has_later_changes {
+            ["tag:a", "tag:b"].iter().for_each(|tag| _ = retag_scanner(&mut fleet, tag));
+        }
+        fleet.run_for(SECOND);
+        assert_eq!([skipped, rollback].map(|id| fleet.get_state(id)), [ChangeState::Queued; 2]);
+        fleet.bring_online("camera-1");
+        fleet.run_for(SECOND);
+        let states = [skipped, rollback].map(|id| fleet.get_state(id));
+        assert_eq!(states, [ChangeState::Complete; 2], "has_later_changes={has_later_changes}");
+        assert_eq!(get_supersession(&fleet, skipped), Some((rollback, false)));
+    }
+}
+
 #[test]
 fn a_queue_stays_held_if_its_last_two_changes_deny_a_current_flow() {
     let mut fleet = build_isolated_site();
@@ -298,4 +353,6 @@ fn a_queued_change_stands_only_for_the_same_text_from_the_same_operator() {
     assert_eq!(find_identical(&fleet, "test"), None);
     fleet.bring_online("server-1");
     assert_eq!(find_identical(&fleet, "other"), Some(id));
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V5);
+    assert_eq!(find_identical(&fleet, "other"), None, "version 5 has no Action::RepeatChange");
 }

@@ -8,6 +8,7 @@ mod holds;
 mod instances;
 mod nodes;
 mod rotations;
+mod rule_starts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -22,6 +23,7 @@ use self::holds::Holds;
 use self::instances::{Instances, Restore};
 pub(crate) use self::nodes::{RunningNode, check_projection, is_member};
 use self::rotations::ExposedKeys;
+use self::rule_starts::{RuleStart, check_rule_starts};
 use crate::policy::Rules;
 use crate::{Operation, RuleChange, Slot};
 
@@ -187,6 +189,7 @@ impl Oracle {
     }
 
     fn follow_changes(&mut self, mesh: &Mesh) -> Result<()> {
+        let previous_change = self.last_change;
         let new_changes =
             mesh.iter_changes().rev().take_while(|change| change.id > self.last_change);
         self.open_states.extend(new_changes.map(|change| (change.id, ChangeState::Queued)));
@@ -194,11 +197,23 @@ impl Oracle {
         self.queued.retain(|&(id, _)| {
             mesh.get_change(id).is_ok_and(|change| change.state != ChangeState::Aborted)
         });
+        let previous_generation = self.versions[self.get_newest_version()].generation;
+        let mut starts = Vec::new();
         while let Some(&(id, _)) = self.queued.first()
             && let Some(generation) = mesh.get_change(id)?.generation
         {
-            self.start_rule_change(mesh, generation)?;
+            let is_released = mesh.settings().is_overlapping && !self.queued[0].1.is_serial
+                || self.queued.iter().any(|queued| queued.1.is_overlapping);
+            let has_retags = !self.queued[0].1.retags.is_empty();
+            starts.push(RuleStart {
+                id,
+                generation,
+                successor_id: mesh.get_change(id)?.supersession.map(|it| it.successor_id),
+                is_skippable: id <= previous_change && !is_released && !has_retags,
+            });
+            self.start_rule_change(mesh, generation, is_released);
         }
+        check_rule_starts(&starts, previous_generation)?;
         self.follow_enforcement(mesh);
         for (id, previous) in std::mem::take(&mut self.open_states) {
             let change = mesh.get_change(id)?;
@@ -246,12 +261,9 @@ impl Oracle {
         !self.newly_enforced.is_empty()
     }
 
-    fn start_rule_change(&mut self, mesh: &Mesh, generation: Generation) -> Result<()> {
-        let is_released = mesh.settings().is_overlapping && !self.queued[0].1.is_serial
-            || self.queued.iter().any(|queued| queued.1.is_overlapping);
+    fn start_rule_change(&mut self, mesh: &Mesh, generation: Generation, is_released: bool) {
         let (id, change) = self.queued.remove(0);
         let previous = &self.versions[self.get_newest_version()];
-        ensure!(generation >= previous.generation, "P1: change={id} started before an earlier one");
         let rules = Rc::new(previous.rules.apply_change(&change));
         if !is_released {
             self.oldest_version = self.get_newest_version();
@@ -263,7 +275,6 @@ impl Oracle {
             exempt_nodes: BTreeSet::new(),
             returning_nodes: BTreeSet::new(),
         });
-        Ok(())
     }
 
     fn follow_members(&mut self, mesh: &Mesh, previous_change: ChangeId) {

@@ -14,8 +14,8 @@ use serde::Serialize;
 use tokio::time::sleep;
 
 use super::change_text::{
-    format_state, render_headline, render_lagging_nodes, render_old_keys, render_open_flows,
-    render_queue_cause, render_steps, split_open_flows, summarize_wait,
+    describe_supersession, format_state, render_headline, render_lagging_nodes, render_old_keys,
+    render_open_flows, render_queue_cause, render_steps, split_open_flows, summarize_wait,
 };
 use super::format::format_quantity;
 use crate::exit::Failure;
@@ -78,6 +78,7 @@ pub async fn wait_and_print(
     print_result(options.json, &latest, render_headline)?;
     let listing = warn_of_remaining_access(client, &latest).await;
     result.and(listing)?;
+    check_supersession(&latest, milestone)?;
     let is_unexpected_end = match latest.state {
         ChangeState::Aborted => !matches!(milestone, Milestone::Aborted | Milestone::Saved),
         ChangeState::Complete => milestone == Milestone::Aborted,
@@ -126,6 +127,15 @@ pub async fn wait_for_unchanged_and_print(
     let listing = warn_of_remaining_access(client, &unchanged.change).await;
     result.and(listing)?;
     anyhow::ensure!(unchanged.change.state != ChangeState::Aborted, "change {id} was aborted");
+    check_supersession(&unchanged.change, milestone)
+}
+
+/// Fails a wait for `milestone` if a later rule change skipped and undid `change`, and warns if it
+/// only skipped it.
+fn check_supersession(change: &Change, milestone: Milestone) -> anyhow::Result<()> {
+    let Some(message) = describe_supersession(change) else { return Ok(()) };
+    anyhow::ensure!(!change.is_undone || milestone == Milestone::Saved, message);
+    warn(&message);
     Ok(())
 }
 

@@ -101,6 +101,32 @@ fn every_documented_route_but_the_probes_needs_a_token_and_every_write_an_admin(
 }
 
 #[test]
+fn a_late_attempt_of_an_unchanged_request_does_not_undo_a_later_change() {
+    let cluster = Cluster::start_with_inventory();
+    let client = HttpClient::new(&cluster);
+    let submit = |route: &str, key: &str, body: &str| {
+        let (status, outcome) =
+            client.send_for_json(route, &format!("Idempotency-Key: {key}\r\n"), body);
+        assert_eq!(status, 200, "route={route} {outcome}");
+        (outcome["change"]["id"].as_u64().unwrap(), outcome["is_unchanged"] == true)
+    };
+    for (route, bodies) in [
+        ("POST /v1/policy", [json!({"text": "{} // First."}), json!({"text": "{} // Second."})]),
+        ("POST /v1/policy/rollback", [json!({"id": 1}), json!({"id": 2})]),
+        ("POST /v1/nodes/scanner/tags", [json!({"add": ["a"]}), json!({"remove": ["a"]})]),
+    ] {
+        let [first, second] = bodies.map(|body| body.to_string());
+        let (id, _) = submit(route, "saved", &first);
+        assert_eq!(submit(route, "repeated", &first), (id, true), "route={route}");
+        assert_eq!(submit(route, "later", &second), (id + 1, false), "route={route}");
+        let audit = cluster.get_json("audit");
+        assert_eq!(submit(route, "repeated", &first), (id, true), "route={route}");
+        assert_eq!(submit(route, "saved", &first), (id, false), "route={route}");
+        assert_eq!(cluster.get_json("audit"), audit, "route={route}");
+    }
+}
+
+#[test]
 fn an_idempotency_key_repeats_its_outcome_and_a_final_refusal_sticks() {
     let cluster = Cluster::start_with_inventory();
     let client = HttpClient::new(&cluster);

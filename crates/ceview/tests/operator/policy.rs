@@ -509,6 +509,36 @@ fn explain_resolves_hosts_and_an_address_outside_the_mesh_gets_a_warning() {
 }
 
 #[test]
+fn a_wait_for_a_skipped_change_fails_if_it_is_undone_and_warns_otherwise() {
+    let cluster = Cluster::start_with_nodes();
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+    let unrelated = ("tag:a", "tag:b", "tcp:1");
+    cluster.apply_grants(&[], "");
+    assert_eq!(cluster.apply_grants(&[unrelated], "--wait saved")["state"], "queued");
+    for options in ["--dry-run", ""] {
+        let output = cluster.run(&format!("policy rollback 1 {options}"));
+        assert_eq!(output.status, 0, "{output:?}");
+        assert_contains(&output.stderr, &["undoes 1 queued change: change 3 by "]);
+    }
+    let output = cluster.run("change wait 3");
+    assert_eq!(output.status, 1, "{output:?}");
+    assert_contains(&output.stdout, &["change 3 superseded"]);
+    assert_contains(&output.stderr, &["the policy of change 4 undoes"]);
+    let text = cluster.run_expecting_success("change show 3");
+    assert_contains(&text, &["no node has had its rules"]);
+    assert!(!text.contains("enforced") && !text.contains("complete"), "{text}");
+    let change = cluster.get_json("change show 3");
+    assert_eq!(json!([change["superseded_by"], change["is_undone"]]), json!([4, true]));
+
+    cluster.apply_grants(&[], "");
+    cluster.apply_grants(&[unrelated], "--wait saved");
+    cluster.apply_grants(&[unrelated, ("*", "*", "*")], "");
+    let output = cluster.run("change wait 6");
+    assert_eq!(output.status, 0, "{output:?}");
+    assert_contains(&output.stderr, &["warning: change 6 was superseded", "change 7 keeps"]);
+}
+
+#[test]
 fn an_identical_rule_change_saves_nothing_and_returns_the_saved_one() {
     let cluster = Cluster::start_with_nodes();
     let audit = cluster.get_json("audit");
