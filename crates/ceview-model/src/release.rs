@@ -29,20 +29,15 @@ pub enum Capability {
     IdleDrops = 33,
     /// Since 0.4.0: reads `ResyncReason::Revoked`.
     StopConfirmations = 41,
-    // Address exclusions, indexes 42 to 45:
     /// Since 0.5.0: a kernel interface follows [`crate::Exclusions`].
     Exclusions = 42,
-    // Incarnations, indexes 46 to 49:
     /// Since 0.5.0: an agent presents its fencing token to peers and relays, and checks those of peers.
     FencingTokens = 46,
-    // Restores, indexes 50 to 53:
 
-    // Flows, indexes 54 to 57:
     /// Since 0.5.0: reads `PeeringRefusal::NotEnrolled` and `PeeringRefusal::Revoked`.
     MembershipRefusals = 54,
     /// Since 0.5.0: tells a peer which end has opened one of their TCP connections.
     InitiatorQueries = 55,
-    // Sites and devices, indexes 58 to 61:
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.

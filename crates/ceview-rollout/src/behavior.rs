@@ -11,19 +11,15 @@ use crate::{FormatVersion, Refusal};
 pub enum Behavior {
     /// Log entries and the state may have fields and variants that release 0.4.0 lacks.
     UnrestrictedLog,
-    // Address exclusions:
     /// A kernel interface routes every address that no exclusion covers, so the nodes' reports only
     /// refuse a plan, or make an automatic address the last unused one.
     AddressExclusions,
-    // Incarnations:
     /// A node that may have an earlier process publishes a fence, in place of getting fresh keys (R34).
     Fences,
     /// A session from before a node's last resync neither connects the node nor offers keys for it (R28).
     ReplacedSessions,
-    // Restores:
     /// A restore assumes no peering, lease, address or node ID of the lost history.
     UnknownLostHistory,
-    // Rule queue and policy parts:
     /// A removal waits only for flows that can pass and that the rules still deny (R8, R9).
     ExactRemovedFlows,
     /// A rule change is `enforced` only once its live nodes have the earlier ones too (P5).
@@ -34,7 +30,6 @@ pub enum Behavior {
     TrustedStops,
     /// A request that repeats the saved policy and tags records its outcome, and saves no change (R1).
     RepeatedChanges,
-    // Sites and devices:
 }
 
 impl FormatVersion {

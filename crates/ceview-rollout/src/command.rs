@@ -112,15 +112,9 @@ pub enum Report {
     /// Like `Online`, with the time of the state that admitted the node. It does not displace a
     /// session that another replica admitted later.
     OnlineSince(ClusterTime),
-    // Address exclusions:
-    // Incarnations:
 
-    // Restores:
-
-    // Rule queue and policy parts:
     /// Precedes the admission of a node with an admission barrier, and ends that (R8).
     Return,
-    // Sites and devices:
     /// From a node with `--gateway`, which enrolls its devices with the token of `token_hash`.
     Gateway {
         token_hash: Box<TokenHash>,
@@ -316,18 +310,12 @@ pub enum Action {
     /// Makes the state version 6. Every controller must support that version, because release 0.4.0
     /// stops at this entry.
     UpgradeToVersion6,
-    // Address exclusions:
     /// Gives these prefixes to the machines' other networks (R27).
     ExcludePrefixes(Vec<Ipv4Net>),
     WithdrawExclusions(Vec<Ipv4Net>),
-    // Incarnations:
 
-    // Restores:
-
-    // Rule queue and policy parts:
     /// Starts a queued rule change and those before it, although removed flows can pass (R9).
     StartChange(ChangeId),
-    // Sites and devices:
     /// `ImportInventory`, with `devices` among its rows.
     ImportDevices {
         reservations: Vec<Reservation>,

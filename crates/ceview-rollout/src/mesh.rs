@@ -107,18 +107,13 @@ pub struct Mesh {
     pub(crate) released_ranges: Arc<[ipnet::Ipv4Net]>,
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) controller_hosts: Arc<HostAddresses>,
-    // Address exclusions:
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) exclusions: crate::exclusions::ExclusionTable,
-    // Incarnations:
 
-    // Restores:
     /// The nodes that got an automatic address soon after a restore.
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) nodes_with_unconfirmed_addresses: Arc<roaring::RoaringBitmap>,
-    // Rule queue and policy parts:
 
-    // Sites and devices:
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) devices: crate::devices::Devices,
 }

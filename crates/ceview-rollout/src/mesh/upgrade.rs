@@ -25,16 +25,7 @@ impl Mesh {
     /// Derives what version 6 adds from nothing but what version 5 stores, because a replica can
     /// have its state from release 0.4.0.
     fn convert_to_version_6(&mut self, observer: &mut dyn Observer) {
-        // Address exclusions:
         self.create_upgrade_exclusions(observer);
-
-        // Incarnations:
-
-        // Restores:
-
-        // Rule queue and policy parts:
-
-        // Sites and devices:
 
         // A new `Welcome` announces the capabilities that version 5 withholds, and makes a node
         // repeat the reports that version 5 drops.
