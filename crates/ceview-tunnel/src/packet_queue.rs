@@ -1,4 +1,4 @@
-//! Bounded queues for packets that wait for a peering, a session or a first fragment.
+//! Bounded queues for packets that wait for a peering, a session, a first fragment or an initiator.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -48,6 +48,12 @@ impl PacketQueue {
 
     pub fn take_packets(&mut self) -> VecDeque<QueuedPacket> {
         std::mem::take(&mut self.0)
+    }
+
+    pub fn take_matching(&mut self, is_match: impl Fn(&[u8]) -> bool) -> VecDeque<QueuedPacket> {
+        let (taken, kept) = self.take_packets().into_iter().partition(|it| is_match(&it.bytes));
+        self.0 = kept;
+        taken
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

@@ -2,20 +2,18 @@
 //!
 //! A node announces its restart. Its peer then probes their TCP connections, because the applications
 //! may be gone, and returns the node's tickets. The node of a device, which can have moved to another
-//! gateway, asks for the initiators of its connections. Release 0.4.0 takes these messages for keepalives.
+//! gateway, asks for the initiators of its connections, and so does a node that has lost its records.
+//! Release 0.4.0 takes these messages for keepalives.
 
 use std::time::{Duration, Instant};
 
-use ceview_model::{Capability, NodeId, NodeView};
+use ceview_model::{NodeId, NodeView};
 use serde::{Deserialize, Serialize};
 
+use super::initiator_queries::WaitingSegments;
 use super::{Context, DataPlane};
 use crate::HashMap;
-use crate::filter::{
-    Direction, FilterContext, FlowEnds, FlowRecord, HeldTickets, Ticket, TicketKey,
-    get_max_flow_count,
-};
-use crate::packet::build_keepalive;
+use crate::filter::{FlowEnds, FlowRecord, HeldTickets, Ticket, TicketKey, get_max_flow_count};
 use crate::time::{Backoff, Deadline};
 use crate::tunnel::TunnelContext;
 use crate::tunnel::message::FLOW_MESSAGE_PREFIX;
@@ -99,6 +97,7 @@ pub(super) struct PeerExchange {
     held_tickets: HeldTickets,
     answered_at: Option<Instant>,
     tickets_due_at: Option<Instant>,
+    pub waiting_segments: WaitingSegments,
 }
 
 impl DataPlane {
@@ -151,7 +150,7 @@ impl DataPlane {
     }
 
     /// Returns whether the tunnel had a session. Otherwise the next poll starts a handshake.
-    fn send_flow_message(
+    pub(super) fn send_flow_message(
         &mut self,
         context: &mut Context<'_>,
         peer_id: NodeId,
@@ -175,6 +174,10 @@ impl DataPlane {
     ) {
         let (now, exchange) = (context.now, &mut self.flow_exchange);
         let Some(state) = self.peers.get_mut(&peer_id) else { return };
+        if let Some(PeerExchange { waiting_segments, .. }) = state.exchange.as_deref_mut() {
+            waiting_segments.remove_expired(now);
+            deadline.record(waiting_segments.poll_timeout());
+        }
         let (has_session, tracker) = (state.tunnel.can_send(now), &state.filter.tracker);
         let mut records = Vec::new();
         if exchange.issuing_key.is_some() && has_session {
@@ -227,32 +230,14 @@ impl DataPlane {
                 if notices.get(&peer_id).is_some_and(|it| it.returned_ticket_count >= ticket_count)
                 {
                     notices.remove(&peer_id);
+                    for ends in state.filter.tracker.list_pending_connections() {
+                        self.query_initiator(context, peer_id, ends);
+                    }
                     self.poll_peer(context, peer_id);
                 }
             }
-            FlowMessage::InitiatorQuery(ends @ (remote, local)) => {
-                let initiator =
-                    (state.filter.tracker.find_initiator((local, remote))).or_else(|| {
-                        let is_peers =
-                            view.peers.get(&peer_id)?.record.addresses.contains(*remote.ip());
-                        self.flow_store
-                            .untracked
-                            .find_initiator((local, remote))
-                            .filter(|_| is_peers)
-                    });
-                if initiator.is_none() {
-                    if self.flow_store.untracked.is_incomplete {
-                        return;
-                    }
-                    // The query shows that the peer has no record either.
-                    self.handle_initiator_answer(context, peer_id, (local, remote), None);
-                }
-                let is_initiator = initiator.map(|it| it == Direction::Outbound);
-                self.send_flow_message(
-                    context,
-                    peer_id,
-                    &FlowMessage::InitiatorAnswer { ends, is_initiator },
-                );
+            FlowMessage::InitiatorQuery(ends) => {
+                self.answer_initiator_query(context, peer_id, ends)
             }
             FlowMessage::InitiatorAnswer { ends, is_initiator } => {
                 self.handle_initiator_answer(context, peer_id, ends, is_initiator)
@@ -275,56 +260,6 @@ impl DataPlane {
                     self.flow_store.record_flow(peer_id, record.clone());
                     self.restore_records(context, vec![(peer_id, record)]);
                 }
-            }
-        }
-    }
-
-    /// The segment that caused the query is lost, and its retransmission repeats the query if necessary.
-    pub(super) fn query_initiator(
-        &mut self,
-        context: &mut Context<'_>,
-        peer_id: NodeId,
-        ends: FlowEnds,
-    ) {
-        let Some(peer) = context.view.peers.get(&peer_id) else { return };
-        if peer.endpoints.capabilities.contains(Capability::InitiatorQueries) {
-            self.send_flow_message(context, peer_id, &FlowMessage::InitiatorQuery(ends));
-        } else {
-            self.handle_initiator_answer(context, peer_id, ends, None);
-        }
-    }
-
-    fn handle_initiator_answer(
-        &mut self,
-        context: &mut Context<'_>,
-        peer_id: NodeId,
-        ends @ (local, remote): FlowEnds,
-        is_peer_initiator: Option<bool>,
-    ) {
-        let (view, untracked) = (context.view, &mut self.flow_store.untracked);
-        let Some(peer) = view.get_record(peer_id) else { return };
-        if !untracked.is_unlisted
-            || !view.local.addresses.contains(*local.ip())
-            || !peer.addresses.contains(*remote.ip())
-        {
-            return;
-        }
-        match is_peer_initiator {
-            Some(true) => return untracked.insert_claim(peer_id, ends, Direction::Inbound),
-            Some(false) => untracked.insert_claim(peer_id, ends, Direction::Outbound),
-            None => untracked.insert_orphan(ends),
-        }
-        // The application may only be reading. Its answer to a probe confirms that it has opened the
-        // connection, or has the sequence number for the reset of an orphan.
-        let filter_context =
-            FilterContext::new(view, peer, &self.rule_version, untracked, context.now);
-        if filter_context.allows_connection(Direction::Outbound, ends)
-            || is_peer_initiator.is_none()
-                && filter_context.allows_connection(Direction::Inbound, ends)
-        {
-            // A socket answers a segment outside its window with an acknowledgement.
-            for sequence in [0, 1 << 31] {
-                context.output.append_packet(&build_keepalive((remote, local), sequence, 0, 0));
             }
         }
     }

@@ -207,6 +207,11 @@ impl DataPlane {
             Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),
             Err(Denial::Consumed) => return Ok(()),
             Err(Denial::UnknownInitiator(ends)) => {
+                if expires_at > now {
+                    let bytes = &output.get_staged_packet()[..packet.length];
+                    let waiting = &mut state.exchange.get_or_insert_default().waiting_segments;
+                    waiting.push_segment(&self.queue_budget, Direction::Inbound, bytes, expires_at);
+                }
                 self.query_initiator(context, peer_id, ends);
                 return Ok(());
             }
@@ -247,15 +252,23 @@ impl DataPlane {
 
         if packet.fragment_id.is_some() && packet.payload != Payload::LaterFragment {
             for fragment in state.orphan_fragments.take_packets() {
-                let length = fragment.bytes.len();
-                context.output.stage_packet(length).copy_from_slice(&fragment.bytes);
-                if let Err(reason) =
-                    self.deliver_packet(context, peer_id, length, fragment.expires_at)
-                {
-                    self.shared.counters.count_drop(reason);
-                }
+                self.redeliver_packet(context, peer_id, &fragment.bytes, fragment.expires_at);
             }
         }
         Ok(())
+    }
+
+    /// Filters and delivers a packet that has waited in a queue.
+    pub(super) fn redeliver_packet(
+        &mut self,
+        context: &mut Context<'_>,
+        peer_id: NodeId,
+        bytes: &[u8],
+        expires_at: Instant,
+    ) {
+        context.output.stage_packet(bytes.len()).copy_from_slice(bytes);
+        if let Err(reason) = self.deliver_packet(context, peer_id, bytes.len(), expires_at) {
+            self.shared.counters.count_drop(reason);
+        }
     }
 }

@@ -7,6 +7,7 @@ mod ended_flows;
 pub(crate) mod flow_messages;
 mod handshakes;
 mod inbound;
+mod initiator_queries;
 mod old_flows;
 mod outbound;
 mod refresh;

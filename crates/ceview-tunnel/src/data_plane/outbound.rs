@@ -15,6 +15,7 @@ use std::time::Instant;
 use ceview_model::NodeId;
 use ceview_model::control::PeeringRefusal;
 
+use super::initiator_queries::get_ports;
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{AddressPair, Denial, Direction, FilterContext, FlowMatch};
 use crate::packet::{Packet, write_rejection};
@@ -141,7 +142,11 @@ impl DataPlane {
             return self.wait_for_peering(context, packet, bytes, expires_at);
         };
         let result = self.send_to_peer(context, peer_id, packet, bytes, expires_at);
-        if self.peers.get(&peer_id).is_some_and(|state| state.needs_poll()) {
+        if let Some(state) = self.peers.get(&peer_id).filter(|state| state.needs_poll()) {
+            // A new entry can be a device's confirmation, for which the peer's segments wait.
+            if let Some(ports) = get_ports(packet).filter(|_| state.filter.tracker.has_changes()) {
+                self.release_port_segments(context, peer_id, ports, Direction::Inbound);
+            }
             self.poll_peer(context, peer_id);
         }
         result
@@ -227,6 +232,18 @@ impl DataPlane {
                 return Err(Failure::Refused(RefusalReason::ConnectionGone));
             }
             Err(Denial::UnknownInitiator(ends)) => {
+                if !state.tunnel.can_send(now) {
+                    // The query only starts a handshake, after which the segment repeats it.
+                    state.outbound.push(&self.queue_budget, bytes, expires_at);
+                } else if expires_at > now {
+                    let waiting = &mut state.exchange.get_or_insert_default().waiting_segments;
+                    waiting.push_segment(
+                        &self.queue_budget,
+                        Direction::Outbound,
+                        bytes,
+                        expires_at,
+                    );
+                }
                 self.query_initiator(context, peer_id, ends);
                 return Ok(());
             }

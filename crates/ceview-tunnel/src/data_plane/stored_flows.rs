@@ -10,8 +10,9 @@ use std::time::Instant;
 use ceview_model::{NodeId, NodeView};
 use smallvec::SmallVec;
 
+use super::initiator_queries::can_query_peer;
 use super::{Context, DataPlane, PeerState};
-use crate::filter::{FilterContext, FlowEnds, FlowRecord, get_max_flow_count};
+use crate::filter::{Direction, FilterContext, FlowEnds, FlowRecord, get_max_flow_count};
 use crate::{FlowClock, FlowWrite, HostConnections, StoredFlows};
 
 /// What a data plane keeps of earlier runs until it forwards, because it needs a current view.
@@ -101,7 +102,12 @@ impl DataPlane {
             }
             let owner = self.directory.find_by_address(*ends.1.ip());
             let initiator = self.flow_store.untracked.find_host_initiator(&host, owner, ends);
-            self.flow_store.record_untracked(ends, initiator);
+            // A peer of release 0.4.0 cannot tell, and a reset would end every outbound connection.
+            let is_queried = owner.is_some_and(|peer_id| can_query_peer(view, peer_id));
+            let initiator = initiator.or((!is_queried).then_some(Direction::Outbound));
+            if let Some(initiator) = initiator {
+                self.flow_store.record_untracked(ends, initiator);
+            }
             let Some(peer) = owner.and_then(|peer_id| view.get_record(peer_id)) else { continue };
             let state = self.peers.entry(peer.id).or_insert_with(|| PeerState::new(&self.shared));
             let untracked = &self.flow_store.untracked;

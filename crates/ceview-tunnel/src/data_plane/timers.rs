@@ -68,7 +68,11 @@ impl PeerState {
     /// Returns whether the last packet has changed a flow's record, or made a timer due earlier than
     /// `deadline`.
     pub(super) fn needs_poll(&self) -> bool {
-        let timeouts = [self.filter.tracker.poll_timeout(), self.orphan_fragments.poll_timeout()];
+        let timeouts = [
+            self.filter.tracker.poll_timeout(),
+            self.orphan_fragments.poll_timeout(),
+            self.exchange.as_ref().and_then(|it| it.waiting_segments.poll_timeout()),
+        ];
         self.tunnel.needs_poll()
             || self.filter.tracker.has_changes()
             || self

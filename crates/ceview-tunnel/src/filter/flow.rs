@@ -65,6 +65,16 @@ impl FlowPorts {
     }
 }
 
+/// Whether a flow's initiator is known. Only then does the flow pass packets, or get a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum InitiatorState {
+    Known,
+    /// The machine has the TCP connection and no evidence of its initiator, so the node asks the peer.
+    Pending,
+    /// The peer has no evidence either, so each segment gets a reset.
+    Lost,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Flow {
     pub addresses: FlowAddresses,
@@ -75,6 +85,7 @@ pub(super) struct Flow {
     pub recorded_until: Option<Instant>,
     /// The direction of the packet that opened the flow. The rules are evaluated for it.
     pub initiator: Direction,
+    pub initiator_state: InitiatorState,
     /// The application has sent to the remote address after the peer lost it.
     pub has_outlived_address: bool,
     /// The application's last packet came from another address than the one in use.
@@ -96,6 +107,7 @@ impl Flow {
             used_at: now,
             recorded_until: None,
             initiator,
+            initiator_state: InitiatorState::Known,
             has_outlived_address: false,
             is_bound: false,
             is_reversed: false,
@@ -103,6 +115,10 @@ impl Flow {
             rule_version: 0,
             tcp: TcpState::default(),
         }
+    }
+
+    pub fn has_known_initiator(&self) -> bool {
+        self.initiator_state == InitiatorState::Known
     }
 
     /// Returns the direction in which the flow was opened, even if it has been reversed since.
@@ -123,7 +139,7 @@ impl Flow {
 
     /// Returns whether this is a TCP connection that neither end nor the filter is known to have ended.
     pub fn may_be_connected(&self) -> bool {
-        self.tcp.is_established() && self.verdict == Verdict::Allowed
+        self.tcp.is_established() && self.verdict == Verdict::Allowed && self.has_known_initiator()
     }
 
     /// Returns false for a segment on this flow's ports that opens another flow.
@@ -142,6 +158,7 @@ impl Flow {
     pub fn needs_record(&self, protocol: u8, now: Instant) -> bool {
         match protocol {
             ICMP => false,
+            _ if !self.has_known_initiator() => false,
             TCP if !self.tcp.is_established() => self.recorded_until > Some(self.expires_at),
             _ => self.recorded_until.is_none_or(|until| {
                 until < self.expires_at && self.expires_at - until > (self.expires_at - now) / 3

@@ -32,7 +32,7 @@ use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use flow::{DATAGRAM_TIMEOUT, FlowEnds};
-use flow::{Flow, FlowPorts};
+use flow::{Flow, FlowPorts, InitiatorState};
 pub(crate) use history::{ServiceHistory, ServiceKey};
 pub(crate) use policy::{FilterContext, get_max_flow_count};
 pub use record::FlowClock;
@@ -70,7 +70,7 @@ impl Direction {
     }
 
     /// Returns `(local, remote)` for a packet in this direction, and vice versa.
-    fn orient<T>(self, source: T, destination: T) -> (T, T) {
+    pub fn orient<T>(self, source: T, destination: T) -> (T, T) {
         match self {
             Self::Outbound => (source, destination),
             Self::Inbound => (destination, source),
@@ -261,16 +261,22 @@ impl Filter {
     }
 
     /// Adds an entry for the machine's TCP connection between `ends`, which has no stored record, if
-    /// its addresses are valid. The rules may deny it.
+    /// its addresses are valid. The rules may deny it. Without an `initiator`, it waits for the peer's word.
     pub fn adopt_connection(
         &mut self,
         context: &FilterContext<'_>,
         ends: FlowEnds,
-        initiator: Direction,
+        initiator: Option<Direction>,
     ) {
         let ((ports, input), now) = (FlowPorts::split_ends(TCP, ends), context.now);
         if let Ok(addresses) = self.select_addresses(context, Direction::Outbound, ports, input) {
-            let mut flow = Flow::new(now, initiator, addresses.with_initiator(initiator));
+            let mut flow = match initiator {
+                Some(initiator) => Flow::new(now, initiator, addresses.with_initiator(initiator)),
+                None => Flow {
+                    initiator_state: InitiatorState::Pending,
+                    ..Flow::new(now, Direction::Outbound, addresses)
+                },
+            };
             flow.expires_at = now + ADOPTED_TIMEOUT;
             flow.tcp.record_existing_socket();
             self.tracker.insert_flow(ports, flow, context.max_flow_count, now);
@@ -287,7 +293,7 @@ fn check_related_packet(
     packet: &Packet,
     flow: &mut Flow,
 ) -> Result<FlowAddresses, Denial> {
-    if !flow.revalidate(context, ports) {
+    if !flow.has_known_initiator() || !flow.revalidate(context, ports) {
         return Err(Denial::NotAllowed);
     }
     if matches!(packet.payload, Payload::IcmpError(quote) if quote.is_address_refused)
@@ -310,6 +316,18 @@ fn continue_flow(
     input: AddressPair,
     flow: &mut Flow,
 ) -> Result<FlowAddresses, Denial> {
+    if !flow.has_known_initiator() {
+        if direction == Direction::Outbound {
+            // A later reset needs the application's sequence numbers.
+            flow.observe(context.now, direction, kind);
+        }
+        return Err(match flow.initiator_state {
+            InitiatorState::Pending => {
+                Denial::UnknownInitiator(ports.to_ends(flow.addresses.application))
+            }
+            _ => Denial::ConnectionGone,
+        });
+    }
     let is_allowed = match kind {
         SegmentKind::Datagram => flow.admit_datagram(context, ports, direction),
         _ => flow.revalidate(context, ports),

@@ -19,6 +19,7 @@ impl Filter {
     pub fn reset_revoked(&mut self, context: &FilterContext<'_>, output: &mut Output) {
         for (ports, flow) in self.tracker.flows.iter_mut() {
             if ports.protocol == TCP
+                && flow.has_known_initiator()
                 && !flow.revalidate(context, ports)
                 && flow.take_unreported_revocation()
             {

@@ -5,7 +5,7 @@ use std::time::Instant;
 use ceview_model::{FlowSummary, NodeId, TCP};
 use foldhash::fast::FixedState;
 
-use super::flow::{Flow, FlowEnds, FlowPorts};
+use super::flow::{Flow, FlowEnds, FlowPorts, InitiatorState};
 use super::fragments::FragmentTable;
 use super::port_aliases::PortAliases;
 use super::record::FlowRecord;
@@ -47,7 +47,10 @@ impl ConnectionTracker {
 
     /// Iterates over a record of each flow that has not expired.
     pub fn iter_records(&self, now: Instant) -> impl Iterator<Item = FlowRecord> {
-        let flows = self.flows.iter().filter(move |(_, flow)| flow.expires_at > now);
+        let flows = self
+            .flows
+            .iter()
+            .filter(move |(_, flow)| flow.expires_at > now && flow.has_known_initiator());
         flows.map(|(ports, flow)| self.build_record(ports, flow.clone()))
     }
 
@@ -101,7 +104,41 @@ impl ConnectionTracker {
     /// Returns the initiator of the newest TCP connection on the ports of `ends`. The peer can see it
     /// on other addresses.
     pub fn find_initiator(&self, ends: FlowEnds) -> Option<Direction> {
-        self.flows.get(FlowPorts::split_ends(TCP, ends).0).first().map(|flow| flow.initiator)
+        let flow = self.flows.get(FlowPorts::split_ends(TCP, ends).0).first()?;
+        flow.has_known_initiator().then_some(flow.initiator)
+    }
+
+    /// Lists the connections whose initiator the peer has yet to tell.
+    pub fn list_pending_connections(&self) -> Vec<FlowEnds> {
+        let pending =
+            self.flows.iter().filter(|(_, it)| it.initiator_state == InitiatorState::Pending);
+        pending.map(|(ports, flow)| ports.to_ends(flow.addresses.application)).collect()
+    }
+
+    /// Takes the peer's word on the `initiator` of the connection between `ends`. Returns whether that
+    /// was pending.
+    pub fn resolve_initiator(
+        &mut self,
+        ends: FlowEnds,
+        initiator: Option<Direction>,
+        now: Instant,
+    ) -> bool {
+        let (ports, addresses) = FlowPorts::split_ends(TCP, ends);
+        let Some(index) = self.flows.get(ports).iter().position(|it| {
+            it.addresses.application == addresses && it.initiator_state == InitiatorState::Pending
+        }) else {
+            return false;
+        };
+        let flow = &mut self.flows.get_mut(ports)[index];
+        match initiator {
+            Some(initiator) => {
+                (flow.initiator, flow.initiator_state) = (initiator, InitiatorState::Known);
+                flow.addresses = flow.addresses.with_initiator(initiator);
+            }
+            None => flow.initiator_state = InitiatorState::Lost,
+        }
+        self.flows.update_record(ports, index, now);
+        true
     }
 
     pub fn has_open_connection(&self, ends: FlowEnds, now: Instant) -> bool {

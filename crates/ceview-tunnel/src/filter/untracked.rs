@@ -100,13 +100,13 @@ impl UntrackedConnections {
         host: &HostConnections,
         peer_id: Option<NodeId>,
         ends: FlowEnds,
-    ) -> Direction {
+    ) -> Option<Direction> {
         let to_initiator =
             |is_inbound| if is_inbound { Direction::Inbound } else { Direction::Outbound };
         let (ports, _) = FlowPorts::split_ends(TCP, ends);
         (host.connections.get(&ends).copied().flatten().map(to_initiator))
             .or_else(|| self.find_initiator(ends))
             .or_else(|| self.find_unconfirmed_initiator(peer_id?, ports))
-            .unwrap_or_else(|| to_initiator(host.listening_ports.contains(&ends.0.port())))
+            .or_else(|| host.listening_ports.contains(&ends.0.port()).then_some(Direction::Inbound))
     }
 }

@@ -455,6 +455,54 @@ fn resumed_connection_follows_the_rule_of_its_initiator() {
     }
 }
 
+/// Restarts node 1, which has accepted a connection and closed its listener, without any record. Returns
+/// whether its segment passes after it alone has narrowed the rules to connections from `kept_source`.
+fn narrow_unrecorded_connection(kept_source: usize, prepare: impl FnOnce(&mut Network)) -> bool {
+    let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
+    let mut network = create_network(&rules);
+    open_connection(&mut network);
+    declare_socket(&mut network, 1, [get_client(), get_server()], false);
+    prepare(&mut network);
+    network.restart_without_flows(1);
+    reconnect(&mut network, 1);
+    network.set_rules(&[1], &rules[kept_source..=kept_source]);
+    (0..3).any(|_| does_pass(&mut network, 1, &build_server_segment()))
+}
+
+#[test]
+fn unrecorded_connection_without_a_listener_follows_the_rule_of_its_initiator() {
+    for kept_source in [0, 1] {
+        assert_eq!(narrow_unrecorded_connection(kept_source, |_| {}), kept_source == 0);
+    }
+}
+
+#[test]
+fn unrecorded_connection_is_reset_if_its_peer_has_no_evidence_either() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)]);
+    open_connection(&mut network);
+    for &index in BOTH {
+        declare_socket(&mut network, index, [get_client(), get_server()], false);
+        network.restart_without_flows(index);
+    }
+    reconnect(&mut network, 1);
+    for (index, segment) in [build_client_segment(), build_server_segment()].iter().enumerate() {
+        network[index].inbox.clear();
+        assert!(!(0..2).any(|_| does_pass(&mut network, index, segment)), "index={index}");
+        assert!(network[index].take_packets().iter().any(|it| parse_reset(it).is_some()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the connection outlives its rule")]
+fn unrecorded_connection_with_a_peer_of_release_0_4_0_ends_with_its_rule() {
+    let has_passed = narrow_unrecorded_connection(1, |network| {
+        for peer in network[1].view.peers.values_mut() {
+            std::sync::Arc::make_mut(&mut peer.endpoints).capabilities = Default::default();
+        }
+    });
+    assert!(!has_passed, "the connection outlives its rule");
+}
+
 #[test]
 fn connection_keeps_its_initiator_after_its_entries_have_expired() {
     let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];

@@ -109,12 +109,15 @@ fn device_on_another_gateway_learns_each_initiator_from_its_peer() {
         let mut network = create_network(&rules[..1 + (case >> 3)]);
         open_connection(&mut network);
         take_over_devices(&mut network, &[device]);
-        network.transfer(first_sender, 1 - first_sender, &segments[first_sender]);
-        if first_sender != device && device == 0 {
+        let needs_confirmation = first_sender != device && device == 0;
+        let has_passed = does_pass(&mut network, first_sender, &segments[first_sender]);
+        assert_eq!(has_passed, !needs_confirmation, "case={case}");
+        if needs_confirmation {
             // The peer's word does not let its own segments pass. The device answers the probes.
             assert!(!does_pass(&mut network, 1, &segments[1]), "case={case}");
             assert_eq!(network.transfer(1, 0, &segments[1]).len(), 2, "case={case}");
             assert_passes(&mut network, 0, &segments[0]);
+            assert!(network[0].take_packets().contains(&segments[1]), "case={case}");
         }
         assert!(!has_reset(&mut network, 0) && !has_reset(&mut network, 1), "case={case}");
         for sender in [first_sender, 1 - first_sender] {
@@ -158,8 +161,10 @@ fn connection_whose_initiator_neither_end_can_tell_is_reset_after_a_takeover() {
             network.send(sender, &segments[sender]);
             network.run_for(seconds(1));
             for &device in devices {
-                assert_eq!(network[device].take_packets().len(), 2, "no probes: {label}");
+                let probes = network[device].inbox.iter().filter(|it| parse_reset(&it.1).is_none());
+                assert_eq!(probes.count(), 2, "{label}");
             }
+            assert!(has_reset(&mut network, sender), "{label}");
             for index in [sender, 1 - sender] {
                 network[index].inbox.clear();
                 assert!(!does_pass(&mut network, index, &segments[index]), "{label}");
