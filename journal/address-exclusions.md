@@ -80,3 +80,14 @@ named both exclusions, and a third subnet that had a node in it. That run is not
 | a userspace node stored an exclusion, missed its withdrawal, and sent clear text at its first offline start with `--tun` | a node without a kernel interface stores no prefix |
 | 31 container networks pushed a LAN in the range out of the report | networks in the ranges are reported first. For an agent of 0.4.0, the upgrade can only name the node |
 | the upgrade did not announce that programs lose a gateway on a /30 | it has a warning for those |
+
+Putting every network in the range first was not enough. A machine's own addresses sort before its subnets, so 72 subnets in
+the range filled the report with addresses, and excluded subnets kept their entries for good. The subnets and gateways that
+are not excluded now come first, so each exclusion makes room for an omitted one. `range exclusions` names a node
+whose report may still omit some. A larger limit would only move the threshold, and every report is in the replicated state.
+
+**Open:** a node that changes from `--tun` to userspace mode without `remove-tun` leaves its routes in the kernel. No
+withdrawal waits for it, so its programs can send clear text to a node in a withdrawn exclusion
+(`the_routes_of_a_former_interface_follow_a_withdrawal` is the expected failure). The userspace agent may lack the privilege to
+edit those routes, and deleting the exclusions at its start would cut off the LAN. A fix needs that agent to report the leftover
+routes, so that withdrawals wait for it. The same report could close the interval before a new interface's first report.

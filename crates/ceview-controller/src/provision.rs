@@ -342,6 +342,9 @@ mod tests {
             let config = build_config(None, Some("10.10.1.2:7101"));
             let result = NewCluster::restore(config, saved, "ada", None);
             assert_eq!(result.is_ok(), version == ceview_rollout::FormatVersion::V6);
+            let error = result.err().map(|error| error.to_string());
+            let expected = "no route to the peer address 10.10.1.2:7101";
+            assert!(error.as_ref().is_none_or(|it| it.contains(expected)), "error={error:?}");
         }
     }
 

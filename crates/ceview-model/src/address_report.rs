@@ -81,7 +81,7 @@ pub struct FlowSummary {
 pub struct InterfaceReport {
     /// The services that listen only on the address that the open or next renumber retires.
     pub listeners: Vec<Listener>,
-    /// The most important first, so that routes outside the mesh's ranges are the first to be truncated.
+    /// Truncated after [`Dependency::sort_for_report`]. An agent of release 0.4.0 sorts only by value.
     pub dependencies: Vec<Dependency>,
     /// The sockets that listen on an overlay address, and during a renumber then those that listen
     /// on every address. `None` from an agent of release 0.2.0.
@@ -188,6 +188,27 @@ pub struct Dependency {
 impl Dependency {
     /// A subnet with a prefix of this length has at most two hosts.
     const POINT_TO_POINT_PREFIX_LENGTH: u8 = 30;
+
+    /// Returns whether a report that exceeds its limit lists this dependency before all others.
+    /// `is_in_mesh` is true for a network that is in a range, and is not excluded.
+    pub fn has_report_priority(self, is_in_mesh: impl Fn(Ipv4Net) -> bool) -> bool {
+        match self.kind {
+            DependencyKind::Controller | DependencyKind::Resolver => true,
+            DependencyKind::Gateway | DependencyKind::Subnet => is_in_mesh(self.network),
+            DependencyKind::Endpoint | DependencyKind::Route => false,
+        }
+    }
+
+    /// Orders `dependencies` so that truncation keeps those which need an exclusion. Excluding
+    /// them moves the omitted ones into the next report.
+    pub fn sort_for_report(dependencies: &mut [Self], is_in_mesh: impl Fn(Ipv4Net) -> bool) {
+        if dependencies.len() > AddressReport::MAX_DEPENDENCY_COUNT {
+            dependencies.sort_by_cached_key(|it| {
+                let is_relevant = it.kind == DependencyKind::Gateway || is_in_mesh(it.network);
+                std::cmp::Reverse((it.has_report_priority(&is_in_mesh), is_relevant))
+            });
+        }
+    }
 
     /// Returns whether a machine with the dependencies `all` loses a destination if it routes `range`
     /// into the tunnel. It needs no route to its own address or to a next hop.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use ceview_model::control::PeerTarget;
-use ceview_model::{DependencyKind, FlowSummary, InterfaceReport, NodeView, ViewChange};
+use ceview_model::{Dependency, FlowSummary, InterfaceReport, NodeView, ViewChange};
 use ceview_node::{ClientEvent, Node, Now, Refusal};
 use ceview_tunnel::OldFlowScan;
 use ipnet::Ipv4Net;
@@ -259,12 +259,10 @@ impl NodeTask {
                 )
             },
         )));
-        // A long report is truncated, and the networks in the mesh's ranges matter most.
-        let (ranges, mut dependencies) =
-            (self.node.client().get_ranges(), kernel.dependencies.clone());
-        dependencies.sort_by_key(|it| {
-            it.kind > DependencyKind::Gateway
-                && !ranges.iter().any(|range| range.contains(&it.network))
+        let (client, mut dependencies) = (self.node.client(), kernel.dependencies.clone());
+        Dependency::sort_for_report(&mut dependencies, |network| {
+            client.get_ranges().iter().any(|range| range.contains(&network))
+                && !client.get_exclusions().is_some_and(|it| it.contains(network))
         });
         let report = InterfaceReport {
             exclusion_revision: storage.exclusion_revision,

@@ -44,6 +44,8 @@ pub struct ExclusionList {
     /// The machines' other networks that lie in the mesh's ranges and are not excluded, up to the `limit`.
     pub collisions: Vec<CapturedNetwork>,
     pub collision_count: u64,
+    /// The nodes with more subnets than a report holds, of which `collisions` may omit some.
+    pub truncated_reports: NodeExamples,
 }
 
 /// A prefix in which no node has an address.

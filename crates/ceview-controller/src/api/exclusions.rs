@@ -92,6 +92,7 @@ fn describe_exclusions(mesh: &Mesh, collision_limit: usize) -> ExclusionList {
         exclusions: exclusions.collect(),
         collisions: collisions.collect(),
         collision_count: captured.len() as u64,
+        truncated_reports: list_examples(mesh.iter_nodes_with_omitted_subnets()),
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use ceview_model::{Dependency, DependencyKind, InterfaceReport, iter_supernets};
+use ceview_model::{Capability, Dependency, DependencyKind, InterfaceReport, iter_supernets};
 use ipnet::Ipv4Net;
 
 use crate::events::format_examples;
@@ -18,6 +18,31 @@ impl Mesh {
         let mut networks = self.list_networks_in_ranges();
         networks.retain(|dependency, _| !self.exclusions.is_excluded(dependency.network));
         networks
+    }
+
+    /// Iterates over the nodes whose truncated report may omit a subnet that is in a range.
+    pub fn iter_nodes_with_omitted_subnets(&self) -> impl Iterator<Item = &Node> {
+        let ranges = self.list_ranges();
+        self.iter_interfaces().filter_map(move |(node, interface)| {
+            let overlaps_range = |&[first, last]: &[_; 2]| {
+                ranges.iter().any(|range| first <= range.broadcast() && range.network() <= last)
+            };
+            let is_in_mesh = |network| {
+                ranges.iter().any(|range| range.contains(&network))
+                    && !self.exclusions.is_excluded(network)
+            };
+            let can_precede_subnet = |it: &Dependency| match node
+                .release
+                .capabilities
+                .contains(Capability::Exclusions)
+            {
+                true => it.has_report_priority(is_in_mesh),
+                false => it.kind != DependencyKind::Route,
+            };
+            (interface.route_spans.iter().any(overlaps_range)
+                && interface.dependencies.last().is_none_or(can_precede_subnet))
+            .then_some(node)
+        })
     }
 
     fn list_networks_in_ranges(&self) -> BTreeMap<Dependency, Vec<&Node>> {
@@ -166,7 +191,8 @@ impl Mesh {
                         .iter()
                         .any(|&range| range.contains(&it.network) && !is_listed(it.network, range))
             };
-            all.iter().find(is_lost).map(|it| format!("{} of {}", it.network.addr(), node.name()))
+            let lost = all.iter().filter(is_lost);
+            Vec::from_iter(lost.map(|it| format!("{} of {}", it.network.addr(), node.name())))
         });
         let gateways = Vec::from_iter(gateways);
         if !gateways.is_empty() {
@@ -176,18 +202,15 @@ impl Mesh {
                 format_examples(gateways.iter(), ", ")
             ));
         }
-        let is_in_range = |&[first, last]: &[_; 2]| {
-            ranges.iter().any(|range| first <= range.broadcast() && range.network() <= last)
-        };
-        // A report drops its routes first, which have never stayed outside the tunnel.
-        let truncated = self.iter_interfaces().filter(|(_, it)| {
-            it.route_spans.iter().any(is_in_range)
-                && it.dependencies.last().is_none_or(|last| last.kind != DependencyKind::Route)
-        });
-        warnings.extend(truncated.map(|(node, _)| {
-            let name = node.name();
+        warnings.extend(self.iter_nodes_with_omitted_subnets().map(|node| {
+            let remedy = match node.release.capabilities.contains(Capability::Exclusions) {
+                true => "afterwards, `ceview range exclusions` lists the omitted ones",
+                false => "upgrade its agent first, which then reports those before the others",
+            };
             format!(
-                "{name} has too many subnets to report, and will lose those in the mesh's range"
+                "{} has too many subnets to report, and will lose the omitted ones in the mesh's \
+                 range; {remedy}",
+                node.name()
             )
         }));
         warnings

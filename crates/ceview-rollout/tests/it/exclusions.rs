@@ -172,6 +172,7 @@ fn the_upgrade_excludes_the_reported_networks_and_announces_each_loss() {
         (Resolver, "10.10.7.53/32"),
         (Gateway, "10.10.5.1/32"),
         (Gateway, "10.10.12.1/32"),
+        (Gateway, "10.10.13.1/32"),
         (Subnet, "10.10.12.0/30"),
         (Subnet, "10.10.0.0/31"),
         (Subnet, "10.10.5.0/24"),
@@ -183,7 +184,7 @@ fn the_upgrade_excludes_the_reported_networks_and_announces_each_loss() {
         "resolver 10.10.7.53/32 of server-1 stays outside the tunnel",
         "programs on server-1 will reach only nodes in subnet 10.10.0.0/31",
         "subnet 10.10.5.0/24 of server-1 stays outside the tunnel",
-        "only after `ceview range exclude`: 10.10.12.1 of server-1",
+        "only after `ceview range exclude`: 10.10.12.1 of server-1, 10.10.13.1 of server-1",
     ];
     let warnings = fleet.mesh.list_upgrade_warnings();
     assert_eq!(warnings.len(), expected.len(), "{warnings:#?}");
@@ -191,4 +192,37 @@ fn the_upgrade_excludes_the_reported_networks_and_announces_each_loss() {
 
     fleet.operate(Action::UpgradeToVersion6).unwrap();
     assert_announced(&fleet, &["10.10.5.0/24", "10.10.7.53/32", "10.10.9.9/32"]);
+}
+
+#[test]
+fn the_upgrade_names_a_node_only_if_its_report_may_omit_a_subnet_in_the_range() {
+    for (bridge_count, second_octet, expected_count) in [(70, 10, 1), (70, 1, 0), (20, 10, 0)] {
+        let mut fleet = Fleet::new_site();
+        fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V5);
+        let bridges = (1..=bridge_count).map(|it| format!("10.{second_octet}.{it}.0/24"));
+        let mut dependencies =
+            Vec::from_iter(bridges.chain(["10.10.200.0/24".into()]).map(|it| Dependency {
+                kind: DependencyKind::Subnet,
+                network: it.parse().unwrap(),
+            }));
+        // These make a span of the omitted networks overlap the range.
+        dependencies.extend((0..40).map(|it| Dependency {
+            kind: DependencyKind::Route,
+            network: Ipv4Addr::new(10, 10, 250, it).into(),
+        }));
+        let range: Ipv4Net = "10.10.0.0/16".parse().unwrap();
+        dependencies.extend((0..40).map(|it| Dependency {
+            kind: DependencyKind::Endpoint,
+            network: Ipv4Addr::new(10, 10, 251, it).into(),
+        }));
+        dependencies.sort();
+        Dependency::sort_for_report(&mut dependencies, |it| range.contains(&it));
+        let interface = Some(InterfaceReport { dependencies, ..<_>::default() });
+        let mut report = AddressReport { interface, ..AddressReport::default() };
+        report.truncate_lists();
+        send_report(&mut fleet, "server-1", report);
+        let warnings = fleet.mesh.list_upgrade_warnings().concat();
+        assert_eq!(warnings.matches("too many subnets").count(), expected_count, "{warnings}");
+        assert_eq!(warnings.contains("10.10.200.0/24"), expected_count == 0, "{warnings}");
+    }
 }

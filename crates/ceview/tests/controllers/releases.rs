@@ -272,3 +272,21 @@ fn the_operator_finalizes_the_upgrade_once_every_controller_has_answered() {
     (0..2).for_each(|machine| cluster.spawn(machine));
     cluster.assert_policy(&[0, 1], 1);
 }
+
+#[test]
+fn a_join_refuses_a_separate_peer_address_in_the_range_at_state_version_5() {
+    let mut cluster = Cluster::start(1);
+    cluster.kill(&[0]);
+    let path = cluster.get_data_directory(0).join("snapshot");
+    let (state, mesh) = decode_snapshot(&std::fs::read(&path).unwrap()).unwrap();
+    let mesh = mesh.to_previous_version(FormatVersion::V5);
+    std::fs::write(path, encode_snapshot(&state, &mesh)).unwrap();
+    cluster.spawn(0);
+    cluster.wait_until_healthy();
+    let line = cluster.format_creation(1, "join --peer-address 10.10.1.2:7101");
+    for option in ["--non-voting", "--replace 1", "--non-voting --node-address localhost:7100"] {
+        let expected = "no route to the peer address 10.10.1.2:7101";
+        cluster.assert_fails(&format!("{line} {option}"), 1, expected);
+    }
+    assert_eq!(cluster.wait_until_healthy().controllers.len(), 1);
+}

@@ -169,3 +169,57 @@ fn an_address_that_another_tunnel_has_fails_doctor_and_the_next_start() {
     assert_eq!(client.agent.wait_for_exit().code(), Some(1));
     assert!(crate::get_route(&client, "10.10.0.2").contains("wg0"));
 }
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn subnets_beyond_the_limit_of_a_report_are_announced_and_then_listed() {
+    let mut testbed = Testbed::start();
+    let client = testbed.add_host("client", "node");
+    client.run_script("for n in $(seq 128 199); do ip address add 10.10.$n.1/24 dev eth0; done");
+    let list_exclusions = || testbed.cluster.run_ok(&["range", "exclusions"]);
+    let text = wait_until(list_exclusions, |text| text.contains("in the mesh's range: client"));
+    assert!(text.contains("10.10.128.0/24"), "{text}");
+
+    testbed.run_json("range exclude 10.10.128.0/18");
+    wait_until(list_exclusions, |it| it.contains("10.10.199.0/24") && !it.contains("too many"));
+}
+
+/// Excludes 10.10.7.0/24, and restarts the `--tun` node `client` in userspace mode. Returns once
+/// the exclusion is withdrawn, which happens while that agent is stopped.
+fn withdraw_after_switch_to_userspace() -> (Testbed, Host) {
+    let mut testbed = Testbed::start();
+    testbed.run_json("range exclude 10.10.7.0/24");
+    let mut client = testbed.add_host("client", "node");
+    wait_until(|| is_leaked(&client, "10.10.7.10"), |&is_leaked| is_leaked);
+    client.agent.kill();
+    let options = ["--listen", "0.0.0.0:0"];
+    let mut agent = client.namespace.run(|| testbed.cluster.spawn_agent("client", &options));
+    agent.wait_for_status(|status| status["controller"].is_string());
+    // A rotation completes only after the agent has rewritten the header, which has the exclusions.
+    testbed.cluster.submit_change(&["key", "rotate", "--all"], "complete");
+    agent.kill();
+    testbed.run_json("range include 10.10.7.0/24");
+    let list_exclusions = || testbed.run_json("range exclusions").to_string();
+    wait_until(list_exclusions, |list| !list.contains("10.10.7.0"));
+    (testbed, client)
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn a_userspace_node_that_missed_a_withdrawal_starts_its_interface_closed() {
+    let (testbed, mut client) = withdraw_after_switch_to_userspace();
+    client.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+    client.run_script("ip rule add priority 1 ipproto tcp blackhole");
+    client.namespace.run(|| client.agent.restart());
+    wait_until(|| crate::get_route(&client, "10.10.8.10"), |route| route.contains("ceview0"));
+    assert!(!is_leaked(&client, "10.10.7.10"));
+}
+
+/// A known issue: see `journal/address-exclusions.md`.
+#[test]
+#[ignore = "needs root and iproute2"]
+#[should_panic(expected = "a withdrawn exclusion is still routed")]
+fn the_routes_of_a_former_interface_follow_a_withdrawal() {
+    let (_testbed, client) = withdraw_after_switch_to_userspace();
+    assert!(!is_leaked(&client, "10.10.7.10"), "a withdrawn exclusion is still routed");
+}

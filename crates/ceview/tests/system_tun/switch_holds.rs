@@ -97,3 +97,36 @@ fn an_unstored_range_stays_closed_after_the_deadline() {
         |it| it.contains("is closed on this machine"),
     );
 }
+
+/// The range that the node forgets in a reboot is one that none of its programs could use.
+#[test]
+#[ignore = "needs root, iproute2 and mount"]
+fn a_reboot_with_a_full_disk_opens_no_range_that_a_program_has_used() {
+    for is_stored in [false, true] {
+        let (testbed, mut client, _server) = crate::start_pair();
+        set_disk_full(&client, true);
+        testbed.run_json("renumber 100.64.0.0/10 --deadline 3s --wait complete");
+        wait_until(|| client.get_address(), |address| address.octets()[0] == 100);
+        if is_stored {
+            set_disk_full(&client, false);
+            crate::wait_for_echo(&client.namespace, "100.64.0.2:7");
+        }
+        let socket = client.namespace.run(|| std::net::UdpSocket::bind("0.0.0.0:0")).unwrap();
+        assert_eq!(socket.send_to(b"probe", "100.64.0.2:9").is_ok(), is_stored);
+
+        client.agent.kill();
+        client.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+        client.run_script("ip rule add priority 1 ipproto tcp blackhole");
+        client.namespace.run(|| client.agent.restart_on_read_only_disk());
+        wait_until(|| crate::get_route(&client, "10.10.0.2"), |route| route.contains("ceview0"));
+        if is_stored {
+            wait_until(|| crate::get_route(&client, "100.64.0.2"), |it| it.contains("ceview0"));
+            assert!(!crate::is_leaked(&client, "100.64.0.2"));
+        } else {
+            assert!(client.run_script("ip address show ceview0").contains("10.10.0.1 "));
+            client.run_script("ip rule delete priority 1");
+            let get_route = || crate::get_route(&client, "100.64.0.2");
+            wait_until(get_route, |route| route.contains("Permission denied"));
+        }
+    }
+}

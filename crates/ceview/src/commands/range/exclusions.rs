@@ -48,16 +48,23 @@ pub fn print_exclusions(options: &GlobalOptions) -> anyhow::Result<()> {
 }
 
 fn render_list(
-    ExclusionList { exclusions, collisions, collision_count }: &ExclusionList,
+    ExclusionList { exclusions, collisions, collision_count, truncated_reports }: &ExclusionList,
 ) -> String {
     let rows = exclusions.iter().map(|it| {
         let describe_wait = || format!("withdrawn; waits for {}", render_names(&it.waits_for));
         [it.prefix.to_string(), it.origin.clone().unwrap_or_else(describe_wait)]
     });
-    let text = match exclusions.is_empty() {
+    let mut text = match exclusions.is_empty() {
         true => "No prefix is excluded.".into(),
         false => format_table(["EXCLUDED", "BY"], rows).trim_end().to_owned(),
     };
+    if truncated_reports.count > 0 {
+        text += &format!(
+            "\n\nThese nodes have too many subnets to report, and may have more in the mesh's range: {}\n\
+             To see the rest, upgrade an agent of release 0.4.0, and exclude the listed networks.",
+            render_names(truncated_reports)
+        );
+    }
     if collisions.is_empty() {
         return text;
     }
