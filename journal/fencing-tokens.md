@@ -63,6 +63,22 @@ The last two rows are the worst case, a restore or a power loss of the whole fle
 - Publishing fences in every restore raised the states of `rules-restore` from 182,000 to 271,000. Only nodes with a copy or a stored lease do so now.
 - Without fresh keys, a takeover can leave a key request open, which exposed [an offer from the replaced instance](bugs/replaced-instance-offers-keys.md).
 
+## Two exact copies that both reach a controller
+
+A controller took each copy's connection for a reconnect of the other, and closed the old one. Each then renewed and published a higher fence, so the
+node changed machines about once a second, with no event. No scenario had left both machines connected.
+
+| option | result |
+|---|---|
+| Refuse another lock while the node is connected | Not built. After a power loss the old connection still counts, so the reboot would wait for the heartbeat timeout |
+| Refuse a process whose lease epoch is not the newest | Not built. A grant that is lost with its connection would make an ordinary reconnect a duplicate |
+| Record the connected process in the state | Not built. A late report from the previous boot could overwrite it, and refuse the only running process |
+| Compare the process's newest grant with the published fence | Chosen. Only a process that received a grant publishes a fence, so a newer fence of another process proves that both ran at once. It needs one field in `Hello`, and none in the state or the log |
+
+The grant comes from memory and never from a stored lease, which can be older than the fence after a power loss. The fence ends after one lease, so
+a refused process also says that it was refused. Otherwise the two would swap once in each lease. A process whose lock is the recorded one is never
+refused, so one of the two can always connect. The cost is that the later process wins, even if it is the copy.
+
 ## Evidence
 
 The simulation's clones used to lose all of their datagrams, and no simulated node had a lock ID. Clones now answer probes from a port of their own, each

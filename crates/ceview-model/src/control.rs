@@ -21,9 +21,9 @@ use smol_str::SmolStr;
 
 use crate::encoding::Encoding;
 use crate::{
-    AddressReport, Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, LockId,
-    MembershipStamp, NodeId, NodeView, ProxyListener, ProxyOffer, Release, Update, UsageQuery,
-    UsageReport, WireguardKey,
+    AddressReport, Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, LeaseHistory,
+    LockId, MembershipStamp, NodeId, NodeView, ProxyListener, ProxyOffer, Release, Update,
+    UsageQuery, UsageReport, WireguardKey,
 };
 
 /// A node that owes an `Ack` and has reported no error is offline after this much silence, whatever
@@ -256,6 +256,8 @@ pub struct Hello {
     pub membership: Option<MembershipStamp>,
     #[serde(with = "crate::encoding::added")]
     pub lock_id: LockId,
+    #[serde(with = "crate::encoding::added")]
+    pub lease_history: LeaseHistory,
 }
 
 impl Hello {

@@ -32,3 +32,29 @@ impl FencingToken {
         token.number >= self.number || token.process_id == self.process_id
     }
 }
+
+/// What a connecting process has been told since its start. It is never stored, so a restarted
+/// process cannot be taken for the earlier of two exact copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LeaseHistory {
+    /// It has had no grant, or runs a release that does not say.
+    #[default]
+    Empty,
+    /// The token has the number of its newest grant.
+    Granted(FencingToken),
+    /// It was refused as a duplicate, and has had no lease since.
+    Refused,
+}
+
+impl LeaseHistory {
+    /// Returns whether another process has run at the same time as this one, and has replaced it.
+    /// `fence` is the published one of the node, which proves that its process received a grant.
+    pub fn is_superseded(&self, fence: Option<&FencingToken>) -> bool {
+        match self {
+            Self::Empty => false,
+            Self::Granted(token) => fence.is_some_and(|fence| !fence.admits(token)),
+            // The fence ends after one lease, and the duplicate can keep dialing for longer.
+            Self::Refused => true,
+        }
+    }
+}

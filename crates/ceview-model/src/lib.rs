@@ -24,7 +24,7 @@ pub use address_report::{
     Listener, iter_supernets,
 };
 pub use check_request::{CheckCause, ConnectionCheckRequest};
-pub use fencing::{FencingToken, LeaseNumber};
+pub use fencing::{FencingToken, LeaseHistory, LeaseNumber};
 pub use gateway::{
     DeviceGroup, DeviceLink, GatewayAssignment, GatewayReport, GatewayStatus, format_device_name,
     parse_device_name,

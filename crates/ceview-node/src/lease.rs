@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use ceview_model::control::{LeaseGrant, LeaseTerms};
-use ceview_model::{FencingToken, Generation, InstanceId, LeaseNumber};
+use ceview_model::{FencingToken, Generation, InstanceId, LeaseHistory, LeaseNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::{Millis, StopReason, to_millis};
@@ -243,6 +243,19 @@ impl LeaseState {
     /// Returns the token of the lease in use.
     pub fn get_token(&self) -> Option<FencingToken> {
         self.current.ok()?.token
+    }
+
+    /// Ignores a stored lease, whose token an earlier process was granted.
+    pub fn get_history(&self) -> LeaseHistory {
+        match (self.current, &self.consecutive_grants) {
+            (Err(StopReason::Duplicate), _) => LeaseHistory::Refused,
+            (_, Some(grants)) => LeaseHistory::Granted(FencingToken {
+                process_id: self.process_id,
+                number: *grants.end(),
+                is_fence: false,
+            }),
+            (_, None) => LeaseHistory::Empty,
+        }
     }
 
     /// Starts using a granted lease once its generation is applied. Returns whether it did.

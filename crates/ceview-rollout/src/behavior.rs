@@ -18,6 +18,8 @@ pub enum Behavior {
     Fences,
     /// A session from before a node's last resync neither connects the node nor offers keys for it (R28).
     ReplacedSessions,
+    /// A process that an exact copy has superseded is refused while that copy is connected (R34).
+    DuplicateProcesses,
     /// A restore assumes no peering, lease, address or node ID of the lost history.
     UnknownLostHistory,
     /// A removal waits only for flows that can pass and that the rules still deny (R8, R9).

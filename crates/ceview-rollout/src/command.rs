@@ -157,7 +157,8 @@ pub struct Resync {
     /// A key that the state has for the node, and the held keys that are proven to succeed it.
     #[serde(with = "ceview_model::encoding::added")]
     pub succession: Option<(IdentityKey, PublicKeys)>,
-    /// Set for a revoked node, which has no session to report its lock.
+    /// Set for a revoked node, which has no session to report its lock, and for a process that
+    /// another one has superseded, which is a duplicate while that one is connected (R34).
     #[serde(with = "ceview_model::encoding::added")]
     pub lock_id: LockId,
 }

@@ -46,6 +46,7 @@ impl ControlClient {
             release: Release::CURRENT,
             instance: self.config.instance,
             lock_id: self.lock_id,
+            lease_history: self.lease.get_history(),
             succession: tls_pair.filter(|pair| pair.chain != KeyChain::default()).map(|pair| {
                 let link_count = pair.chain.count_links();
                 let chain = pair.chain.copy_page(link_count, KeyChain::MAX_LENGTH);

@@ -2,7 +2,7 @@
 
 use ceview_model::control::{ControllerMessage, Hello, KeyOffer, Rejection, ResyncReason};
 use ceview_model::{
-    Capability, Head, IdentityKey, KeyChain, MembershipStamp, NodeId, Release, Update,
+    Capability, Head, IdentityKey, KeyChain, LockId, MembershipStamp, NodeId, Release, Update,
 };
 
 use crate::{
@@ -88,11 +88,13 @@ impl AdmissionRequest {
             return Admission::Reject(Rejection::DifferentHistory(head.generation));
         }
         let instance = self.hello.instance;
+        let superseded_lock = self.get_superseded_lock(mesh, node);
+        let is_duplicate = mesh.is_duplicate(node, instance, superseded_lock);
         // The first refusal goes through a resync, whose entry logs the event.
-        if mesh.is_duplicate(node, instance) && !node.instances.is_duplicate_event_due(mesh.now()) {
+        if is_duplicate && !node.instances.is_duplicate_event_due(mesh.now()) {
             return Admission::Reject(Rejection::Duplicate);
         }
-        let is_current = node.instances.accepts(instance);
+        let is_current = node.instances.accepts(instance) && !is_duplicate;
         let stored = node.get_stored();
         let replay_from =
             head.filter(|head| head.generation >= stored.max(node.snapshot_generation));
@@ -135,9 +137,21 @@ impl AdmissionRequest {
             committed_keys: keys.iter_identity_keys(node_id).collect(),
             are_keys_optional,
         };
-        let resync =
-            Resync { incarnation: node.incarnation, instance, succession, ..Resync::default() };
+        let resync = Resync {
+            incarnation: node.incarnation,
+            instance,
+            succession,
+            lock_id: superseded_lock,
+            ..Resync::default()
+        };
         Admission::Resync { node_id, resync: Box::new(resync), message }
+    }
+
+    /// Returns the lock of the process if another one of `node` has replaced it, or else the default.
+    fn get_superseded_lock(&self, mesh: &Mesh, node: &Node) -> LockId {
+        let is_superseded = mesh.common.version.supports(crate::Behavior::DuplicateProcesses)
+            && self.hello.lease_history.is_superseded(node.endpoints.fence.as_deref());
+        if is_superseded { self.hello.lock_id } else { LockId::default() }
     }
 
     /// Completes `resync` with the node's answer. The caller has verified the offer's proof.

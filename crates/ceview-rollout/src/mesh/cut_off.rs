@@ -112,7 +112,7 @@ impl Mesh {
             }
             return;
         }
-        if self.is_duplicate(node, resync.instance) {
+        if self.is_duplicate(node, resync.instance, resync.lock_id) {
             return self.log_duplicate(node_id);
         }
         let (is_active, held_keys, offer) =

@@ -1,6 +1,6 @@
 //! Lets another instance take a node over (R28), and a node rejoin after a restore (R21).
 
-use ceview_model::{ChangeId, Generation, IdentityKey, InstanceId, NodeId};
+use ceview_model::{ChangeId, Generation, IdentityKey, InstanceId, LockId, NodeId};
 
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
@@ -18,10 +18,20 @@ impl Mesh {
     }
 
     /// Returns whether `instance` has to be refused, because another one of `node` is connected.
-    pub(super) fn is_duplicate(&self, node: &Node, instance: InstanceId) -> bool {
+    /// `superseded_lock` is the lock of a process that an exact copy has replaced, or else the default.
+    pub(super) fn is_duplicate(
+        &self,
+        node: &Node,
+        instance: InstanceId,
+        superseded_lock: LockId,
+    ) -> bool {
+        // With the current lock, the process has taken the node back, and the connection is its own.
+        let is_superseded = self.common.version.supports(Behavior::DuplicateProcesses)
+            && ![LockId::default(), node.instances.lock_id()].contains(&superseded_lock);
+        let is_current = node.instances.accepts(instance) && !is_superseded;
         // A lease is not required, or two instances without one would keep displacing each other.
         let is_connected = node.replica.is_some() && !node.lease.is_released;
-        !Gate::FirstInstance.is_open(node.instances.accepts(instance) || !is_connected)
+        !Gate::FirstInstance.is_open(is_current || !is_connected)
     }
 
     /// Returns whether `instance` needs keys of its own, because the one that it replaces may still

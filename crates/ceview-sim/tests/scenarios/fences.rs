@@ -1,6 +1,7 @@
 //! Two machines with one node's keys, and restarts that look like that (R34).
 
 use anyhow::ensure;
+use ceview_model::control::Rejection;
 use ceview_sim::simulation::Machine;
 
 use super::*;
@@ -72,6 +73,43 @@ fn peers_and_relays_follow_the_machine_that_the_controllers_admitted_last() -> R
     Ok(())
 }
 
+fn count_duplicate_events(simulation: &Simulation) -> usize {
+    let events = simulation.mesh().iter_events_after(0);
+    events.filter(|event| event.kind == ceview_rollout::EventKind::NodeDuplicate).count()
+}
+
+#[test]
+fn one_of_two_connected_exact_copies_is_refused_until_the_other_is_offline() -> Result<()> {
+    for allows_offline_start in [false, true] {
+        let tags = allows_offline_start.then(|| ["tag:t0".into(), "tag:t1".into()].into());
+        let offline_start_tags = tags.unwrap_or_default();
+        let settings =
+            Settings { offline_deadline: MINUTE, offline_start_tags, ..Settings::default() };
+        let mut simulation = Simulation::new(1, 2, &settings)?;
+        simulation.flows = vec![Flow::new(SCANNER, SERVER, 1)];
+        change_rules(&mut simulation, [Grant::allow_all(1)])?;
+        simulation.converge(MINUTE)?;
+        simulation.clone_machine_exactly(SERVER, CLONE_DURATION_MS);
+        simulation.run_for(5 * SECOND)?;
+        let is_refused = |it: &Machine| it.rejection == Some(Rejection::Duplicate);
+        let expects_clone = is_refused(&simulation.machines[SERVER]);
+        // The refusal outlasts the fence, which ends after one lease.
+        for _ in 0..18 {
+            check_replies(&mut simulation, expects_clone)?;
+        }
+        assert_ne!(is_refused(simulation.get_newest_clone().unwrap()), expects_clone);
+        assert_eq!(count_duplicate_events(&simulation), 1);
+
+        match expects_clone {
+            true => simulation.get_newest_clone().unwrap().block_control(u64::MAX),
+            false => simulation.machines[SERVER].block_control(u64::MAX),
+        }
+        simulation.run_for(2 * MINUTE)?;
+        check_replies(&mut simulation, !expects_clone)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn peer_without_a_controller_learns_the_fence_from_the_copy() -> Result<()> {
     let mut simulation = start_mesh_with_passive_server(|_| {})?;
@@ -135,6 +173,7 @@ fn offline_start_keeps_its_peers_whenever_the_previous_boot_lost_power() -> Resu
         simulation.run_for(30 * SECOND)?;
         let max_gap_ms = simulation.flows[0].max_gap_ms;
         assert!(max_gap_ms <= simulation.probe_interval_ms, "max_gap_ms={max_gap_ms}");
+        assert_eq!(count_duplicate_events(&simulation), 0, "uptime_ms={uptime_ms}");
     }
     Ok(())
 }

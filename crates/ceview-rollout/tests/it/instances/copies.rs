@@ -231,7 +231,7 @@ fn connect_revoked(fleet: &mut Fleet, name: &str, hello: Hello) -> Option<Resync
     resync_reason
 }
 
-fn build_hello(instance: u64, lock_id: u64) -> Hello {
+pub(super) fn build_hello(instance: u64, lock_id: u64) -> Hello {
     let (instance, lock_id) = (InstanceId(instance), LockId(lock_id));
     Hello { release: Release::CURRENT, instance, lock_id, ..Hello::default() }
 }

@@ -1,6 +1,6 @@
 //! When a node has a fence, and when a takeover needs fresh keys instead (R34).
 
-use super::copies::connect_process;
+use super::copies::{build_hello, connect_process};
 use super::*;
 
 /// Returns [`build_site`] with a scanner whose agent has `capabilities`.
@@ -77,4 +77,71 @@ fn fence_moves_only_forward_to_a_granted_lease_and_ends_with_the_earlier_process
     confirm_down(&mut fleet, "server~earlier");
     assert!(!request_token(&mut fleet).is_fence);
     assert_eq!(report_fence(&mut fleet, None), None);
+}
+
+/// Returns a site in which the server's process with lock 2 has replaced the one with lock 1 and is
+/// connected, and the tokens of locks 1 and 2.
+fn build_site_with_exact_copy() -> (Fleet, [FencingToken; 2]) {
+    let mut fleet = build_site_with_scanner(Capabilities::SUPPORTED);
+    let tokens = [1, 2].map(|lock_id| {
+        connect_with_history(&mut fleet, lock_id, LeaseHistory::Empty).unwrap();
+        request_token(&mut fleet)
+    });
+    assert_eq!(report_fence(&mut fleet, Some(tokens[1])), Some(tokens[1]));
+    (fleet, tokens)
+}
+
+fn connect_with_history(
+    fleet: &mut Fleet,
+    lock_id: u64,
+    lease_history: LeaseHistory,
+) -> Result<(), Rejection> {
+    let head = Some(fleet.get_view("server").head);
+    let hello = Hello { head, lease_history, ..build_hello(1, lock_id) };
+    let mut request = AdmissionRequest::new(hello, get_server_keys(0).identity);
+    if let Admission::Resync { resync, .. } = request.admit(&fleet.mesh, REPLICA) {
+        fleet.report("server", request.handle_resync(resync, None));
+    }
+    finish_admission(fleet, &request)
+}
+
+#[test]
+fn superseded_process_is_refused_with_one_event_until_its_copy_is_offline() {
+    let (mut fleet, [original, copy]) = build_site_with_exact_copy();
+    let [original, copy] = [original, copy].map(LeaseHistory::Granted);
+    for history in [original, LeaseHistory::Refused, original] {
+        assert_eq!(connect_with_history(&mut fleet, 1, history), Err(Rejection::Duplicate));
+        assert_eq!(connect_with_history(&mut fleet, 2, copy), Ok(()));
+    }
+    assert_eq!(count_duplicate_events(&fleet), 1);
+    assert_eq!(fleet.mesh.find_node("server").unwrap().incarnation, 1);
+
+    fleet.take_offline("server");
+    // The later connections replace ones that failed before the process had a lease.
+    for history in [LeaseHistory::Refused, LeaseHistory::Refused, original] {
+        assert_eq!(connect_with_history(&mut fleet, 1, history), Ok(()));
+    }
+    let token = request_token(&mut fleet);
+    report_fence(&mut fleet, Some(token));
+    assert_eq!(connect_with_history(&mut fleet, 2, copy), Err(Rejection::Duplicate));
+}
+
+#[test]
+fn rebooted_process_is_admitted_while_the_previous_boot_counts_as_connected() {
+    let (mut fleet, _) = build_site_with_exact_copy();
+    assert_eq!(connect_with_history(&mut fleet, 3, LeaseHistory::Empty), Ok(()));
+    let history = LeaseHistory::Granted(request_token(&mut fleet));
+    // The process never receives this grant, and a replica delivers the previous boot's lock late.
+    request_token(&mut fleet);
+    fleet.report("server", Report::Lock(LockId(2)));
+    assert_eq!(connect_with_history(&mut fleet, 3, history), Ok(()));
+    assert_eq!(count_duplicate_events(&fleet), 0);
+}
+
+#[test]
+fn state_version_5_admits_a_superseded_process() {
+    let (mut fleet, _) = build_site_with_exact_copy();
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V5);
+    assert_eq!(connect_with_history(&mut fleet, 1, LeaseHistory::Refused), Ok(()));
+    assert_eq!(count_duplicate_events(&fleet), 0);
 }
