@@ -1012,6 +1012,26 @@ fn killing_an_agent_resets_its_applications_connections() {
 }
 
 #[test]
+fn closed_connections_to_a_silent_peer_hold_no_descriptor() {
+    let mut mesh = Mesh::start(&["7", "tcp:80"]);
+    mesh.client.restart_with_file_limit(1024);
+    let pid = mesh.client.get_pid();
+    let count_descriptors = || std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
+    let initial_count = count_descriptors();
+    let clients = Vec::from_iter((0..40).map(|_| {
+        let (mut client, server) = mesh.connect_to_service();
+        drop(server);
+        assert_eq!(client.read(&mut [0]).unwrap(), 0);
+        client
+    }));
+    assert!(count_descriptors() >= initial_count + 30);
+
+    send_signal(mesh.server.get_pid(), Signal::STOP);
+    drop(clients);
+    wait_until(count_descriptors, |&count| count < initial_count + 10);
+}
+
+#[test]
 fn peer_that_uses_many_source_ports_locks_no_other_peer_out() {
     let mut mesh = Mesh::start(&["7"]);
     mesh.server.restart_with_file_limit(128);

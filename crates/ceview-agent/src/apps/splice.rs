@@ -67,9 +67,8 @@ pub(super) async fn splice_streams(
     let (local_progress, mut backlogs) = (CopyProgress::default(), <[Backlog; 2]>::default());
     let copy = async {
         copy_streams(&local, &mesh.stream, &local_progress, &mut backlogs).await?;
-        // Linux aborts a closed socket whose reader pauses for some minutes, and a stop would not
-        // wait for a dropped mesh connection.
-        tokio::join!(local.wait_until_delivered(), mesh.stream.wait_until_delivered());
+        // Linux aborts a closed socket whose reader pauses for some minutes.
+        local.wait_until_delivered().await;
         io::Result::Ok(())
     };
     let Some(result) = stop.is_stopping.run_until_cancelled(copy).await else {
@@ -86,6 +85,8 @@ pub(super) async fn splice_streams(
         return Err(error);
     }
     mesh.is_complete = true;
+    // A task of its own, so that a silent peer holds none of the applications' descriptors.
+    stop.connections.spawn(stop.clone().wait_for_delivery(mesh));
     local.close()
 }
 

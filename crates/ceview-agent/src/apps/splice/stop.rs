@@ -4,6 +4,7 @@
 //! tell that writer about a loss, so the stream is delivered. Otherwise a reset reaches the writer. The
 //! agent finds out which by reading ahead, because the FIN can be behind full buffers.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -53,6 +54,18 @@ impl StopState {
     /// Returns the complete streams that their local readers have yet to take.
     pub fn take_undelivered_streams(&self) -> Vec<UndeliveredStream> {
         std::mem::take(&mut self.undelivered.lock())
+    }
+
+    /// Keeps a finished connection until its peer has the whole stream, because a stop does not wait
+    /// for a dropped one.
+    pub(super) async fn wait_for_delivery(self: Arc<Self>, mesh: MeshStream) {
+        if self.is_stopping.run_until_cancelled(mesh.stream.wait_until_delivered()).await.is_none()
+            && timeout(COMPLETE_STREAM_TIMEOUT, mesh.stream.wait_until_delivered()).await.is_err()
+        {
+            let peer = mesh.stream.peer_addr();
+            log_limited!(warn, %peer, "the peer has not taken a complete stream before the stop");
+            mesh.stream.abort();
+        }
     }
 
     /// Ends one connection. `input` is what the agent has read from `local` and not written to `mesh`,
