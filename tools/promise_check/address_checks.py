@@ -51,9 +51,9 @@ def check_dials(timeline: Timeline) -> Iterator[Violation]:
         past_owners = [it.node for it in assignments[dial.address] if it.start < dial.end]
         if dial.responder not in (None, *past_owners):
             yield Violation("P2", f"{description}: {dial.responder} answered")
-        elif timeline.is_impaired((dial.source, *past_owners), dial.start - 1, dial.end):
-            continue
-        elif _is_range_unstored(timeline, dial, assignments[dial.address]):
+        elif timeline.is_impaired(
+            (dial.source, *past_owners), dial.start - 1, dial.end
+        ) or _is_range_unstored(timeline, dial, assignments[dial.address]):
             continue
         elif dial.responder != dial.destination and _is_address_valid(timeline, dial):
             yield Violation("P4", f"{description}: valid, but got {dial.responder or dial.error}")
