@@ -12,13 +12,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::control::PeeringRefusal;
-use ceview_model::{Identity, NodeId, NodeRecord};
+use ceview_model::{Identity, NodeId, NodeRecord, TCP};
 use smallvec::SmallVec;
 
 use super::view_change::is_another_node;
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{ConnectionTracker, Filter, FlowEnds, FlowMatch};
-use crate::packet::Packet;
+use crate::packet::{Packet, write_rejection};
 use crate::packet_queue::PacketQueue;
 use crate::{DropReason, Event, HashMap, RefusalReason};
 
@@ -178,8 +178,14 @@ impl DataPlane {
         let former_addresses = &peer.addresses[..peer.former_count];
         self.ended_flows.end_flows(context, peer_id, &peer.filter, former_addresses, reason);
         peer.filter.tracker.close(&mut self.flow_store, peer_id, context.now);
-        let drop_count = peer.outbound.take_packets().len();
-        self.shared.counters.count_drops(DropReason::NoSession, drop_count);
+        let packets = peer.outbound.take_packets();
+        self.shared.counters.count_drops(DropReason::NoSession, packets.len());
+        // Only a connection has been reset. The sender of a datagram would wait for its reply.
+        for queued in packets {
+            if let Some(packet) = Packet::parse(&queued.bytes).filter(|it| it.protocol != TCP) {
+                write_rejection(context.output, &packet, &queued.bytes, reason);
+            }
+        }
     }
 
     /// Returns whether flows wait for the return of the peering with `peer_id`.

@@ -1,7 +1,7 @@
 //! First contact, idle peers and cut-off (R2, R18).
 
 use ceview_model::control::PeeringRefusal;
-use ceview_model::{NodeId, Operation, TCP};
+use ceview_model::{ICMP, NodeId, Operation, TCP, UDP};
 use ceview_tunnel::{DropReason, Event, RefusalReason};
 
 use crate::filter::{
@@ -79,6 +79,19 @@ fn drop_peering_in_use() -> Network {
     open_connection(&mut network);
     network.apply(1, vec![Operation::RemovePeer(NodeId(0))]);
     network
+}
+
+#[test]
+fn datagram_that_waits_for_a_lost_peering_is_answered_with_an_error() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(53))]);
+    let query = build_udp((get_old_address(0), 40_000), (get_old_address(1), 53), b"query");
+    assert_passes(&mut network, 0, &query);
+    network.apply(0, vec![Operation::RemovePeer(NodeId(1))]);
+    network.send(0, &query);
+    assert!(network[0].inbox.is_empty());
+    network.run_for(seconds(31));
+    let protocols = Vec::from_iter(network[0].take_packets().iter().map(|packet| packet[9]));
+    assert_eq!(protocols, [ICMP]);
 }
 
 #[test]
