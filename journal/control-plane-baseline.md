@@ -92,3 +92,21 @@ nodes. CPU limited these runs long before memory did.
 
 So one machine can measure counts, `apply`, stages up to `released`, and what breaks. It cannot show a p99 of 150 ms over 500,000 nodes, because they need 6 s of CPU for one
 change. A stored snapshot would save the enrollment, a fifth of run A, and was not built.
+
+## The same fleet before and after state version 6
+
+Fences, stored flow tables and the new queue each add work for every node, so `scenarios/freight.toml` was run on release 0.4.0 and on commit 490a5288,
+alternating, on a machine of 32 cores with no other work. All six runs passed with no violation. Times are in ms, and a median is over the 16 rule changes
+for the whole fleet.
+
+| measure | 0.4.0 | 490a5288 |
+|---|---|---|
+| median p99 of a rule change | 188, 134, 112 | 106, 107, 106 |
+| median time until `enforced` | 476, 343, 318 | 331, 366, 314 |
+| rotation, until `enforced` | 4,594, 3,776, 3,302 | 3,538, 4,705, 3,207 |
+| renumber, until `enforced` | 4,186, 2,501, 2,201 | 2,024, 2,707, 1,870 |
+| longest gap | 684, 412, 347 | 326, 298, 355 |
+| controller memory, peak, MB | 393, 363, 336 | 378, 378, 361 |
+| seconds for which the CPUs waited for their host | 110, 15, 4 | 6, 32, 1 |
+
+The slow runs are those in which the host was contended, so this shows neither a gain nor a loss.
