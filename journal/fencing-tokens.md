@@ -94,3 +94,9 @@ No design can fence an original at a peer that hears from neither a controller n
 
 A node in `offline_start_tags` whose write fails presents its new token all the same, or an unwritable copy would share its original's traffic. If it then
 starts without a controller, its stored token is too old. That loses traffic where the alternative would misdeliver it.
+
+## A returning original reset its connections
+
+`cloned-node.toml` failed in 3 of 24 runs. When an isolated site returned, a peer learned the copy's fence up to a second before the original had its new
+lease, and the original answered its application's next segment with a reset. A fenced process now drops the segments of open connections, and refuses
+only new flows.

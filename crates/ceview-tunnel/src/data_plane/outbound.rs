@@ -217,6 +217,14 @@ impl DataPlane {
         let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(shared));
         if state.tunnel.is_refused(context) {
             state.filter.tracker.postpone_expiry(now, packet);
+            // A peer can learn a fence just before this process gets a newer lease, so an open
+            // connection retransmits instead of being reset.
+            if state.tunnel.is_fenced()
+                && packet.protocol == ceview_model::TCP
+                && !packet.can_open_flow()
+            {
+                return Err(Failure::Dropped(DropReason::NoSession));
+            }
             return Err(Failure::Refused(RefusalReason::LocalCutOff));
         }
         let untracked = &self.flow_store.untracked;

@@ -66,6 +66,11 @@ pub(super) enum Clearance {
 }
 
 impl Tunnel {
+    /// Returns whether the peer has refused this process's fencing token.
+    pub(crate) fn is_fenced(&self) -> bool {
+        self.refusal == Some(Refusal::Fenced)
+    }
+
     /// Applies the peer's fence to all sessions. Must follow each change of that fence.
     pub(super) fn apply_fence(&mut self, context: &mut TunnelContext<'_, '_>) {
         let fence = context.shared.learned_fences.get_fence(context.peer);
