@@ -31,6 +31,7 @@ between: a file taken from a pipe at that time brings it back. So each version s
 | An older file removed a rule with an address after a renumber | The renumber had rewritten the element, so it no longer equalled the one that the other operator added | An edit of addresses is refused if a renumber follows another operator's edit. The same holds for the operator's own rollback |
 | An older file undid a reordering of an IP set | I had assumed that no order matters | An IP set with `remove` is also one ordered element |
 | An older file passed after the operator had applied a newer one | The base was the later of the file's and the last apply | The file's base wins |
+| An older file undid another operator's grant after its own operator had altered that grant from a newer file | Undoing an own edit is allowed, and the other operator's element was no longer in the saved text | A file that undoes an own edit must contain each earlier edit by others unaltered. This replaces the rule for own rollbacks, and covers aborts |
 
 ## Cost
 

@@ -65,6 +65,13 @@ impl Elements {
         self.0.iter().any(|element| crate::may_have_literals(element))
     }
 
+    /// Returns whether these elements include all that an edit from `before` to `after` adds, and
+    /// none that it removes.
+    pub fn contains_edit(&self, before: &Self, after: &Self) -> bool {
+        after.0.difference(&before.0).all(|it| self.0.contains(it))
+            && !self.has_addition(after, before)
+    }
+
     /// Returns whether an edit from `before` to `after` adds one of these elements.
     pub fn has_addition(&self, before: &Self, after: &Self) -> bool {
         self.0.iter().any(|it| after.0.contains(it) && !before.0.contains(it))

@@ -21,7 +21,7 @@ pub struct Fleet {
     pub notices: Vec<(NodeId, Notice)>,
     unapplied: BTreeMap<NodeId, Vec<(Head, Delta)>>,
     pub now_ms: u64,
-    counter: u128,
+    pub counter: u128,
 }
 
 pub fn make_keys(seed: u128) -> PublicKeys {

@@ -23,4 +23,5 @@ mod rotation;
 mod rule_change;
 mod stored_entries;
 mod stored_format;
+mod unseen_changes;
 mod waits;

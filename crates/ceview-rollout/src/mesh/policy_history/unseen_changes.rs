@@ -52,8 +52,9 @@ impl Mesh {
         };
         let seen_id = self.find_last_seen_change(actor, last_read_id);
         let (mut descriptions, mut previous_text) = (Vec::new(), None);
-        // A renumber or a rollback rewrites elements, which then no longer equal those of an earlier edit.
+        // A renumber rewrites elements, which then no longer equal those of an earlier edit.
         let mut is_rewritten = false;
+        submission.forget_own_edits();
         let mut unchecked_end = u64::MAX;
         for VersionEntry { version, position, .. } in self.iter_rule_changes_after(seen_id) {
             let later_count = std::mem::replace(&mut unchecked_end, position) - position;
@@ -62,8 +63,7 @@ impl Mesh {
                 later.any(|it| it.kind == ChangeKind::Renumber) && submission.edits_literals();
             let (before_id, after_id) = (version.previous_text, version.text);
             if version.actor == actor {
-                is_rewritten |=
-                    !version.is_text_from_actor && submission.undoes_edit(before_id, after_id);
+                submission.add_own_edit(before_id, after_id);
             } else if has_common_retag(version)
                 || is_rewritten && version.edits_text()
                 || submission.undoes_edit(before_id, after_id)
