@@ -59,6 +59,19 @@ meanwhile, and a partial rollback then stayed queued for a day. The review now s
 checks those. It also keeps up to 8 such results while the queue grows, because computing one for each prefix would take a pass over the rules for
 each queued change. The shortest prefix that is ready starts, which supersedes the fewest changes.
 
+### A skipped change is aborted
+
+Both choices above were replaced. A client that reads only `state`, as the command line of 0.4.0 does, still took a skipped removal for a success. A
+skipped change now ends as `aborted`, with `skipped_by`. The first objection was weak: an ordinary abort also leaves its edits in later queued files.
+The command line goes on to wait for the later change if that keeps them. The word is "skipped", because `policy history` has used "superseded"
+for any earlier version since 0.4.0.
+
+That also removed the condition on the last two changes. It compared rules, so a grant that came back as an address instead of a name kept a rollback
+queued. An aborted change is nobody's old rule set: the old rules are those in force, and the checker needed no change.
+
+The limit of 8 stored results is gone too. The review has a cursor, and each log entry evaluates at most one more change that adds a lost service. An
+abort resets it. Equal results are stored once.
+
 ## Rules that a pair never received
 
 An acknowledgement is only a lower bound. A node that is offline in the state may have been admitted by a replica whose report was lost, and

@@ -47,7 +47,7 @@ export interface Change {
   audience_count: number;
   is_aborting: boolean;
   is_provisional: boolean;
-  superseded_by: number | null;
+  skipped_by: number | null;
   held_node_count: number;
   saved_unix_ms: number;
   enforced_unix_ms: number | null;

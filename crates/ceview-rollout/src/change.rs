@@ -79,17 +79,17 @@ pub struct Change {
     /// The names of the nodes that the deadline has cut off.
     #[serde(with = "ceview_model::encoding::added")]
     pub cut_off_nodes: BTreeSet<SmolStr>,
-    /// Set on a queued rule change that a later one skipped. It then follows that one's states.
+    /// Set on a queued rule change that a later one skipped. It ends as `Aborted`.
     #[serde(with = "ceview_model::encoding::added")]
-    pub supersession: Option<Supersession>,
+    pub skip: Option<Skip>,
 }
 
-/// No node has had the rules of a change, because a later one started in the same generation (R9).
+/// No node has had the rules of a change, because a later one left the queue in its place (R9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Supersession {
-    /// The change whose rules that generation has.
+pub struct Skip {
+    /// The change that started.
     pub successor_id: ChangeId,
-    /// Those rules lack one that the skipped change added, or have one that it removed.
+    /// Its rules lack one that the skipped change added, or have one that it removed.
     pub is_undone: bool,
 }
 
@@ -181,7 +181,7 @@ impl ChangeLog {
             ended_unix_ms: None,
             cut_off_nodes: BTreeSet::new(),
             message: None,
-            supersession: None,
+            skip: None,
         };
         self.all.insert(id, Arc::new(change));
         self.open.insert(id);
@@ -235,8 +235,9 @@ impl ChangeLog {
         }
     }
 
-    pub fn mark_superseded(&mut self, id: ChangeId, supersession: Supersession) {
-        self.get_mut(id).supersession = Some(supersession);
+    pub fn mark_skipped(&mut self, id: ChangeId, skip: Skip) {
+        let change = self.get_mut(id);
+        (change.skip, change.is_aborting) = (Some(skip), true);
     }
 
     pub fn mark_aborting(&mut self, id: ChangeId) {

@@ -7,7 +7,7 @@ pub enum Gate {
     RemovedFlows,
     /// A serial rule change waits for that (R9).
     PreviousRuleChange,
-    /// Queued changes start in one generation only if the last two allow all current flows (R9).
+    /// A change skips older queued ones only if it allows every removed flow that can pass (R9).
     SkippedRuleChanges,
     /// A node with a barrier receives no generation until its return is committed (R8).
     AdmissionBarrier,

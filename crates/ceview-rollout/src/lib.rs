@@ -43,7 +43,7 @@ mod waves;
 pub use address_plan::AddressPlan;
 pub use address_reports::Collision;
 pub use behavior::Behavior;
-pub use change::{Change, ChangeKind, ChangeState, Supersession};
+pub use change::{Change, ChangeKind, ChangeState, Skip};
 pub use clock::{ClusterTime, Stamp};
 pub use command::*;
 pub use devices::DeviceRow;

@@ -264,7 +264,10 @@ impl PolicyStore {
             self.set_current(policy);
             self.revision += 1;
         }
-        started.iter().for_each(|queued| self.append_version(self.to_version(queued, members)));
+        for queued in &started {
+            let is_skipped = queued.id != last.id;
+            self.append_version(PolicyVersion { is_skipped, ..self.to_version(queued, members) });
+        }
         started
     }
 

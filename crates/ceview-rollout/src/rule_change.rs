@@ -133,20 +133,18 @@ impl RuleChanges {
         Some(&self.open[self.open.binary_search_by_key(&id, |change| change.id).ok()?])
     }
 
-    /// Opens the changes of `started`, which replace `previous_rules` with `rules`, and publishes their
-    /// one generation. Only the last of them can retag. The flag says whether they relate or separate
-    /// nodes, so that peerings have to follow.
-    pub fn start_changes(
+    /// Opens the change `started`, which replaces `previous_rules` with `rules`, and publishes its
+    /// generation. The flag says whether it relates or separates nodes, so that peerings have to follow.
+    pub fn start_change(
         &mut self,
-        started: &[QueuedRuleChange],
+        started: &QueuedRuleChange,
         previous_rules: Arc<RuleSet>,
         rules: &RuleSet,
         common: &mut Common,
         observer: &mut dyn Observer,
     ) -> (Generation, bool) {
-        let (last, skipped) = started.split_last().expect("a change starts");
         let mut draft = Draft::default();
-        let identities = draft_retags(&mut draft, &last.retags, common);
+        let identities = draft_retags(&mut draft, &started.retags, common);
         let delta = previous_rules.diff(rules);
         let has_retags = !identities.is_empty();
         draft_rule_edits(&mut draft, &delta, common, identities.keys().copied());
@@ -182,14 +180,8 @@ impl RuleChanges {
             Exposure::Unknown { previous_rules, previous_identities, rules: None }
         };
         let (generation, started_at) = (common.publish(draft, observer), common.now());
-        let skipped = skipped.iter().map(|queued| (queued.id, Exposure::Flows(Arc::default())));
-        self.open.extend(skipped.chain([(last.id, exposure)]).map(|(id, exposure)| RuleChange {
-            id,
-            generation,
-            started_at,
-            exposure,
-            is_provisional: false,
-        }));
+        let id = started.id;
+        self.open.push(RuleChange { id, generation, started_at, exposure, is_provisional: false });
         if has_retags || self.silent_pairs.has_service_of(&delta.added) {
             self.forget_allowed_flows(rules, common);
         }
@@ -231,7 +223,7 @@ impl RuleChanges {
         for (earlier, later) in self.iter().zip(self.iter().skip(1)) {
             let id = earlier.id;
             ensure!(
-                id < later.id && earlier.generation <= later.generation,
+                id < later.id && earlier.generation < later.generation,
                 "rule change {id} is out of order"
             );
             ensure!(

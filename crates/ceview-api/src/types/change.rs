@@ -64,10 +64,10 @@ pub struct Change {
     #[serde(default)]
     pub is_provisional: bool,
     /// The later rule change that skipped this queued one. No node has had this change's rules, and its
-    /// `state` and times are those of the later change.
+    /// `state` is `aborted`.
     #[serde(default)]
-    pub superseded_by: Option<u64>,
-    /// The change is superseded by rules that lack one that it added, or have one that it removed.
+    pub skipped_by: Option<u64>,
+    /// The change that skipped this one lacks a rule that it added, or has one that it removed.
     #[serde(default)]
     pub is_undone: bool,
     pub saved_unix_ms: u64,

@@ -90,7 +90,7 @@ pub enum PolicyState {
     InForce,
     #[display("superseded")]
     Superseded,
-    /// Aborted while it was queued, so never in force.
+    /// Aborted or skipped while it was queued, so never in force.
     #[display("aborted")]
     Aborted,
 }

@@ -58,14 +58,14 @@ async fn get_policy_version(reader: Reader, Path(id): Path<ChangeId>) -> JsonRes
         let text = mesh.get_policy_after(id)?.text.to_string();
         let entry = mesh.find_policy_version(id).ok();
         let state = match entry {
-            Some(entry) => entry.state,
+            Some(entry) => to_policy_state(entry),
             None if mesh.iter_policy_versions().any(|it| it.state == VersionState::InForce) => {
-                VersionState::Superseded
+                PolicyState::Superseded
             }
-            None => VersionState::InForce,
+            None => PolicyState::InForce,
         };
         let version = entry.map(|entry| to_version(mesh, entry));
-        Ok(PolicyText { id: id.0, state: Some(to_policy_state(state)), text, version })
+        Ok(PolicyText { id: id.0, state: Some(state), text, version })
     };
     reader.scan_to_json(read).await
 }
@@ -111,11 +111,12 @@ fn find_version_before(mesh: &Mesh, position: u64) -> ChangeId {
     entry.map_or(ChangeId(0), |entry| entry.version.id)
 }
 
-fn to_version(mesh: &Mesh, VersionEntry { state, version, .. }: VersionEntry<'_>) -> PolicyVersion {
+fn to_version(mesh: &Mesh, entry: VersionEntry<'_>) -> PolicyVersion {
+    let version = entry.version;
     PolicyVersion {
         id: version.id.0,
         kind: to_change_kind(version.kind),
-        state: to_policy_state(state),
+        state: to_policy_state(entry),
         actor: version.actor.to_string(),
         description: version.description.clone(),
         message: version.message.as_deref().map(String::from),
@@ -125,8 +126,9 @@ fn to_version(mesh: &Mesh, VersionEntry { state, version, .. }: VersionEntry<'_>
     }
 }
 
-fn to_policy_state(state: VersionState) -> PolicyState {
-    match state {
+fn to_policy_state(entry: VersionEntry<'_>) -> PolicyState {
+    match entry.state {
+        _ if entry.version.is_skipped => PolicyState::Aborted,
         VersionState::Queued => PolicyState::Queued,
         VersionState::InForce => PolicyState::InForce,
         VersionState::Superseded => PolicyState::Superseded,

@@ -70,7 +70,6 @@ export function renderChangeTable(changes) {
 
 /** @param {Change} change A renumber has no such time while nodes wait for the operator. */
 function formatEnforcedTime(change) {
-  if (change.superseded_by) return null;
   return formatTimeSinceSaved(change, change.held_node_count > 0 ? null : change.enforced_unix_ms);
 }
 

@@ -39,7 +39,7 @@ export function renderBadge(state) {
 /** @param {Change} change */
 export function renderChangeBadge(change) {
   const { state, is_aborting, is_provisional, held_node_count } = change;
-  if (change.superseded_by) return renderBadge("superseded");
+  if (change.skipped_by) return renderBadge("skipped");
   if (is_aborting && state !== "aborted") return renderBadge("aborting");
   if (is_provisional) return renderBadge("provisional");
   return renderBadge(state === "enforced" && held_node_count > 0 ? "staged" : state);

@@ -122,10 +122,10 @@ impl Mesh {
     }
 
     fn log_change_state(&mut self, id: ChangeId) {
-        let &Change { state, supersession, .. } = self.changes.get(id);
-        let message = match supersession.map(|it| it.successor_id) {
+        let &Change { state, skip, .. } = self.changes.get(id);
+        let message = match skip.map(|it| it.successor_id) {
             Some(successor_id) => {
-                format!("change {id} is superseded by change {successor_id}, which is {state}")
+                format!("change {id} is {state}, because change {successor_id} skipped it")
             }
             None => format!("change {id} is {state}"),
         };

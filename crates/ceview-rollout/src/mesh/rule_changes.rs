@@ -10,7 +10,7 @@ use crate::membership::Membership;
 use crate::policy_store::QueuedRuleChange;
 use crate::{
     ChangeKind, ClusterTime, Gate, Mesh, Observer, PolicyBasis, PolicyRequest, PolicyVersion,
-    Refusal, Request, Supersession,
+    Refusal, Request, Skip,
 };
 
 const MAX_QUEUE_LENGTH: usize = 512;
@@ -228,21 +228,17 @@ impl Mesh {
             }
         }
         let rules = &self.policies.current().rules;
-        let (generation, affects_peerings) = self.rule_changes.start_changes(
-            &started,
-            previous_rules,
-            rules,
-            &mut self.common,
-            observer,
-        );
         let (last, skipped) = started.split_last().expect("a change starts");
-        for queued in skipped {
-            let is_undone = queued.is_undone_by(rules);
-            self.changes
-                .mark_superseded(queued.id, Supersession { successor_id: last.id, is_undone });
+        let (generation, affects_peerings) =
+            self.rule_changes.start_change(last, previous_rules, rules, &mut self.common, observer);
+        for (queued, is_undone) in
+            Vec::from_iter(skipped.iter().map(|it| (it, it.is_undone_by(rules))))
+        {
+            self.changes.mark_skipped(queued.id, Skip { successor_id: last.id, is_undone });
+            self.mark_ended(queued.id);
         }
-        started.iter().for_each(|queued| self.mark_started(queued.id, generation));
-        self.enforcements.insert_backlog(started[0].id, &self.changes, &self.common);
+        self.mark_started(last.id, generation);
+        self.enforcements.insert_backlog(last.id, &self.changes, &self.common);
         if affects_peerings {
             self.prepeering.invalidate(self.now());
         }

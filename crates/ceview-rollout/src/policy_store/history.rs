@@ -39,6 +39,10 @@ pub struct PolicyVersion {
     /// The actor supplied the text and so has seen it, unlike in a retag or a rollback.
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) is_text_from_actor: bool,
+    /// A later change skipped this one in the queue, so it was never in force. Unlike after an abort,
+    /// that change continues from its text.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_skipped: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +95,7 @@ impl PolicyVersion {
             next_node_id: common.members.get_next_id(),
             is_irreversible: false,
             is_text_from_actor: false,
+            is_skipped: false,
         }
     }
 

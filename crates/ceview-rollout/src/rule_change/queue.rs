@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Generation, NodeId};
+use ceview_model::{ChangeId, Generation, NodeId, RuleDelta};
 use derive_more::{Deref, DerefMut};
 use serde::{Deserialize, Serialize};
 
@@ -14,9 +14,6 @@ use super::{OpenFlowIndex, RuleChanges};
 use crate::common::Common;
 use crate::policy_store::{PolicyStore, QueuedRuleChange};
 use crate::{Behavior, Gate};
-
-/// A review keeps this many skips to changes that are no longer the newest. Each log entry reads them.
-const MAX_OLDER_SKIP_COUNT: usize = 8;
 
 /// A reason why the oldest queued change cannot start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,29 +34,30 @@ pub(crate) enum Blocker {
 #[serde(transparent)]
 pub(crate) struct RuleQueue(VecDeque<QueuedRuleChange>);
 
-/// What the oldest queued change leaves of the removed flows. Finding that takes a pass over the
-/// rules, so it is done once for each state of the queue and not for each log entry (R23).
+/// What the oldest queued changes leave of the removed flows. Finding that takes a pass over the
+/// rules, so it is done once for each change and not for each log entry (R23).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct QueueReview {
-    basis: ReviewBasis,
-    denied_pairs: SilentPairs,
-    /// Shortest first.
-    #[serde(with = "ceview_model::encoding::added")]
-    skips: Vec<QueueSkip>,
+    /// The index and the ID of the newest reviewed change. A start or an abort moves it in the queue.
+    newest: (usize, ChangeId),
+    /// Shortest first. The first one has only the oldest change.
+    prefixes: Vec<QueuePrefix>,
 }
 
-/// The `count` oldest queued changes, which can start as one generation once nothing blocks them.
-/// Nodes return and leases end while the queue stays the same, so each log entry checks that again.
+/// The `count` oldest queued changes. Once nothing blocks the last of them, it starts and skips the
+/// others. Nodes return and leases end while the queue stays the same, so each log entry checks that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct QueueSkip {
+struct QueuePrefix {
     count: usize,
-    last_id: ChangeId,
     /// The removed flows that the last of these changes does not allow again.
     denied_pairs: SilentPairs,
 }
 
-/// The IDs of the oldest and the newest queued change, and the length of the queue.
-type ReviewBasis = (ChangeId, ChangeId, usize);
+impl QueueReview {
+    fn matches_queue(&self, queue: &RuleQueue) -> bool {
+        queue.get(self.newest.0).is_some_and(|queued| queued.id == self.newest.1)
+    }
+}
 
 impl RuleQueue {
     /// Lists what keeps the oldest change from starting. The gate and the progress of a queued change
@@ -80,8 +78,8 @@ impl RuleQueue {
     }
 
     fn get_denied_pairs<'a>(&self, started: &'a RuleChanges) -> &'a SilentPairs {
-        let review = started.review.as_ref().filter(|it| Some(it.basis) == self.get_basis());
-        review.map_or(&started.silent_pairs, |review| &review.denied_pairs)
+        let review = started.review.as_ref().filter(|review| review.matches_queue(self));
+        review.map_or(&started.silent_pairs, |review| &review.prefixes[0].denied_pairs)
     }
 
     /// Returns whether the oldest change may start while removed flows can pass.
@@ -95,10 +93,6 @@ impl RuleQueue {
     pub fn release(&mut self, id: ChangeId) -> bool {
         let queued = self.iter_mut().find(|queued| queued.id == id);
         queued.map(|queued| queued.is_overlapping = true).is_some()
-    }
-
-    fn get_basis(&self) -> Option<ReviewBasis> {
-        Some((self.front()?.id, self.back()?.id, self.len()))
     }
 }
 
@@ -116,81 +110,66 @@ fn list_blockers_among<'a>(
 }
 
 impl RuleChanges {
-    /// Returns how many queued changes start now, in one generation.
+    /// Returns how many changes leave the queue now. The last of them starts, and skips the others.
     pub fn count_startable(&mut self, policies: &PolicyStore, common: &Common) -> usize {
         let queue = policies.queue();
-        let is_blocked = |started: &Self| {
-            !Gate::PreviousRuleChange.is_open(queue.list_blockers(started, common).next().is_none())
-        };
-        let outdated = self.review.take_if(|review| Some(review.basis) != queue.get_basis());
-        let Some(basis) = queue.get_basis() else { return 0 };
-        if !is_blocked(self) {
+        self.review.take_if(|review| !review.matches_queue(queue));
+        let Some(oldest) = queue.front() else { return 0 };
+        if Gate::PreviousRuleChange.is_open(queue.list_blockers(self, common).next().is_none()) {
             return 1;
         }
-        if self.review.is_none() && common.version.supports(Behavior::ExactRemovedFlows) {
-            let denied_pairs = self.apply_oldest(policies, common);
-            self.review = Some(QueueReview { basis, denied_pairs, skips: Vec::new() });
-            if !is_blocked(self) {
-                return 1;
-            }
-            let older_skips = outdated.into_iter().flat_map(|review| review.skips);
-            let older_skips = older_skips.filter(|skip| self.should_retain_skip(skip, queue));
-            let newest_skip = self.plan_skip(policies, common);
-            let skips = older_skips.take(MAX_OLDER_SKIP_COUNT).chain(newest_skip).collect();
-            self.review.as_mut().expect("the review was just set").skips = skips;
+        if !common.version.supports(Behavior::ExactRemovedFlows) {
+            return 0;
         }
-        let mut skips = self.review.iter().flat_map(|review| &review.skips);
-        let is_ready = |skip: &&QueueSkip| {
-            list_blockers_among(&skip.denied_pairs, self, common).next().is_none()
+        let mut review = self.review.take().unwrap_or_else(|| QueueReview {
+            newest: (0, oldest.id),
+            prefixes: vec![self.review_prefix(1, policies, common)],
+        });
+        self.extend_review(&mut review, policies, common);
+        let is_ready = |prefix: &&QueuePrefix| {
+            let is_ready = list_blockers_among(&prefix.denied_pairs, self, common).next().is_none();
+            is_ready || prefix.count > 1 && Gate::SkippedRuleChanges.is_open(false)
         };
-        skips.find(is_ready).map_or(0, |skip| skip.count)
+        let count = review.prefixes.iter().find(is_ready).map_or(0, |prefix| prefix.count);
+        self.review = Some(review);
+        count
     }
 
-    /// Returns whether `skip` still has the oldest changes of a longer `queue`, and its last change can
-    /// allow a removed flow again.
-    fn should_retain_skip(&self, skip: &QueueSkip, queue: &RuleQueue) -> bool {
-        skip.count < queue.len() && {
-            let QueuedRuleChange { id, rules: delta, retags, .. } = &queue[skip.count - 1];
-            let restores_service =
-                || delta.as_ref().is_some_and(|it| self.silent_pairs.has_service_of(&it.added));
-            *id == skip.last_id && (!retags.is_empty() || restores_service())
-        }
-    }
-
-    /// Returns the removed flows that the oldest queued change does not allow again.
-    fn apply_oldest(&self, policies: &PolicyStore, common: &Common) -> SilentPairs {
-        let QueuedRuleChange { rules: delta, retags, .. } = &policies.queue()[0];
-        let added = delta.as_ref().map_or(&[][..], |delta| &delta.added);
-        if retags.is_empty() && !self.silent_pairs.has_service_of(added) {
-            return self.silent_pairs.clone();
-        }
-        let mut rules = policies.current().rules.clone();
-        delta.iter().for_each(|delta| Arc::make_mut(&mut rules).apply_delta(delta));
-        self.silent_pairs.subtract_allowed(ServiceLookup::new(&rules, retags, common), common)
-    }
-
-    /// Returns a skip if the newest queued change may start although older ones wait, as a rollback of
-    /// the removal that they wait for may. No node then ever has the rules of an older one.
-    ///
-    /// Its old rules are those of the change before it. So whatever can pass now, by the current rules
-    /// or as a removed flow, has to be allowed by one of these two.
-    fn plan_skip(&self, policies: &PolicyStore, common: &Common) -> Option<QueueSkip> {
+    /// Reviews further changes, up to the first that can allow a removed flow again. The next log entry
+    /// continues from there. A retag is never skipped, so the review ends with the first one.
+    fn extend_review(&self, review: &mut QueueReview, policies: &PolicyStore, common: &Common) {
         let queue = policies.queue();
-        let (newest, saved) = (&queue[queue.len() - 1], &policies.get_saved().1.rules);
-        let mut older = queue.iter().take(queue.len() - 1);
-        if queue.len() == 1 || older.any(|queued| !queued.retags.is_empty()) {
-            return None;
+        while queue[review.newest.0].retags.is_empty()
+            && let index = review.newest.0 + 1
+            && let Some(queued) = queue.get(index)
+        {
+            review.newest = (index, queued.id);
+            if self.may_restore_flow(queued) {
+                let prefix = self.review_prefix(index + 1, policies, common);
+                if review.prefixes.iter().all(|it| it.denied_pairs != prefix.denied_pairs) {
+                    review.prefixes.push(prefix);
+                }
+                return;
+            }
         }
-        let mut previous = saved.clone();
-        newest.rules.iter().for_each(|it| Arc::make_mut(&mut previous).apply_delta(&it.invert()));
-        let lost = policies.current().rules.diff(&previous).removed;
-        // A rule selects other nodes after a retag, so only an equal rule with equal tags covers it.
-        let is_restored =
-            |rule| newest.retags.is_empty() && saved.as_slice().binary_search(rule).is_ok();
-        Gate::SkippedRuleChanges.is_open(lost.iter().all(is_restored)).then(|| {
-            let lookup = ServiceLookup::new(saved, &newest.retags, common);
-            let denied_pairs = self.silent_pairs.subtract_allowed(lookup, common);
-            QueueSkip { count: queue.len(), last_id: newest.id, denied_pairs }
-        })
+    }
+
+    fn may_restore_flow(&self, queued: &QueuedRuleChange) -> bool {
+        !queued.retags.is_empty()
+            || queued.rules.as_ref().is_some_and(|it| self.silent_pairs.has_service_of(&it.added))
+    }
+
+    fn review_prefix(&self, count: usize, policies: &PolicyStore, common: &Common) -> QueuePrefix {
+        let (queue, last) = (policies.queue(), &policies.queue()[count - 1]);
+        if !self.may_restore_flow(last) {
+            return QueuePrefix { count, denied_pairs: self.silent_pairs.clone() };
+        }
+        let deltas = Vec::from_iter(queue.range(..count).filter_map(|it| it.rules.as_deref()));
+        let mut rules = policies.current().rules.clone();
+        if !deltas.is_empty() {
+            Arc::make_mut(&mut rules).apply_delta(&RuleDelta::merge_all(&deltas));
+        }
+        let lookup = ServiceLookup::new(&rules, &last.retags, common);
+        QueuePrefix { count, denied_pairs: self.silent_pairs.subtract_allowed(lookup, common) }
     }
 }

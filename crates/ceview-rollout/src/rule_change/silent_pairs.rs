@@ -52,7 +52,7 @@ impl Removal {
 }
 
 /// Pairs with the same history.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct PairGroup {
     /// Oldest first, and never empty. A pair that is behind one is behind all later ones.
     removals: Arc<Vec<Removal>>,
@@ -61,7 +61,7 @@ pub(super) struct PairGroup {
     candidate_count: usize,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct SilentPairs {
     groups: Vec<PairGroup>,
 }

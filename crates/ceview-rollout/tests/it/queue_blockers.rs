@@ -97,31 +97,32 @@ fn a_rollback_of_more_port_ranges_than_are_stored_waits() {
 }
 
 #[test]
-fn a_rollback_behind_queued_changes_starts_them_in_its_own_generation() {
+fn a_rollback_behind_queued_changes_aborts_them() {
     let mut fleet = build_isolated_site();
     allow_ports(&mut fleet, &[443]);
     let queued = [&[443, 80][..], &[80]].map(|ports| allow_ports(&mut fleet, ports));
     assert_eq!(queued.map(|id| fleet.get_state(id)), [ChangeState::Queued; 2]);
     let rollback = allow_ports(&mut fleet, &[22, 443]);
-    let generation = fleet.mesh.get_change(rollback).unwrap().generation;
-    for id in [queued[0], queued[1], rollback] {
-        let change = fleet.mesh.get_change(id).unwrap();
-        assert_eq!((change.state, change.generation), (ChangeState::Complete, generation));
+    assert_eq!(fleet.get_state(rollback), ChangeState::Complete);
+    for id in queued {
+        let &Change { state, generation, enforced_unix_ms, .. } =
+            fleet.mesh.get_change(id).unwrap();
+        assert_eq!((state, generation, enforced_unix_ms), (ChangeState::Aborted, None, None));
     }
     assert_eq!(fleet.get_view("scanner-2").rules.as_slice().len(), 2);
 }
 
-fn get_supersession(fleet: &Fleet, id: ChangeId) -> Option<(ChangeId, bool)> {
-    fleet.mesh.get_change(id).unwrap().supersession.map(|it| (it.successor_id, it.is_undone))
+fn get_skip(fleet: &Fleet, id: ChangeId) -> Option<(ChangeId, bool)> {
+    fleet.mesh.get_change(id).unwrap().skip.map(|it| (it.successor_id, it.is_undone))
 }
 
 #[test]
-fn a_skipped_change_is_superseded_and_says_whether_it_is_undone() {
+fn a_skipped_change_says_whether_it_is_undone() {
     let mut fleet = build_isolated_site();
     let versions = [&[443][..], &[443, 80], &[443, 80, 81], &[80, 81], &[22, 80, 443]];
     let ids = versions.map(|ports| allow_ports(&mut fleet, ports));
     let [kept, undone] = [false, true].map(|is_undone| Some((ids[4], is_undone)));
-    assert_eq!(ids.map(|id| get_supersession(&fleet, id)), [None, kept, undone, undone, None]);
+    assert_eq!(ids.map(|id| get_skip(&fleet, id)), [None, kept, undone, undone, None]);
 }
 
 #[test]
@@ -161,16 +162,49 @@ fn a_partial_rollback_behind_queued_changes_starts_once_the_other_pair_returns()
         fleet.bring_online("camera-1");
         fleet.run_for(SECOND);
         let states = [skipped, rollback].map(|id| fleet.get_state(id));
-        assert_eq!(states, [ChangeState::Complete; 2], "has_later_changes={has_later_changes}");
-        assert_eq!(get_supersession(&fleet, skipped), Some((rollback, false)));
+        let expected = [ChangeState::Aborted, ChangeState::Complete];
+        assert_eq!(states, expected, "has_later_changes={has_later_changes}");
+        assert_eq!(get_skip(&fleet, skipped), Some((rollback, false)));
     }
 }
 
 #[test]
-fn a_queue_stays_held_if_its_last_two_changes_deny_a_current_flow() {
+fn a_partial_rollback_starts_behind_many_others_and_after_an_abort() {
+    for is_aborting in [false, true] {
+        let cameras = Vec::from_iter((0..10).map(|index| format!("camera{index}-1")));
+        let names = Vec::from_iter(cameras.iter().map(String::as_str).chain(["recorder-1"]));
+        let tags = Vec::from_iter((0..10).map(|index| format!("tag:camera{index}")));
+        let grants = Vec::from_iter(tags.iter().map(|tag| (&**tag, "tag:recorder", "tcp:22")));
+        let mut fleet = Fleet::new(&names);
+        fleet.apply_grants(&grants);
+        fleet.run_for(2 * SECOND);
+        names.iter().for_each(|name| fleet.take_offline(name));
+        let [_, unrelated] =
+            [&[][..], &[("tag:a", "tag:b", "tcp:1")]].map(|it| fleet.apply_grants(it));
+        // Each restores all grants but one.
+        let rollbacks =
+            Vec::from_iter((0..10).map(|index| {
+                fleet.apply_grants(&[&grants[..index], &grants[index + 1..]].concat())
+            }));
+        fleet.apply_grants(&[]);
+        if is_aborting {
+            fleet.submit(Action::Abort(unrelated));
+        }
+        fleet.run_for(3 * SECOND);
+        assert_eq!(fleet.get_state(rollbacks[9]), ChangeState::Queued);
+        fleet.bring_online("camera9-1");
+        fleet.run_for(SECOND);
+        assert_eq!(fleet.get_state(rollbacks[9]), ChangeState::Complete, "{is_aborting}");
+    }
+}
+
+#[test]
+fn a_change_skips_the_queue_if_it_allows_the_removed_flows_in_any_form() {
     let mut fleet = build_isolated_site();
-    let ids = [&[443][..], &[80], &[22, 80]].map(|ports| allow_ports(&mut fleet, ports));
-    assert_eq!(fleet.get_state(ids[2]), ChangeState::Queued, "tcp:443 can pass");
+    let [_, skipped] = [&[443][..], &[80]].map(|ports| allow_ports(&mut fleet, ports));
+    let id = fleet.apply_grants(&[("scanner-1", "server-1", "tcp:20-30")]);
+    assert_eq!(get_skip(&fleet, skipped), Some((id, true)));
+    assert_eq!(list_open_services(&fleet, id), ["tcp:443"]);
 }
 
 #[test]

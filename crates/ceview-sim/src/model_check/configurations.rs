@@ -156,7 +156,7 @@ fn roll_back_removal() -> [Operation; 4] {
 
 /// Only the last change allows all that can pass while the first one is open.
 fn roll_back_queue() -> [Operation; 4] {
-    [&[1][..], &[], &[2], &[1, 2]].map(allow_ports)
+    [&[][..], &[], &[2], &[1, 2]].map(allow_ports)
 }
 
 /// Closes the flows of slot 0, and then opens one from slot 2 to the same hub.

@@ -8,7 +8,6 @@ mod holds;
 mod instances;
 mod nodes;
 mod rotations;
-mod rule_starts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -23,7 +22,6 @@ use self::holds::Holds;
 use self::instances::{Instances, Restore};
 pub(crate) use self::nodes::{RunningNode, check_projection, is_member};
 use self::rotations::ExposedKeys;
-use self::rule_starts::{RuleStart, check_rule_starts};
 use crate::policy::Rules;
 use crate::{Operation, RuleChange, Slot};
 
@@ -189,31 +187,20 @@ impl Oracle {
     }
 
     fn follow_changes(&mut self, mesh: &Mesh) -> Result<()> {
-        let previous_change = self.last_change;
         let new_changes =
             mesh.iter_changes().rev().take_while(|change| change.id > self.last_change);
         self.open_states.extend(new_changes.map(|change| (change.id, ChangeState::Queued)));
         self.last_change = mesh.iter_changes().next_back().map_or(ChangeId(0), |change| change.id);
-        self.queued.retain(|&(id, _)| {
-            mesh.get_change(id).is_ok_and(|change| change.state != ChangeState::Aborted)
-        });
-        let previous_generation = self.versions[self.get_newest_version()].generation;
-        let mut starts = Vec::new();
+        self.forget_aborted_changes(mesh)?;
         while let Some(&(id, _)) = self.queued.first()
             && let Some(generation) = mesh.get_change(id)?.generation
         {
+            let previous = self.versions[self.get_newest_version()].generation;
+            ensure!(generation > previous, "P1: change={id} did not start after an earlier one");
             let is_released = mesh.settings().is_overlapping && !self.queued[0].1.is_serial
                 || self.queued.iter().any(|queued| queued.1.is_overlapping);
-            let has_retags = !self.queued[0].1.retags.is_empty();
-            starts.push(RuleStart {
-                id,
-                generation,
-                successor_id: mesh.get_change(id)?.supersession.map(|it| it.successor_id),
-                is_skippable: id <= previous_change && !is_released && !has_retags,
-            });
             self.start_rule_change(mesh, generation, is_released);
         }
-        check_rule_starts(&starts, previous_generation)?;
         self.follow_enforcement(mesh);
         for (id, previous) in std::mem::take(&mut self.open_states) {
             let change = mesh.get_change(id)?;
@@ -237,6 +224,29 @@ impl Oracle {
             ensure!(index.is_some(), "P1: change={id} started before an earlier one");
             if change.state == ChangeState::Complete {
                 self.oldest_version = self.oldest_version.max(index.unwrap_or(0));
+            }
+        }
+        Ok(())
+    }
+
+    /// A skipped change passes its grants on to a next one that has none (R9).
+    fn forget_aborted_changes(&mut self, mesh: &Mesh) -> Result<()> {
+        let mut skipped_grants = None;
+        for (id, mut queued) in std::mem::take(&mut self.queued) {
+            let change = mesh.get_change(id)?;
+            if let Some(skip) = change.skip {
+                let successor = mesh.get_change(skip.successor_id)?;
+                ensure!(
+                    (change.state, change.generation) == (ChangeState::Aborted, None)
+                        && queued.retags.is_empty()
+                        && successor.id > id
+                        && successor.generation.is_some(),
+                    "P1: {change:?} cannot have been skipped"
+                );
+                skipped_grants = queued.grants.or(skipped_grants);
+            } else if change.state != ChangeState::Aborted {
+                queued.grants = queued.grants.or(skipped_grants.take());
+                self.queued.push((id, queued));
             }
         }
         Ok(())

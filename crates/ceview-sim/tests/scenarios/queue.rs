@@ -38,7 +38,7 @@ fn only_a_rollback_that_allows_every_remaining_flow_releases_the_queue() {
     assert_needs_gate(Gate::SkippedRuleChanges, "P2", || {
         let mut simulation = start_mesh()?;
         set_site_isolated(&mut simulation, true)?;
-        assert_eq!(allow_ports(&mut simulation, &[1])?, ChangeState::Enforced);
+        assert_eq!(allow_ports(&mut simulation, &[])?, ChangeState::Enforced);
         for ports in [&[][..], &[2]] {
             assert_eq!(allow_ports(&mut simulation, ports)?, ChangeState::Queued);
         }

@@ -17,7 +17,7 @@ const MAX_LAGGING_NAME_COUNT: usize = 5;
 pub fn format_state(change: &Change) -> String {
     match change.state {
         _ if change.is_aborting => "aborting".into(),
-        _ if change.superseded_by.is_some() => "superseded".into(),
+        _ if change.skipped_by.is_some() => "skipped".into(),
         ChangeState::Enforced if change.held_node_count > 0 => "staged".into(),
         _ if change.is_provisional => "provisional".into(),
         state => state.to_string(),
@@ -25,14 +25,14 @@ pub fn format_state(change: &Change) -> String {
 }
 
 /// Says what became of `change`, if a later rule change skipped it.
-pub fn describe_supersession(change: &Change) -> Option<String> {
-    let (id, successor_id) = (change.id, change.superseded_by?);
+pub fn describe_skip(change: &Change) -> Option<String> {
+    let (id, successor_id) = (change.id, change.skipped_by?);
     let effect = match change.is_undone {
         true => "undoes its edits, or some of them",
         false => "keeps its edits, among others",
     };
     Some(format!(
-        "change {id} was superseded: no node has had its rules, and the policy of change \
+        "change {id} was skipped: no node has had its rules, and the policy of change \
          {successor_id} {effect}"
     ))
 }
@@ -63,7 +63,6 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
     let (change, is_staged) = (&detail.change, detail.change.held_node_count > 0);
     let after_saving =
         |unix_ms| format_latency(change, unix_ms).map(|it| format!("{it} after saving"));
-    let enforced_unix_ms = change.enforced_unix_ms.filter(|_| change.superseded_by.is_none());
     let fields = format_fields([
         ("kind", Some(change.kind.to_string())),
         ("message", change.message.clone()),
@@ -72,13 +71,13 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
         ("generation", change.generation.map(|generation| generation.to_string())),
         ("affects", change.generation.map(|_| format_quantity(change.audience_count, "node"))),
         ("not switched", is_staged.then(|| format_quantity(change.held_node_count, "node"))),
-        ("enforced", after_saving(enforced_unix_ms).filter(|_| !is_staged)),
+        ("enforced", after_saving(change.enforced_unix_ms).filter(|_| !is_staged)),
         ("ended", after_saving(change.ended_unix_ms)),
         ("deadline", change.deadline_unix_ms.map(format_time)),
     ]);
     let sections = [
         format!("Change {}: {}\n{}", change.id, change.description, indent(&fields)),
-        describe_supersession(change).map(|text| text + "\n").unwrap_or_default(),
+        describe_skip(change).map(|text| text + "\n").unwrap_or_default(),
         indent(&render_steps(detail)),
         render_hold(detail) + &render_other_holds(detail),
         render_stragglers("Waits for", &detail.stragglers),

@@ -14,7 +14,7 @@ use serde::Serialize;
 use tokio::time::sleep;
 
 use super::change_text::{
-    describe_supersession, format_state, render_headline, render_lagging_nodes, render_old_keys,
+    describe_skip, format_state, render_headline, render_lagging_nodes, render_old_keys,
     render_open_flows, render_queue_cause, render_steps, split_open_flows, summarize_wait,
 };
 use super::format::format_quantity;
@@ -74,11 +74,15 @@ pub async fn wait_and_print(
     timeout: Option<Duration>,
 ) -> anyhow::Result<()> {
     let (id, mut latest) = (change.id, change);
+    let started_at = Instant::now();
     let result = wait_for_milestone(client, &mut latest, milestone, timeout).await;
     print_result(options.json, &latest, render_headline)?;
+    if latest.skipped_by.is_some() {
+        let timeout = timeout.map(|it| it.saturating_sub(started_at.elapsed()));
+        return wait_for_successor(client, &latest, milestone, timeout).await;
+    }
     let listing = warn_of_remaining_access(client, &latest).await;
     result.and(listing)?;
-    check_supersession(&latest, milestone)?;
     let is_unexpected_end = match latest.state {
         ChangeState::Aborted => !matches!(milestone, Milestone::Aborted | Milestone::Saved),
         ChangeState::Complete => milestone == Milestone::Aborted,
@@ -110,7 +114,7 @@ pub async fn wait_for_unchanged_and_print(
     milestone: Milestone,
     timeout: Option<Duration>,
 ) -> anyhow::Result<()> {
-    let id = change.id;
+    let (id, started_at) = (change.id, Instant::now());
     let wait = async {
         let change = client.wait_for_change(id, milestone.to_state()).await?;
         match milestone {
@@ -126,16 +130,33 @@ pub async fn wait_for_unchanged_and_print(
     })?;
     let listing = warn_of_remaining_access(client, &unchanged.change).await;
     result.and(listing)?;
+    if unchanged.change.skipped_by.is_some() {
+        let timeout = timeout.map(|it| it.saturating_sub(started_at.elapsed()));
+        return wait_for_successor(client, &unchanged.change, milestone, timeout).await;
+    }
     anyhow::ensure!(unchanged.change.state != ChangeState::Aborted, "change {id} was aborted");
-    check_supersession(&unchanged.change, milestone)
+    Ok(())
 }
 
-/// Fails a wait for `milestone` if a later rule change skipped and undid `change`, and warns if it
-/// only skipped it.
-fn check_supersession(change: &Change, milestone: Milestone) -> anyhow::Result<()> {
-    let Some(message) = describe_supersession(change) else { return Ok(()) };
-    anyhow::ensure!(!change.is_undone || milestone == Milestone::Saved, message);
+/// Continues a wait for the `skipped` change with the one that skipped it, or fails if that one
+/// undoes it.
+async fn wait_for_successor(
+    client: &Client,
+    skipped: &Change,
+    milestone: Milestone,
+    timeout: Option<Duration>,
+) -> anyhow::Result<()> {
+    let (Some(id), Some(message)) = (skipped.skipped_by, describe_skip(skipped)) else {
+        return Ok(());
+    };
+    let is_reached = matches!(milestone, Milestone::Saved | Milestone::Aborted);
+    anyhow::ensure!(is_reached || !skipped.is_undone, message);
     warn(&message);
+    if !is_reached {
+        let mut successor = client.get_change(id, 0).await?.change;
+        wait_for_milestone(client, &mut successor, milestone, timeout).await?;
+        warn_of_remaining_access(client, &successor).await?;
+    }
     Ok(())
 }
 

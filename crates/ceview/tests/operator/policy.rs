@@ -522,20 +522,22 @@ fn a_wait_for_a_skipped_change_fails_if_it_is_undone_and_warns_otherwise() {
     }
     let output = cluster.run("change wait 3");
     assert_eq!(output.status, 1, "{output:?}");
-    assert_contains(&output.stdout, &["change 3 superseded"]);
+    assert_contains(&output.stdout, &["change 3 skipped"]);
     assert_contains(&output.stderr, &["the policy of change 4 undoes"]);
     let text = cluster.run_expecting_success("change show 3");
     assert_contains(&text, &["no node has had its rules"]);
     assert!(!text.contains("enforced") && !text.contains("complete"), "{text}");
     let change = cluster.get_json("change show 3");
-    assert_eq!(json!([change["superseded_by"], change["is_undone"]]), json!([4, true]));
+    assert_eq!(json!([change["skipped_by"], change["is_undone"]]), json!([4, true]));
+    assert_eq!(json!([change["state"], change["enforced_unix_ms"]]), json!(["aborted", null]));
+    assert_eq!(cluster.get_json("policy history")[1]["state"], "aborted");
 
     cluster.apply_grants(&[], "");
     cluster.apply_grants(&[unrelated], "--wait saved");
     cluster.apply_grants(&[unrelated, ("*", "*", "*")], "");
     let output = cluster.run("change wait 6");
     assert_eq!(output.status, 0, "{output:?}");
-    assert_contains(&output.stderr, &["warning: change 6 was superseded", "change 7 keeps"]);
+    assert_contains(&output.stderr, &["warning: change 6 was skipped", "change 7 keeps"]);
 }
 
 #[test]
