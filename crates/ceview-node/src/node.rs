@@ -506,10 +506,12 @@ impl Node {
         let is_forwarding = stop_reason.is_none();
         if std::mem::replace(&mut self.is_forwarding, is_forwarding) != is_forwarding {
             let has_restarted = std::mem::take(&mut self.has_restarted);
+            // After a takeover, the device still has its connections.
+            let is_device_starting = self.is_device && is_forwarding;
             self.needs_initial_relays = has_restarted && !self.client.is_established();
             self.run_unchecked(now, output, |plane, context| {
                 plane.set_forwarding(context, is_forwarding);
-                if has_restarted {
+                if has_restarted || is_device_starting {
                     plane.reconnect_peers(context.view);
                 }
             });

@@ -77,8 +77,8 @@ fn every_flow_message_has_a_sample_that_decodes_to_the_same_value() {
         (&[3, 2, 8, 9], FlowMessage::ReturnedTicket(vec![8, 9])),
         (&[4, 10, 0, 0, 1, 172, 2, 10, 0, 0, 2, 7], FlowMessage::InitiatorQuery(ends)),
         (
-            &[5, 10, 0, 0, 1, 172, 2, 10, 0, 0, 2, 7, 1, 1],
-            FlowMessage::InitiatorAnswer { ends, is_initiator: Some(true) },
+            &[5, 10, 0, 0, 1, 172, 2, 10, 0, 0, 2, 7, 1, 1, 10, 0, 0, 1],
+            FlowMessage::InitiatorAnswer { ends, record: Some((true, *ends.0.ip())) },
         ),
     ];
     for (bytes, expected) in &samples {

@@ -5,6 +5,7 @@
 //! gateway, asks for the initiators of its connections, and so does a node that has lost its records.
 //! Release 0.4.0 takes these messages for keepalives.
 
+use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, NodeView};
@@ -44,10 +45,11 @@ pub(crate) enum FlowMessage {
     ReturnedTicket(Vec<u8>),
     /// Asks which end has opened the TCP connection between these ends, the sender's first.
     InitiatorQuery(FlowEnds),
-    /// `ends` are those of the query. `is_initiator` is `None` if the sender has no such connection.
+    /// `ends` are those of the query. Unless the sender lacks the connection, `record` says whether the
+    /// sender has opened it, and which address the receiver has on it.
     InitiatorAnswer {
         ends: FlowEnds,
-        is_initiator: Option<bool>,
+        record: Option<(bool, Ipv4Addr)>,
     },
 }
 
@@ -239,8 +241,8 @@ impl DataPlane {
             FlowMessage::InitiatorQuery(ends) => {
                 self.answer_initiator_query(context, peer_id, ends)
             }
-            FlowMessage::InitiatorAnswer { ends, is_initiator } => {
-                self.handle_initiator_answer(context, peer_id, ends, is_initiator)
+            FlowMessage::InitiatorAnswer { ends, record } => {
+                self.handle_initiator_answer(context, peer_id, ends, record)
             }
             FlowMessage::Ticket(ticket) => {
                 let max_count = (get_max_flow_count(view) / FLOWS_PER_TICKET).min(MAX_TICKET_COUNT);

@@ -224,6 +224,9 @@ impl DataPlane {
                     let context = &mut TunnelContext { node: context, shared, peer };
                     state.tunnel.send_packet(context, &answer);
                 }
+                if denial == Denial::InvalidAddress {
+                    self.probe_retired_connection(context, peer_id, &packet);
+                }
                 return Err(match denial {
                     Denial::InvalidAddress => DropReason::InvalidAddress,
                     _ => DropReason::IngressDenied,

@@ -3,13 +3,14 @@
 //! The connection's segments wait for the answer. After an outage, the loss of a retransmission would
 //! double the time until the connection resumes.
 
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Instant;
 
-use ceview_model::{Capability, NodeId, NodeView};
+use ceview_model::{Capability, NodeId, NodeView, TCP};
 
 use super::flow_messages::FlowMessage;
 use super::{Context, DataPlane};
-use crate::filter::{Direction, FilterContext, FlowEnds};
+use crate::filter::{Direction, FilterContext, FlowEnds, PeerRecord};
 use crate::packet::{Packet, Payload, Port, build_keepalive};
 use crate::packet_queue::{PacketQueue, QueueBudget};
 
@@ -59,23 +60,22 @@ impl DataPlane {
         ends @ (remote, local): FlowEnds,
     ) {
         let (view, Some(state)) = (context.view, self.peers.get(&peer_id)) else { return };
-        let initiator = (state.filter.tracker.find_initiator((local, remote))).or_else(|| {
-            let is_peers = view.peers.get(&peer_id)?.record.addresses.contains(*remote.ip());
-            self.flow_store.untracked.find_initiator((local, remote)).filter(|_| is_peers)
+        let record = state.filter.tracker.find_initiator((local, remote)).or_else(|| {
+            let mut addresses = view.get_record(peer_id)?.addresses.iter();
+            addresses.find_map(|address| {
+                let ends = (local, SocketAddrV4::new(address, remote.port()));
+                Some((self.flow_store.untracked.find_initiator(ends)?, address))
+            })
         });
-        if initiator.is_none() {
+        if record.is_none() {
             if self.flow_store.untracked.is_incomplete {
                 return;
             }
             // The query shows that the peer has no record either.
             self.handle_initiator_answer(context, peer_id, (local, remote), None);
         }
-        let is_initiator = initiator.map(|it| it == Direction::Outbound);
-        self.send_flow_message(
-            context,
-            peer_id,
-            &FlowMessage::InitiatorAnswer { ends, is_initiator },
-        );
+        let record = record.map(|(initiator, address)| (initiator == Direction::Outbound, address));
+        self.send_flow_message(context, peer_id, &FlowMessage::InitiatorAnswer { ends, record });
     }
 
     /// The connection's next segment repeats a query that is lost.
@@ -97,10 +97,13 @@ impl DataPlane {
         context: &mut Context<'_>,
         peer_id: NodeId,
         ends @ (local, remote): FlowEnds,
-        is_peer_initiator: Option<bool>,
+        answer: Option<(bool, Ipv4Addr)>,
     ) {
-        let initiator =
-            is_peer_initiator.map(|it| if it { Direction::Inbound } else { Direction::Outbound });
+        let record = answer.map(|(is_peer_initiator, wire_address)| PeerRecord {
+            initiator: if is_peer_initiator { Direction::Inbound } else { Direction::Outbound },
+            wire_address,
+        });
+        let initiator = record.map(|it| it.initiator);
         if let Some(state) = self.peers.get_mut(&peer_id)
             && state.filter.tracker.resolve_initiator(ends, initiator, context.now)
         {
@@ -110,33 +113,66 @@ impl DataPlane {
         }
         let (view, untracked) = (context.view, &mut self.flow_store.untracked);
         let Some(peer) = view.get_record(peer_id) else { return };
-        if !untracked.is_unlisted
-            || !view.local.addresses.contains(*local.ip())
-            || !peer.addresses.contains(*remote.ip())
-        {
+        if !untracked.is_unlisted || !peer.addresses.contains(*remote.ip()) {
             return;
         }
-        match initiator {
-            Some(initiator) => untracked.insert_claim(peer_id, ends, initiator),
-            None => untracked.insert_orphan(ends),
+        // A peer that has lost its record too may have guessed its own address.
+        let is_guess = |&address: &Ipv4Addr| record.is_none() || address == *remote.ip();
+        let remotes = Vec::from_iter(peer.addresses.iter().filter(is_guess));
+        let (probed, released): (&[_], &[_]) = match initiator {
+            Some(Direction::Inbound) => (&[], BOTH_DIRECTIONS),
+            Some(Direction::Outbound) => (&[Direction::Outbound], &[Direction::Outbound]),
+            None => (BOTH_DIRECTIONS, BOTH_DIRECTIONS),
+        };
+        for address in remotes {
+            let ends = (local, SocketAddrV4::new(address, remote.port()));
+            self.flow_store.untracked.insert_answer(peer_id, ends, record);
+            self.probe_device(context, peer_id, ends, probed);
         }
-        // The application may only be reading. Its answer to a probe confirms that it has opened the
-        // connection, or has the sequence number for the reset of an orphan.
+        self.release_segments(context, peer_id, ends, released);
+    }
+
+    /// Follows the reset of `packet`, whose source `peer_id` does not have. If that is a retired address,
+    /// a device can still have the connection, and only its own segment gets it a reset.
+    pub(super) fn probe_retired_connection(
+        &mut self,
+        context: &mut Context<'_>,
+        peer_id: NodeId,
+        packet: &Packet,
+    ) {
+        if let Some((remote_port, local_port)) = get_ports(packet)
+            && self.flow_store.untracked.is_unlisted
+            && packet.protocol == TCP
+            && !packet.can_open_flow()
+            && self.directory.find_by_address(packet.source).is_none()
+        {
+            let local = SocketAddrV4::new(packet.destination, local_port as u16);
+            let remote = SocketAddrV4::new(packet.source, remote_port as u16);
+            self.probe_device(context, peer_id, (local, remote), BOTH_DIRECTIONS);
+        }
+    }
+
+    /// Makes the device send on its connection between `ends`, if the rules allow one of `initiators`.
+    /// Its application may only be reading. The answer confirms that the device has opened the
+    /// connection, or has the sequence number for a reset.
+    fn probe_device(
+        &self,
+        context: &mut Context<'_>,
+        peer_id: NodeId,
+        ends @ (local, remote): FlowEnds,
+        initiators: &[Direction],
+    ) {
+        let (view, untracked) = (context.view, &self.flow_store.untracked);
+        let Some(peer) = view.get_record(peer_id) else { return };
         let filter_context =
             FilterContext::new(view, peer, &self.rule_version, untracked, context.now);
-        let is_allowed = |initiator| filter_context.allows_connection(initiator, ends);
-        let (needs_probes, released): (_, &[_]) = match initiator {
-            Some(Direction::Inbound) => (false, BOTH_DIRECTIONS),
-            Some(Direction::Outbound) => (is_allowed(Direction::Outbound), &[Direction::Outbound]),
-            None => (BOTH_DIRECTIONS.iter().copied().any(is_allowed), BOTH_DIRECTIONS),
-        };
-        if needs_probes {
+        if initiators.iter().any(|&initiator| filter_context.allows_connection(initiator, ends)) {
+            let local = SocketAddrV4::new(view.local.addresses.active(), local.port());
             // A socket answers a segment outside its window with an acknowledgement.
             for sequence in [0, 1 << 31] {
                 context.output.append_packet(&build_keepalive((remote, local), sequence, 0, 0));
             }
         }
-        self.release_segments(context, peer_id, ends, released);
     }
 
     fn release_segments(

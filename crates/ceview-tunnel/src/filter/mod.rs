@@ -45,7 +45,7 @@ pub(crate) use tracker::{ConnectionTracker, FlowMatch};
 pub(crate) use translation::AddressPair;
 use translation::FlowAddresses;
 pub use untracked::HostConnections;
-pub(crate) use untracked::UntrackedConnections;
+pub(crate) use untracked::{PeerRecord, UntrackedConnections};
 pub(crate) use version::RuleVersion;
 
 use crate::packet::{Packet, Payload, Port, Segment, SegmentKind};
@@ -216,20 +216,17 @@ impl Filter {
         let now = context.now;
         let addresses = self.select_addresses(context, direction, ports, input)?;
         let known = self.find_initiator(context, direction, ports, kind, addresses.application);
-        let initiator = known.unwrap_or(direction);
         let is_unknown_connection =
             known.is_none() && matches!(kind, SegmentKind::Tcp(tcp) if !tcp.is_opening());
         if is_unknown_connection && context.untracked.is_incomplete {
             return Err(Denial::Consumed);
         }
-        if is_unknown_connection && context.untracked.is_unlisted {
-            let ends = ports.to_ends(addresses.application);
-            return Err(match context.untracked.orphans.contains(&ends) {
-                true => Denial::ConnectionGone,
-                false => Denial::UnknownInitiator(ends),
-            });
-        }
+        let peer_record = (is_unknown_connection && context.untracked.is_unlisted)
+            .then(|| find_peer_record(context, direction, ports.to_ends(addresses.application)))
+            .transpose()?;
+        let initiator = known.or(peer_record.map(|it| it.initiator)).unwrap_or(direction);
         let is_socket_absent = is_unknown_connection
+            && peer_record.is_none()
             && direction == Direction::Inbound
             && self.tracker.iter_connections(now, ports).next().is_none()
             && context.untracked.find_unconfirmed_initiator(context.peer.id, ports).is_none();
@@ -237,7 +234,10 @@ impl Filter {
             return Err(if is_socket_absent { Denial::ConnectionGone } else { Denial::NotAllowed });
         }
         let addresses = match (direction, kind) {
-            (Direction::Outbound, SegmentKind::Tcp(_)) => addresses.with_initiator(initiator),
+            (Direction::Outbound, SegmentKind::Tcp(_)) => match peer_record {
+                Some(record) => addresses.with_wire_source(record.wire_address),
+                None => addresses.with_initiator(initiator),
+            },
             _ => addresses,
         };
         let mut flow = Flow::new(now, initiator, addresses);
@@ -282,6 +282,21 @@ impl Filter {
             self.tracker.insert_flow(ports, flow, context.max_flow_count, now);
             self.tracker.flows.update_record(ports, 0, now);
         }
+    }
+}
+
+/// Returns what the peer has said about the unlisted connection between `ends`, if that may let a
+/// segment in `direction` pass. The peer's own segments pass only if it claims the connection for
+/// itself, for which it needs a rule.
+fn find_peer_record(
+    context: &FilterContext<'_>,
+    direction: Direction,
+    ends: FlowEnds,
+) -> Result<PeerRecord, Denial> {
+    match context.untracked.find_answer(context.peer.id, ends) {
+        Some(None) => Err(Denial::ConnectionGone),
+        Some(Some(it)) if direction == Direction::Outbound || it.initiator == direction => Ok(it),
+        _ => Err(Denial::UnknownInitiator(ends)),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The tracking stage: the flows with one peer. It evaluates no rule and selects no address.
 
+use std::net::Ipv4Addr;
 use std::time::Instant;
 
 use ceview_model::{FlowSummary, NodeId, TCP};
@@ -101,11 +102,14 @@ impl ConnectionTracker {
         flow.map(|flow| flow.tcp.local_socket = LocalSocket::Present).is_some()
     }
 
-    /// Returns the initiator of the newest TCP connection on the ports of `ends`. The peer can see it
-    /// on other addresses.
-    pub fn find_initiator(&self, ends: FlowEnds) -> Option<Direction> {
-        let flow = self.flows.get(FlowPorts::split_ends(TCP, ends).0).first()?;
-        flow.has_known_initiator().then_some(flow.initiator)
+    /// Returns the initiator of the TCP connection between `ends`, and the peer's address in the tunnel.
+    /// The peer can see it on other addresses, so the newest one on those ports is the fallback.
+    pub fn find_initiator(&self, ends: FlowEnds) -> Option<(Direction, Ipv4Addr)> {
+        let (ports, addresses) = FlowPorts::split_ends(TCP, ends);
+        let flows = self.flows.get(ports);
+        let exact = flows.iter().find(|it| it.addresses.wire.local == addresses.local);
+        let flow = exact.or(flows.first()).filter(|it| it.has_known_initiator())?;
+        Some((flow.initiator, flow.addresses.wire.remote))
     }
 
     /// Lists the connections whose initiator the peer has yet to tell.

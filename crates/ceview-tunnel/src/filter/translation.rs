@@ -8,6 +8,7 @@
 //! | sends from the new address to a peer that may know only the old one | the old source |
 //! | sends from an unbound socket, whose source changed with the switch | the flow's source |
 //! | sends datagrams on retired addresses to a peer that has lost their flow | the addresses in use |
+//! | runs on a device, whose new gateway does not know the address of a connection | the address in the peer's record |
 //! | accepts a flow from a peer that missed an abort, on the address in use | the dialed address |
 
 use std::net::Ipv4Addr;
@@ -42,6 +43,10 @@ impl FlowAddresses {
             Direction::Inbound => Self { wire: self.application, ..self },
             Direction::Outbound => self,
         }
+    }
+
+    pub(super) fn with_wire_source(self, local: Ipv4Addr) -> Self {
+        Self { wire: AddressPair { local, ..self.wire }, ..self }
     }
 
     /// Returns the pair with which packets in `direction` enter the filter.

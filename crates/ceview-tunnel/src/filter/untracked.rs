@@ -4,13 +4,13 @@
 //! segment of any other with a reset.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use ceview_model::{NodeId, TCP};
 
 use super::Direction;
 use super::flow::{FlowEnds, FlowPorts};
-use crate::{HashMap, HashSet};
+use crate::HashMap;
 
 /// At least this many of the newest connections are kept, and at most twice as many.
 const GENERATION_SIZE: usize = 65_536;
@@ -24,6 +24,14 @@ pub struct HostConnections {
     pub listening_ports: BTreeSet<u16>,
 }
 
+/// A peer's record of a TCP connection, from the point of view of this node.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerRecord {
+    pub initiator: Direction,
+    /// This node's address in the tunnel, which a renumber does not change (R16).
+    pub wire_address: Ipv4Addr,
+}
+
 #[derive(Default)]
 pub(crate) struct UntrackedConnections {
     /// The driver has yet to declare the connections that are older than the data plane.
@@ -32,11 +40,12 @@ pub(crate) struct UntrackedConnections {
     pub is_unlisted: bool,
     current: BTreeMap<FlowEnds, Direction>,
     previous: BTreeMap<FlowEnds, Direction>,
-    /// Initiators that count only once the local end shows that their connection exists: the records
-    /// of release 0.4.0, which include closed connections, and what peers say.
+    /// The records of release 0.4.0. They include closed connections, so each counts only once the
+    /// local end shows that its connection exists.
     pub(super) unconfirmed: HashMap<(NodeId, FlowPorts), Direction>,
-    /// The unlisted connections whose initiator neither end knows. No rule can be evaluated for them.
-    pub(super) orphans: HashSet<FlowEnds>,
+    /// What peers have said about unlisted connections, by the local port and the remote end. The local
+    /// address is no part of the key, because a device does not know it.
+    answers: HashMap<(u16, SocketAddrV4), (NodeId, Option<PeerRecord>)>,
 }
 
 impl UntrackedConnections {
@@ -50,30 +59,21 @@ impl UntrackedConnections {
     pub(super) fn remove(&mut self, ends: FlowEnds) {
         self.current.remove(&ends);
         self.previous.remove(&ends);
-        self.orphans.remove(&ends);
+        self.answers.remove(&(ends.0.port(), ends.1));
     }
 
-    /// Takes the word of `peer_id` on the `initiator` of their connection between `ends`. That lets the
-    /// peer send only if it claims the connection for itself, for which it needs a rule.
-    pub fn insert_claim(&mut self, peer_id: NodeId, ends: FlowEnds, initiator: Direction) {
-        match initiator {
-            _ if self.find_initiator(ends).is_some() => {}
-            Direction::Inbound => self.insert(ends, initiator),
-            Direction::Outbound => {
-                if self.unconfirmed.len() >= GENERATION_SIZE {
-                    self.unconfirmed.clear();
-                }
-                self.unconfirmed.insert((peer_id, FlowPorts::split_ends(TCP, ends).0), initiator);
-            }
+    /// Keeps the answer of `peer_id` about their connection between `ends`. Without a `record`, neither
+    /// end knows the initiator, so no rule can be evaluated and the filter resets the connection.
+    pub fn insert_answer(&mut self, peer_id: NodeId, ends: FlowEnds, record: Option<PeerRecord>) {
+        if self.answers.len() >= GENERATION_SIZE {
+            self.answers.clear();
         }
+        self.answers.insert((ends.0.port(), ends.1), (peer_id, record));
     }
 
-    /// Makes the filter reset the connection between `ends`, unless it learns of its initiator.
-    pub fn insert_orphan(&mut self, ends: FlowEnds) {
-        if self.orphans.len() >= GENERATION_SIZE {
-            self.orphans.clear();
-        }
-        self.orphans.insert(ends);
+    pub fn find_answer(&self, peer_id: NodeId, ends: FlowEnds) -> Option<Option<PeerRecord>> {
+        let &(sender_id, record) = self.answers.get(&(ends.0.port(), ends.1))?;
+        (sender_id == peer_id).then_some(record)
     }
 
     /// Iterates over the older generation first.

@@ -21,6 +21,7 @@ mod retries;
 mod reused_addresses;
 mod robustness;
 mod support;
+mod takeovers;
 mod translation;
 mod underlays;
 mod usage;

@@ -133,12 +133,12 @@ fn device_on_another_gateway_learns_each_initiator_from_its_peer() {
 }
 
 /// Restarts `devices` as on a standby gateway.
-fn take_over_devices(network: &mut Network, devices: &[usize]) {
+pub fn take_over_devices(network: &mut Network, devices: &[usize]) {
     for &device in devices {
         network.restart_without_flows(device);
         network[device].data_plane.expect_unlisted_connections();
-        reconnect(network, device);
     }
+    devices.iter().for_each(|&device| reconnect(network, device));
 }
 
 /// The peer is another device that has moved, or runs release 0.4.0.

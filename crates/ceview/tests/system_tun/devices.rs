@@ -278,6 +278,19 @@ fn printers_of_two_sites_with_one_prefix_keep_their_flows_through_every_change()
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn connections_of_a_device_survive_a_takeover_whichever_end_opened_them_and_sends_first() {
+    assert_connections_survive_takeover(|_| {});
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn connections_of_a_device_survive_a_takeover_during_a_renumber() {
+    assert_connections_survive_takeover(|testbed| {
+        let arguments = ["renumber", "100.64.0.0/16", "--manual-retire"];
+        testbed.cluster.submit_change(&arguments, "enforced");
+    });
+}
+
+fn assert_connections_survive_takeover(start_change: impl FnOnce(&Testbed)) {
     let mut testbed = Testbed::start();
     let server = start_server(&mut testbed);
     let site = Site::create("north", 101);
@@ -297,6 +310,7 @@ fn connections_of_a_device_survive_a_takeover_whichever_end_opened_them_and_send
         let ((first, first_accepted), (second, second_accepted)) = (connect(), connect());
         streams.extend([(first, first_accepted), (second_accepted, second)]);
     }
+    start_change(&testbed);
     gateways[0].power_off();
     wait_for_new_connections(&printer, &[get_echo_address(&testbed, "server")]);
     for (index, (mut writer, reader)) in streams.into_iter().enumerate() {
