@@ -86,8 +86,11 @@ the range filled the report with addresses, and excluded subnets kept their entr
 are not excluded now come first, so each exclusion makes room for an omitted one. `range exclusions` names a node
 whose report may still omit some. A larger limit would only move the threshold, and every report is in the replicated state.
 
-**Open:** a node that changes from `--tun` to userspace mode without `remove-tun` leaves its routes in the kernel. No
-withdrawal waits for it, so its programs can send clear text to a node in a withdrawn exclusion
-(`the_routes_of_a_former_interface_follow_a_withdrawal` is the expected failure). The userspace agent may lack the privilege to
-edit those routes, and deleting the exclusions at its start would cut off the LAN. A fix needs that agent to report the leftover
-routes, so that withdrawals wait for it. The same report could close the interval before a new interface's first report.
+A node that changes from `--tun` to userspace mode without `remove-tun` leaves its routes in the kernel. No withdrawal waited for
+it, so its programs could send clear text to a node in a withdrawn exclusion.
+
+| option | verdict |
+|---|---|
+| delete the exclusions at the userspace start | The agent may lack the privilege, and the machine would lose its LAN |
+| refuse to start | An upgrade would stop an agent that has worked with those routes for months |
+| report the routes as an interface whose revision is current only while it has no withdrawn prefix | Chosen. It needs no new message, and other withdrawals do not wait (`a_withdrawal_waits_for_the_routes_of_a_former_interface`) |

@@ -75,6 +75,11 @@ Keeping it while both directions are allowed was not built: rules for single por
 The segment that caused a query was first dropped. After an outage of 14 s, TCP's backoff then kept a connection silent for over 40 s, so the segment now
 waits for the answer. A `--tun` node without records asks in the same way about a connection that has no listener, which it had taken for outbound.
 
+Three guesses survived that change on a `--tun` node without records or conntrack. A connection on a listening port counted as inbound, although a
+client can bind that port. A routed container's connection, which the kernel does not list, took its first sender for the initiator. With a peer of
+0.4.0, every other connection counted as outbound. The node now asks in all three cases, and resets the connection if the peer cannot tell. The cost
+is a reset where both ends have lost their records, which the listener used to bridge.
+
 ## Tests that required a guess
 
 | removed test | replaced by |
@@ -82,7 +87,7 @@ waits for the answer. A `--tun` node without records asks in the same way about 
 | `paused_subscription_keeps_its_stream_when_only_its_own_rule_remains` | the opposite result, for the same packets, in `datagram_flow_follows_its_first_sender_after_a_reverse_flow_on_its_ports_has_expired` |
 | the three `ports_decide_…` and `ports_still_decide_…` tests, and two cases of `datagram_flow_keeps_its_direction_when_its_server_sends_first_…` | `unrecorded_datagram_flow_follows_the_rule_of_its_first_sender`, and the ticket tests |
 | `connection_without_a_listener_resumes_in_the_direction_that_is_allowed` | `resumed_connection_follows_the_rule_of_its_initiator`, `ticket_corrects_the_initiator_of_a_connection_whose_listener_has_closed` |
-| `untracked_connection_without_a_listener_ends_with_its_rule_after_a_restart` | `unrecorded_connection_without_a_listener_follows_the_rule_of_its_initiator`, and an expected failure for a peer of 0.4.0 |
+| `untracked_connection_without_a_listener_ends_with_its_rule_after_a_restart` | `unrecorded_connection_without_a_listener_follows_the_rule_of_its_initiator`, and its twin for a peer of 0.4.0 |
 | `a_connection_on_retired_addresses_fails_after_a_restart` | `a_connection_on_retired_addresses_survives_a_restart_of_either_end`. Two tests of the old behavior now delete the file first |
 
 ## What no design can do
@@ -90,7 +95,6 @@ waits for the answer. A `--tun` node without records asks in the same way about 
 - **Equal ports.** A and B exchange datagrams between their ports 123, and only the rule for B to A remains. Once B has sent, A's datagrams
   pass as replies. The remaining rule alone passes that sequence, and so does conntrack. The expected failure for it is removed.
 - **A flow without any record.** That takes a crash within 10 ms of its first packet, a deleted file, or a failed disk whose peer has
-  restarted too or runs 0.4.0. A UDP stream under a one-way rule then waits for its client. A TCP connection without a listener, on a
-  machine without conntrack, waits until the peer has told its initiator. A peer of 0.4.0 cannot, so the connection then counts as outbound,
-  and only that peer enforces the true direction.
+  restarted too or runs 0.4.0. A UDP stream under a one-way rule then waits for its client. A TCP connection on a
+  machine without conntrack, waits until the peer has told its initiator. A peer of 0.4.0 cannot, so the connection is then reset.
 - **The file of 0.4.0 has no expiry.** A flow that was idle at that upgrade can last up to 4 min longer, once.

@@ -23,6 +23,7 @@ pub(crate) enum Command {
     AttachInterface(Box<InterfaceState>),
     TakeInterfaceSnapshot(oneshot::Sender<Poll<Option<Box<NodeSnapshot>>>>),
     FinishInterfaceUpdate(Result<Box<KernelSnapshot>, smol_str::SmolStr>),
+    SetFormerExclusions(std::collections::BTreeSet<ipnet::Ipv4Net>),
     Fail(Box<AgentError>),
     GetStatus(oneshot::Sender<StatusReport>),
     GetDoctorSubject(oneshot::Sender<doctor::Subject>),

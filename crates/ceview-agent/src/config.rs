@@ -32,6 +32,8 @@ pub struct NodeConfig {
     pub waits_for_listeners: bool,
     /// Acknowledges nothing until `--tun` has installed its routes and reported its listeners.
     pub awaits_interface: bool,
+    /// What the routes of a former `--tun` keep outside the tunnel. Their withdrawal waits for the node.
+    pub former_exclusions: std::collections::BTreeSet<ipnet::Ipv4Net>,
     /// The node stands for a device behind this gateway, whose connections outlive the gateway.
     pub is_device: bool,
     pub hooks: Hooks,
@@ -51,6 +53,7 @@ impl NodeConfig {
             is_metered: false,
             waits_for_listeners: false,
             awaits_interface: false,
+            former_exclusions: Default::default(),
             is_device: false,
             hooks: Hooks::default(),
             platform: Arc::new(OperatingSystem),

@@ -114,6 +114,10 @@ impl NodeHandle {
         self.send_command(Command::FinishInterfaceUpdate(result)).await;
     }
 
+    pub(crate) async fn set_former_exclusions(&self, prefixes: BTreeSet<ipnet::Ipv4Net>) {
+        self.send_command(Command::SetFormerExclusions(prefixes)).await;
+    }
+
     pub(crate) async fn stop_with_error(&self, error: AgentError) {
         self.send_command(Command::Fail(Box::new(error))).await;
     }

@@ -13,6 +13,7 @@ use rustix::thread::{CapabilitySet, capabilities, capability_is_in_ambient_set, 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::apps::tun::former_interface;
 use crate::apps::{self, AppArgs};
 use crate::enrollment::{TokenFile, load_cluster_versions, select_stored_nodes};
 use crate::gateway::GatewayResources;
@@ -140,14 +141,22 @@ async fn run_nodes(
         Some(_) => load_cluster_versions(&host, &options.nodes).await?,
         None => Vec::new(),
     };
+    let mut has_former_interface = false;
     if let [config] = options.nodes.as_mut_slice() {
         config.awaits_interface = options.apps.tun.is_some();
+        if !config.awaits_interface {
+            config.former_exclusions = former_interface::list_former_exclusions();
+            has_former_interface = !config.former_exclusions.is_empty();
+        }
     }
     let gateway = (options.router_address.zip(options.nodes.first()))
         .map(|(address, config)| GatewayResources::open(address, host.data_directory(), config))
         .transpose()?;
     let nodes =
         try_join_all(options.nodes.into_iter().map(|config| host.start_node(config))).await?;
+    if has_former_interface {
+        tokio::spawn(former_interface::watch_former_exclusions(nodes[0].clone()));
+    }
     if let Some(token) = file_token {
         tokio::spawn(token_file.delete_after_enrollment(
             token,

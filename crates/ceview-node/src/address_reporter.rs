@@ -4,8 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::{AddressReport, Addresses, FlowSummary, InterfaceReport, NodeView, ViewChange};
+use ceview_model::{
+    AddressReport, Addresses, Exclusions, FlowSummary, InterfaceReport, NodeView, ViewChange,
+};
 use ceview_tunnel::{DataPlane, OldFlowScan};
+use ipnet::Ipv4Net;
 
 /// Keeps the reports of userspace nodes, which no gate reads, out of the steps of a renumber. A
 /// node adds up to the same time again, so that a fleet does not report at once.
@@ -17,6 +20,8 @@ const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(48);
 #[derive(Default)]
 pub(crate) struct AddressReporter {
     interface: Option<InterfaceReport>,
+    /// What the routes of a former kernel interface still keep outside the tunnel.
+    former_exclusions: BTreeSet<Ipv4Net>,
     local_flows: BTreeSet<FlowSummary>,
     report: Option<Arc<AddressReport>>,
     /// An address in the view has changed since `report`.
@@ -49,6 +54,28 @@ impl AddressReporter {
             self.scan_at = Some(now);
         }
         self.interface = Some(interface);
+    }
+
+    pub fn set_former_exclusions(&mut self, prefixes: BTreeSet<Ipv4Net>, now: Instant) {
+        if prefixes.is_empty() && !self.former_exclusions.is_empty() {
+            (self.interface, self.scan_at) = (None, Some(now));
+        }
+        self.former_exclusions = prefixes;
+    }
+
+    /// Reports the routes of a former interface as an interface, so that the withdrawal of an exclusion
+    /// that they have waits for their removal (R27).
+    pub fn report_former_interface(&mut self, exclusions: Option<&Exclusions>, now: Instant) {
+        if !self.former_exclusions.is_empty() {
+            let prefixes = &self.former_exclusions;
+            let current = exclusions.filter(|all| prefixes.iter().all(|&it| all.contains(it)));
+            let exclusion_revision = current.map_or(0, |it| it.revision);
+            let bindings = Some(Vec::new());
+            self.set_interface(
+                InterfaceReport { exclusion_revision, bindings, ..<_>::default() },
+                now,
+            );
+        }
     }
 
     pub fn set_unstored_range(&mut self, is_unstored: bool, now: Instant) {
@@ -90,7 +117,8 @@ impl AddressReporter {
             return;
         }
         let is_renumbering = is_renumbering(view);
-        if self.interface.is_none() && !is_renumbering {
+        let has_reported_interface = self.report.as_ref().is_some_and(|it| it.interface.is_some());
+        if self.interface.is_none() && !is_renumbering && !has_reported_interface {
             (self.report, self.scan) = (None, None);
             return;
         }

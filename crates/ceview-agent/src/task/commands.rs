@@ -70,6 +70,9 @@ impl NodeTask {
             Command::FinishInterfaceUpdate(result) => {
                 self.finish_interface_update(result, turn.now)
             }
+            Command::SetFormerExclusions(prefixes) => {
+                self.node.set_former_exclusions(prefixes, turn.now.instant)
+            }
             Command::Fail(error) => self.exit = Some(Err(*error)),
             Command::GetStatus(reply) => drop(reply.send(self.build_report(turn.now))),
             Command::GetDoctorSubject(reply) => {

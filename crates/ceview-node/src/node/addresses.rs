@@ -27,6 +27,11 @@ impl Node {
         self.client.set_awaits_interface(false);
     }
 
+    /// States which `prefixes` the routes of a former kernel interface keep outside the tunnel.
+    pub fn set_former_exclusions(&mut self, prefixes: BTreeSet<ipnet::Ipv4Net>, now: Instant) {
+        self.address_reporter.set_former_exclusions(prefixes, now);
+    }
+
     /// Adds `flows`, which stay within the machine, to the node's address reports.
     pub fn set_local_flows(&mut self, flows: &BTreeSet<FlowSummary>, now: Instant) {
         self.address_reporter.set_local_flows(flows, now);
@@ -151,6 +156,8 @@ impl Node {
         if let (Some(data_plane), Some(view)) = (&self.data_plane, self.client.view())
             && !self.client.awaits_interface
         {
+            let exclusions = self.client.get_exclusions().map(|it| &**it);
+            self.address_reporter.report_former_interface(exclusions, now);
             self.address_reporter.set_unstored_range(self.client.has_unstored_range(), now);
             self.address_reporter.handle_timeout(view, data_plane, now);
         }

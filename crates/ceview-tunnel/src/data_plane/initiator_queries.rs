@@ -41,7 +41,7 @@ impl WaitingSegments {
     }
 }
 
-pub(super) fn can_query_peer(view: &NodeView, peer_id: NodeId) -> bool {
+fn can_query_peer(view: &NodeView, peer_id: NodeId) -> bool {
     let peer = view.peers.get(&peer_id);
     peer.is_some_and(|it| it.endpoints.capabilities.contains(Capability::InitiatorQueries))
 }
@@ -113,7 +113,14 @@ impl DataPlane {
         }
         let (view, untracked) = (context.view, &mut self.flow_store.untracked);
         let Some(peer) = view.get_record(peer_id) else { return };
-        if !untracked.is_unlisted || !peer.addresses.contains(*remote.ip()) {
+        if !peer.addresses.contains(*remote.ip()) {
+            return;
+        }
+        if !untracked.is_unlisted {
+            if untracked.has_host_sockets {
+                untracked.insert_answer(peer_id, ends, record);
+                self.release_segments(context, peer_id, ends, BOTH_DIRECTIONS);
+            }
             return;
         }
         // A peer that has lost its record too may have guessed its own address.

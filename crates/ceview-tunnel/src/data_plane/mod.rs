@@ -69,8 +69,6 @@ pub struct DataPlane {
     ended_flows: EndedFlows,
     flow_store: FlowStore,
     flow_exchange: FlowExchange,
-    /// The applications' sockets are a kernel's, and outlive the process.
-    has_host_sockets: bool,
     /// `None` once the node has forwarded.
     inherited: Option<Box<InheritedFlows>>,
     peerings: PeeringRequests,
@@ -130,7 +128,6 @@ impl DataPlane {
             ended_flows: EndedFlows::new(shared.hasher.clone()),
             flow_store: FlowStore::default(),
             flow_exchange: FlowExchange::default(),
-            has_host_sockets: false,
             inherited: Some(Box::default()),
             shared,
             directory: Directory::default(),
@@ -179,7 +176,7 @@ impl DataPlane {
             match is_forwarding {
                 true => {
                     self.adopt_inherited_flows(context);
-                    if self.has_host_sockets && !self.peers.is_empty() {
+                    if self.flow_store.untracked.has_host_sockets && !self.peers.is_empty() {
                         self.revocation_sweep.schedule_probes(context.now);
                     }
                     self.release_early_initiations(context);

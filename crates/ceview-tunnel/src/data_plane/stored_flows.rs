@@ -10,9 +10,8 @@ use std::time::Instant;
 use ceview_model::{NodeId, NodeView};
 use smallvec::SmallVec;
 
-use super::initiator_queries::can_query_peer;
 use super::{Context, DataPlane, PeerState};
-use crate::filter::{Direction, FilterContext, FlowEnds, FlowRecord, get_max_flow_count};
+use crate::filter::{FilterContext, FlowEnds, FlowRecord, get_max_flow_count};
 use crate::{FlowClock, FlowWrite, HostConnections, StoredFlows};
 
 /// What a data plane keeps of earlier runs until it forwards, because it needs a current view.
@@ -45,7 +44,8 @@ impl DataPlane {
     /// Makes the filter discard the TCP segments of unknown connections until
     /// [`Self::declare_connections`], instead of taking those connections for closed.
     pub fn expect_connections(&mut self) {
-        (self.has_host_sockets, self.flow_store.untracked.is_incomplete) = (true, true);
+        let untracked = &mut self.flow_store.untracked;
+        (untracked.has_host_sockets, untracked.is_incomplete) = (true, true);
     }
 
     /// States that the applications run on another machine, whose connections nothing can list. The
@@ -56,7 +56,7 @@ impl DataPlane {
 
     /// States which TCP connections the machine has from before this run.
     pub fn declare_connections(&mut self, host: HostConnections, now: Instant) {
-        self.has_host_sockets = true;
+        self.flow_store.untracked.has_host_sockets = true;
         host.connections.keys().for_each(|&ends| _ = self.confirm_connection(ends));
         let inherited = self.inherited.get_or_insert_default();
         (inherited.host, inherited.due_at) = (Some(host), self.is_forwarding.then_some(now));
@@ -102,9 +102,6 @@ impl DataPlane {
             }
             let owner = self.directory.find_by_address(*ends.1.ip());
             let initiator = self.flow_store.untracked.find_host_initiator(&host, owner, ends);
-            // A peer of release 0.4.0 cannot tell, and a reset would end every outbound connection.
-            let is_queried = owner.is_some_and(|peer_id| can_query_peer(view, peer_id));
-            let initiator = initiator.or((!is_queried).then_some(Direction::Outbound));
             if let Some(initiator) = initiator {
                 self.flow_store.record_untracked(ends, initiator);
             }

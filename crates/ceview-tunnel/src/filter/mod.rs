@@ -224,7 +224,13 @@ impl Filter {
         let peer_record = (is_unknown_connection && context.untracked.is_unlisted)
             .then(|| find_peer_record(context, direction, ports.to_ends(addresses.application)))
             .transpose()?;
-        let initiator = known.or(peer_record.map(|it| it.initiator)).unwrap_or(direction);
+        let initiator = match known.or(peer_record.map(|it| it.initiator)) {
+            Some(initiator) => initiator,
+            None if is_unknown_connection && context.untracked.has_host_sockets => {
+                find_routed_initiator(context, direction, ports.to_ends(addresses.application))?
+            }
+            None => direction,
+        };
         let is_socket_absent = is_unknown_connection
             && peer_record.is_none()
             && direction == Direction::Inbound
@@ -297,6 +303,22 @@ fn find_peer_record(
         Some(None) => Err(Denial::ConnectionGone),
         Some(Some(it)) if direction == Direction::Outbound || it.initiator == direction => Ok(it),
         _ => Err(Denial::UnknownInitiator(ends)),
+    }
+}
+
+/// Returns the initiator of the connection between `ends`, which the machine's kernel has not listed,
+/// because it only routes it or lacks it. An inbound segment that no rule allows needs no query.
+fn find_routed_initiator(
+    context: &FilterContext<'_>,
+    direction: Direction,
+    ends: FlowEnds,
+) -> Result<Direction, Denial> {
+    match (context.untracked.find_answer(context.peer.id, ends), direction) {
+        (None, Direction::Inbound) if !context.allows_connection(direction, ends) => Ok(direction),
+        (Some(Some(record)), Direction::Inbound) if record.initiator != direction => {
+            Err(Denial::ConnectionGone)
+        }
+        _ => find_peer_record(context, direction, ends).map(|record| record.initiator),
     }
 }
 

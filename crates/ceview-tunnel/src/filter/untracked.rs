@@ -3,7 +3,7 @@
 //! With the tracker's entries these are all connections that can exist, so the filter can answer the
 //! segment of any other with a reset.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use ceview_model::{NodeId, TCP};
@@ -21,7 +21,6 @@ pub struct HostConnections {
     /// The local and the remote end of each connection, and whether the remote end opened it, if the
     /// kernel has tracked the handshake.
     pub connections: BTreeMap<(SocketAddrV4, SocketAddrV4), Option<bool>>,
-    pub listening_ports: BTreeSet<u16>,
 }
 
 /// A peer's record of a TCP connection, from the point of view of this node.
@@ -38,6 +37,8 @@ pub(crate) struct UntrackedConnections {
     pub is_incomplete: bool,
     /// Nothing can list the connections, because they are those of a device behind a gateway.
     pub is_unlisted: bool,
+    /// The machine's kernel has the sockets, and can route connections that it does not list.
+    pub has_host_sockets: bool,
     current: BTreeMap<FlowEnds, Direction>,
     previous: BTreeMap<FlowEnds, Direction>,
     /// The records of release 0.4.0. They include closed connections, so each counts only once the
@@ -94,7 +95,7 @@ impl UntrackedConnections {
     }
 
     /// Returns the initiator of the connection of `host` between `ends`, which has no entry. `peer_id`
-    /// has its remote address. Without any record, a connection is inbound if its port has a listener.
+    /// has its remote address. A listener is no evidence, because a client can bind the same port.
     pub fn find_host_initiator(
         &self,
         host: &HostConnections,
@@ -107,6 +108,5 @@ impl UntrackedConnections {
         (host.connections.get(&ends).copied().flatten().map(to_initiator))
             .or_else(|| self.find_initiator(ends))
             .or_else(|| self.find_unconfirmed_initiator(peer_id?, ports))
-            .or_else(|| host.listening_ports.contains(&ends.0.port()).then_some(Direction::Inbound))
     }
 }

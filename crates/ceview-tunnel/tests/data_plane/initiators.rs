@@ -13,12 +13,10 @@ use crate::support::packets::{Socket, build_tcp, build_udp, parse_reset};
 use crate::support::{Network, build_rule, millis, seconds};
 
 /// Makes the kernel of node `index` report the connection between `ends`, client first, at a restart.
-pub fn declare_socket(network: &mut Network, index: usize, ends: [Socket; 2], has_listener: bool) {
+pub fn declare_socket(network: &mut Network, index: usize, ends: [Socket; 2]) {
     let [local, remote] = [index, 1 - index].map(|it| SocketAddrV4::new(ends[it].0, ends[it].1));
-    network[index].host_connections = Some(HostConnections {
-        connections: [((local, remote), None)].into(),
-        listening_ports: has_listener.then_some(local.port()).into_iter().collect(),
-    });
+    network[index].host_connections =
+        Some(HostConnections { connections: [((local, remote), None)].into() });
 }
 
 /// Replaces the session that the peer still has with the restarted node `index`.
@@ -406,8 +404,7 @@ fn connection_of_the_previous_release_keeps_its_initiator() {
     for kept_source in [0, 1] {
         let mut network = create_network(&rules);
         open_connection(&mut network);
-        // The listener suggests that node 1 has opened the connection.
-        declare_socket(&mut network, 0, [get_client(), get_server()], true);
+        declare_socket(&mut network, 0, [get_client(), get_server()]);
         network.restart_with_flows(0, &build_previous_file(TCP, &[0], true, 900));
         network.set_rules(&[0], &rules[kept_source..=kept_source]);
         assert_eq!(does_pass(&mut network, 0, &build_client_segment()), kept_source == 0);
@@ -437,9 +434,7 @@ fn resumed_connection_follows_the_rule_of_its_initiator() {
         network.write_flows(restarted);
         open_connection(&mut network);
         network.write_flows(restarted);
-        // Only a node without records needs the listener.
-        let has_listener = (restarted == 1) == (case >> 3 == 2);
-        declare_socket(&mut network, restarted, [get_client(), get_server()], has_listener);
+        declare_socket(&mut network, restarted, [get_client(), get_server()]);
         restart(&mut network, restarted);
         // The first segment to the restarted node only renews the session.
         network.transfer(first_sender, 1 - first_sender, &segments[first_sender]);
@@ -455,13 +450,13 @@ fn resumed_connection_follows_the_rule_of_its_initiator() {
     }
 }
 
-/// Restarts node 1, which has accepted a connection and closed its listener, without any record. Returns
+/// Restarts node 1, which has accepted a connection, without any record. Returns
 /// whether its segment passes after it alone has narrowed the rules to connections from `kept_source`.
 fn narrow_unrecorded_connection(kept_source: usize, prepare: impl FnOnce(&mut Network)) -> bool {
     let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
     let mut network = create_network(&rules);
     open_connection(&mut network);
-    declare_socket(&mut network, 1, [get_client(), get_server()], false);
+    declare_socket(&mut network, 1, [get_client(), get_server()]);
     prepare(&mut network);
     network.restart_without_flows(1);
     reconnect(&mut network, 1);
@@ -476,12 +471,38 @@ fn unrecorded_connection_without_a_listener_follows_the_rule_of_its_initiator() 
     }
 }
 
+/// The kernel does not list the connection of a routed container.
+#[test]
+fn unlisted_connection_follows_the_rule_of_its_initiator_whichever_end_sends_first() {
+    let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
+    let segments = [build_client_segment(), build_server_segment()];
+    for case in 0..8 {
+        let [restarted, first_sender, kept_rule] = [case & 1, case >> 1 & 1, case >> 2];
+        let mut network = create_network(&rules);
+        open_connection(&mut network);
+        network[restarted].host_connections = Some(HostConnections::default());
+        network.restart_without_flows(restarted);
+        reconnect(&mut network, restarted);
+        let has_resumed = does_pass(&mut network, first_sender, &segments[first_sender]);
+        if (restarted, first_sender) == (0, 1) {
+            // The peer's word alone must not open a flow whose packets count as replies.
+            assert!(!has_resumed, "case={case}");
+            assert!(network[1].take_packets().iter().any(|it| parse_reset(it).is_some()));
+            continue;
+        }
+        assert!(has_resumed, "case={case}");
+        network.set_rules(&[restarted], &rules[kept_rule..=kept_rule]);
+        let has_passed = does_pass(&mut network, restarted, &segments[restarted]);
+        assert_eq!(has_passed, kept_rule == 0, "case={case}");
+    }
+}
+
 #[test]
 fn unrecorded_connection_is_reset_if_its_peer_has_no_evidence_either() {
     let mut network = create_network(&[build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)]);
     open_connection(&mut network);
     for &index in BOTH {
-        declare_socket(&mut network, index, [get_client(), get_server()], false);
+        declare_socket(&mut network, index, [get_client(), get_server()]);
         network.restart_without_flows(index);
     }
     reconnect(&mut network, 1);
@@ -493,7 +514,6 @@ fn unrecorded_connection_is_reset_if_its_peer_has_no_evidence_either() {
 }
 
 #[test]
-#[should_panic(expected = "the connection outlives its rule")]
 fn unrecorded_connection_with_a_peer_of_release_0_4_0_ends_with_its_rule() {
     let has_passed = narrow_unrecorded_connection(1, |network| {
         for peer in network[1].view.peers.values_mut() {
@@ -525,7 +545,7 @@ fn stored_connection_holds_its_addresses_only_if_the_machine_still_has_it() {
             BOTH.iter().for_each(|&it| network.broadcast(Network::plan_renumber(it)[step].clone()));
         }
         if has_socket {
-            declare_socket(&mut network, 1, [get_client(), get_server()], true);
+            declare_socket(&mut network, 1, [get_client(), get_server()]);
         }
         network.restart(1);
         let old_flows = network[1].data_plane.list_old_flows(None, &network[1].view, network.now);
@@ -545,7 +565,7 @@ fn unknown_connection_is_reset_only_after_the_machine_has_declared_its_sockets()
         reconnect(&mut network, 0);
         assert!(network.transfer(1, 0, &build_server_segment()).is_empty());
         assert!(network[1].inbox.is_empty());
-        declare_socket(&mut network, 0, [get_client(), get_server()], false);
+        declare_socket(&mut network, 0, [get_client(), get_server()]);
         let host = network[0].host_connections.take().filter(|_| has_socket).unwrap_or_default();
         network.nodes[0].data_plane.declare_connections(host, network.now);
         assert_eq!(does_pass(&mut network, 1, &build_server_segment()), has_socket);

@@ -23,7 +23,7 @@ fn an_idle_connection_is_probed_after_its_peers_restart() {
         open_connection(&mut network);
         network.run_for(seconds(600));
         if has_socket {
-            declare_socket(&mut network, restarted, [get_client(), get_server()], restarted == 1);
+            declare_socket(&mut network, restarted, [get_client(), get_server()]);
         }
         [Network::restart_without_flows, Network::restart][usize::from(has_records)](
             &mut network,
@@ -85,7 +85,7 @@ fn keepalive_with_stored_numbers_ends_only_a_connection_that_the_peer_lacks() {
         if !has_socket {
             network.restart_without_flows(1);
         }
-        declare_socket(&mut network, 0, [get_client(), get_server()], false);
+        declare_socket(&mut network, 0, [get_client(), get_server()]);
         network.restart(0);
         reconnect(&mut network, 0);
         network[1].inbox.clear();
@@ -247,7 +247,7 @@ fn ticket_corrects_the_initiator_of_a_connection_whose_listener_has_closed() {
         let mut network = create_network(&rules);
         fail_disk(&mut network, 1);
         open_connection(&mut network);
-        declare_socket(&mut network, 1, [get_client(), get_server()], false);
+        declare_socket(&mut network, 1, [get_client(), get_server()]);
         network.restart_after_crash(1);
         reconnect(&mut network, 1);
         network.set_rules(&[1], &rules[kept_source..=kept_source]);

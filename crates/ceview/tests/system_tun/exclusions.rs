@@ -6,7 +6,7 @@ use std::process::Command;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::nat_support::{Namespace, PUBLIC_IP, run_script};
-use crate::support::wait_until;
+use crate::support::{Agent, wait_until};
 use crate::tun_support::{Host, Testbed};
 use crate::{connect_to_server, is_leaked, serve_echo, start_pair, wait_for_echo};
 
@@ -184,42 +184,58 @@ fn subnets_beyond_the_limit_of_a_report_are_announced_and_then_listed() {
     wait_until(list_exclusions, |it| it.contains("10.10.199.0/24") && !it.contains("too many"));
 }
 
-/// Excludes 10.10.7.0/24, and restarts the `--tun` node `client` in userspace mode. Returns once
-/// the exclusion is withdrawn, which happens while that agent is stopped.
-fn withdraw_after_switch_to_userspace() -> (Testbed, Host) {
+/// Excludes 10.10.7.0/24 and 10.10.9.0/24, and restarts the `--tun` node `client` in userspace mode
+/// in between.
+fn switch_to_userspace() -> (Testbed, Host, Agent) {
     let mut testbed = Testbed::start();
     testbed.run_json("range exclude 10.10.7.0/24");
     let mut client = testbed.add_host("client", "node");
     wait_until(|| is_leaked(&client, "10.10.7.10"), |&is_leaked| is_leaked);
     client.agent.kill();
     let options = ["--listen", "0.0.0.0:0"];
-    let mut agent = client.namespace.run(|| testbed.cluster.spawn_agent("client", &options));
+    let agent = client.namespace.run(|| testbed.cluster.spawn_agent("client", &options));
     agent.wait_for_status(|status| status["controller"].is_string());
+    testbed.run_json("range exclude 10.10.9.0/24");
     // A rotation completes only after the agent has rewritten the header, which has the exclusions.
     testbed.cluster.submit_change(&["key", "rotate", "--all"], "complete");
-    agent.kill();
-    testbed.run_json("range include 10.10.7.0/24");
+    (testbed, client, agent)
+}
+
+fn wait_for_withdrawal(testbed: &Testbed, prefix: &str) {
     let list_exclusions = || testbed.run_json("range exclusions").to_string();
-    wait_until(list_exclusions, |list| !list.contains("10.10.7.0"));
-    (testbed, client)
+    wait_until(list_exclusions, |list| !list.contains(prefix));
 }
 
 #[test]
 #[ignore = "needs root and iproute2"]
 fn a_userspace_node_that_missed_a_withdrawal_starts_its_interface_closed() {
-    let (testbed, mut client) = withdraw_after_switch_to_userspace();
+    let (testbed, mut client, mut agent) = switch_to_userspace();
     client.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+    testbed.run_json("range include 10.10.7.0/24");
+    wait_for_withdrawal(&testbed, "10.10.7.0");
+    agent.kill();
+    testbed.run_json("range include 10.10.9.0/24");
+    wait_for_withdrawal(&testbed, "10.10.9.0");
     client.run_script("ip rule add priority 1 ipproto tcp blackhole");
     client.namespace.run(|| client.agent.restart());
     wait_until(|| crate::get_route(&client, "10.10.8.10"), |route| route.contains("ceview0"));
-    assert!(!is_leaked(&client, "10.10.7.10"));
+    assert!(!is_leaked(&client, "10.10.7.10") && !is_leaked(&client, "10.10.9.10"));
 }
 
-/// A known issue: see `journal/address-exclusions.md`.
 #[test]
 #[ignore = "needs root and iproute2"]
-#[should_panic(expected = "a withdrawn exclusion is still routed")]
-fn the_routes_of_a_former_interface_follow_a_withdrawal() {
-    let (_testbed, client) = withdraw_after_switch_to_userspace();
-    assert!(!is_leaked(&client, "10.10.7.10"), "a withdrawn exclusion is still routed");
+fn a_withdrawal_waits_for_the_routes_of_a_former_interface() {
+    let (testbed, client, _agent) = switch_to_userspace();
+    testbed.run_json("range include 10.10.9.0/24");
+    wait_for_withdrawal(&testbed, "10.10.9.0");
+
+    testbed.run_json("range include 10.10.7.0/24");
+    // The agent has the withdrawal before it completes the rotation.
+    testbed.cluster.submit_change(&["key", "rotate", "--all"], "complete");
+    assert!(is_leaked(&client, "10.10.7.10"));
+    assert!(testbed.run_json("range exclusions")["exclusions"].to_string().contains("client"));
+    assert!(testbed.run_refused("renumber --node client=10.10.7.10").contains("withdrawn"));
+
+    client.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+    wait_for_withdrawal(&testbed, "10.10.7.0");
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
 use anyhow::Context;
-use ceview_model::{Addresses, Binding, Dependency, DependencyKind, TCP};
+use ceview_model::{Addresses, Dependency, DependencyKind};
 use ceview_tunnel::HostConnections;
 use ipnet::Ipv4Net;
 use tokio_util::sync::CancellationToken;
@@ -124,7 +124,7 @@ impl Interface {
         self.deleted_addresses.extend(deleted.filter(|&it| !is_underlay_address(dependencies, it)));
         let bindings = list_bindings().context("cannot list sockets with sock_diag")?;
         let inherited_connections = (!self.has_applied_snapshot)
-            .then(|| list_host_connections(&expected.addresses, &bindings))
+            .then(|| list_host_connections(&expected.addresses))
             .transpose()
             .context("cannot list the connections with sock_diag")?;
         self.has_applied_snapshot = true;
@@ -244,18 +244,12 @@ fn is_underlay_address(dependencies: &[Dependency], address: Ipv4Addr) -> bool {
 }
 
 /// Lists the TCP connections on `addresses`, including those of containers.
-fn list_host_connections(
-    addresses: &BTreeSet<Ipv4Addr>,
-    bindings: &BTreeSet<Binding>,
-) -> std::io::Result<HostConnections> {
-    let listeners =
-        bindings.iter().filter(|it| it.listener.protocol == TCP && !it.address.is_loopback());
+fn list_host_connections(addresses: &BTreeSet<Ipv4Addr>) -> std::io::Result<HostConnections> {
     let sockets = list_open_connections()?.into_iter().map(|it| (it, None));
     let tracked = list_connection_origins().map(|(it, is_inbound)| (it, Some(is_inbound)));
     let own = sockets.chain(tracked).filter(|(it, _)| addresses.contains(it.local.ip()));
     Ok(HostConnections {
         connections: own.map(|(it, is_inbound)| ((it.local, it.remote), is_inbound)).collect(),
-        listening_ports: listeners.map(|it| it.listener.port).collect(),
     })
 }
 

@@ -30,6 +30,7 @@ pub struct Link {
     pub name: Vec<u8>,
     /// The MAC address that the hardware stores, as sysfs prints one. Linux 5.6 reports it.
     pub permanent_address: Option<String>,
+    pub has_carrier: bool,
     kind: Vec<u8>,
     master_index: Option<u32>,
     mtu: Option<u32>,
@@ -63,6 +64,7 @@ fn parse_link(RawMessage(bytes): &RawMessage) -> Option<Link> {
     (!header.flags.contains(LinkFlags::Loopback)).then_some(Link {
         index: header.index,
         name: find_string(attributes, libc::IFLA_IFNAME)?.into(),
+        has_carrier: header.flags.contains(LinkFlags::LowerUp),
         kind: find_string(info, libc::IFLA_INFO_KIND).unwrap_or_default().into(),
         permanent_address: find_attribute(attributes, libc::IFLA_PERM_ADDRESS)
             .map(|bytes| Vec::from_iter(bytes.iter().map(|it| format!("{it:02x}"))).join(":")),
@@ -163,6 +165,7 @@ mod tests {
             kind: kind.into(),
             master_index,
             permanent_address: None,
+            has_carrier: true,
             mtu: None,
             max_segment_count: None,
         });

@@ -8,6 +8,7 @@ mod collisions;
 mod conntrack;
 mod dead_sockets;
 mod firewall;
+pub(crate) mod former_interface;
 mod ingress;
 mod interface;
 pub(crate) mod links;

@@ -22,6 +22,7 @@ use super::plan::{Configuration, Target};
 
 /// The metric of a route that applies when the kernel has deleted the one into the interface.
 const FALLBACK_METRIC: u32 = 1;
+const FIRST_TABLE: u32 = 100_000;
 /// The size of `struct rtmsg`.
 const ROUTE_HEADER_BYTES: usize = 12;
 
@@ -69,7 +70,32 @@ fn parse_route(RawMessage(bytes): &RawMessage) -> io::Result<RouteMessage> {
 /// Derives the table's number from the interface's name, so that a later run finds it again.
 pub fn get_table(interface_name: &str) -> u32 {
     let [first, second, ..] = *blake3::hash(interface_name.as_bytes()).as_bytes();
-    100_000 + u32::from(u16::from_be_bytes([first, second]))
+    FIRST_TABLE + u32::from(u16::from_be_bytes([first, second]))
+}
+
+/// Returns the exclusions in the table of each interface that an agent has configured.
+pub fn list_excluding_tables() -> io::Result<BTreeMap<u32, Vec<Ipv4Net>>> {
+    let mut request = RouteMessage::default();
+    (request.header.address_family, request.header.kind) = (AddressFamily::Inet, RouteType::Throw);
+    let mut tables = BTreeMap::<_, Vec<_>>::new();
+    for message in dump_objects(NETLINK_ROUTE, Message::GetRoute(request))? {
+        let RouteMessage { header, attributes, .. } = parse_route(&message)?;
+        let (mut table, mut destination) = (0, Ipv4Addr::UNSPECIFIED);
+        for attribute in attributes {
+            match attribute {
+                RouteAttribute::Table(number) => table = number,
+                RouteAttribute::Destination(RouteAddress::Inet(address)) => destination = address,
+                _ => {}
+            }
+        }
+        if (header.kind, header.protocol) == (RouteType::Throw, RouteProtocol::Kernel)
+            && (FIRST_TABLE..=FIRST_TABLE + u32::from(u16::MAX)).contains(&table)
+        {
+            let network = Ipv4Net::new_assert(destination, header.destination_prefix_length);
+            tables.entry(table).or_default().push(network);
+        }
+    }
+    Ok(tables)
 }
 
 impl Routing {
