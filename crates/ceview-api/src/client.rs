@@ -512,7 +512,8 @@ impl Client {
 
     async fn send(&self, call: &Call) -> Result<Bytes, ClientError> {
         let send = |index, is_final| self.transport.send(index, call, is_final);
-        self.failover.run(&self.transport.addresses, call, self.timeout, send).await
+        let probe = |index| self.transport.probe_readiness(index);
+        self.failover.run(&self.transport.addresses, call, self.timeout, send, probe).await
     }
 }
 

@@ -1,21 +1,30 @@
 //! Tries the controllers in turn until one gives a definite answer (`journal/api-failover.md`).
 //!
-//! A controller that is slow to answer keeps its attempt while the next one is asked too, so a
-//! paused controller costs [`HEDGE_DELAY`] and a slow request is never restarted.
+//! A controller that is slow to answer keeps its attempt while the next one is asked too, so a slow
+//! request is never restarted. That happens after [`HEDGE_DELAY`], or once the controller fails a
+//! readiness probe that another one passes.
 
 use std::fmt::Display;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::Fuse;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::transport::{Call, Failure};
 use crate::{Problem, ProblemCode};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
+
+/// The time between readiness probes. It grows to an eighth of the attempt's age, within these bounds.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A probe's lead over those of the other controllers, and the time that it gets after theirs.
+const PROBE_MARGIN: Duration = Duration::from_millis(40);
 
 /// A second download would share the link with the first, so it starts only after this pause.
 const BODY_STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -89,6 +98,10 @@ impl Attempts {
         is_final
     }
 
+    fn record_failed_probe(&mut self, ready_index: usize) {
+        (self.next_index, self.hedge_at) = (ready_index, Instant::now());
+    }
+
     /// Returns the error that ends the call, if `failure` is definite.
     fn record_failure(
         &mut self,
@@ -153,12 +166,17 @@ pub(crate) struct Failover {
 
 impl Failover {
     /// Calls `send(index, is_final)` for indexes of `addresses` until `call` has a definite result.
-    pub async fn run<Response: Future<Output = Result<Bytes, Failure>>>(
+    /// `probe(index)` returns whether that controller is ready.
+    pub async fn run<
+        Response: Future<Output = Result<Bytes, Failure>>,
+        Probe: Future<Output = bool>,
+    >(
         &self,
         addresses: &[impl Display],
         call: &Call,
         timeout: Duration,
         send: impl Fn(usize, bool) -> Response,
+        probe: impl Fn(usize) -> Probe,
     ) -> Result<Bytes, ClientError> {
         let timeout = timeout.min(MAX_TIMEOUT);
         let deadline = Instant::now() + timeout + call.hold_time;
@@ -171,6 +189,8 @@ impl Failover {
             uncommitted_refusal: None,
         };
         let mut pending = FuturesUnordered::new();
+        // For the newest attempt.
+        let mut monitor = pin!(Fuse::terminated());
         loop {
             let next = attempts.select_next();
             if next.is_none() && pending.is_empty() {
@@ -186,11 +206,52 @@ impl Failover {
                     Err(failure) => attempts.record_failure(index, is_final, failure).map_or(Ok(()), Err)?,
                 },
                 () = wait_for_stall(call, deadline, timeout) => return Err(attempts.to_error(addresses)),
+                ready_index = &mut monitor => attempts.record_failed_probe(ready_index),
                 Some(index) = wait_for_turn(call, next) => {
                     let is_final = attempts.record_start(index, call.hold_time);
+                    monitor.set(wait_for_failed_probe(index, addresses.len(), &probe).fuse());
                     pending.push(send(index, is_final).map(move |result| (index, is_final, result)));
                 }
             }
+        }
+    }
+}
+
+/// Returns the index of a ready controller, once controller `index` is not ready or takes twice as
+/// long to say so. A slow link to the controllers delays all probes alike.
+async fn wait_for_failed_probe<Probe: Future<Output = bool>>(
+    index: usize,
+    controller_count: usize,
+    probe: &impl Fn(usize) -> Probe,
+) -> usize {
+    let started_at = Instant::now();
+    if controller_count < 2 {
+        return std::future::pending().await;
+    }
+    let find_other = async || {
+        sleep(PROBE_MARGIN).await;
+        let sent_at = Instant::now();
+        let indexes = (1..controller_count).map(|offset| (index + offset) % controller_count);
+        let mut probes = FuturesUnordered::from_iter(
+            indexes.map(|other| probe(other).map(move |is_ready| is_ready.then_some(other))),
+        );
+        while let Some(result) = probes.next().await {
+            if result.is_some() {
+                sleep(sent_at.elapsed() + PROBE_MARGIN).await;
+                return result;
+            }
+        }
+        None
+    };
+    loop {
+        sleep((started_at.elapsed() / 8).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL)).await;
+        tokio::select! {
+            biased;
+            true = probe(index) => {}
+            other = find_other() => match other {
+                Some(ready_index) => return ready_index,
+                None => continue,
+            },
         }
     }
 }

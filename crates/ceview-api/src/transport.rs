@@ -115,6 +115,17 @@ impl Transport {
         })
     }
 
+    /// Returns whether controller `index` follows a working leader.
+    pub async fn probe_readiness(&self, index: usize) -> bool {
+        let Ok(uri) = format!("https://{}/readyz", self.addresses[index]).parse() else {
+            return false;
+        };
+        let Ok(response) = self.pool.get(uri).await else { return false };
+        // Only a connection whose response has been read returns to the pool.
+        let is_ready = response.status().is_success();
+        response.into_body().collect().await.is_ok() && is_ready
+    }
+
     /// Returns the body of a successful response from controller `index`.
     pub async fn send(&self, index: usize, call: &Call, is_final: bool) -> Result<Bytes, Failure> {
         let mut builder = Request::builder()

@@ -124,13 +124,13 @@ impl CheckRequester {
         self.silent_proxies.push(proxy_id);
     }
 
-    /// Returns the check requests to send now. `silent_leader` is the address of a leader that this replica
-    /// no longer hears, whose nodes can then move during the election.
+    /// Returns the check requests to send now. `failed_addresses` are those of the controllers that
+    /// have stopped answering this replica's pings, whose nodes can then move before any election.
     pub fn poll_check_requests(
         &mut self,
         mesh: &Mesh,
         health: Health,
-        silent_leader: Option<&str>,
+        failed_addresses: &[String],
         now: Instant,
     ) -> Vec<AddressedCheckRequest> {
         let silent_proxies = std::mem::take(&mut self.silent_proxies);
@@ -142,10 +142,12 @@ impl CheckRequester {
             // These nodes may be in a long backoff, because this replica has refused them.
             self.rounds = [None, Some(self.replica)].map(|it| (it, schedule_round(0, now))).into();
         }
-        self.detect_silent_replicas(mesh, silent_leader, now);
-        if !self.last_batches.contains_key(&self.replica) {
+        self.detect_silent_replicas(mesh, failed_addresses, now);
+        let Some(&(_, committed_at)) = self.last_batches.get(&self.replica) else {
             return Vec::new();
-        }
+        };
+        // During an election every replica is late, and only the failed ones' nodes should move.
+        let is_committing = now < committed_at + SILENCE_TIMEOUT;
         let mut due_rounds = Vec::new();
         for (&target, round) in &mut self.rounds {
             if round.1.is_some_and(|time| time <= now) {
@@ -158,7 +160,7 @@ impl CheckRequester {
             let cause = match target.filter(|&it| it != self.replica) {
                 None => Some(CheckCause::Recovery),
                 // This also reaches a node that has moved to a second failed controller.
-                Some(_) if index > 0 && silent_leader.is_none() => Some(CheckCause::Lateness),
+                Some(_) if index > 0 && is_committing => Some(CheckCause::Lateness),
                 Some(replica) => find_index(mesh, replica).map(CheckCause::Silence),
             };
             let is_shared = cause != Some(CheckCause::Recovery);
@@ -198,7 +200,7 @@ impl CheckRequester {
                 let position = checks.partition_point(|it| it.due_at <= due_at);
                 checks.insert(position, ScheduledCheck { due_at, ..due });
             }
-            if silent_leader.is_none() {
+            if is_committing {
                 let repeat_count =
                     age.saturating_sub(Duration::from_millis(check.delay_ms)).as_secs()
                         / ACK_CHECK_REPEAT_INTERVAL.as_secs();
@@ -246,7 +248,7 @@ impl CheckRequester {
         }
     }
 
-    fn detect_silent_replicas(&mut self, mesh: &Mesh, silent_leader: Option<&str>, now: Instant) {
+    fn detect_silent_replicas(&mut self, mesh: &Mesh, failed_addresses: &[String], now: Instant) {
         let previous = std::mem::take(&mut self.last_batches);
         for (replica, sequence) in mesh.iter_replica_sequences() {
             let unchanged = previous.get(&replica).filter(|last| last.0 == sequence);
@@ -254,7 +256,7 @@ impl CheckRequester {
         }
         let Some(&(_, committed_at)) = self.last_batches.get(&self.replica) else { return };
         let is_silent = |replica: ReplicaId| {
-            silent_leader.is_some_and(|address| replica.has_address(address))
+            failed_addresses.iter().any(|address| replica.has_address(address))
                 || self
                     .last_batches
                     .get(&replica)

@@ -21,6 +21,8 @@ enum Behavior {
     Untrusted,
     DropConnection,
     Paused,
+    /// Holds requests, and fails readiness probes.
+    Isolated,
 }
 
 use Behavior::*;
@@ -40,7 +42,7 @@ async fn respond(behavior: Behavior) -> Result<Bytes, Failure> {
         Down => Err(Failure::Unavailable("connection refused".into())),
         Untrusted => Err(Failure::Untrusted("unknown issuer".into())),
         DropConnection => Err(Failure::InDoubt("connection reset".into())),
-        Paused => std::future::pending().await,
+        Paused | Isolated => std::future::pending().await,
     }
 }
 
@@ -67,8 +69,12 @@ async fn run_call(
         attempts.borrow_mut().push((index, is_final));
         respond(behaviors[index])
     };
-    let outcome = match failover.run(&vec!["address"; behaviors.len()], &call, TIMEOUT, send).await
-    {
+    let probe = async |index: usize| match behaviors[index] {
+        Paused => std::future::pending().await,
+        behavior => !matches!(behavior, Down | Untrusted | Isolated),
+    };
+    let addresses = vec!["address"; behaviors.len()];
+    let outcome = match failover.run(&addresses, &call, TIMEOUT, send, probe).await {
         Ok(_) => "accepted",
         Err(ClientError::Refused(_)) => "refused",
         Err(ClientError::Unreachable(_)) => "unreachable",
@@ -79,11 +85,13 @@ async fn run_call(
 
 #[tokio::test(start_paused = true)]
 async fn a_write_is_refused_only_when_no_attempt_can_still_take_effect() {
-    let test_cases: [(&[Behavior], _, _, &[_]); 16] = [
+    let test_cases: [(&[Behavior], _, _, &[_]); 18] = [
         (&[Accept, Accept], "accepted", 0, &[(0, false)]),
         (&[Down, Refuse], "refused", 0, &[(0, false), (1, false)]),
-        (&[Paused, Accept], "accepted", 500, &[(0, false), (1, true)]),
-        (&[Paused, Refuse], "refused", 500, &[(0, false), (1, true)]),
+        (&[Paused, Accept], "accepted", 180, &[(0, false), (1, true)]),
+        (&[Isolated, Accept], "accepted", 180, &[(0, false), (1, true)]),
+        (&[Paused, Paused, Accept], "accepted", 180, &[(0, false), (2, true)]),
+        (&[Paused, Refuse], "refused", 180, &[(0, false), (1, true)]),
         (&[DropConnection, Refuse], "refused", 0, &[(0, false), (1, true)]),
         (&[DropConnection, RefuseToken], "unknown", 0, &[(0, false), (1, true)]),
         (&[Paused, RefuseToken], "unknown", 3000, &[(0, false), (1, true)]),
@@ -120,7 +128,7 @@ async fn only_a_write_that_may_have_arrived_has_an_unknown_outcome() {
 #[tokio::test(start_paused = true)]
 async fn the_next_call_starts_with_the_controller_that_answered() {
     let failover = Failover::default();
-    assert_eq!(run_call(&failover, &[Paused, Down, Accept], false).await.1, 500);
+    assert_eq!(run_call(&failover, &[Paused, Down, Accept], false).await.1, 180);
     assert_eq!(
         run_call(&failover, &[Paused, Down, Accept], false).await,
         ("accepted", 0, vec![(2, false)])
@@ -140,6 +148,6 @@ async fn a_download_is_repeated_or_times_out_only_once_it_stalls() {
         }
         respond(Paused).await
     };
-    Failover::default().run(&["one", "two"], call, TIMEOUT, send).await.unwrap();
+    Failover::default().run(&["one", "two"], call, TIMEOUT, send, async |_| true).await.unwrap();
     assert_eq!(start.elapsed(), Duration::from_secs(10) + BODY_STALL_TIMEOUT);
 }

@@ -27,7 +27,8 @@ async fn check_liveness() -> &'static str {
 /// Check that this controller follows a working leader
 #[utoipa::path(get, path = "/readyz", tag = "monitoring", security(()), responses((status = OK, body = String)))]
 async fn check_readiness(State(api): State<Api>) -> Result<&'static str, ApiError> {
-    match *api.replica.watch_leader().borrow() {
+    let leader = *api.replica.watch_leader().borrow();
+    match leader.filter(|_| !api.replica.is_isolated()) {
         Some(_) => Ok("ready\n"),
         None => {
             Err(ApiError::new(ProblemCode::Unavailable, "this controller has no working leader")

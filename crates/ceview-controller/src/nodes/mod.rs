@@ -137,11 +137,11 @@ async fn send_check_requests(server: Arc<Server>, relay: mpsc::Sender<AddressedC
             .lock()
             .drain(..)
             .for_each(|id| check_requester.record_silent_proxy(id));
-        let leader = server.replica.find_silent_leader();
+        let failed = server.replica.list_failed_controllers();
         let check_requests = server
             .state
             .try_read()
-            .map(|mesh| check_requester.poll_check_requests(&mesh, health, leader.as_deref(), now));
+            .map(|mesh| check_requester.poll_check_requests(&mesh, health, &failed, now));
         for (count, check_request) in (1..).zip(check_requests.unwrap_or_default()) {
             // The relay stops only when the process shuts down.
             let _ = relay.send(check_request).await;

@@ -1,6 +1,7 @@
 //! The requests that only the leader executes: proposals, read indexes and membership changes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -242,9 +243,10 @@ impl Replica {
         )
     }
 
-    async fn transfer_to(&self, raft: &Raft, id: ControllerId) -> LeaderResult {
+    pub(super) async fn transfer_to(&self, raft: &Raft, id: ControllerId) -> LeaderResult {
         let cluster = self.read_current_cluster(raft).await?;
         if id == self.id {
+            self.leader.pinned_term.store(self.get_status().term, Ordering::Relaxed);
             return respond_with(None);
         }
         if !cluster.membership.voter_ids().any(|voter| voter == id) {

@@ -23,8 +23,8 @@ use super::types::ControllerId;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A controller lags if it has not applied an entry that was committed this long ago.
 const MAX_APPLY_DELAY: Duration = Duration::from_secs(1);
-/// A leader hands over once it has been unfit for this long, and then again at this interval. An
-/// entry that is slow on every controller therefore moves the leadership nowhere.
+/// A leader hands over once it has lagged for this long, or at once after a disk error, and then
+/// again at this interval. An entry that is slow on every controller therefore moves the leadership nowhere.
 const HANDOVER_DELAY: Duration = Duration::from_millis(500);
 /// After this many election timeouts without a leader a lagging controller campaigns too, because
 /// it can be the only one with the newest log.
@@ -127,13 +127,17 @@ impl Replica {
     }
 
     async fn transfer_leadership_while_unhealthy(&self, raft: &Raft) -> Result<()> {
-        let mut fit_at = Instant::now();
+        let (mut fit_at, mut may_skip_delay) = (Instant::now(), true);
         loop {
             sleep(POLL_INTERVAL).await;
             let has_disk_error = self.describe_disk_problem().is_some();
             if !has_disk_error && !self.is_lagging() {
                 fit_at = Instant::now();
-            } else if fit_at.elapsed() >= HANDOVER_DELAY && raft.is_leader() {
+                may_skip_delay = true;
+            } else if raft.is_leader()
+                && (fit_at.elapsed() >= HANDOVER_DELAY
+                    || has_disk_error && std::mem::take(&mut may_skip_delay))
+            {
                 self.transfer_leadership_to_peer(raft, has_disk_error).await;
                 fit_at = Instant::now();
             }
@@ -180,7 +184,7 @@ impl Replica {
             })
     }
 
-    fn is_lagging(&self) -> bool {
+    pub(super) fn is_lagging(&self) -> bool {
         self.is_lagging_at(self.machine.read_cluster().last_applied.index().unwrap_or(0))
     }
 

@@ -36,6 +36,8 @@ impl Replica {
         tokio::try_join!(
             self.track_leader(raft),
             self.maintain_leadership(raft),
+            self.monitor_peers(raft),
+            self.maintain_leader_placement(raft),
             self.track_cluster_state(raft),
             self.track_authority(),
             self.propose_ticks(raft),
@@ -90,7 +92,7 @@ impl Replica {
             let idle_time = contact.map_or(Duration::MAX, |(_, time)| time.elapsed());
             let is_detached = idle_time.min(get_leader_silence(raft))
                 > self.options.election_timeout * 2 / 3
-                || self.log.get_disk_error().is_some();
+                || self.is_isolated();
             self.is_detached.store(is_detached, Ordering::Relaxed);
             sleep(POLL_INTERVAL).await;
         }
@@ -168,8 +170,10 @@ impl Replica {
         loop {
             sleep(IDLE_CONNECTION_CHECK_INTERVAL).await;
             let membership = self.get_membership();
+            let is_voter = |id| membership.voter_ids().any(|voter| voter == id);
             let ids = membership.nodes().map(|(&id, _)| id).filter(|&id| id != self.id);
-            join_all(ids.map(|id| self.connections.replenish_idle_connections(id))).await;
+            let may_lead = is_voter(self.id);
+            join_all(ids.map(|id| self.connections.replenish_idle_connections(id, may_lead))).await;
         }
     }
 

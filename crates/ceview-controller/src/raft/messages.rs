@@ -1,7 +1,8 @@
 //! The messages between controllers.
 //!
 //! A connection starts with a [`PeerHello`] and its answer. One with [`Purpose::Append`] then carries
-//! pipelined `AppendEntries`; one with [`Purpose::Call`] carries one [`Request`] at a time.
+//! pipelined `AppendEntries`; one with [`Purpose::Call`] carries one [`Request`] at a time; one
+//! with [`Purpose::Ping`] carries pipelined empty messages, which a `Pong` answers.
 
 use std::time::Duration;
 
@@ -9,8 +10,8 @@ use bytes::Bytes;
 use ceview_api::controllers::{ControllerAddresses, ReplicaStatus, RotateAuthorityRequest};
 use ceview_rollout::{FormatVersion, Refusal, Reply};
 use openraft::raft::{
-    AppendError, AppendResult, ConflictHint, TransferLeaderRequest, TransferLeaderResponse,
-    VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +52,10 @@ pub enum PeerHelloResponse {
 pub enum Purpose {
     Append,
     Call,
+    Ping,
 }
+
+pub type AppendRequest = AppendEntriesRequest<TypeConfig>;
 
 /// openraft's `AppendResult`, which has no serialization of its own.
 #[derive(Serialize, Deserialize)]

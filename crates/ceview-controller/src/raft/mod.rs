@@ -10,6 +10,7 @@
 //!   `formation` keeps an image of such a disk from starting, with `formation_file`, `disk_status`
 //!   and `formation_tasks`; `migration` comes first for a directory of release 0.1.0;
 //! - requests: `requests` sends them to `leader`, which executes what `planning` has checked;
+//! - failover: `pings` feeds `peer_health`, which detects failures, and `succession` chooses a leader;
 //! - tasks: `lifecycle` starts and stops them, `leadership` keeps an unfit controller from
 //!   leading, and `maintenance` has the other periodic ones.
 //!
@@ -40,6 +41,8 @@ mod messages;
 pub(crate) mod migration;
 mod network;
 mod peer_connections;
+mod peer_health;
+mod pings;
 mod planning;
 mod proposal_clock;
 pub mod recovery;
@@ -60,6 +63,7 @@ mod status;
 pub(crate) mod storage;
 #[cfg(test)]
 mod storage_tests;
+mod succession;
 mod transfer;
 pub(crate) mod types;
 mod upgrade;

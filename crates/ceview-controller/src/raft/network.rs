@@ -12,14 +12,16 @@ use futures::{FutureExt, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
+    VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use tokio::io::AsyncReadExt;
 
 use super::disk_health::HANG_TIMEOUT;
-use super::messages::{AppendResponse, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES};
+use super::messages::{
+    AppendRequest, AppendResponse, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES,
+};
 use super::peer_connections::{Connection, PeerConnections};
 use super::snapshot::SnapshotData;
 use super::state_machine::Snapshot;
@@ -34,7 +36,6 @@ const MIN_BYTES_PER_SECOND: f64 = 250_000.0;
 const MAX_IN_FLIGHT_REQUESTS: usize = 32;
 const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
 
-type AppendRequest = AppendEntriesRequest<TypeConfig>;
 type AppendConnection = Connection<AppendResponse, AppendRequest>;
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
@@ -213,7 +214,7 @@ impl RaftNetworkV2<TypeConfig> for Client {
                 Some(connection) => connection,
                 None => self
                     .connections
-                    .connect(self.target, Purpose::Append)
+                    .open_append_connection(self.target)
                     .await
                     .map_err(to_unreachable)?,
             };

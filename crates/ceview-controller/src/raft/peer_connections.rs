@@ -20,14 +20,19 @@ use tokio_rustls::TlsStream;
 use super::log_file::Identity;
 use super::membership_report::MembershipReport;
 use super::membership_reporter::MembershipReporter;
-use super::messages::{MAX_FRAME_BYTES, PeerHello, PeerHelloResponse, Purpose, Request, Response};
+use super::messages::{
+    AppendRequest, AppendResponse, MAX_FRAME_BYTES, PeerHello, PeerHelloResponse, Purpose, Request,
+    Response,
+};
 use super::types::{ControllerId, StoredMembership};
 use crate::credentials::{Credentials, PEER_PROTOCOL};
 
 /// Applies separately to the lookup, to each address and to the handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// One for the batches of reports, and one for an operator's request beside them.
-const MIN_IDLE_CONNECTIONS_PER_PEER: usize = 2;
+/// For the batches of reports, and for an operator's request and a read beside them.
+const MIN_IDLE_CONNECTIONS_PER_PEER: usize = 4;
+/// One for a new leader's entries, one for its heartbeats, and one for the stream that follows a rejection.
+const SPARE_CONNECTIONS_PER_PEER: usize = 3;
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
 /// A controller that cannot use its connection to a member dials again within seconds.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(10);
@@ -69,6 +74,8 @@ struct Peer {
     /// From the peer's own hello, until a connection to it fails.
     greeted_address: Option<String>,
     idle_connections: Vec<CallConnection>,
+    /// Unused connections with [`Purpose::Append`], for the moment at which this controller is elected.
+    spare_connections: Vec<Connection<AppendResponse, AppendRequest>>,
 }
 
 pub struct PeerConnections {
@@ -172,30 +179,58 @@ impl PeerConnections {
         }
     }
 
-    /// Opens a spare connection if `target` has too few, so that a vote or a forwarded request does
-    /// not wait three round trips for one.
-    pub async fn replenish_idle_connections(&self, target: ControllerId) {
-        let idle_count = self.peers.lock().get_mut(&target).map_or(0, |peer| {
-            peer.idle_connections.retain_mut(is_open);
-            peer.idle_connections.len()
+    /// Opens the idle connections that `target` lacks, so that a vote, a forwarded request or, if this
+    /// controller `may_lead`, its first entry as the leader does not wait three round trips for one.
+    pub async fn replenish_idle_connections(&self, target: ControllerId, may_lead: bool) {
+        let calls = self.fill_pool(target, Purpose::Call, MIN_IDLE_CONNECTIONS_PER_PEER, |peer| {
+            &mut peer.idle_connections
         });
-        if idle_count < MIN_IDLE_CONNECTIONS_PER_PEER
-            && let Ok(connection) = self.connect(target, Purpose::Call).await
-        {
-            self.peers.lock().entry(target).or_default().idle_connections.push(connection);
+        let spare_count = if may_lead { SPARE_CONNECTIONS_PER_PEER } else { 0 };
+        let appends = self
+            .fill_pool(target, Purpose::Append, spare_count, |peer| &mut peer.spare_connections);
+        tokio::join!(calls, appends);
+    }
+
+    async fn fill_pool<In: DeserializeOwned, Out>(
+        &self,
+        target: ControllerId,
+        purpose: Purpose,
+        expected_count: usize,
+        get_pool: impl Fn(&mut Peer) -> &mut Vec<Connection<In, Out>>,
+    ) {
+        let open_count = self.peers.lock().get_mut(&target).map_or(0, |peer| {
+            get_pool(peer).retain_mut(is_open);
+            get_pool(peer).len()
+        });
+        for _ in open_count..expected_count {
+            let Ok(connection) = self.connect(target, purpose).await else { return };
+            get_pool(self.peers.lock().entry(target).or_default()).push(connection);
+        }
+    }
+
+    /// Returns a connection with [`Purpose::Append`] that has carried nothing.
+    pub async fn open_append_connection(
+        &self,
+        target: ControllerId,
+    ) -> Result<Connection<AppendResponse, AppendRequest>> {
+        let spare =
+            self.peers.lock().get_mut(&target).and_then(|it| take_open(&mut it.spare_connections));
+        match spare {
+            Some(connection) => Ok(connection),
+            None => self.connect(target, Purpose::Append).await,
         }
     }
 
     /// Call this when `target` stops answering: its other connections are likely dead as well.
     pub fn drop_idle_connections(&self, target: ControllerId) {
-        self.peers.lock().entry(target).or_default().idle_connections.clear();
+        if let Some(peer) = self.peers.lock().get_mut(&target) {
+            peer.idle_connections.clear();
+            peer.spare_connections.clear();
+        }
     }
 
     fn take_idle_connection(&self, target: ControllerId) -> Option<CallConnection> {
-        let mut peers = self.peers.lock();
-        let idle_connections = &mut peers.get_mut(&target)?.idle_connections;
-        std::iter::from_fn(|| idle_connections.pop())
-            .find_map(|mut connection| is_open(&mut connection).then_some(connection))
+        take_open(&mut self.peers.lock().get_mut(&target)?.idle_connections)
     }
 
     pub async fn connect<In, Out>(
@@ -346,8 +381,14 @@ fn describe_obsolete_peer(id: ControllerId) -> String {
 }
 
 /// An idle connection is readable only if the peer has closed it.
-fn is_open(connection: &mut CallConnection) -> bool {
+fn is_open<In: DeserializeOwned, Out>(connection: &mut Connection<In, Out>) -> bool {
     connection.receive().now_or_never().is_none()
+}
+
+fn take_open<In: DeserializeOwned, Out>(
+    pool: &mut Vec<Connection<In, Out>>,
+) -> Option<Connection<In, Out>> {
+    std::iter::from_fn(|| pool.pop()).find_map(|mut it| is_open(&mut it).then_some(it))
 }
 
 fn classify_handshake_error(error: std::io::Error) -> HandshakeError {

@@ -28,6 +28,7 @@ use super::log_store::LogStore;
 use super::membership_reporter::MembershipReporter;
 use super::messages::AdminError;
 use super::peer_connections::PeerConnections;
+use super::peer_health::PeerHealth;
 use super::proposal_clock::ProposalClock;
 use super::recovery;
 use super::rollback_state::RollbackState;
@@ -66,6 +67,8 @@ pub struct LeaderState {
     pub forwarded_requests: ForwardedRequests,
     /// Locked while the membership or the authority is read and changed.
     pub administration: tokio::sync::Mutex<()>,
+    /// The last term for which an operator chose this controller as the leader.
+    pub pinned_term: AtomicU64,
 }
 
 impl LeaderState {
@@ -77,6 +80,7 @@ impl LeaderState {
             pending_proposals: Semaphore::new(MAX_PENDING_PROPOSALS),
             forwarded_requests: ForwardedRequests::default(),
             administration: tokio::sync::Mutex::new(()),
+            pinned_term: AtomicU64::new(u64::MAX),
         }
     }
 }
@@ -113,6 +117,8 @@ pub struct ReplicaState {
     pub(super) leader: LeaderState,
     pub(super) working_leader: watch::Sender<Option<ControllerId>>,
     pub(super) is_detached: AtomicBool,
+    pub(super) peer_health: Mutex<PeerHealth>,
+    pub(super) has_lost_majority: AtomicBool,
     /// A controller that has not applied this index lags.
     pub(super) due_index: AtomicU64,
     /// The transfers of the leadership to another controller whose election is in progress.
@@ -163,6 +169,9 @@ impl Replica {
             initial_disk_status: read_disk_status(&storage.directory),
             forming_since: Instant::now().into(),
             directory: storage.directory,
+            peer_health: PeerHealth::new(id, options.election_timeout, Instant::now().into())
+                .into(),
+            has_lost_majority: false.into(),
             options,
             log,
             machine: storage.machine,
@@ -196,12 +205,9 @@ impl Replica {
         self.is_detached.store(true, Ordering::Relaxed);
     }
 
-    /// Returns the node address of the last leader, if this replica no longer hears it.
-    pub fn find_silent_leader(&self) -> Option<String> {
-        let leader = self.working_leader.borrow().filter(|&leader| leader != self.id)?;
-        let is_silent = self.is_detached() && self.log.get_disk_error().is_none();
-        let cluster = is_silent.then(|| self.machine.read_cluster())?;
-        Some(cluster.membership.get_node(&leader)?.addresses.node_address.clone())
+    /// Returns whether this replica cannot write its log, or half the voters leave its pings unanswered.
+    pub fn is_isolated(&self) -> bool {
+        self.has_lost_majority.load(Ordering::Relaxed) || self.log.get_disk_error().is_some()
     }
 
     /// Holds the leader while this replica is caught up with it and keeps applying its entries.

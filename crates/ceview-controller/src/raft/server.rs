@@ -66,7 +66,8 @@ async fn serve_connection(
     let anchors = cluster.borrow().authority.get_trust_anchors();
     let serve = async {
         match hello.purpose {
-            Purpose::Append if is_restricted => bail!(OLD_DISK_MESSAGE),
+            Purpose::Append | Purpose::Ping if is_restricted => bail!(OLD_DISK_MESSAGE),
+            Purpose::Ping => replica.serve_pings(io).await,
             Purpose::Append => serve_appends(io, replica).await,
             Purpose::Call => serve_calls(io, hello.sender, is_restricted, replica).await,
         }

@@ -59,7 +59,7 @@ impl Replica {
         }
         let local = list_controller_addresses(self.index)[0];
         for check_request in
-            self.check_requester.poll_check_requests(&self.mesh, self.batcher.health(), None, now)
+            self.check_requester.poll_check_requests(&self.mesh, self.batcher.health(), &[], now)
         {
             self.relay.send_to_node(
                 (check_request.node_id, &check_request.endpoints),

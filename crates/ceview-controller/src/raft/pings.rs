@@ -1,0 +1,193 @@
+//! Pings every other controller, and acts on what `peer_health` and `succession` conclude.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use ceview_proto::StreamEvent;
+use openraft::raft::TransferLeaderRequest;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::messages::{Purpose, Request};
+use super::peer_connections::{Connection, PeerIo};
+use super::peer_health::{Pong, TICK_INTERVAL};
+use super::replica::{Raft, Replica};
+use super::succession::Electorate;
+use super::types::ControllerId;
+
+/// A connection with this many unanswered pings is replaced, because TCP's backoff would delay the
+/// answers long after the peer is reachable again.
+const MAX_UNANSWERED_PING_COUNT: usize = 60;
+const REDIAL_DELAY: Duration = Duration::from_millis(250);
+/// The interval at which a controller without pings is tested for an upgrade.
+const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// The time that each better candidate gets for its campaign, in addition to a round trip.
+const CAMPAIGN_TIME: Duration = Duration::from_millis(100);
+/// A leader hands over once another voter has been better placed for this many election timeouts.
+const PLACEMENT_TIMEOUT_COUNT: u32 = 20;
+
+impl Replica {
+    /// Returns only on a fatal error.
+    pub(super) async fn monitor_peers(&self, raft: &Raft) -> Result<()> {
+        let (mut tasks, mut supported_since) = (BTreeMap::new(), None);
+        loop {
+            let membership = self.get_membership();
+            let removed = tasks.extract_if(.., |id, _| membership.get_node(id).is_none());
+            removed.for_each(|(id, _)| self.peer_health.lock().remove_peer(id));
+            for (&id, _) in membership.nodes().filter(|(id, _)| **id != self.id) {
+                let spawn = || AbortOnDropHandle::new(tokio::spawn(self.clone().monitor_peer(id)));
+                tasks.entry(id).or_insert_with(spawn);
+            }
+            let now = Instant::now();
+            self.peer_health.lock().record_tick(now);
+            let has_lost_majority =
+                self.peer_health.lock().has_lost_majority(&membership.voter_ids().collect());
+            self.has_lost_majority.store(has_lost_majority, Ordering::Relaxed);
+
+            let vote = self.log.get_vote();
+            let has_lost_leader = self.peer_health.lock().has_lost_leader(vote);
+            let rank =
+                has_lost_leader.then(|| self.build_electorate().get_campaign_rank()).flatten();
+            supported_since = rank.map(|_| supported_since.unwrap_or(now));
+            let campaign_time = CAMPAIGN_TIME + self.peer_health.lock().get_max_round_trip_time();
+            if let (Some(vote), Some(rank), Some(since)) = (vote, rank, supported_since)
+                && now >= since + campaign_time * rank as u32
+            {
+                tracing::warn!(leader = %vote.leader_id.node_id, "a majority has lost the leader; campaigning");
+                // Voters grant such a vote during the leader's lease, on which no read relies.
+                let request = TransferLeaderRequest::new(vote, self.id, None);
+                raft.handle_transfer_leader(request).await?.ok();
+            }
+            sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    /// Moves the leadership to the voter with the shortest commit delay, unless an operator chose the leader.
+    pub(super) async fn maintain_leader_placement(&self, raft: &Raft) -> Result<()> {
+        let mut check_count = 0;
+        loop {
+            sleep(self.options.election_timeout).await;
+            let is_pinned =
+                self.leader.pinned_term.load(Ordering::Relaxed) == self.get_status().term;
+            let may_move = raft.is_leader() && !is_pinned;
+            let better = may_move.then(|| self.build_electorate().find_better_leader()).flatten();
+            check_count = if better.is_some() { check_count + 1 } else { 0 };
+            if let Some(successor) = better.filter(|_| check_count >= PLACEMENT_TIMEOUT_COUNT) {
+                tracing::info!(%successor, "another voter is nearer to the controllers; handing over");
+                self.transfer_to(raft, successor).await.ok();
+                check_count = 0;
+            }
+        }
+    }
+
+    /// Returns the node addresses of the controllers that are silent or cannot write. A controller
+    /// without a majority returns none, because the fault may be its own.
+    pub fn list_failed_controllers(&self) -> Vec<String> {
+        let ids = Vec::from_iter(self.peer_health.lock().iter_failed());
+        if ids.is_empty() || self.is_isolated() {
+            return Vec::new();
+        }
+        let cluster = self.machine.read_cluster();
+        let members = ids.iter().filter_map(|id| cluster.membership.get_node(id));
+        members.map(|member| member.addresses.node_address.clone()).collect()
+    }
+
+    pub(super) async fn serve_pings(&self, io: PeerIo) -> Result<()> {
+        let mut connection = io.into_connection::<(), Pong>();
+        while connection.receive().await?.is_some() {
+            connection.send(&self.build_pong()).await?;
+        }
+        Ok(())
+    }
+
+    fn build_pong(&self) -> Pong {
+        let (vote, voter_ids) = (self.log.get_vote(), self.get_membership().voter_ids().collect());
+        let can_campaign = self.may_campaign()
+            && !self.is_lagging()
+            && self.pending_transfer_count.load(Ordering::Relaxed) == 0;
+        let last_log = self.log.get_last_log_id().max(self.machine.read_cluster().last_applied);
+        let has_disk_error = self.log.get_disk_error().is_some();
+        let health = self.peer_health.lock();
+        Pong {
+            vote,
+            last_log,
+            has_disk_error,
+            can_campaign,
+            has_lost_leader: health.has_lost_leader(vote),
+            responsive_ids: health.iter_responsive().map(|(id, _)| id).chain([self.id]).collect(),
+            commit_delay: health.estimate_commit_delay(&voter_ids),
+        }
+    }
+
+    fn build_electorate(&self) -> Electorate {
+        let voter_ids = BTreeSet::from_iter(self.get_membership().voter_ids());
+        let mut pongs = BTreeMap::from([(self.id, self.build_pong())]);
+        pongs.extend(self.peer_health.lock().iter_responsive().map(|(id, it)| (id, it.clone())));
+        pongs.retain(|id, _| voter_ids.contains(id));
+        Electorate { own_id: self.id, voter_count: voter_ids.len(), pongs }
+    }
+
+    async fn monitor_peer(self, id: ControllerId) {
+        loop {
+            let started_at = tokio::time::Instant::now();
+            match self.connections.connect(id, Purpose::Ping).await {
+                Ok(connection) => {
+                    let Err(error) = self.send_pings(id, connection).await;
+                    tracing::debug!(%id, "closed a connection for pings: {error:#}");
+                    self.connections.drop_idle_connections(id);
+                }
+                Err(error) if is_connection_refused(&error) => {
+                    self.peer_health.lock().record_refusal(id)
+                }
+                // Release 0.4.0 closes a connection for pings, and answers calls.
+                Err(_) => {
+                    let call = self.connections.call(
+                        id,
+                        &Request::GetFormatVersion,
+                        self.get_status_timeout(),
+                    );
+                    if call.await.is_ok() {
+                        self.peer_health.lock().remove_peer(id);
+                        sleep(UPGRADE_CHECK_INTERVAL).await;
+                    }
+                }
+            }
+            tokio::time::sleep_until(started_at + REDIAL_DELAY).await;
+        }
+    }
+
+    async fn send_pings(
+        &self,
+        id: ControllerId,
+        mut connection: Connection<Pong, ()>,
+    ) -> Result<std::convert::Infallible> {
+        let mut timer = interval(self.peer_health.lock().get_ping_interval());
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut send_times = VecDeque::new();
+        loop {
+            tokio::select! {
+                biased;
+                event = connection.next_event() => match event? {
+                    StreamEvent::Message(pong) => {
+                        let sent_at = send_times.pop_front().context("unsolicited answer")?;
+                        self.peer_health.lock().record_pong(id, pong, sent_at, Instant::now());
+                    }
+                    StreamEvent::Flushed => {}
+                    StreamEvent::Closed => anyhow::bail!("the other controller closed the connection"),
+                },
+                _ = timer.tick() => {
+                    ensure!(send_times.len() < MAX_UNANSWERED_PING_COUNT, "the pings timed out");
+                    send_times.push_back(Instant::now());
+                    connection.queue(&());
+                }
+            }
+        }
+    }
+}
+
+fn is_connection_refused(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(std::io::Error::kind);
+    kind == Some(std::io::ErrorKind::ConnectionRefused)
+}
