@@ -232,7 +232,13 @@ impl Host {
                 ));
             }
             let membership = Some(MembershipStamp::from_controller_count(controllers.len()));
-            let cluster = ClusterInfo { version: 0, controllers, trust_anchors, membership };
+            let cluster = ClusterInfo {
+                version: 0,
+                controllers,
+                trust_anchors,
+                membership,
+                regions: Vec::new(),
+            };
             client.set_cluster(Arc::new(cluster));
         }
         Ok(client)

@@ -119,7 +119,7 @@ mod tests {
     #[test]
     fn only_a_token_without_a_known_anchor_adds_anchors() {
         let EnrollmentToken { controllers, trust_anchors, .. } = build_token("one:7100", 1);
-        let cluster = ClusterInfo { version: 5, controllers, trust_anchors, membership: None };
+        let cluster = ClusterInfo { version: 5, controllers, trust_anchors, ..Default::default() };
         assert_eq!(add_trust_anchors(&cluster, &build_token("one:7100", 1)), None);
         assert_eq!(add_trust_anchors(&cluster, &build_token("other:7100", 1)), None);
         for address in ["one:7100", "other:7100"] {

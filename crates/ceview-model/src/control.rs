@@ -423,4 +423,7 @@ pub struct ClusterInfo {
     /// `None` before mesh state version 5, and until a second controller ID is issued.
     #[serde(with = "crate::encoding::added")]
     pub membership: Option<MembershipStamp>,
+    /// For each of `controllers`, a number that it shares with those near it. Empty if all are near.
+    #[serde(with = "crate::encoding::added")]
+    pub regions: Vec<u8>,
 }

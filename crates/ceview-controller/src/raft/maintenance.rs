@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use ceview_api::controllers::RotateAuthorityRequest;
+use ceview_model::control::ClusterInfo;
 use ceview_rollout::{Action, Command, Request};
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
@@ -264,8 +265,11 @@ impl Replica {
     /// Tells the nodes about changed controllers and trust anchors. The proposal is not forwarded,
     /// because a later leader may have announced a newer description.
     async fn announce_cluster(&self) -> Result<()> {
-        if !self.is_cluster_announced() {
-            let command = build_internal_command(Action::SetCluster(self.build_cluster_info()));
+        let announced = self.machine.get_shared_state().get_cluster_info();
+        let regions = self.measure_regions(&announced);
+        if !self.is_cluster_announced() || regions != announced.regions {
+            let cluster = ClusterInfo { regions, ..self.build_cluster_info() };
+            let command = build_internal_command(Action::SetCluster(cluster));
             let bytes = encode_command(command, self.get_format_version())?;
             self.execute_as_leader(LeaderRequest::Propose(bytes)).await?;
         }

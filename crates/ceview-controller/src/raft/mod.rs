@@ -10,7 +10,8 @@
 //!   `formation` keeps an image of such a disk from starting, with `formation_file`, `disk_status`
 //!   and `formation_tasks`; `migration` comes first for a directory of release 0.1.0;
 //! - requests: `requests` sends them to `leader`, which executes what `planning` has checked;
-//! - failover: `pings` feeds `peer_health`, which detects failures, and `succession` chooses a leader;
+//! - failover: `pings` feeds `peer_health`, which detects failures, `succession` chooses a leader, and
+//!   `regions` groups the controllers;
 //! - tasks: `lifecycle` starts and stops them, `leadership` keeps an unfit controller from
 //!   leading, and `maintenance` has the other periodic ones.
 //!
@@ -46,6 +47,7 @@ mod pings;
 mod planning;
 mod proposal_clock;
 pub mod recovery;
+mod regions;
 mod replica;
 mod requests;
 mod rollback;

@@ -27,6 +27,7 @@ pub struct Pong {
     /// The leader that `vote` names has led under it, and has failed since.
     pub has_lost_leader: bool,
     pub responsive_ids: BTreeSet<ControllerId>,
+    pub round_trip_times: BTreeMap<ControllerId, Duration>,
     /// From [`PeerHealth::estimate_commit_delay`].
     pub commit_delay: Option<Duration>,
 }
@@ -39,6 +40,7 @@ struct Peer {
     /// The longest recent time between two answers, outages excepted.
     max_gap: Duration,
     round_trip_time: Duration,
+    first_answered_at: Instant,
 }
 
 /// Has only the peers that have answered once. Nothing is known about the others.
@@ -71,14 +73,19 @@ impl PeerHealth {
 
     pub fn record_pong(&mut self, id: ControllerId, pong: Pong, sent_at: Instant, now: Instant) {
         let sample = now - sent_at;
-        let (max_gap, round_trip_time) =
-            self.peers.get(&id).map_or((Duration::ZERO, sample), |it| {
-                let gap = Some(now - it.answered_at).filter(|&gap| gap < self.election_timeout);
-                let increase = sample.saturating_sub(it.round_trip_time) / ROUND_TRIP_DIVISOR;
-                (it.max_gap.max(gap.unwrap_or_default()), sample.min(it.round_trip_time + increase))
-            });
-        let silence = Duration::ZERO;
-        self.peers.insert(id, Peer { pong, answered_at: now, silence, max_gap, round_trip_time });
+        let peer = self.peers.entry(id).or_insert_with(|| Peer {
+            pong: Pong::default(),
+            answered_at: now,
+            silence: Duration::ZERO,
+            max_gap: Duration::ZERO,
+            round_trip_time: sample,
+            first_answered_at: now,
+        });
+        let gap = Some(now - peer.answered_at).filter(|&gap| gap < self.election_timeout);
+        peer.max_gap = peer.max_gap.max(gap.unwrap_or_default());
+        let increase = sample.saturating_sub(peer.round_trip_time) / ROUND_TRIP_DIVISOR;
+        peer.round_trip_time = sample.min(peer.round_trip_time + increase);
+        (peer.pong, peer.answered_at, peer.silence) = (pong, now, Duration::ZERO);
     }
 
     /// Records that the machine of `id` has refused a connection, so its process has ended.
@@ -124,6 +131,14 @@ impl PeerHealth {
             vote.filter(|it| it.committed).and_then(|it| self.peers.get(&it.leader_id.node_id));
         leader
             .is_some_and(|it| it.pong.vote == vote && it.silence > 2 * self.get_silence_timeout(it))
+    }
+
+    /// Iterates over the round trips that are the minimum of enough samples to exclude queueing.
+    pub fn iter_settled_round_trips(&self) -> impl Iterator<Item = (ControllerId, Duration)> {
+        let is_settled =
+            |it: &Peer| it.answered_at >= it.first_answered_at + 2 * self.election_timeout;
+        let peers = self.peers.iter().filter(move |(_, peer)| is_settled(peer));
+        peers.map(|(&id, peer)| (id, peer.round_trip_time))
     }
 
     pub fn get_max_round_trip_time(&self) -> Duration {

@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use ceview_model::control::ClusterInfo;
 use ceview_proto::StreamEvent;
+use ceview_rollout::Behavior;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -13,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::messages::{Purpose, Request};
 use super::peer_connections::{Connection, PeerIo};
 use super::peer_health::{Pong, TICK_INTERVAL};
+use super::regions::assign_regions;
 use super::replica::{Raft, Replica};
 use super::succession::Electorate;
 use super::types::ControllerId;
@@ -94,6 +97,29 @@ impl Replica {
         members.map(|member| member.addresses.node_address.clone()).collect()
     }
 
+    /// Returns the region of each member, for the description that succeeds `announced`.
+    pub(super) fn measure_regions(&self, announced: &ClusterInfo) -> Vec<u8> {
+        if !self.get_format_version().supports(Behavior::UnrestrictedLog) {
+            return Vec::new();
+        }
+        let membership = self.machine.read_cluster().membership.clone();
+        let (ids, previous): (Vec<_>, Vec<_>) = (membership.nodes())
+            .map(|(&id, member)| {
+                let index = announced
+                    .controllers
+                    .iter()
+                    .position(|it| *it == member.addresses.node_address);
+                (id, index.map(|index| announced.regions.get(index).copied().unwrap_or(0)))
+            })
+            .unzip();
+        let pongs = self.collect_pongs();
+        assign_regions(&previous, |first, second| {
+            let [first, second] = [first, second].map(|index| ids[index]);
+            let get_time = |from, to| pongs.get(&from)?.round_trip_times.get(&to).copied();
+            Some(get_time(first, second)?.min(get_time(second, first)?))
+        })
+    }
+
     pub(super) async fn serve_pings(&self, io: PeerIo) -> Result<()> {
         let mut connection = io.into_connection::<(), Pong>();
         while connection.receive().await?.is_some() {
@@ -117,14 +143,21 @@ impl Replica {
             can_campaign,
             has_lost_leader: health.has_lost_leader(vote),
             responsive_ids: health.iter_responsive().map(|(id, _)| id).chain([self.id]).collect(),
+            round_trip_times: health.iter_settled_round_trips().collect(),
             commit_delay: health.estimate_commit_delay(&voter_ids),
         }
     }
 
-    fn build_electorate(&self) -> Electorate {
-        let voter_ids = BTreeSet::from_iter(self.get_membership().voter_ids());
+    /// Returns the last answer of each responsive controller, this one included.
+    fn collect_pongs(&self) -> BTreeMap<ControllerId, Pong> {
         let mut pongs = BTreeMap::from([(self.id, self.build_pong())]);
         pongs.extend(self.peer_health.lock().iter_responsive().map(|(id, it)| (id, it.clone())));
+        pongs
+    }
+
+    fn build_electorate(&self) -> Electorate {
+        let voter_ids = BTreeSet::from_iter(self.get_membership().voter_ids());
+        let mut pongs = self.collect_pongs();
         pongs.retain(|id, _| voter_ids.contains(id));
         Electorate { own_id: self.id, voter_count: voter_ids.len(), pongs }
     }

@@ -167,6 +167,7 @@ pub fn describe_cluster(cluster: &ClusterState) -> ClusterInfo {
             .collect(),
         trust_anchors: cluster.authority.get_trust_anchors(),
         membership: get_published_stamp(cluster),
+        regions: Vec::new(),
     }
 }
 

@@ -151,7 +151,8 @@ impl Replica {
     /// Returns whether the mesh describes the current controllers and trust anchors to its nodes.
     pub(super) fn is_cluster_announced(&self) -> bool {
         let announced = self.machine.get_shared_state().get_cluster_info();
-        *announced == ClusterInfo { version: announced.version, ..self.build_cluster_info() }
+        let (version, regions) = (announced.version, announced.regions.clone());
+        *announced == ClusterInfo { version, regions, ..self.build_cluster_info() }
     }
 
     pub(super) fn build_cluster_info(&self) -> ClusterInfo {

@@ -78,6 +78,7 @@ mod tests {
             can_campaign: true,
             has_lost_leader: delays_ms[0].is_none(),
             responsive_ids: (1..=5).map(ControllerId).collect(),
+            round_trip_times: BTreeMap::new(),
             commit_delay: Some(Duration::from_millis(delay_ms)),
         };
         let delays = (1..).map(ControllerId).zip(delays_ms);

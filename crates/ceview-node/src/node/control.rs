@@ -378,6 +378,7 @@ impl Node {
             ),
             controller,
             relays: self.controller_addresses.clone(),
+            regions: self.client.cluster().regions.clone(),
             is_metered,
         };
         self.run_unchecked(now, output, |plane, context| plane.set_underlay(context, underlay));

@@ -157,7 +157,7 @@ fn measure_setup(cluster: &mut Cluster) {
         version: 0,
         controllers: controllers.collect(),
         trust_anchors: vec![vec![0; 350]],
-        membership: None,
+        ..Default::default()
     }));
     let token_hashes = create_tokens(cluster);
     cluster.measure_step("enroll", |cluster| enroll_nodes(cluster, &token_hashes));

@@ -83,15 +83,21 @@ impl Mesh {
             }
             Action::SetCluster(cluster) => {
                 // A new authority also changes the MAC of the membership.
-                let message = if cluster.controllers == self.cluster.controllers
-                    && (cluster.membership == self.cluster.membership
-                        || cluster.trust_anchors != self.cluster.trust_anchors)
-                {
-                    let anchors = format_quantity(cluster.trust_anchors.len(), "trust anchor");
-                    format!("announce {anchors} to the nodes")
-                } else {
-                    format!("set the controllers to {}", cluster.controllers.join(", "))
-                };
+                let (version, regions) = (self.cluster.version, self.cluster.regions.clone());
+                let message =
+                    if *self.cluster == (ClusterInfo { version, regions, ..cluster.clone() }) {
+                        let region_count =
+                            cluster.regions.iter().max().map_or(1, |&it| usize::from(it) + 1);
+                        format!("announce {} to the nodes", format_quantity(region_count, "region"))
+                    } else if cluster.controllers == self.cluster.controllers
+                        && (cluster.membership == self.cluster.membership
+                            || cluster.trust_anchors != self.cluster.trust_anchors)
+                    {
+                        let anchors = format_quantity(cluster.trust_anchors.len(), "trust anchor");
+                        format!("announce {anchors} to the nodes")
+                    } else {
+                        format!("set the controllers to {}", cluster.controllers.join(", "))
+                    };
                 if !self.set_cluster(cluster, observer) {
                     return Ok(None);
                 }

@@ -64,7 +64,7 @@ fn list_actions() -> Vec<Action> {
             version: 1,
             controllers: vec!["one.example.com:7100".into()],
             trust_anchors: vec![vec![2, 3]],
-            membership: None,
+            ..Default::default()
         }),
         Action::StartRecoveryEpoch,
         Action::ApplyPolicy(PolicyRequest {

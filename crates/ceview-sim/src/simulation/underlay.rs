@@ -64,7 +64,7 @@ pub(super) fn list_controller_addresses(index: usize) -> Vec<SocketAddr> {
 
 pub(super) fn describe_cluster() -> ClusterInfo {
     let controllers = (0..REPLICA_COUNT).map(format_controller_name).collect();
-    ClusterInfo { version: 0, controllers, trust_anchors: vec![Vec::new()], membership: None }
+    ClusterInfo { version: 0, controllers, trust_anchors: vec![Vec::new()], ..Default::default() }
 }
 
 /// How one machine is attached to the network.

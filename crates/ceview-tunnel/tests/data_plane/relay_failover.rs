@@ -71,6 +71,22 @@ fn relayed_traffic_moves_to_a_standby_without_a_controller() {
 }
 
 #[test]
+fn the_standby_is_in_another_region_than_the_home_relay() {
+    for (regions, neighbor) in [([0, 0, 1], RELAYS[1]), ([0, 1, 0], RELAYS[2])] {
+        let mut network = create_network([Some(Symmetric); 2], true, millis(5));
+        network.relay_regions = regions.into();
+        (0..2).for_each(|index| network.connect_controller(index, RELAY, &RELAYS, true));
+        network.run_for(seconds(100));
+        network.nodes.iter_mut().for_each(|node| node.has_controller = false);
+        network.relays.retain(|&relay, _| relay != RELAY && relay != neighbor);
+        for pair in [(0, 1), (1, 0)] {
+            let gap = measure_request(&mut network, pair, seconds(1));
+            assert!(gap < MAX_GAP, "regions={regions:?} gap={gap:?}");
+        }
+    }
+}
+
+#[test]
 fn a_failed_standby_is_replaced() {
     for failed_standby in [RELAYS[1], RELAYS[2]] {
         let mut network = create_network([Some(Symmetric); 2], true, millis(20));

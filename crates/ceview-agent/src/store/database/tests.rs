@@ -54,7 +54,7 @@ fn build_sample() -> Write {
         version: 1,
         controllers: vec!["127.0.0.1:7100".into()],
         trust_anchors: vec![vec![6]],
-        membership: None,
+        ..Default::default()
     };
     let header = Header {
         keys: vec![keys],

@@ -239,7 +239,11 @@ impl RelayClient {
     }
 
     pub fn set_underlay(&mut self, context: &mut Context<'_>, underlay: Underlay) {
-        self.table = RelayTable::new(&underlay);
+        let previous_table = std::mem::replace(&mut self.table, RelayTable::new(&underlay));
+        let remote_relays = self.table.get_remote_relays();
+        if !remote_relays.is_empty() && remote_relays != previous_table.get_remote_relays() {
+            self.standby.relay.take_if(|relay| !remote_relays.contains(relay));
+        }
         self.is_metered = underlay.is_metered;
         let home = self.table.resolve_address(underlay.controller).primary;
         if self.home != Some(home) && self.is_behind_nat() {

@@ -14,6 +14,8 @@ pub struct Underlay {
     pub controller: SocketAddr,
     /// The addresses of each controller in both families, in the cluster's order.
     pub relays: Vec<Vec<SocketAddr>>,
+    /// The region of each of `relays`. Empty if they are all in one.
+    pub regions: Vec<u8>,
     /// Spaces keepalives and checks out.
     pub is_metered: bool,
 }
@@ -45,6 +47,8 @@ pub(super) struct RelayTable {
     relays: Vec<(RelayAddresses, Box<[SocketAddr]>)>,
     /// The relay of the controller to which the node is connected.
     home: Option<SocketAddr>,
+    /// The primary addresses of the relays that are in another region than `home`.
+    remote_relays: Box<[SocketAddr]>,
 }
 
 impl RelayTable {
@@ -61,6 +65,12 @@ impl RelayTable {
             table.relays.push((RelayAddresses::from_address(controller), [controller].into()));
         }
         table.home = Some(table.resolve_address(controller).primary);
+        let regions = || underlay.relays.iter().zip(&underlay.regions);
+        if let Some((_, home_region)) = regions().find(|it| it.0.contains(&controller)) {
+            let remote = regions().take(MAX_RELAY_COUNT).filter(|it| it.1 != home_region);
+            let addresses = remote.filter_map(|it| table.find_addresses(*it.0.first()?));
+            table.remote_relays = addresses.map(|it| it.primary).collect();
+        }
         table
     }
 
@@ -85,7 +95,7 @@ impl RelayTable {
             let stream = find_in_family(is_stream_ipv4).unwrap_or(fallback);
             Some((RelayAddresses { primary, fallback, stream }, addresses.as_slice().into()))
         };
-        Self { relays: relays.iter().filter_map(create_entry).collect(), home: None }
+        Self { relays: relays.iter().filter_map(create_entry).collect(), ..Self::default() }
     }
 
     /// Iterates over the primary addresses of the home relay and of those that can be a standby.
@@ -94,6 +104,10 @@ impl RelayTable {
         relays
             .filter(|&(index, relay)| index < MAX_RELAY_COUNT || Some(relay) == self.home)
             .map(|(_, relay)| relay)
+    }
+
+    pub fn get_remote_relays(&self) -> &[SocketAddr] {
+        &self.remote_relays
     }
 
     /// Returns the selection for the controller that has `address`.

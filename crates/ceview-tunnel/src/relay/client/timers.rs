@@ -262,8 +262,12 @@ impl RelayClient {
         let link = self.links.iter().find(|link| Some(link.get_relay()) == self.standby.relay);
         let has_answered = link.is_some_and(|link| !link.selector.is_querying());
         let (home, needs_standby) = (self.home, self.is_behind_nat() || is_home_silent);
-        let candidates = self.table.iter().filter(|&relay| needs_standby && Some(relay) != home);
-        let offset = context.view.local.id.0 as usize;
+        // A region fails as a whole, so the relays of the others come first.
+        let remote_relays = self.table.get_remote_relays();
+        let near = self.table.iter().filter(|it| Some(*it) != home && !remote_relays.contains(it));
+        let candidates = remote_relays.iter().copied().chain(near).filter(|_| needs_standby);
+        let node_index = context.view.local.id.0 as usize;
+        let offset = node_index.checked_rem(remote_relays.len()).unwrap_or(node_index);
         if let Some(relay) = self.standby.poll(candidates, offset, has_answered, deadline) {
             self.get_link(context, relay).renew_binding();
         }

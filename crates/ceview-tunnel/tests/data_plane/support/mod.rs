@@ -93,6 +93,7 @@ pub struct Network {
     pub capture: Option<Vec<Datagram>>,
     /// The relays that run.
     pub relays: BTreeMap<SocketAddr, RelayServer>,
+    pub relay_regions: Vec<u8>,
     /// The keys that a relay still has for a node, because its controller lags.
     pub outdated_keys: BTreeMap<(SocketAddr, NodeId), Keys>,
     /// The relay that reads the directory.
@@ -167,6 +168,7 @@ impl Network {
             get_extra_delay: |_| Duration::ZERO,
             step_time: Duration::from_micros(200),
             capture: None,
+            relay_regions: Vec::new(),
             relays: BTreeMap::from([(
                 RELAY,
                 RelayServer::new(PrivateKey::from_bytes(rng.random())),
@@ -422,7 +424,8 @@ impl Network {
     ) {
         let local_addresses = vec![self[index].socket_address];
         let relays = relays.iter().map(|&relay| vec![to_ipv6(relay), relay]).collect();
-        let underlay = Underlay { local_addresses, controller, relays, is_metered };
+        let regions = self.relay_regions.clone();
+        let underlay = Underlay { local_addresses, controller, relays, regions, is_metered };
         self.call(index, |data_plane, context| data_plane.set_underlay(context, underlay));
     }
 
