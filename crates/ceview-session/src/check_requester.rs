@@ -16,7 +16,7 @@ const SILENCE_TIMEOUT: Duration = MAX_BATCH_INTERVAL.saturating_add(Duration::fr
 /// commit. The later rounds repair lost datagrams.
 const ROUND_DELAYS_MS: [u64; 6] = [40, 300, 400, 800, 2000, 4000];
 /// The rounds before this one skip the nodes of proxies, which change controllers by themselves.
-const FIRST_PROXIED_ROUND_INDEX: usize = 3;
+const FIRST_PROXIED_ROUND_INDEX: usize = 2;
 /// When a node that has not acknowledged a generation gets a check request. The last is before the default
 /// `grace`, after which a deadline can cut the node off.
 const ACK_CHECKS: [AckCheck; 7] = [
@@ -157,23 +157,24 @@ impl CheckRequester {
         }
         let mut check_requests = Vec::new();
         for (target, index) in due_rounds {
-            let cause = match target.filter(|&it| it != self.replica) {
-                None => Some(CheckCause::Recovery),
-                // This also reaches a node that has moved to a second failed controller.
-                Some(_) if index > 0 && is_committing => Some(CheckCause::Lateness),
-                Some(replica) => find_index(mesh, replica).map(CheckCause::Silence),
-            };
-            let is_shared = cause != Some(CheckCause::Recovery);
-            let skips_proxied = is_shared && index < FIRST_PROXIED_ROUND_INDEX;
-            let nodes = (mesh.iter_nodes().chain(mesh.iter_removed_nodes()))
-                .filter(|node| node.replica == target)
-                .filter(|node| !skips_proxied || node.path.proxy_id.is_none())
-                .filter(|node| !is_shared || self.is_sender(node, index));
-            check_requests.extend(self.build_check_requests(
-                mesh,
-                cause.unwrap_or(CheckCause::Recovery),
-                nodes,
-            ));
+            let silent_index =
+                target.filter(|&it| it != self.replica).and_then(|it| find_index(mesh, it));
+            let is_shared = target.is_some_and(|it| it != self.replica);
+            for is_proxied in [false, true] {
+                let first_index =
+                    if is_proxied && is_shared { FIRST_PROXIED_ROUND_INDEX } else { 0 };
+                let cause = match silent_index {
+                    _ if index < first_index => continue,
+                    // This also reaches a node that has moved to a second failed controller.
+                    _ if is_shared && index > first_index && is_committing => CheckCause::Lateness,
+                    Some(silent_index) => CheckCause::Silence(silent_index),
+                    None => CheckCause::Recovery,
+                };
+                let nodes = (mesh.iter_nodes().chain(mesh.iter_removed_nodes()))
+                    .filter(|it| it.replica == target && it.path.proxy_id.is_some() == is_proxied)
+                    .filter(|node| !is_shared || self.is_sender(node, index));
+                check_requests.extend(self.build_check_requests(mesh, cause, nodes));
+            }
         }
         if let Some(index) = find_index(mesh, self.replica).filter(|_| !silent_proxies.is_empty()) {
             let nodes = mesh.iter_nodes().filter(|node| {

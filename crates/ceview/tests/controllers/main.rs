@@ -6,6 +6,7 @@ mod certificates;
 mod cluster;
 mod contention;
 mod disks;
+mod failover;
 mod faults;
 mod formation;
 mod links;
