@@ -1,5 +1,6 @@
 //! Runs the replica's [`FanOut`] in real time.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use ceview_session::FanOut;
@@ -17,13 +18,15 @@ pub(crate) struct SharedFanOut {
     fan_out: Mutex<FanOut>,
     /// Signals that mailboxes have started to wait.
     backlog: Notify,
+    /// The generations that are applied and whose notices are not in the mailboxes yet.
+    undelivered_count: AtomicUsize,
 }
 
 impl Default for SharedFanOut {
     fn default() -> Self {
         let mut fan_out = FanOut::new(Instant::now());
         fan_out.set_paces_loopback(std::env::var_os(PACE_LOOPBACK_VARIABLE).is_some());
-        Self { fan_out: fan_out.into(), backlog: Notify::new() }
+        Self { fan_out: fan_out.into(), backlog: Notify::new(), undelivered_count: 0.into() }
     }
 }
 
@@ -35,6 +38,22 @@ impl SharedFanOut {
         edit(&mut fan_out);
         if fan_out.has_backlog() && !had_backlog {
             self.backlog.notify_one();
+        }
+    }
+
+    pub fn start_publication(&self) {
+        self.undelivered_count.fetch_add(1, Ordering::SeqCst);
+    }
+
+    pub fn finish_publication(&self) {
+        self.undelivered_count.fetch_sub(1, Ordering::SeqCst);
+    }
+
+    /// Records the release of the applied rule changes, unless a session still waits for one.
+    pub fn record_release(&self, performance: &PerformanceRecorder) {
+        let fan_out = self.fan_out.lock();
+        if !fan_out.has_rule_backlog() && self.undelivered_count.load(Ordering::SeqCst) == 0 {
+            performance.record_release();
         }
     }
 
@@ -52,9 +71,9 @@ impl SharedFanOut {
     fn release_mailboxes(&self, performance: &PerformanceRecorder) -> bool {
         let mut fan_out = self.fan_out.lock();
         fan_out.release_mailboxes(Instant::now());
-        if !fan_out.has_rule_backlog() {
-            performance.record_release();
-        }
-        fan_out.has_backlog()
+        let has_backlog = fan_out.has_backlog();
+        drop(fan_out);
+        self.record_release(performance);
+        has_backlog
     }
 }

@@ -6,6 +6,7 @@ mod api;
 mod api_certificate;
 pub mod config;
 mod credentials;
+mod dispatcher;
 mod fan_out;
 mod handshake_limit;
 mod heap;

@@ -171,7 +171,7 @@ impl NewCluster {
     }
 
     pub fn get_epoch(&self) -> u64 {
-        self.state.head().epoch
+        self.state.get_epoch()
     }
 
     /// Creates an administrator's token, and returns the operator configuration that holds it.

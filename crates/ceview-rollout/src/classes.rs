@@ -3,6 +3,7 @@
 
 mod partition;
 mod relations;
+mod set_partition;
 
 use ceview_model::{NodeId, Rule, Selector, Subject};
 use foldhash::HashMap;
@@ -12,8 +13,8 @@ use smol_str::SmolStr;
 
 pub(crate) use self::partition::Partition;
 pub(crate) use self::relations::{MAX_LISTED_COUNT, Relations, ServiceSets, SetIds};
+use self::set_partition::split_nodes;
 use crate::membership::Members;
-use crate::node_map::iter_ids;
 
 /// The indexes of the selectors that match a node, and its user if a rule compares users.
 type Signature = (SmallVec<[u32; 6]>, Option<SmolStr>);
@@ -81,9 +82,21 @@ impl<'a> Classifier<'a> {
         self.partition_nodes(members).memoize(|id| self.classify(members[id].record.as_subject()))
     }
 
-    /// Lists those of `nodes` in each class, for a classifier that has no class yet.
-    pub fn group_by_class(&mut self, nodes: RoaringBitmap, members: &Members) -> Vec<Vec<NodeId>> {
-        group_nodes(iter_ids(&nodes), self.build_node_classifier(members))
+    /// Returns those of `nodes` in each class, for a classifier that has no class yet.
+    pub fn group_by_class(
+        &mut self,
+        nodes: RoaringBitmap,
+        members: &Members,
+    ) -> Vec<RoaringBitmap> {
+        let mut classes: Vec<RoaringBitmap> = Vec::new();
+        for part in split_nodes(nodes, &self.selectors, members) {
+            let first = NodeId(part.min().expect("no part is empty"));
+            match classes.get_mut(self.classify(members[first].record.as_subject()) as usize) {
+                Some(class) => *class |= part,
+                None => classes.push(part),
+            }
+        }
+        classes
     }
 
     pub fn count_classes(&self) -> usize {

@@ -9,7 +9,11 @@ use crate::clock::Clock;
 use crate::generations::{Draft, GenerationLog};
 use crate::membership::Members;
 use crate::peering::Peerings;
-use crate::{ClusterTime, FormatVersion, InvariantError, Node, Notice, Observer, Settings};
+use crate::{ClusterTime, FormatVersion, Gate, InvariantError, Node, Notice, Observer, Settings};
+
+/// Bounds the backlog of a node whose disk fails, counted back from its previous acknowledgement.
+/// A node that restarts from an earlier generation loads a snapshot.
+const MAX_UNSTORED_COUNT: u64 = 1024;
 
 /// A transition gets a shared reference to this, and returns a [`Draft`] for [`Common::publish`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,7 +50,51 @@ impl Common {
             }
             self.members.edit_record(operation);
         }
-        self.generations.append(draft, has_key_steps, &self.members, self.clock.now(), observer)
+        let (active, now) = (self.members.active(), self.clock.now());
+        self.generations.append(draft, has_key_steps, active, (now, self.version), observer)
+    }
+
+    /// Records that the active `nodes`, which are in ID order, have acknowledged `acked` and have
+    /// `stored` on their disks. It changes nothing for a node that has acknowledged more.
+    pub fn record_acks(
+        &mut self,
+        nodes: impl Iterator<Item = NodeId>,
+        acked: Generation,
+        stored: Generation,
+    ) {
+        let stored = if Gate::StoredGeneration.is_removed() { acked } else { stored.min(acked) };
+        let mut advanced = Vec::with_capacity(nodes.size_hint().0);
+        nodes.for_each(|node_id| {
+            let previous = self.members.get_ack_state(node_id);
+            if previous.acked > acked {
+                return;
+            }
+            let min_stored = Generation(previous.acked.0.saturating_sub(MAX_UNSTORED_COUNT));
+            if min_stored > stored.max(previous.stored) {
+                self.generations.record_acks(
+                    &[(node_id, previous)],
+                    acked,
+                    min_stored,
+                    self.version,
+                );
+            } else {
+                advanced.push((node_id, previous));
+            }
+            self.members.set_acked(node_id, acked, stored.max(previous.stored).max(min_stored));
+        });
+        self.generations.record_acks(&advanced, acked, stored, self.version);
+    }
+
+    /// Takes `node_id` out of the audience of every generation.
+    pub fn discard_backlog(&mut self, node_id: NodeId) {
+        let (head, state) = (self.generations.head(), self.members.get_ack_state(node_id));
+        let nodes = [(node_id, state)];
+        self.generations.record_acks(&nodes, head.generation, head.generation, self.version);
+    }
+
+    /// Returns the oldest generation that affects `node_id` and that it has not acknowledged.
+    pub fn find_oldest_unacked(&self, node_id: NodeId) -> Option<Generation> {
+        self.generations.find_oldest_unacked(node_id, &self.members)
     }
 
     pub fn publish_unless_empty(&mut self, draft: Draft, observer: &mut dyn Observer) {
@@ -70,7 +118,7 @@ impl Common {
 
     /// Returns since when `node` has been offline or has left a generation unacknowledged.
     pub fn get_silence_start(&self, node: &Node) -> Option<ClusterTime> {
-        let oldest = self.generations.iter_unacked(node).next();
+        let oldest = self.find_oldest_unacked(node.id());
         let emitted_at = oldest.and_then(|generation| self.generations.get_emitted_at(generation));
         emitted_at.into_iter().chain(node.replica.is_none().then_some(node.offline_since)).min()
     }

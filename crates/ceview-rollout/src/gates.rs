@@ -15,6 +15,10 @@ pub enum Gate {
     StoppedNode,
     /// `enforced` waits for the live nodes that lack an earlier rule change (P5).
     EnforcedBacklog,
+    /// A generation is kept for a node until it is on that node's disk (R4).
+    StoredGeneration,
+    /// A replay has the wide generations, which are in no backlog (R4).
+    WideReplay,
     /// A dropped peering counts until both ends have acknowledged the drop (R2).
     DroppedPeering,
     /// A node switches its address after it has acknowledged the accept step (R14).
@@ -66,13 +70,15 @@ pub enum Gate {
 }
 
 impl Gate {
-    pub const ALL: [Self; 30] = [
+    pub const ALL: [Self; 32] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::SkippedRuleChanges,
         Self::AdmissionBarrier,
         Self::StoppedNode,
         Self::EnforcedBacklog,
+        Self::StoredGeneration,
+        Self::WideReplay,
         Self::DroppedPeering,
         Self::AddressAccepted,
         Self::Stage,

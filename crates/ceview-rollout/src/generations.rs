@@ -1,30 +1,51 @@
 //! Builds generations, and keeps each one until its whole audience has stored it (R3, R4).
+//!
+//! A generation with a small audience is in the backlog of each of its nodes. A **wide** one is in no
+//! backlog: its audience and its classes are bitmaps, so emitting and acknowledging it are operations
+//! on sets. Few generations are wide, so a node's replay can test each of them.
 
+mod acks;
 mod delta_table;
 mod draft;
+mod index;
 mod large_updates;
+mod pending;
+mod publication;
 mod shared_edits;
 mod step;
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use ceview_model::{Delta, Generation, Head, HistoryHash, NodeId, RuleDelta, Update};
-use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
+use ceview_model::{Generation, Head, HistoryHash, NodeId, RuleDelta, Update};
+use roaring::{MultiOps, RoaringBitmap};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use triomphe::Arc;
 
-use self::delta_table::DeltaTable;
 pub(crate) use self::draft::Draft;
+use self::index::LogIndex;
 use self::large_updates::{fits_in_message, merge_large_rule_edits};
+use self::pending::{PendingGeneration, TABLE_INDEX, add_set};
+pub use self::publication::Publication;
 use crate::invariant::ensure;
-use crate::membership::Members;
-use crate::node_map::{NodeMap, iter_ids};
-use crate::{ClusterTime, InvariantError, Node, Notice, Observer, PendingResponse, ResponseKind};
+use crate::membership::{AckState, Members};
+use crate::node_map::{NodeMap, collect_sorted, iter_ids};
+use crate::{
+    Behavior, ClusterTime, FormatVersion, Gate, InvariantError, Node, Observer, PendingResponse,
+    ResponseKind,
+};
 
-/// The generations that affect a node and may not be on its disk, each with the index of its delta.
-/// That of a node which keeps up needs no allocation.
+/// A generation is wide if its classes have at least one in this many active nodes...
+const WIDE_CLASS_RATIO: u64 = 32;
+/// ...or if its audience has one in this many. The waves of a transition are smaller, and too numerous
+/// for each acknowledgement to test them all.
+const WIDE_AUDIENCE_RATIO: u64 = 4;
+/// Without classes, a smaller audience is never wide, however small the mesh is.
+const MIN_WIDE_AUDIENCE_COUNT: u64 = 4096;
+
+/// The generations that affect a node, are not wide and may not be on its disk, each with the index of
+/// its delta. That of a node which keeps up needs no allocation.
 pub(crate) type Backlog = SmallVec<[(Generation, u32); 3]>;
 
 fn list_entries_after(backlog: &Backlog, generation: Generation) -> &[(Generation, u32)] {
@@ -35,41 +56,12 @@ fn list_entries_after(backlog: &Backlog, generation: Generation) -> &[(Generatio
     }
 }
 
-/// The index of a delta that is in the generation's table.
-const TABLE_INDEX: u32 = u32::MAX;
-/// A table is rebuilt once it has this many recipients for each that still needs it.
-const COMPACTION_RATIO: u64 = 8;
-
-/// A generation that part of its audience has not stored.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct PendingGeneration {
-    emitted_at: ClusterTime,
-    /// The nodes that have not acknowledged it.
-    nodes: RoaringBitmap,
-    /// Each shared delta with the number of nodes that still need it. It is freed at zero.
-    deltas: Vec<Option<(Delta, u32)>>,
-    #[serde(with = "ceview_model::encoding::added")]
-    table: Arc<DeltaTable>,
-    /// The nodes that have acknowledged it, and replay it if they restart.
-    #[serde(with = "ceview_model::encoding::added")]
-    unstored_nodes: RoaringBitmap,
-}
-
-impl PendingGeneration {
-    fn get_delta(&self, node_id: NodeId, index: u32) -> Option<Delta> {
-        match index {
-            TABLE_INDEX => self.table.build_delta(node_id),
-            _ => Some(self.deltas.get(index as usize)?.as_ref()?.0.clone()),
-        }
-    }
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
     head: Head,
     /// The hashes of the generations just before the head, back to the oldest that a node is at.
     previous_hashes: imbl::Vector<HistoryHash>,
-    pending: BTreeMap<Generation, Arc<PendingGeneration>>,
+    pending: imbl::OrdMap<Generation, Arc<PendingGeneration>>,
 }
 
 impl History {
@@ -80,40 +72,62 @@ impl History {
     fn iter_unacked(&self) -> impl Iterator<Item = &Arc<PendingGeneration>> {
         self.pending.values().filter(|pending| !pending.nodes.is_empty())
     }
-
-    fn release_delta(&mut self, generation: Generation, delta_index: u32, node_id: NodeId) {
-        let pending = self.get_pending_mut(generation);
-        if !pending.nodes.remove(node_id.0) {
-            pending.unstored_nodes.remove(node_id.0);
-        }
-        if delta_index != TABLE_INDEX {
-            pending.deltas[delta_index as usize].take_if(|(_, node_count)| {
-                *node_count -= 1;
-                *node_count == 0
-            });
-        }
-        let node_count = pending.nodes.len() + pending.unstored_nodes.len();
-        if node_count == 0 {
-            self.pending.remove(&generation);
-        } else if node_count * COMPACTION_RATIO <= pending.table.iter_recipients().len() as u64 {
-            let nodes = &pending.nodes | &pending.unstored_nodes;
-            pending.table = Arc::new(pending.table.restrict_to(&nodes));
-        }
-    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct GenerationLog {
     #[serde(with = "shared_edits")]
     history: History,
     backlogs: NodeMap<Backlog>,
+    #[serde(skip)]
+    index: LogIndex,
+}
+
+impl Serialize for GenerationLog {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for GenerationLog {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let log = Self::deserialize(deserializer)?;
+        Ok(Self { index: LogIndex::new(&log.history, &log.backlogs), ..log })
+    }
 }
 
 impl GenerationLog {
-    /// Iterates over the generations that affect `node` and that it has not acknowledged.
-    pub fn iter_unacked(&self, node: &Node) -> impl Iterator<Item = Generation> {
-        let backlog = &self.backlogs[node.id()];
-        list_entries_after(backlog, node.acked).iter().map(|entry| entry.0)
+    fn iter_wide_after(
+        &self,
+        generation: Generation,
+    ) -> impl Iterator<Item = (Generation, &PendingGeneration)> {
+        let generations = self.index.wide_generations.range(Generation(generation.0 + 1)..);
+        generations.map(|generation| (*generation, &*self.history.pending[generation]))
+    }
+
+    /// Iterates over the wide generations after `acked` that `node_id` has not acknowledged.
+    fn iter_unacked_wide(
+        &self,
+        node_id: NodeId,
+        acked: Generation,
+    ) -> impl Iterator<Item = Generation> {
+        let wide = self.iter_wide_after(acked).filter(move |(_, it)| it.nodes.contains(node_id.0));
+        wide.map(|(generation, _)| generation)
+    }
+
+    /// Returns the oldest generation that affects `node_id` and that it has not acknowledged.
+    pub fn find_oldest_unacked(&self, node_id: NodeId, members: &Members) -> Option<Generation> {
+        let acked = members.get_acked(node_id);
+        let listed = list_entries_after(&self.backlogs[node_id], acked).first().map(|it| it.0);
+        listed.into_iter().chain(self.iter_unacked_wide(node_id, acked).next()).min()
+    }
+
+    /// Counts the generations that affect `node_id` and that it has not acknowledged.
+    pub fn count_unacked(&self, node_id: NodeId, members: &Members) -> usize {
+        let acked = members.get_acked(node_id);
+        list_entries_after(&self.backlogs[node_id], acked).len()
+            + self.iter_unacked_wide(node_id, acked).count()
     }
 
     pub fn insert_node(&mut self, node_id: NodeId) {
@@ -154,7 +168,7 @@ impl GenerationLog {
 
     /// Returns a generation before which [`Self::get_pending`] has no node.
     pub fn find_oldest_pending(&self) -> Option<Generation> {
-        self.history.pending.keys().next().copied()
+        self.history.pending.get_min().map(|&(generation, _)| generation)
     }
 
     /// Returns when `generation` was emitted, if a node has yet to acknowledge it.
@@ -165,8 +179,8 @@ impl GenerationLog {
 
     /// Lists the distinct rule edits that a node has yet to acknowledge.
     pub fn list_rule_edits(&self) -> Vec<&RuleDelta> {
-        let deltas = self.history.iter_unacked().flat_map(|it| &it.deltas).flatten();
-        let edits = deltas.flat_map(|(delta, _)| shared_edits::split_rule_edits(delta).1);
+        let deltas = self.history.iter_unacked().flat_map(|it| it.iter_class_deltas());
+        let edits = deltas.flat_map(|delta| shared_edits::split_rule_edits(delta).1);
         let operations = self.history.iter_unacked().flat_map(|it| it.table.operations());
         let edits = edits.chain(operations.filter_map(shared_edits::to_edit));
         let mut addresses = foldhash::HashSet::default();
@@ -196,101 +210,71 @@ impl GenerationLog {
 
     /// Returns the update that takes `node_id` from `from` to the head, if it fits in a message.
     pub fn build_update(&self, node_id: NodeId, from: Head) -> Option<Update> {
-        let backlog = self.backlogs[node_id].iter();
-        let deltas = backlog.filter(|(generation, _)| *generation > from.generation).map(
-            |&(generation, index)| {
-                let delta = self.history.pending[&generation].get_delta(node_id, index);
-                (generation, delta.expect("a backlog entry keeps its delta"))
-            },
-        );
+        let mut entries = list_entries_after(&self.backlogs[node_id], from.generation).to_vec();
+        let wide = self.iter_wide_after(from.generation).filter(|(_, it)| it.is_needed_by(node_id));
+        let wide = wide.filter(|_| !Gate::WideReplay.is_removed());
+        entries.extend(wide.map(|(generation, it)| (generation, it.find_delta_index(node_id))));
+        entries.sort();
+        let deltas = entries.into_iter().map(|(generation, index)| {
+            let delta = self.history.pending[&generation].get_delta(node_id, index);
+            (generation, delta.expect("a pending generation keeps its deltas"))
+        });
         let update = Update { from, to: self.head(), deltas: deltas.collect() };
         Some(merge_large_rule_edits(update)).filter(fits_in_message)
     }
 
-    /// Appends `draft` as the next generation. Only active nodes receive it: the others get a
+    /// Appends `draft` as the next generation. Only the `active` nodes receive it: the others get a
     /// snapshot when they become active.
     pub fn append(
         &mut self,
         draft: Draft,
         has_key_steps: bool,
-        members: &Members,
-        now: ClusterTime,
+        active: &RoaringBitmap,
+        (now, version): (ClusterTime, FormatVersion),
         observer: &mut dyn Observer,
     ) -> Generation {
         let head = self.extend_hash_chain(&draft.content);
         let (groups, table) = draft.into_deltas();
-        // Every notice leaves before the backlogs are written, which no node waits for.
-        let is_active = |node_id: &NodeId| members.active().contains(node_id.0);
-        let (mut deltas, mut audience) = (Vec::new(), Vec::new());
-        for (delta, node_ids) in groups {
-            let start = audience.len();
-            for node_id in node_ids.into_iter().filter(is_active) {
-                if observer.is_watching(node_id) {
-                    observer.notify(
-                        node_id,
-                        Notice::Delta { head, delta: delta.clone(), has_key_steps },
-                    );
-                }
-                audience.push((node_id, deltas.len() as u32));
+        let groups = groups.into_iter().map(|(delta, nodes)| (delta, nodes & active));
+        let (deltas, classes): (Vec<_>, Vec<_>) = groups.filter(|it| !it.1.is_empty()).unzip();
+        let table_nodes = collect_sorted(table.iter_recipients().map(|it| it.0)) & active;
+        let (classes, table) = (Arc::new(classes), Arc::new(table));
+        let publication = Publication { head, has_key_steps, deltas, classes, table, table_nodes };
+        // The publication leaves before the backlogs are written, which no node waits for.
+        observer.publish(&publication);
+
+        let class_nodes = publication.classes.iter().union();
+        let nodes = &class_nodes | &publication.table_nodes;
+        if nodes.is_empty() {
+            return head.generation;
+        }
+        let is_wide = version.supports(Behavior::WideGenerations)
+            && (class_nodes.len() * WIDE_CLASS_RATIO >= active.len()
+                || nodes.len() >= MIN_WIDE_AUDIENCE_COUNT.max(active.len() / WIDE_AUDIENCE_RATIO));
+        if is_wide {
+            self.index.wide_generations.insert(head.generation);
+        } else {
+            for (node_id, index) in publication.iter_delta_indexes() {
+                self.backlogs[node_id].push((head.generation, index));
             }
-            let node_count = (audience.len() - start) as u32;
-            deltas.extend((node_count > 0).then_some(Some((delta, node_count))));
+            add_set(&mut self.index.unstored_backlogs, &nodes);
+            add_set(&mut self.index.unacked_backlogs, &nodes);
         }
-        for node_id in table.iter_recipients().filter(is_active) {
-            if observer.is_watching(node_id)
-                && let Some(delta) = table.build_delta(node_id)
-            {
-                observer.notify(node_id, Notice::Delta { head, delta, has_key_steps });
-            }
-            audience.push((node_id, TABLE_INDEX));
+        let Publication { deltas, classes, table, .. } = publication;
+        let counts = classes.iter().map(|nodes| nodes.len() as u32);
+        let pending = PendingGeneration {
+            emitted_at: now,
+            nodes,
+            deltas: deltas.into_iter().zip(counts).map(Some).collect(),
+            table,
+            unstored_nodes: RoaringBitmap::new(),
+            classes: is_wide.then_some(classes),
+        };
+        if pending.is_compactable() {
+            self.index.compactable_generations.insert(head.generation);
         }
-        // This sort merges the presorted groups in linear time.
-        audience.sort_by_key(|&(node_id, _)| node_id);
-        for &(node_id, index) in &audience {
-            self.backlogs[node_id].push((head.generation, index));
-        }
-        if !audience.is_empty() {
-            let nodes =
-                RoaringBitmap::from_sorted_iter(audience.iter().map(|(node_id, _)| node_id.0));
-            let nodes = nodes.expect("recipients are distinct");
-            let pending = PendingGeneration {
-                emitted_at: now,
-                nodes,
-                deltas,
-                table: Arc::new(table),
-                unstored_nodes: RoaringBitmap::new(),
-            };
-            self.history.pending.insert(head.generation, Arc::new(pending));
-        }
+        self.history.pending.insert(head.generation, Arc::new(pending));
         head.generation
-    }
-
-    /// Records that `node_id` has advanced from `previous` to `acked`, and has `stored` on disk.
-    pub fn record_ack(
-        &mut self,
-        node_id: NodeId,
-        previous: Generation,
-        acked: Generation,
-        stored: Generation,
-    ) {
-        self.trim_backlog(node_id, stored);
-        let unacked = list_entries_after(&self.backlogs[node_id], previous).iter();
-        for &(generation, _) in unacked.take_while(|entry| entry.0 <= acked) {
-            let pending = self.history.get_pending_mut(generation);
-            pending.nodes.remove(node_id.0);
-            pending.unstored_nodes.insert(node_id.0);
-        }
-    }
-
-    /// Removes the generations up to `last` from the backlog of `node_id`.
-    pub fn trim_backlog(&mut self, node_id: NodeId, last: Generation) {
-        let backlog = &mut self.backlogs[node_id];
-        for (generation, index) in backlog.drain(..backlog.partition_point(|it| it.0 <= last)) {
-            self.history.release_delta(generation, index, node_id);
-        }
-        if backlog.len() <= backlog.inline_size() {
-            backlog.shrink_to_fit();
-        }
     }
 
     /// Lists the nodes that have not acknowledged `generation`, optionally only those in `filter`.
@@ -311,7 +295,7 @@ impl GenerationLog {
         ensure!(self.backlogs.keys().eq(node_ids), "backlogs and members have different nodes");
         let mut expected: BTreeMap<_, ([RoaringBitmap; 2], BTreeMap<u32, u32>)> = BTreeMap::new();
         for (id, backlog) in self.backlogs.iter() {
-            let (mut previous, acked) = (members[id].get_stored(), members[id].acked);
+            let AckState { stored: mut previous, acked, .. } = members.get_ack_state(id);
             ensure!(
                 (previous..=self.head().generation).contains(&acked),
                 "node_id={id} has stored={previous} and acked={acked}"
@@ -333,7 +317,8 @@ impl GenerationLog {
             }
         }
         let pending = &self.history.pending;
-        ensure!(pending.keys().eq(expected.keys()), "pending generations differ from backlogs");
+        let listed = pending.iter().filter(|(_, it)| it.classes.is_none()).map(|it| it.0);
+        ensure!(listed.eq(expected.keys()), "pending generations differ from backlogs");
         for (generation, ([nodes, unstored_nodes], node_counts)) in expected {
             let deltas = (0..).zip(&pending[&generation].deltas);
             let counts = deltas.filter_map(|(index, delta)| Some((index, delta.as_ref()?.1)));
@@ -343,6 +328,28 @@ impl GenerationLog {
                     && counts.eq(node_counts),
                 "the audience of generation={generation} differs from the backlogs"
             );
+        }
+        let index = LogIndex::new(&self.history, &self.backlogs);
+        ensure!(self.index == index, "the index is {:?}, not {index:?}", self.index);
+        self.check_wide_generations(members)
+    }
+
+    fn check_wide_generations(&self, members: &Members) -> Result<(), InvariantError> {
+        for (generation, pending) in self.iter_wide_after(Generation(0)) {
+            ensure!(pending.count_remaining_nodes() > 0, "no node needs generation={generation}");
+            for (nodes, is_acked) in [(&pending.nodes, false), (&pending.unstored_nodes, true)] {
+                ensure!(nodes.is_subset(members.active()), "an inactive node has a backlog");
+                for id in iter_ids(nodes) {
+                    let AckState { acked, stored, .. } = members.get_ack_state(id);
+                    ensure!(
+                        stored < generation && (generation <= acked) == is_acked,
+                        "generation={generation} is wrong about node_id={id} with acked={acked} \
+                         and stored={stored}"
+                    );
+                    let delta = pending.get_delta(id, pending.find_delta_index(id));
+                    ensure!(delta.is_some(), "generation={generation} lacks node_id={id}");
+                }
+            }
         }
         Ok(())
     }

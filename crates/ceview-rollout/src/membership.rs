@@ -4,6 +4,7 @@ mod failover;
 mod instances;
 mod leases;
 mod node;
+mod node_table;
 mod presence;
 mod stale_enrollments;
 mod tag_index;
@@ -25,11 +26,12 @@ pub(crate) use self::failover::MAX_REPORT_INTERVAL;
 use self::instances::Recovery;
 pub(crate) use self::node::Membership;
 pub use self::node::{CutOffReason, Lease, Node, NodeState};
+pub(crate) use self::node_table::AckState;
+use self::node_table::NodeTable;
 use self::presence::ReplicaPresence;
 pub(crate) use self::stale_enrollments::StalenessCheck;
 use self::tag_index::TagIndex;
 use crate::invariant::ensure;
-use crate::node_map::NodeMap;
 use crate::{ClusterTime, InvariantError, Notice, Observer, Refusal, ReplicaId, Settings};
 
 /// Counters that nodes compare jump by this much in a new epoch, past any value that was lost.
@@ -41,7 +43,7 @@ pub(crate) type Replicas = BTreeMap<ReplicaId, ReplicaPresence>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Members {
     /// An ID is never reused, because an offline peer may still hold it.
-    nodes: NodeMap<Node>,
+    nodes: NodeTable,
     replicas: Replicas,
     endpoints_version: u64,
     /// The nodes that are not removed.
@@ -126,6 +128,20 @@ impl Members {
         self.by_tag.get(tag).unwrap_or(&EMPTY)
     }
 
+    /// Returns the nodes without a tag, removed ones included.
+    pub fn get_untagged(&self) -> &RoaringBitmap {
+        &self.nodes.untagged
+    }
+
+    /// Returns the address that rules match, without reading the node.
+    pub fn get_target_address(&self, node_id: NodeId) -> std::net::Ipv4Addr {
+        self.nodes.target_addresses[node_id]
+    }
+
+    pub fn iter_target_addresses(&self) -> impl Iterator<Item = (NodeId, std::net::Ipv4Addr)> {
+        self.nodes.target_addresses.iter().map(|(node_id, &address)| (node_id, address))
+    }
+
     pub fn reachable(&self) -> &RoaringBitmap {
         &self.reachable
     }
@@ -156,7 +172,7 @@ impl Members {
 
     pub fn edit_record(&mut self, operation: &Operation) {
         let node_id = operation.get_node_id().expect("a record edit names its node");
-        let record = &mut self.nodes[node_id].record;
+        let record = &self.nodes[node_id].record;
         if let Operation::SetIdentity(_, identity) = operation {
             if identity.name != record.identity.name {
                 self.by_name.remove(&record.identity.name);
@@ -164,7 +180,7 @@ impl Members {
             }
             self.by_tag.replace_tags(node_id, &record.identity.tags, &identity.tags);
         }
-        operation.edit_record(record);
+        self.nodes.edit_record(node_id, |record| _ = operation.edit_record(record));
     }
 
     /// Enrolls the reserved node `node_id`. It has no peer yet, so its record needs no generation.
@@ -176,8 +192,9 @@ impl Members {
         token_id: Option<SmolStr>,
     ) {
         self.nodes[node_id].token_id = token_id;
-        let record = &mut self.nodes[node_id].record;
-        (record.keys, record.addresses) = (Keys::Single(key), addresses);
+        self.nodes.edit_record(node_id, |record| {
+            (record.keys, record.addresses) = (Keys::Single(key), addresses)
+        });
         self.activate(node_id);
     }
 
@@ -221,6 +238,7 @@ impl Members {
         node.snapshot_generation = snapshot_generation;
         node.cut_off_at = node.cut_off_at.max(now + duration);
         node.offline_since = now;
+        self.nodes.acks[node_id].snapshot_generation = snapshot_generation;
         observer.notify(node_id, Notice::Readmit);
     }
 
@@ -251,9 +269,24 @@ impl Members {
         self.expire_enrollments_before(self.nodes[node_id].membership_generation);
     }
 
+    pub fn get_ack_state(&self, node_id: NodeId) -> AckState {
+        self.nodes.acks[node_id]
+    }
+
+    /// Returns the newest generation whose acknowledgement by `node_id` is committed.
+    pub fn get_acked(&self, node_id: NodeId) -> Generation {
+        self.nodes.acks[node_id].acked
+    }
+
+    /// Returns whether `node_id` has yet to acknowledge the snapshot of its incarnation.
+    pub fn is_resyncing(&self, node_id: NodeId) -> bool {
+        let AckState { acked, snapshot_generation, .. } = self.nodes.acks[node_id];
+        acked < snapshot_generation
+    }
+
     pub fn set_acked(&mut self, node_id: NodeId, acked: Generation, stored: Generation) {
-        let node = &mut self.nodes[node_id];
-        (node.acked, node.lagging_stored) = (acked, (stored < acked).then_some(stored));
+        let state = &mut self.nodes.acks[node_id];
+        (state.acked, state.stored) = (acked, stored);
     }
 
     pub fn set_status(&mut self, node_id: NodeId, status: NodeStatus) {
@@ -290,6 +323,12 @@ impl Members {
     pub fn check_invariants(&self, now: ClusterTime) -> Result<(), InvariantError> {
         for (id, node) in self.nodes.iter() {
             ensure!(node.id() == id, "node_id={id} holds the record of node {}", node.id());
+            ensure!(
+                self.get_target_address(id) == node.record.addresses.target()
+                    && self.get_untagged().contains(id.0) == node.record.identity.tags.is_empty()
+                    && self.get_ack_state(id).snapshot_generation == node.snapshot_generation,
+                "a column is wrong for node_id={id}"
+            );
             let is_named = self.by_name.get(node.name()) == Some(&id);
             let is_removed = node.membership == Membership::Removed;
             ensure!(is_named != is_removed, "by_name is wrong for node_id={id}");

@@ -45,7 +45,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use ceview_model::control::ClusterInfo;
-use ceview_model::{Head, NodeId, NodeView};
+use ceview_model::{Generation, Head, NodeId, NodeView};
 use serde::{Deserialize, Serialize};
 
 pub use self::admission::{Admission, AdmissionRequest};
@@ -162,6 +162,7 @@ impl Mesh {
             self.run_sweep(observer);
         }
         self.common.members.advance_recovery(now);
+        self.common.generations.compact_generations(now, self.common.version);
         self.refresh_exclusions(observer);
         self.advance_enforcements();
         self.forget_dropped_peerings();
@@ -259,7 +260,17 @@ impl Mesh {
 
     /// Returns how many generations affect `node_id` and are unacknowledged.
     pub fn count_backlog(&self, node_id: NodeId) -> usize {
-        self.common.generations.iter_unacked(&self.common.members[node_id]).count()
+        self.common.generations.count_unacked(node_id, &self.common.members)
+    }
+
+    /// Returns the newest generation whose acknowledgement by `node_id` is committed.
+    pub fn get_acked(&self, node_id: NodeId) -> Generation {
+        self.common.members.get_acked(node_id)
+    }
+
+    /// Returns the generation after which the backlog of `node_id` is kept, for a replay after a restart.
+    pub fn get_stored(&self, node_id: NodeId) -> Generation {
+        self.common.members.get_ack_state(node_id).stored
     }
 
     /// Returns the view that `node_id` has once it has applied the head (R2).

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use ceview_model::control::{ClusterInfo, LeaseGrant, LeaseTerms, PeerTarget, PeeringRefusal};
 use ceview_model::{Delta, Endpoints, Head, IdentityKey, NodeId, UsageQuery};
 use ipnet::Ipv4Net;
+use roaring::RoaringBitmap;
 
-use crate::ReplicaId;
+use crate::{Publication, ReplicaId};
 
 /// Something that the session of one node has to know, in log order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -59,6 +60,16 @@ pub enum Notice {
 pub trait Observer {
     fn notify(&mut self, node_id: NodeId, notice: Notice);
 
+    /// Takes a new generation. An observer that serves many nodes keeps a clone, and builds the
+    /// notices after the entry.
+    fn publish(&mut self, publication: &Publication) {
+        let is_watched = |&index: &u32| self.is_watching(NodeId(index));
+        let select_nodes = |nodes: &RoaringBitmap| nodes.iter().filter(is_watched).collect();
+        for (node_id, notice) in Vec::from_iter(publication.iter_notices(select_nodes)) {
+            self.notify(node_id, notice);
+        }
+    }
+
     /// Returning `false` saves building a notice for a node that another replica serves.
     fn is_watching(&self, _node_id: NodeId) -> bool {
         true
@@ -67,6 +78,8 @@ pub trait Observer {
 
 impl Observer for () {
     fn notify(&mut self, _: NodeId, _: Notice) {}
+
+    fn publish(&mut self, _: &Publication) {}
 }
 
 impl Observer for Vec<(NodeId, Notice)> {

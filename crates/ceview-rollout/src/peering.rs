@@ -231,8 +231,9 @@ impl Peerings {
     ) -> impl Iterator<Item = (NodeId, NodeId)> {
         self.dropped.iter().filter_map(move |(&(first, second), &generation)| {
             let ends = [&members[first], &members[second]];
-            let is_used =
-                ends.iter().any(|it| it.is_member() && it.acked < generation && it.is_leased(now));
+            let is_used = ends.iter().any(|it| {
+                it.is_member() && members.get_acked(it.id()) < generation && it.is_leased(now)
+            });
             (!is_used).then_some((first, second))
         })
     }

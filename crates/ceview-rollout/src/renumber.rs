@@ -346,7 +346,7 @@ impl Renumber {
             // An acknowledgement from before a restore says nothing about a node's addresses (R21).
             let required_ack = self.accept.max(common.members.recovery().first_generation());
             // These have enrolled or resynced since, and have yet to acknowledge their snapshots.
-            let is_behind = |&index: &u32| common.members[NodeId(index)].acked < required_ack;
+            let is_behind = |&index: &u32| common.members.get_acked(NodeId(index)) < required_ack;
             ready -= RoaringBitmap::from_iter(ready.iter().filter(is_behind));
         }
         if ready.is_empty() {

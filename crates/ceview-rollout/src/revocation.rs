@@ -99,11 +99,11 @@ impl Revocations {
             .peerings
             .get(revoked)
             .keys()
-            .filter(|&&peer| common.members[peer].acked < generation);
+            .filter(|&&peer| common.members.get_acked(peer) < generation);
         common.generations.get_pending(generation).is_disjoint(awaited)
             && !self.iter_device_peers(id).any(|peer| {
                 awaited.contains(peer.0)
-                    && common.members[peer].acked < self.device_peers[&(id, peer)]
+                    && common.members.get_acked(peer) < self.device_peers[&(id, peer)]
             })
             && !peers.any(|&peer| {
                 awaited.contains(peer.0)

@@ -279,7 +279,7 @@ impl Rotations {
                 continue;
             }
             let has_switched = |&node_id: &NodeId| {
-                common.members[node_id].acked >= *generation
+                common.members.get_acked(node_id) >= *generation
                     && !common.members.has_lagging_instance(node_id, *generation, common.now())
             };
             for node_id in Vec::from_iter(iter_ids(unconfirmed).filter(has_switched)) {

@@ -12,6 +12,7 @@ use ceview_model::{
 };
 use smol_str::SmolStr;
 
+use crate::membership::AckState;
 use crate::{Node, Notice, PublicKeys, ReplicaId, Report};
 
 const MAX_ERROR_LENGTH: usize = 512;
@@ -67,25 +68,23 @@ pub struct Session {
 
 impl Session {
     pub(crate) fn new(
-        node: &Node,
+        (node, AckState { acked, stored, .. }): (&Node, AckState),
         replica: ReplicaId,
         capabilities: Capabilities,
         proven_keys: Vec<IdentityKey>,
         sent: Head,
         required_ack: Generation,
     ) -> Self {
-        let (node_id, acked) = (node.id(), node.acked);
         Self {
-            node_id,
+            node_id: node.id(),
             replica,
             capabilities,
             proven_keys,
             sent,
             required_ack,
             acked,
-            stored: node.get_stored(),
-            reported_stored: node.get_stored(),
-
+            stored,
+            reported_stored: stored,
             lease_request: None,
             is_present: node.replica == Some(replica),
             has_error: false,

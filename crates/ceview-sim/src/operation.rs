@@ -175,7 +175,7 @@ fn report_service(mesh: &Mesh, slot: Slot, state: ServiceState) -> Option<Comman
         state.list_addresses(own).into_iter().map(|address| Binding { listener, address });
     let report = AddressReport {
         epoch: mesh.head().epoch,
-        generation: node.acked,
+        generation: mesh.get_acked(node.id()),
         interface: Some(InterfaceReport::new(own, &sockets.collect(), Vec::new())),
         ..AddressReport::default()
     };

@@ -30,7 +30,9 @@ fn enforce_rule_change(simulation: &mut Simulation, timeout: Duration) -> Result
     simulation
         .operate(Operation::ChangeRules(RuleChange::from_grants([Grant::allow_all(1)])), None)?;
     let generation = simulation.mesh().head().generation;
-    simulation.run_until(timeout, |it| it.mesh().iter_nodes().all(|node| node.acked >= generation))
+    simulation.run_until(timeout, |it| {
+        it.mesh().iter_nodes().all(|node| it.mesh().get_acked(node.id()) >= generation)
+    })
 }
 
 /// Replaces 8,000 rules of every node until the backlog has `min_byte_count`, and returns its size.
@@ -384,7 +386,9 @@ fn a_node_leaves_a_hostile_proxy_and_then_a_controller_that_sends_no_welcome() -
     let index = simulation.machines[1].get_replica_index().unwrap();
     simulation.machines[1].replica_blocked_until_ms[index] = u64::MAX;
     let timeout = Duration::from_millis(committed_at_ms + 5000 - simulation.now_ms());
-    simulation.run_until(timeout, |it| it.mesh().iter_nodes().all(|node| node.acked >= generation))
+    simulation.run_until(timeout, |it| {
+        it.mesh().iter_nodes().all(|node| it.mesh().get_acked(node.id()) >= generation)
+    })
 }
 
 #[test]

@@ -28,6 +28,8 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::AdmissionBarrier => ("rules-unreceived", "passes both ends"),
             Gate::StoppedNode => ("remove", "accepts the revoked"),
             Gate::EnforcedBacklog => ("rules-backlog", "P5"),
+            Gate::StoredGeneration => ("rules-straggler", "cannot replay"),
+            Gate::WideReplay => ("rules-straggler", "not the projection"),
             Gate::RevokedEnds => ("rules-revoke", "P2"),
             Gate::DroppedPeering => ("rules-peering", "P2"),
             Gate::LeaseOutlivesCutOff => ("rules-deadline", "P2"),

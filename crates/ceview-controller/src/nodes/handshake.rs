@@ -86,7 +86,7 @@ async fn run_negotiation<S: SessionSocket>(
             // A token names no cluster. One that this replica knows is no newer than its log, and
             // after a restore an unknown one is probably from the lost history.
             NegotiationStep::Reject(Rejection::Enrollment(_))
-                if missing.is_some() && server.state.head().epoch == 0 =>
+                if missing.is_some() && server.state.get_epoch() == 0 =>
             {
                 NegotiationStep::Reject(Rejection::Unavailable)
             }
@@ -114,7 +114,7 @@ async fn run_negotiation<S: SessionSocket>(
                 negotiation.handle_message(answer, |it| node.binding.verify_proof(it))?
             }
             NegotiationStep::Reject(rejection) => {
-                log_later_epoch(negotiation.request().get_epoch(), server.state.head().epoch);
+                log_later_epoch(negotiation.request().get_epoch(), server.state.get_epoch());
                 node.stream.queue(&ControllerMessage::Reject(rejection.clone()));
                 node.stream.close().await?;
                 return Err(rejection.into());

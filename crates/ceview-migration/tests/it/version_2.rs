@@ -42,7 +42,8 @@ fn describe_state(mesh: &Mesh) -> Vec<String> {
         let keys = Vec::from_iter(mesh.iter_identity_keys(node.id()));
         let peers = Vec::from_iter(mesh.iter_peers(node.id()));
         let identity = node.to_subject(&queued).identity;
-        let progress = (node.get_state(mesh.now()), node.incarnation, node.acked, node.lease);
+        let progress =
+            (node.get_state(mesh.now()), node.incarnation, mesh.get_acked(node.id()), node.lease);
         format!("{identity:?} {:?} {keys:?} {peers:?} {progress:?}", node.record)
     });
     let changes = mesh.iter_changes().map(|change| {

@@ -73,7 +73,7 @@ impl AddressReports {
                 for former in former.take_while(|it| !covers_retirement(report, it.retired_at)) {
                     // No report follows a retirement in which the holder has no part.
                     if !(former.is_upper_bound
-                        && common.members[holder].acked >= former.retired_at
+                        && common.members.get_acked(holder) >= former.retired_at
                         && report.omitted_flow_count == 0)
                     {
                         add_address(former.address, owner, None);

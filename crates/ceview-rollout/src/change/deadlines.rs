@@ -113,8 +113,9 @@ impl Deadlines {
         let Some(generation) = change.generation else { return 0 };
         let departed =
             self.by_change.get(&change.id).into_iter().flat_map(|it| iter_ids(&it.departed));
-        let is_unacked =
-            |&id: &NodeId| common.members.get(id).is_none_or(|it| it.acked < generation);
+        let is_unacked = |&id: &NodeId| {
+            common.members.get(id).is_none_or(|it| common.members.get_acked(it.id()) < generation)
+        };
         common.generations.get_pending(generation).len()
             + departed.filter(is_unacked).count() as u64
     }

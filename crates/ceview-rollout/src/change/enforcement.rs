@@ -54,7 +54,7 @@ struct Backlog {
 impl Backlog {
     fn is_acked(&self, common: &Common) -> bool {
         iter_ids(&(&self.nodes & common.members.reachable())).all(|node_id| {
-            let oldest = common.generations.iter_unacked(&common.members[node_id]).next();
+            let oldest = common.find_oldest_unacked(node_id);
             oldest.is_none_or(|oldest| oldest > self.generation)
         })
     }

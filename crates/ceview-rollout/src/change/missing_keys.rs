@@ -28,7 +28,7 @@ impl MissingKeys {
     ) {
         let find_start = |node_id| {
             let request = rotations.keys().get_phase(node_id).get_request()?;
-            let now = (common.members[node_id].acked >= request).then_some(common.now());
+            let now = (common.members.get_acked(node_id) >= request).then_some(common.now());
             let start = self.0.get(&node_id).filter(|_| requests.get(&node_id) == Some(&request));
             Some(((node_id, start.copied().or(now)?), (node_id, request)))
         };

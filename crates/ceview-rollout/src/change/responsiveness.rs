@@ -38,7 +38,7 @@ pub(crate) struct Responsiveness {
 /// Returns since when `node` has been offline or owed an acknowledgement, also that of the snapshot
 /// of a resync.
 pub(crate) fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterTime> {
-    let resynced_at = (node.acked < node.snapshot_generation).then_some(node.offline_since);
+    let resynced_at = common.members.is_resyncing(node.id()).then_some(node.offline_since);
     common.get_silence_start(node).into_iter().chain(resynced_at).min()
 }
 

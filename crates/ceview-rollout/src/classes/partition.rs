@@ -18,9 +18,14 @@ pub(crate) struct Partition {
 }
 
 impl Partition {
-    pub fn new<'a>(selectors: impl Iterator<Item = &'a Selector>, members: &Members) -> Self {
+    /// Returns the partition with one part.
+    pub fn new_undivided(members: &Members) -> Self {
         let parts = vec![0; members.get_next_id().0 as usize];
-        let mut partition = Self { parts, successors: vec![0], boundaries: Vec::new() };
+        Self { parts, successors: vec![0], boundaries: Vec::new() }
+    }
+
+    pub fn new<'a>(selectors: impl Iterator<Item = &'a Selector>, members: &Members) -> Self {
+        let mut partition = Self::new_undivided(members);
         let (mut reads_names, mut reads_users) = (false, false);
         for selector in selectors {
             match selector {
@@ -43,14 +48,11 @@ impl Partition {
             members.iter_removed().for_each(|node| partition.split_off([node.id()]));
         }
         if reads_users {
-            let untagged = members.iter_all().filter(|node| node.record.identity.tags.is_empty());
-            untagged.for_each(|node| partition.split_off([node.id()]));
+            iter_ids(members.get_untagged()).for_each(|node_id| partition.split_off([node_id]));
         }
         partition.boundaries.sort_unstable();
         partition.boundaries.dedup();
-        partition.split_by_addresses(
-            members.iter_all().map(|it| (it.id(), it.record.addresses.target())),
-        );
+        partition.split_by_addresses(members.iter_target_addresses());
         partition
     }
 
@@ -79,6 +81,10 @@ impl Partition {
         });
     }
 
+    pub fn get_part(&self, node_id: NodeId) -> u32 {
+        self.parts[node_id.0 as usize]
+    }
+
     /// Returns `compute` with a cache, so that it is called for one node of each part.
     pub fn memoize<T: Copy>(self, mut compute: impl FnMut(NodeId) -> T) -> impl FnMut(NodeId) -> T {
         let mut results = vec![None; self.successors.len()];
@@ -97,9 +103,11 @@ fn to_number(address: Ipv4Addr) -> u64 {
 mod tests {
     use ceview_model::{Addresses, Identity, Keys, NodeRecord, WireguardKey};
     use ipnet::Ipv4Net;
+    use roaring::{MultiOps, RoaringBitmap};
 
     use super::*;
     use crate::Node;
+    use crate::classes::set_partition::split_nodes;
 
     fn build_members(bytes: &[u8]) -> Members {
         let mut members = Members::default();
@@ -150,6 +158,14 @@ mod tests {
                 let subject = members[node_id].record.as_subject();
                 Vec::from_iter(selectors.iter().filter(|selector| selector.matches(subject)))
             };
+            let nodes = RoaringBitmap::from_iter(members.iter_ids().map(|id| id.0));
+            let parts = split_nodes(nodes.clone(), &Vec::from_iter(&selectors), &members);
+            assert_eq!(parts.iter().map(RoaringBitmap::len).sum::<u64>(), nodes.len());
+            assert_eq!(parts.iter().union(), nodes);
+            for part in &parts {
+                let expected = list_matches(NodeId(part.min().unwrap()));
+                assert!(iter_ids(part).all(|id| list_matches(id) == expected), "seed={seed}");
+            }
             for node_id in members.iter_ids() {
                 assert_eq!(list_matches(find_first(node_id)), list_matches(node_id), "seed={seed}");
             }

@@ -24,7 +24,7 @@ pub(crate) struct Draft {
     deliveries: Vec<(NodeId, u32)>,
     /// The indexes of the operations that edit a record.
     record_edits: Vec<u32>,
-    shared: Vec<(Delta, Vec<NodeId>)>,
+    shared: Vec<(Delta, RoaringBitmap)>,
     /// What the history hash covers: each operation once, however many nodes receive it.
     pub(super) content: Vec<u8>,
 }
@@ -63,13 +63,13 @@ impl Draft {
     /// Sends one allocation to all of `node_ids`. A node may be in only one such group.
     pub fn send_shared(&mut self, node_ids: Vec<NodeId>, operation: Operation) {
         self.add_to_hash(&(&node_ids, &operation));
-        self.send_unhashed(node_ids, [operation].into());
+        self.send_unhashed(node_ids.iter().map(|id| id.0).collect(), [operation].into());
     }
 
     /// Like [`Self::send_shared`], for a `delta` that follows from what the hash already covers.
-    pub fn send_unhashed(&mut self, node_ids: Vec<NodeId>, delta: Delta) {
+    pub fn send_unhashed(&mut self, nodes: RoaringBitmap, delta: Delta) {
         if !delta.is_empty() {
-            self.shared.push((delta, node_ids));
+            self.shared.push((delta, nodes));
         }
     }
 
@@ -119,7 +119,7 @@ impl Draft {
 
     /// Returns the deltas that several nodes share, and those of the other recipients. Their order
     /// is the same on every replica.
-    pub(super) fn into_deltas(mut self) -> (Vec<(Delta, Vec<NodeId>)>, DeltaTable) {
+    pub(super) fn into_deltas(mut self) -> (Vec<(Delta, RoaringBitmap)>, DeltaTable) {
         if let Some(step) = self.step.take_if(|step| step.is_small()) {
             let later_deliveries = std::mem::take(&mut self.deliveries);
             step.iter_deliveries().for_each(|delivery| self.deliveries.push(delivery));
@@ -131,10 +131,11 @@ impl Draft {
             is_individual[id as usize] = true;
         }
         let (mut groups, mut edit_indexes) = (std::mem::take(&mut self.shared), HashMap::default());
-        for (delta, node_ids) in &mut groups {
-            let merged =
-                node_ids.extract_if(.., |id| is_individual.get(id.0 as usize) == Some(&true));
-            let merged = Vec::from_iter(merged);
+        let flags = is_individual.iter().zip(0..).take_while(|_| !groups.is_empty());
+        let individual = RoaringBitmap::from_iter(flags.filter(|it| *it.0).map(|it| it.1));
+        for (delta, nodes) in &mut groups {
+            let merged = &*nodes & &individual;
+            *nodes -= &merged;
             for operation in delta.iter().filter(|_| !merged.is_empty()) {
                 let mut store = || self.store_operation(operation.clone());
                 // Many groups can share one large edit, which a snapshot must hold only once.
@@ -144,7 +145,7 @@ impl Draft {
                     }
                     _ => store(),
                 };
-                self.deliveries.extend(merged.iter().map(|&node_id| (node_id, index)));
+                self.deliveries.extend(iter_ids(&merged).map(|node_id| (node_id, index)));
             }
         }
         (groups, DeltaTable::new(self.operations, self.step, &self.deliveries, &is_individual))

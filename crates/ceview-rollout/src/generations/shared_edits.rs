@@ -31,10 +31,13 @@ pub(super) fn split_rule_edits(
     (others, edits.iter().filter_map(to_edit))
 }
 
-fn iter_deltas_mut(history: &mut History) -> impl Iterator<Item = &mut Delta> {
-    let deltas =
-        history.pending.values_mut().flat_map(|it| &mut triomphe::Arc::make_mut(it).deltas);
-    deltas.flatten().map(|(delta, _)| delta)
+/// Calls `edit` for each delta of a class, in the order of the generations.
+fn edit_deltas(history: &mut History, mut edit: impl FnMut(&mut Delta)) {
+    let shared = history.pending.iter().filter(|(_, pending)| !pending.deltas.is_empty());
+    for generation in Vec::from_iter(shared.map(|(&generation, _)| generation)) {
+        let deltas = history.get_pending_mut(generation).deltas.iter_mut();
+        deltas.flatten().for_each(|(delta, _)| edit(delta));
+    }
 }
 
 pub(super) fn serialize<S: Serializer>(
@@ -52,13 +55,13 @@ pub(super) fn serialize<S: Serializer>(
             })
         })
     };
-    for delta in iter_deltas_mut(&mut history) {
+    edit_deltas(&mut history, |delta| {
         let (others, own_edits) = split_rule_edits(delta);
         edit_indexes.push(own_edits.map(&mut intern).collect());
         if others.len() < delta.len() {
             *delta = others.into();
         }
-    }
+    });
     StoredHistory { history, edits, edit_indexes }.serialize(serializer)
 }
 
@@ -68,11 +71,11 @@ pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
     if let Some(index) = edit_indexes.iter().flatten().find(|&&it| it as usize >= edits.len()) {
         return Err(D::Error::custom(format!("there is no rule edit with index={index}")));
     }
-    for (delta, indexes) in
-        iter_deltas_mut(&mut history).zip(edit_indexes).filter(|it| !it.1.is_empty())
-    {
+    let mut edit_indexes = edit_indexes.into_iter();
+    edit_deltas(&mut history, |delta| {
+        let Some(indexes) = edit_indexes.next().filter(|it| !it.is_empty()) else { return };
         let own_edits = indexes.iter().map(|&it| Operation::EditRules(edits[it as usize].clone()));
         *delta = delta.iter().cloned().chain(own_edits).collect();
-    }
+    });
     Ok(history)
 }

@@ -112,7 +112,8 @@ impl Members {
         now: ClusterTime,
     ) -> bool {
         self.has_lagging_instance(node_id, generation, now)
-            || self.recovery.unconfirmed().contains(node_id.0) && self[node_id].acked < generation
+            || self.recovery.unconfirmed().contains(node_id.0)
+                && self.get_acked(node_id) < generation
             || self
                 .get(node_id)
                 .is_some_and(|node| node.instances.get_earlier_lease_end(generation, now).is_some())
@@ -126,7 +127,7 @@ impl Members {
         now: ClusterTime,
     ) -> bool {
         self.get(node_id).is_some_and(|node| {
-            (node.acked < generation && self.may_hold_lease(node, now))
+            (self.get_acked(node_id) < generation && self.may_hold_lease(node, now))
                 || node.instances.get_replaced_lease_end(generation, now).is_some()
         })
     }

@@ -62,8 +62,9 @@ pub struct Lease {
 pub struct Node {
     pub record: NodeRecord,
     pub endpoints: Arc<Endpoints>,
-    /// The newest generation whose acknowledgement is committed.
-    pub acked: Generation,
+    /// Set only while the node is encoded or decoded. [`crate::Mesh::get_acked`] has the value.
+    #[serde(rename = "acked")]
+    pub(super) encoded_acked: Generation,
     /// Counts the node's resyncs from a snapshot.
     pub incarnation: u32,
     pub lease: Lease,
@@ -86,9 +87,9 @@ pub struct Node {
     /// The token that enrolled the node. Release 0.1.0 did not record it.
     #[serde(with = "ceview_model::encoding::added")]
     pub token_id: Option<SmolStr>,
-    /// The newest generation that is known to be on the node's disk, if it is before `acked`.
-    #[serde(with = "ceview_model::encoding::added")]
-    pub(crate) lagging_stored: Option<Generation>,
+    /// Like `encoded_acked`, for [`crate::Mesh::get_stored`] if that is an earlier generation.
+    #[serde(rename = "lagging_stored", with = "ceview_model::encoding::added")]
+    pub(super) encoded_lagging_stored: Option<Generation>,
     /// The newest generation that took a key out of `record` (R12).
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) key_dropped_in: Generation,
@@ -118,7 +119,7 @@ impl Node {
         Self {
             record,
             endpoints: Arc::default(),
-            acked: Generation(0),
+            encoded_acked: Generation(0),
             incarnation: 0,
             release: Release::default(),
             instances: Instances::default(),
@@ -130,7 +131,7 @@ impl Node {
             token_id: None,
             path: ControlPath::default(),
             proxy_listener: None,
-            lagging_stored: None,
+            encoded_lagging_stored: None,
             membership: Membership::Reserved,
             snapshot_generation: Generation(0),
             failover_ends_at: ClusterTime::default(),
@@ -142,11 +143,6 @@ impl Node {
 
     pub fn id(&self) -> NodeId {
         self.record.id
-    }
-
-    /// Returns the generation after which the node's backlog is kept, for a replay after a restart.
-    pub fn get_stored(&self) -> Generation {
-        self.lagging_stored.unwrap_or(self.acked)
     }
 
     /// Returns this node as rules see it, with its entry of `identities` if it has one.

@@ -95,7 +95,7 @@ impl AdmissionRequest {
             return Admission::Reject(Rejection::Duplicate);
         }
         let is_current = node.instances.accepts(instance) && !is_duplicate;
-        let stored = node.get_stored();
+        let stored = mesh.get_stored(node_id);
         let replay_from =
             head.filter(|head| head.generation >= stored.max(node.snapshot_generation));
         let build_replay = |from| mesh.common.generations.build_update(node_id, from);
@@ -265,7 +265,10 @@ impl AdmissionRequest {
         let version = mesh.common.members.endpoints_version();
         let mut peers = Vec::new();
         if let Some(update) = replay {
-            required_ack = update.deltas.last().map_or(node.acked, |&(generation, _)| generation);
+            required_ack = update
+                .deltas
+                .last()
+                .map_or(mesh.get_acked(node.id()), |&(generation, _)| generation);
             output.messages.push(ControllerMessage::Update(update));
             let endpoints =
                 mesh.iter_peers(node.id()).map(|peer| (peer, &mesh.common.members[peer].endpoints));
@@ -292,7 +295,7 @@ impl AdmissionRequest {
             output.messages.push(ControllerMessage::Cluster(mesh.cluster.clone()));
         }
         let session = Session::new(
-            node,
+            (node, mesh.common.members.get_ack_state(node.id())),
             replica,
             self.hello.release.capabilities,
             self.proven_keys.clone(),

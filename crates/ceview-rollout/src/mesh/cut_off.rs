@@ -89,9 +89,9 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) {
         self.deadlines.record_departure(node_id, &self.changes, &self.common);
-        let (now, head, common) = (self.now(), self.head(), &mut self.common);
+        let (now, common) = (self.now(), &mut self.common);
         common.members.deactivate(node_id, membership, now, &common.settings, observer);
-        common.generations.trim_backlog(node_id, head.generation);
+        common.discard_backlog(node_id);
         self.rotations.deactivate_node(node_id, common);
     }
 
@@ -179,7 +179,7 @@ impl Mesh {
                     && Some(report.generation) >= change.generation
         });
         if self.common.now() >= change.deadline
-            && node.acked < node.snapshot_generation
+            && self.common.members.is_resyncing(node.id())
             && has_reported
         {
             renumber.draft_switch_on_resync(draft, node_id, &self.common);

@@ -28,8 +28,10 @@ impl Mesh {
     /// the gateways that may run it.
     pub fn get_enforced_generation(&self, node: &Node) -> Generation {
         match self.devices.devices.get(&node.id()) {
-            Some(device) if self.has_replaced_instance(node) => node.acked.min(device.replaced_ack),
-            _ => node.acked,
+            Some(device) if self.has_replaced_instance(node) => {
+                self.get_acked(node.id()).min(device.replaced_ack)
+            }
+            _ => self.get_acked(node.id()),
         }
     }
 

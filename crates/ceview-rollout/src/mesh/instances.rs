@@ -14,7 +14,7 @@ impl Mesh {
 
     /// Returns the release that `node` last connected with, if the state can tell.
     pub fn get_agent_version<'a>(&self, node: &'a Node) -> Option<&'a str> {
-        (node.acked > Generation(0)).then_some(&node.release.version)
+        (self.get_acked(node.id()) > Generation(0)).then_some(&node.release.version)
     }
 
     /// Returns whether `instance` has to be refused, because another one of `node` is connected.
@@ -72,7 +72,7 @@ impl Mesh {
         let members = &self.common.members;
         let owner = self.rotations.keys().find_owner(key);
         let owner = owner.or_else(|| self.rotations.find_displaced_owner(&[*key]));
-        owner.filter(|&owner| members[owner].acked < members.recovery().first_generation())
+        owner.filter(|&owner| members.get_acked(owner) < members.recovery().first_generation())
     }
 
     /// Gives `node_id` the `keys` that succeeded `predecessor` in a history that a restore lost.
@@ -161,7 +161,8 @@ impl Mesh {
             }
             ChangeKind::Renumber | ChangeKind::KeyRotation => recovery,
         };
-        let is_current_awaited = node.acked < generation && node.is_leased(self.now());
+        let is_current_awaited =
+            self.get_acked(node.id()) < generation && node.is_leased(self.now());
         let lease_end = match change.kind {
             ChangeKind::Policy | ChangeKind::Revocation => {
                 node.instances.get_earlier_lease_end(generation, self.now())

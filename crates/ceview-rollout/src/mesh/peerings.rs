@@ -135,7 +135,7 @@ impl Mesh {
     pub(super) fn repeat_unacked_drops(&self, draft: &mut Draft, node_id: NodeId) {
         for (peer, generation) in self.common.peerings.iter_dropped_peers(node_id) {
             let peer = &self.common.members[peer];
-            if peer.is_active() && peer.acked < generation {
+            if peer.is_active() && self.get_acked(peer.id()) < generation {
                 draft.send(peer.id(), Operation::RemovePeer(node_id));
             }
         }

@@ -6,10 +6,6 @@ use super::peerings::PeeringDraft;
 use crate::generations::Draft;
 use crate::{Behavior, Mesh, Notice, Observer, ReplicaId, Report};
 
-/// Bounds the backlog of a node whose disk fails, counted back from its previous acknowledgement.
-/// A node that restarts from an earlier generation loads a snapshot.
-const MAX_UNSTORED_GENERATION_COUNT: u64 = 1024;
-
 impl Mesh {
     pub(super) fn apply_reports(
         &mut self,
@@ -163,14 +159,9 @@ impl Mesh {
     }
 
     fn record_ack(&mut self, node_id: NodeId, epoch: u64, acked: Generation, stored: Generation) {
-        let (node, head) = (&self.common.members[node_id], self.head());
-        if epoch != head.epoch || !(node.acked..=head.generation).contains(&acked) {
-            return;
+        if epoch == self.head().epoch && acked <= self.head().generation {
+            self.common.record_acks([node_id].into_iter(), acked, stored);
         }
-        let min_stored = Generation(node.acked.0.saturating_sub(MAX_UNSTORED_GENERATION_COUNT));
-        let stored = stored.clamp(node.get_stored().max(min_stored), acked);
-        self.common.generations.record_ack(node_id, node.acked, acked, stored);
-        self.common.members.set_acked(node_id, acked, stored);
     }
 
     pub(super) fn set_endpoints(

@@ -42,7 +42,7 @@ impl Mesh {
                 scan.lease_expired.push(node.id());
             }
             scan.silent.extend(get_silence_start(node, &self.common).map(|it| (node.id(), it)));
-            let generation = node.get_stored().max(node.snapshot_generation);
+            let generation = self.get_stored(node.id()).max(node.snapshot_generation);
             scan.oldest_generation =
                 Some(scan.oldest_generation.map_or(generation, |oldest| oldest.min(generation)));
         }

@@ -64,7 +64,8 @@ impl Mesh {
         generation: Generation,
     ) -> Option<ClusterTime> {
         let generation = generation.max(self.common.members.recovery().first_generation());
-        let is_current_lagging = node.acked < generation && node.is_leased(self.now());
+        let is_current_lagging =
+            self.get_acked(node.id()) < generation && node.is_leased(self.now());
         node.instances.get_earlier_lease_end(generation, self.now()).filter(|_| !is_current_lagging)
     }
 

@@ -16,7 +16,7 @@ impl Renumber {
             .flat_map(|&wave| common.generations.list_pending_acks(wave, Some(&self.users)))
             .collect();
         for node in self.iter_unswitched(common).map(|node_id| &common.members[node_id]) {
-            if node.acked < self.accept {
+            if common.members.get_acked(node.id()) < self.accept {
                 // A node that enrolled or resynced since has to acknowledge its snapshot instead.
                 let is_pending = common.generations.get_pending(self.accept).contains(node.id().0);
                 let emitted_at =

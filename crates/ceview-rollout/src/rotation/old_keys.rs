@@ -88,7 +88,7 @@ fn find_unaware_peer(owner: NodeId, common: &Common) -> Option<NodeId> {
     let unconfirmed = members.recovery().unconfirmed();
     let known = peerings.find(|&(&peer, peering)| {
         (members.has_lagging_instance(peer, dropped_in, common.now())
-            || unconfirmed.contains(peer.0) && members[peer].acked < dropped_in)
+            || unconfirmed.contains(peer.0) && members.get_acked(peer) < dropped_in)
             && (!peering.is_dropped
                 || common.peerings.may_use_dropped(peer, owner, members, common.now()))
     });

@@ -56,7 +56,7 @@ impl Rotations {
         let build_response = |node_id, kind, generation, since: ClusterTime| {
             let (node, since): (&Node, _) =
                 (&common.members[node_id], since.max(rotation.started_at));
-            let late_since = match node.acked < generation {
+            let late_since = match common.members.get_acked(node.id()) < generation {
                 true => Some(since),
                 false => common.get_silence_start(node).map(|start| start.max(since)),
             };

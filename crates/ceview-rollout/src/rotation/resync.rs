@@ -28,8 +28,8 @@ pub(super) fn iter_unaware_peers(
     peers.filter(move |&peer| common.is_peering_in_use(node_id, peer)).filter(move |&peer| {
         let node = &common.members[peer];
         node.is_active()
-            && (node.acked < node.snapshot_generation
-                || common.generations.iter_unacked(node).next().is_some_and(|it| it <= generation))
+            && (common.members.is_resyncing(node.id())
+                || common.find_oldest_unacked(node.id()).is_some_and(|it| it <= generation))
     })
 }
 

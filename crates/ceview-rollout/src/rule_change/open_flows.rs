@@ -26,7 +26,7 @@ const MAX_STORED_RANGE_COUNT: usize = 256;
 /// Returns whether `node` has not acknowledged `generation` only because it was empty for it.
 fn is_outside_audience(node: &Node, generation: Generation, common: &Common) -> bool {
     node.is_active()
-        && (node.snapshot_generation..generation).contains(&node.acked)
+        && (node.snapshot_generation..generation).contains(&common.members.get_acked(node.id()))
         && !common.generations.get_pending(generation).contains(node.id().0)
 }
 

@@ -64,14 +64,14 @@ pub(super) fn draft_rule_edits(
 /// One end closes a flow (R7). The smaller side of each `removed` rule, usually its servers,
 /// therefore goes first, and the smallest such side before the others.
 fn sort_covering_first(
-    classes: &mut [(u32, Vec<NodeId>)],
+    classes: &mut [(u32, RoaringBitmap)],
     classifier: &Classifier<'_>,
     removed: &[Rule],
 ) {
     let mut node_counts: HashMap<_, usize> = HashMap::default();
     for (class, node_ids) in &*classes {
         for selector in classifier.iter_selectors(*class) {
-            *node_counts.entry(selector).or_default() += node_ids.len();
+            *node_counts.entry(selector).or_default() += node_ids.len() as usize;
         }
     }
     let count_nodes = |selector: &&Selector| node_counts.get(selector).copied().unwrap_or(0);
@@ -94,12 +94,12 @@ pub(crate) fn draft_reclassified_rules<'a, Nodes: IntoIterator<Item = NodeId>>(
 ) {
     let all_rules = previous_rules.as_slice().iter().chain(&delta.added);
     let mut classifier = Classifier::from_selectors(all_rules.flat_map(list_holders));
-    let mut members: BTreeMap<[u32; 2], Vec<NodeId>> = BTreeMap::new();
+    let mut members: BTreeMap<[u32; 2], RoaringBitmap> = BTreeMap::new();
     for (node_ids, previous, subject) in nodes {
         members
             .entry([previous, subject].map(|it| classifier.classify(it)))
             .or_default()
-            .extend(node_ids);
+            .extend(node_ids.into_iter().map(|node_id| node_id.0));
     }
     let groups = members.into_iter().map(|(classes, node_ids)| {
         let [previous, selectors] = classes.map(|it| Vec::from_iter(classifier.iter_selectors(it)));
@@ -127,7 +127,7 @@ fn list_edit_keys<'a>(previous: &[&'a Selector], selectors: &[&'a Selector]) -> 
 /// Builds each edit that `groups` name once, and sends it to the nodes of those groups.
 fn send_edits<'a>(
     draft: &mut Draft,
-    groups: Vec<(EditKeys<'a>, Vec<NodeId>)>,
+    groups: Vec<(EditKeys<'a>, RoaringBitmap)>,
     delta: &'a RuleDelta,
     [previous_rules, rules]: [&'a [Rule]; 2],
 ) {

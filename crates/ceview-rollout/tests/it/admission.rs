@@ -314,7 +314,7 @@ fn the_backlog_of_a_node_that_stores_nothing_is_bounded() {
         report_early_ack(&mut fleet, stored);
     }
     let node = fleet.mesh.find_node("scanner-1").unwrap();
-    assert_eq!(node.acked.0 - node.get_stored().0, 1025);
+    assert_eq!(fleet.mesh.get_acked(node.id()).0 - fleet.mesh.get_stored(node.id()).0, 1025);
     assert!(node.is_active());
 }
 

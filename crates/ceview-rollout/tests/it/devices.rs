@@ -107,7 +107,7 @@ fn only_a_gateway_on_the_same_lan_takes_over_and_only_the_active_one_enrolls() {
 fn a_removal_waits_for_a_replaced_gateway_until_it_confirms_or_is_confirmed_down() {
     for does_return in [true, false] {
         let mut fleet = Fleet::with_printer();
-        let acked = fleet.mesh.find_node("printer").unwrap().acked;
+        let acked = fleet.mesh.get_acked(fleet.mesh.find_node("printer").unwrap().id());
         // The first gateway and the server are isolated together, and still exchange packets.
         ["server-1", "gateway-1"].iter().for_each(|name| fleet.take_offline(name));
         fleet.fail_over();

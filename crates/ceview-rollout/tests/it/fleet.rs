@@ -269,7 +269,7 @@ impl Fleet {
                 let Some(node) = self.mesh.get_node(node_id) else { continue };
                 if self.frozen.contains(&node_id)
                     || !node.is_active()
-                    || node.acked == head.generation
+                    || self.mesh.get_acked(node.id()) == head.generation
                 {
                     continue;
                 }

@@ -242,6 +242,12 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         new("rules-early-ack", &close_and_reopen[..2], budget!(early_reports: 2, crashes: 1))
             .with_two_faulty_nodes()
             .with_reordered_grants(),
+        // Slot 0 replays wide generations, which change the rules, among those of its own backlog.
+        new(
+            "rules-straggler",
+            &close_and_reopen[..2],
+            budget!(disconnects: 1, early_reports: 1, crashes: 1, peering_drops: 1),
+        ),
         new("rules-offline-start", &close, budget!(early_reports: 1, full_disks: 1, crashes: 1))
             .with_offline_start(),
         new("keys-full-disk", &[Rotate(Some(0))], budget!(ticks: 1, full_disks: 1, crashes: 1))

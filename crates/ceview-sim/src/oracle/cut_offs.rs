@@ -88,7 +88,7 @@ impl CutOffs {
         let responsive = active().filter(|node| {
             node.get_state(mesh.now()) == NodeState::Live
                 && mesh.count_backlog(node.id()) == 0
-                && node.acked >= get_joined(node.id())
+                && mesh.get_acked(node.id()) >= get_joined(node.id())
                 && !are_keys_overdue(node.id())
         });
         self.responsive = responsive.map(|node| node.id()).collect();

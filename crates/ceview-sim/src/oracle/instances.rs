@@ -21,7 +21,7 @@ impl Instances {
             let instance = mesh.get_instance(node);
             // A new instance has acknowledged nothing in the entry that makes it the current one.
             if self.current.insert(node.id(), instance) == Some(instance) {
-                self.acked.insert((node.id(), instance), node.acked);
+                self.acked.insert((node.id(), instance), mesh.get_acked(node.id()));
             }
         }
     }
@@ -36,7 +36,7 @@ impl Instances {
         let node_id = node.view.local.id;
         let acked = match self.is_replaced(node) {
             true => self.acked.get(&(node_id, node.client.instance())).copied(),
-            false => mesh.get_node(node_id).map(|state| state.acked),
+            false => mesh.get_node(node_id).map(|state| mesh.get_acked(state.id())),
         };
         acked.unwrap_or_default()
     }

@@ -354,7 +354,8 @@ impl Simulation {
         let machines = self.machines.iter().chain(self.clones.iter().map(|clone| &clone.machine));
         let nodes = || machines.clone().filter_map(Machine::get_running_node);
         let node_states = nodes().flat_map(|RunningNode { view, is_forwarding, .. }| {
-            let acked = mesh.get_node(view.local.id).map_or(u64::MAX, |node| node.acked.0);
+            let acked =
+                mesh.get_node(view.local.id).map_or(u64::MAX, |node| mesh.get_acked(node.id()).0);
             [view.head.generation.0, is_forwarding.into(), acked]
         });
         let state = node_states.chain([mesh.head().generation.0, mesh.last_event_sequence()]);

@@ -16,10 +16,10 @@ impl Members {
     /// Records that a process which holds `lock_id` has connected. If the previous one had another lock
     /// and did not release its lease, the machine has crashed or has been copied with its identifiers.
     pub fn record_lock(&mut self, node_id: NodeId, lock_id: LockId, now: ClusterTime) {
-        let node = &mut self.nodes[node_id];
+        let (acked, node) = (self.get_acked(node_id), &mut self.nodes[node_id]);
         let previous = std::mem::replace(&mut node.instances.lock_id, lock_id);
         if ![LockId::default(), lock_id].contains(&previous) && node.is_leased(now) {
-            suspect_instance(node, node.acked, now);
+            suspect_instance(node, acked, now);
         }
     }
 
@@ -50,7 +50,8 @@ impl Members {
     ) {
         if !self.nodes[node_id].instances.suspected.is_empty() {
             self.nodes[node_id].instances.suspected = Vec::new();
-            self.suspect_stored_lease(node_id, self.nodes[node_id].acked, now, settings);
+            let acked = self.get_acked(node_id);
+            self.suspect_stored_lease(node_id, acked, now, settings);
             // The current disk can also hold a lease from earlier tags or settings.
             let node = &mut self.nodes[node_id];
             if node.instances.suspected.is_empty()
@@ -58,9 +59,7 @@ impl Members {
                 && node.instances.may_start_offline(now)
             {
                 let lease_expires_at = node.instances.stored_lease_end;
-                node.instances
-                    .suspected
-                    .push(EarlierInstance { acked: node.acked, lease_expires_at });
+                node.instances.suspected.push(EarlierInstance { acked, lease_expires_at });
             }
         }
     }

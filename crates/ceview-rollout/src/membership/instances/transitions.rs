@@ -30,13 +30,13 @@ impl Members {
         now: ClusterTime,
         observer: &mut dyn Observer,
     ) {
-        let node = &mut self.nodes[node_id];
+        let (acked, node) = (self.get_acked(node_id), &mut self.nodes[node_id]);
         if node.instances.accepts(instance) {
             (node.instances.current, node.release) = (instance, release.clone());
         } else {
             // Two instances were admitted while none was known. The second one's acknowledgements
             // may be on their way, and must not count for the first.
-            freeze_current_instance(node, now);
+            freeze_current_instance(node, acked, now);
             observer.notify(node_id, Notice::Readmit);
         }
     }
@@ -44,9 +44,9 @@ impl Members {
     /// Makes `instance` the current one. The caller starts a new incarnation, so that `instance`
     /// forwards only once it is ahead of every acknowledgement of its predecessor.
     pub fn replace_instance(&mut self, node_id: NodeId, instance: InstanceId, now: ClusterTime) {
-        let node = &mut self.nodes[node_id];
+        let (acked, node) = (self.get_acked(node_id), &mut self.nodes[node_id]);
         if !node.instances.accepts(instance) {
-            freeze_current_instance(node, now);
+            freeze_current_instance(node, acked, now);
         }
         node.instances.current = instance;
     }
@@ -108,7 +108,8 @@ impl Members {
     /// the node has resynced after a restore, that may be a lease of the lost history.
     pub fn get_lease_end(&self, node: &Node) -> ClusterTime {
         let Recovery { first_generation, awaited, retagged_lease_end, .. } = &self.recovery;
-        let is_unsynced = node.acked < *first_generation && awaited.contains(node.id().0);
+        let is_unsynced =
+            self.get_acked(node.id()) < *first_generation && awaited.contains(node.id().0);
         match is_unsynced && node.lease.epoch > 0 {
             true => node.lease.expires_at.max(*retagged_lease_end),
             false => node.lease.expires_at,
@@ -121,17 +122,17 @@ impl Members {
         let awaited =
             iter_ids(awaited).filter(|&id| self.has_lagging_instance(id, *first_generation, now));
         let unconfirmed =
-            unconfirmed.iter().filter(|&index| self.nodes[NodeId(index)].acked < *first_generation);
+            unconfirmed.iter().filter(|&index| self.get_acked(NodeId(index)) < *first_generation);
         (self.recovery.awaited, self.recovery.unconfirmed) =
             (awaited.map(|node_id| node_id.0).collect(), unconfirmed.collect());
     }
 }
 
 /// Makes gates count the current instance as it is now, until its lease ends.
-fn freeze_current_instance(node: &mut Node, now: ClusterTime) {
+fn freeze_current_instance(node: &mut Node, acked: Generation, now: ClusterTime) {
     if Gate::EarlierInstance.is_open(!node.is_leased(now)) {
         return;
     }
-    let instance = EarlierInstance { acked: node.acked, lease_expires_at: node.lease.expires_at };
+    let instance = EarlierInstance { acked, lease_expires_at: node.lease.expires_at };
     instance.append_to(&mut node.instances.earlier, MAX_EARLIER_INSTANCE_COUNT, now);
 }

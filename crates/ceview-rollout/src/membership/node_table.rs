@@ -1,0 +1,110 @@
+//! The nodes by ID, with dense columns for what a rule change reads and writes.
+//!
+//! A rule change writes the acknowledgement of every node. In the column that touches 32 bytes for
+//! each, and copies no [`Node`] that a clone of the state shares (`journal/sets-in-the-log.md`).
+
+use std::net::Ipv4Addr;
+use std::ops::{Deref, Index, IndexMut};
+
+use ceview_model::{Generation, NodeId, NodeRecord};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::Node;
+use crate::node_map::NodeMap;
+
+/// How far one node has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct AckState {
+    /// The newest generation whose acknowledgement is committed.
+    pub acked: Generation,
+    /// The newest generation that is known to be on the node's disk. Later ones are kept for a replay.
+    pub stored: Generation,
+    /// A copy of [`Node::snapshot_generation`].
+    pub snapshot_generation: Generation,
+}
+
+type Nodes = NodeMap<Node, 8>;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct NodeTable {
+    nodes: Nodes,
+    pub acks: NodeMap<AckState, 256>,
+    /// What network selectors match.
+    pub target_addresses: NodeMap<Ipv4Addr, 256>,
+    /// The only nodes that selectors of users match.
+    pub untagged: RoaringBitmap,
+}
+
+impl NodeTable {
+    /// Takes the acknowledgement from the fields in which a snapshot has it.
+    pub fn insert(&mut self, node_id: NodeId, mut node: Node) {
+        let acked = std::mem::take(&mut node.encoded_acked);
+        let stored = node.encoded_lagging_stored.take().unwrap_or(acked);
+        let snapshot_generation = node.snapshot_generation;
+        self.acks.insert(node_id, AckState { acked, stored, snapshot_generation });
+        self.nodes.insert(node_id, node);
+        self.edit_record(node_id, |_| {});
+    }
+
+    pub fn edit_record(&mut self, node_id: NodeId, edit: impl FnOnce(&mut NodeRecord)) {
+        let record = &mut self.nodes[node_id].record;
+        edit(record);
+        if self.target_addresses.get(node_id) != Some(&record.addresses.target()) {
+            self.target_addresses.insert(node_id, record.addresses.target());
+        }
+        match record.identity.tags.is_empty() {
+            true => self.untagged.insert(node_id.0),
+            false => self.untagged.remove(node_id.0),
+        };
+    }
+
+    pub fn remove(&mut self, node_id: NodeId) {
+        self.acks.remove(node_id);
+        self.target_addresses.remove(node_id);
+        self.untagged.remove(node_id.0);
+        self.nodes.remove(node_id);
+    }
+}
+
+impl Deref for NodeTable {
+    type Target = Nodes;
+
+    fn deref(&self) -> &Nodes {
+        &self.nodes
+    }
+}
+
+impl Index<NodeId> for NodeTable {
+    type Output = Node;
+
+    fn index(&self, node_id: NodeId) -> &Node {
+        &self.nodes[node_id]
+    }
+}
+
+impl IndexMut<NodeId> for NodeTable {
+    fn index_mut(&mut self, node_id: NodeId) -> &mut Node {
+        &mut self.nodes[node_id]
+    }
+}
+
+impl Serialize for NodeTable {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.nodes.serialize_with(serializer, |node_id, node| {
+            let AckState { acked, stored, .. } = self.acks[node_id];
+            let encoded_lagging_stored = (stored != acked).then_some(stored);
+            Node { encoded_acked: acked, encoded_lagging_stored, ..node.clone() }
+        })
+    }
+}
+
+impl<'de> Deserialize<'de> for NodeTable {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut table = Self::default();
+        for (node_id, node) in Vec::<(NodeId, Node)>::deserialize(deserializer)? {
+            table.insert(node_id, node);
+        }
+        Ok(table)
+    }
+}
