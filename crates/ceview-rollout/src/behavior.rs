@@ -9,6 +9,8 @@ use crate::{FormatVersion, Refusal};
 /// A behavior that starts with [`FormatVersion::LATEST`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
+    /// The log has reports with sets of nodes, and acknowledgements in entries of their own (R5).
+    ReportSets,
     /// A generation for much of the fleet is in no backlog, and a timer compacts pending ones (R23).
     WideGenerations,
     /// Log entries and the state may have fields and variants that release 0.4.0 lacks.

@@ -15,7 +15,7 @@ use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{ClusterTime, Refusal, Settings, Stamp, Token, TokenHash};
+use crate::{AckSets, ClusterTime, NodeSet, Refusal, Settings, Stamp, Token, TokenHash};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -38,6 +38,15 @@ pub enum Command {
     },
     Enroll(Vec<Enrollment>),
     Operate(Box<Request>),
+    /// Like `Reports`, with each report once for all nodes that made it. `acks` are applied first.
+    ReportSets {
+        replica: ReplicaId,
+        sequence: u64,
+        acks: AckSets,
+        reports: Vec<(NodeSet, Report)>,
+    },
+    /// Acknowledgements that need no order, so that a replica can have many such entries in flight.
+    Acks(AckSets),
 }
 
 impl Command {

@@ -54,8 +54,8 @@ impl Common {
         self.generations.append(draft, has_key_steps, active, (now, self.version), observer)
     }
 
-    /// Records that the active `nodes`, which are in ID order, have acknowledged `acked` and have
-    /// `stored` on their disks. It changes nothing for a node that has acknowledged more.
+    /// Records that `nodes`, which are in ID order, have acknowledged `acked` and have
+    /// `stored` on their disks. It changes nothing for a node that is inactive or has acknowledged more.
     pub fn record_acks(
         &mut self,
         nodes: impl Iterator<Item = NodeId>,
@@ -65,6 +65,9 @@ impl Common {
         let stored = if Gate::StoredGeneration.is_removed() { acked } else { stored.min(acked) };
         let mut advanced = Vec::with_capacity(nodes.size_hint().0);
         nodes.for_each(|node_id| {
+            if !self.members.active().contains(node_id.0) {
+                return;
+            }
             let previous = self.members.get_ack_state(node_id);
             if previous.acked > acked {
                 return;

@@ -23,6 +23,7 @@ mod invariant;
 mod membership;
 mod mesh;
 mod node_map;
+mod node_set;
 mod observer;
 mod peering;
 mod policy_store;
@@ -30,6 +31,7 @@ mod previous_release;
 mod progress;
 mod refusal;
 mod renumber;
+mod report_sets;
 mod requests;
 mod retired_ranges;
 mod revocation;
@@ -57,6 +59,7 @@ pub use mesh::{
     Admission, AdmissionRequest, DecodeError, FormatVersion, HostAddresses, Mesh, PolicySnapshot,
     validate_tag_count,
 };
+pub use node_set::NodeSet;
 pub use observer::{Notice, Observer};
 pub use peering::FormerPeerings;
 pub use policy_store::{PolicyStep, PolicyVersion, VersionEntry, VersionState};
@@ -65,6 +68,7 @@ pub use progress::{
 };
 pub use refusal::{Refusal, RefusalKind};
 pub use renumber::{OldAddressEntry, OldAddressKind, UnreportedReason};
+pub use report_sets::{Ack, AckSets, group_reports};
 pub use retired_ranges::RetiredRange;
 pub use session::{Session, SessionEnd, SessionOutput, sanitize_error};
 pub use settings::{Settings, format_duration};

@@ -124,13 +124,20 @@ impl Mesh {
         self.common.clock.advance(entry.stamp);
         let now = self.now();
         self.common.members.expire_reachable(now);
-        self.common.members.track_failovers(&entry.command, now);
         let reply = match &entry.command {
             Command::Tick => Reply::Applied,
             Command::Reports { replica, sequence, reports } => {
-                if self.common.members.record_batch(*replica, *sequence, now) {
-                    self.apply_reports(*replica, reports, observer);
-                }
+                let reports = Vec::from_iter(reports.iter().map(|(node_id, it)| (*node_id, it)));
+                self.apply_batch(*replica, *sequence, &[], &reports, observer);
+                Reply::Applied
+            }
+            Command::ReportSets { replica, sequence, acks, reports } => {
+                let reports = self.expand_report_sets(reports);
+                self.apply_batch(*replica, *sequence, acks, &reports, observer);
+                Reply::Applied
+            }
+            Command::Acks(acks) => {
+                self.apply_acks(acks);
                 Reply::Applied
             }
             Command::Enroll(enrollments) => {

@@ -1,13 +1,26 @@
 //! Turns the reports and enrollments of all connections into batches, so that the leader's work
 //! does not grow with the number of connections.
+//!
+//! One **ordered batch** is in flight at a time, because most reports overwrite earlier ones.
+//! Acknowledgements commute, so they leave in batches of their own while that one commits. An
+//! acknowledgement and another report of the same node keep their order, unless
+//! [`Report::commutes_with_acks`].
+
+mod ack_lane;
+mod item_queue;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
-use ceview_rollout::{Command, Enrollment, Refusal, ReplicaId, Reply, Report};
+use ceview_rollout::{
+    Behavior, Command, Enrollment, FormatVersion, Refusal, ReplicaId, Reply, Report, group_reports,
+};
 
-/// Caps the log's entry rate during an ack storm, which would otherwise take CPU from fan-out.
+use self::ack_lane::AckLane;
+use self::item_queue::{ItemQueue, NodeCounts};
+
+/// Caps the rate of ordered batches, which would otherwise take CPU from fan-out.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// An empty batch at this interval keeps this replica's nodes live.
 pub(crate) const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -29,6 +42,27 @@ impl BatchItem {
             Self::Enrollment(_) => ENROLLMENT_COST,
         }
     }
+
+    /// Returns the node whose acknowledgements have to stay in order with this item.
+    fn get_ordered_node(&self) -> Option<NodeId> {
+        match self {
+            Self::Report(node_id, report) => {
+                (report.to_ack().is_none() && !report.commutes_with_acks()).then_some(*node_id)
+            }
+            Self::Enrollment(_) => None,
+        }
+    }
+}
+
+/// Identifies a command in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchId(u64);
+
+/// What the commit of one command of an ordered batch ends.
+struct OrderedCommand<Waiter> {
+    waiters: Vec<Option<Waiter>>,
+    /// [`BatchItem::get_ordered_node`] of each item.
+    ordered_nodes: Vec<NodeId>,
 }
 
 /// Whether a replica's batches commit. A replica whose batches do not commit serves no node.
@@ -38,21 +72,24 @@ pub enum Health {
     Stalled,
 }
 
-/// Has one command in flight at a time. `Waiter` identifies a caller that waits for an item.
+/// `Waiter` identifies a caller that waits for an item.
 ///
 /// The caller proposes each [`Self::poll_command`] until it commits, which is safe because a
 /// command can be applied twice, and calls [`Self::handle_commit`] once its replica has applied it.
-/// It polls again after each input, and at [`Self::poll_timeout`].
+/// It polls until `None` after each input, and at [`Self::poll_timeout`].
 pub struct Batcher<Waiter> {
     replica: ReplicaId,
     next_sequence: u64,
-    items: Vec<(BatchItem, Option<Waiter>)>,
-    /// The sum of the costs of `items`.
-    cost: usize,
-    /// The commands of the current batch that are not proposed yet, each with its waiters.
-    commands: VecDeque<(Command, Vec<Option<Waiter>>)>,
-    /// When the timeout of the command in flight started, and its waiters.
-    in_flight: Option<(Instant, Vec<Option<Waiter>>)>,
+    next_id: BatchId,
+    version: FormatVersion,
+    items: ItemQueue<Waiter>,
+    acks: AckLane,
+    /// [`BatchItem::get_ordered_node`] of each item that has not committed.
+    ordered_nodes: NodeCounts,
+    /// The commands of the current ordered batch that are not proposed yet.
+    commands: VecDeque<(Command, OrderedCommand<Waiter>)>,
+    /// The ordered command in flight, and when its timeout started.
+    in_flight: Option<(Instant, OrderedCommand<Waiter>)>,
     /// The earliest start of the next batch, and the latest.
     next_batch_times: (Instant, Instant),
     health: Health,
@@ -65,8 +102,11 @@ impl<Waiter> Batcher<Waiter> {
         Self {
             replica,
             next_sequence: 0,
-            items: Vec::new(),
-            cost: 0,
+            next_id: BatchId(0),
+            version: FormatVersion::V5,
+            items: ItemQueue::new(),
+            acks: AckLane::new(now),
+            ordered_nodes: NodeCounts::default(),
             commands: VecDeque::new(),
             in_flight: None,
             next_batch_times: (now, now),
@@ -78,16 +118,36 @@ impl<Waiter> Batcher<Waiter> {
         self.health
     }
 
-    /// Returns how many more of the cheapest items the next batch takes. Others count as several, so
-    /// that no batch delays a rule change for long (R23).
-    pub fn get_free_capacity(&self) -> usize {
-        Self::MAX_ITEM_COUNT.saturating_sub(self.cost)
+    /// Sets the version of the replica's state, which decides the form of later batches.
+    pub fn set_format_version(&mut self, version: FormatVersion) {
+        self.version = version;
     }
 
-    /// Queues `item`. Reports commit in the order in which they were queued.
-    pub fn push_item(&mut self, item: BatchItem, waiter: Option<Waiter>) {
-        self.cost += item.estimate_cost();
-        self.items.push((item, waiter));
+    /// Returns whether the queue fills the next ordered batch. That takes `MAX_ITEM_COUNT` of the
+    /// cheapest items and fewer of the others, so that no batch delays a rule change for long (R23).
+    pub fn has_full_batch(&self) -> bool {
+        self.items.cost() >= Self::MAX_ITEM_COUNT
+    }
+
+    /// Queues `report` if it is an acknowledgement that needs no room in an ordered batch, and returns
+    /// it otherwise.
+    pub fn try_push_ack(&mut self, node_id: NodeId, report: Report) -> Result<(), Report> {
+        let is_unordered =
+            self.version.supports(Behavior::ReportSets) && !self.ordered_nodes.contains(node_id);
+        let ack = report.to_ack().filter(|_| is_unordered).ok_or(report)?;
+        self.acks.push_ack(node_id, ack);
+        Ok(())
+    }
+
+    pub fn push_item(&mut self, mut item: BatchItem, waiter: Option<Waiter>) {
+        if let (&BatchItem::Report(..), None) = (&item, &waiter)
+            && let BatchItem::Report(node_id, report) = item
+        {
+            let Err(report) = self.try_push_ack(node_id, report) else { return };
+            item = BatchItem::Report(node_id, report);
+        }
+        item.get_ordered_node().inspect(|&node_id| self.ordered_nodes.insert(node_id));
+        self.items.push_item(item, waiter);
     }
 
     /// Sends the next batch early even if it is empty, because each entry advances the state machine.
@@ -96,17 +156,31 @@ impl<Waiter> Batcher<Waiter> {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
+        self.get_ordered_timeout().into_iter().chain(self.acks.poll_timeout()).min()
+    }
+
+    fn get_ordered_timeout(&self) -> Option<Instant> {
         match (&self.in_flight, self.health) {
             (Some(_), Health::Stalled) => None,
             (Some((started_at, _)), _) => Some(*started_at + HEALTH_TIMEOUT),
-            (None, _) if self.items.is_empty() => Some(self.next_batch_times.1),
+            (None, _) if self.items.cost() == 0 => Some(self.next_batch_times.1),
             (None, _) => Some(self.next_batch_times.0),
         }
     }
 
     /// Runs the timers, and returns the next command to propose.
-    pub fn poll_command(&mut self, now: Instant) -> Option<Command> {
-        let is_due = self.poll_timeout().is_some_and(|time| time <= now);
+    pub fn poll_command(&mut self, now: Instant) -> Option<(BatchId, Command)> {
+        let id = self.next_id;
+        let command = self.poll_ordered_command(now).or_else(|| {
+            let is_due = self.acks.poll_timeout().is_some_and(|time| time <= now);
+            is_due.then(|| Command::Acks(self.acks.start_batch(id, now)))
+        })?;
+        self.next_id.0 += 1;
+        Some((id, command))
+    }
+
+    fn poll_ordered_command(&mut self, now: Instant) -> Option<Command> {
+        let is_due = self.get_ordered_timeout().is_some_and(|time| time <= now);
         if self.in_flight.is_some() {
             if is_due {
                 self.health = Health::Stalled;
@@ -122,8 +196,8 @@ impl<Waiter> Batcher<Waiter> {
         if is_due && self.commands.is_empty() {
             self.start_batch(now);
         }
-        let (command, waiters) = self.commands.pop_front()?;
-        self.in_flight = Some((now, waiters));
+        let (command, ordered) = self.commands.pop_front()?;
+        self.in_flight = Some((now, ordered));
         Some(command)
     }
 
@@ -133,16 +207,22 @@ impl<Waiter> Batcher<Waiter> {
         self.in_flight.iter_mut().for_each(|(started_at, _)| *started_at = now);
     }
 
-    /// Handles the `reply` to the command in flight, and returns the outcome for each waiter.
+    /// Handles the `reply` to the command `id`, and returns the outcome for each waiter.
     pub fn handle_commit(
         &mut self,
+        id: BatchId,
         reply: Reply,
         now: Instant,
     ) -> Vec<(Waiter, Result<(), Refusal>)> {
+        if self.acks.finish_batch(id) {
+            return Vec::new();
+        }
         if self.health == Health::Stalled {
             self.health = Health::Committing { since: now };
         }
-        let (_, waiters) = self.in_flight.take().expect("a command is in flight");
+        let (_, OrderedCommand { waiters, ordered_nodes }) =
+            self.in_flight.take().expect("a command is in flight");
+        ordered_nodes.into_iter().for_each(|node_id| self.ordered_nodes.remove(node_id));
         let results = if let Reply::Enrolled(results) = reply { results } else { Vec::new() };
         let outcomes = results.into_iter().map(|it| it.map(drop)).chain(std::iter::repeat(Ok(())));
         waiters.into_iter().zip(outcomes).filter_map(|(waiter, it)| Some((waiter?, it))).collect()
@@ -151,7 +231,12 @@ impl<Waiter> Batcher<Waiter> {
     fn start_batch(&mut self, now: Instant) {
         let (mut reports, mut report_waiters) = (Vec::new(), Vec::new());
         let (mut enrollments, mut enrollment_waiters) = (Vec::new(), Vec::new());
-        for (item, waiter) in self.items.drain(..) {
+        let (mut ordered_nodes, mut cost) = (Vec::new(), 0);
+        while cost < Self::MAX_ITEM_COUNT
+            && let Some((item, waiter)) = self.items.pop_item()
+        {
+            cost += item.estimate_cost();
+            ordered_nodes.extend(item.get_ordered_node());
             match item {
                 BatchItem::Report(node_id, report) => {
                     reports.push((node_id, report));
@@ -163,11 +248,18 @@ impl<Waiter> Batcher<Waiter> {
                 }
             }
         }
-        self.cost = 0;
         let (replica, sequence) = (self.replica, self.next_sequence);
-        self.commands.push_back((Command::Reports { replica, sequence, reports }, report_waiters));
+        let command = if self.version.supports(Behavior::ReportSets) {
+            let acks = self.acks.take_leading_sets(&ordered_nodes.iter().copied().collect(), now);
+            Command::ReportSets { replica, sequence, acks, reports: group_reports(reports) }
+        } else {
+            Command::Reports { replica, sequence, reports }
+        };
+        self.commands
+            .push_back((command, OrderedCommand { waiters: report_waiters, ordered_nodes }));
         if !enrollments.is_empty() {
-            self.commands.push_back((Command::Enroll(enrollments), enrollment_waiters));
+            let ordered = OrderedCommand { waiters: enrollment_waiters, ordered_nodes: Vec::new() };
+            self.commands.push_back((Command::Enroll(enrollments), ordered));
         }
         self.next_sequence += 1;
         self.next_batch_times = (now + MIN_BATCH_INTERVAL, now + MAX_BATCH_INTERVAL);
@@ -175,48 +267,4 @@ impl<Waiter> Batcher<Waiter> {
 }
 
 #[cfg(test)]
-mod tests {
-    use ceview_model::Generation;
-
-    use super::*;
-
-    /// With syncs of 2 s, a commit waits for the running sync and for its own.
-    #[test]
-    fn a_replica_with_steadily_slow_commits_keeps_its_nodes() {
-        let mut now = Instant::now();
-        let mut batcher = Batcher::<()>::new(ReplicaId(1), now);
-        for commit_count in 0..10 {
-            assert!(batcher.poll_command(now).is_some());
-            batcher.record_cluster_delay(now + Duration::from_secs(2));
-            now += Duration::from_secs(4);
-            assert!(batcher.poll_command(now).is_none());
-            let is_serving = batcher.health() != Health::Stalled;
-            assert!(is_serving || commit_count < 5, "the replica sends its nodes away");
-            batcher.handle_commit(Reply::Applied, now);
-        }
-        assert!(batcher.poll_command(now).is_some());
-        batcher.poll_command(now + HEALTH_TIMEOUT);
-        assert_eq!(batcher.health(), Health::Stalled, "slow commits have lengthened the timeout");
-    }
-
-    #[test]
-    fn a_batch_takes_fewer_reports_that_are_expensive_to_apply() {
-        let (now, generation) = (Instant::now(), Generation(1));
-        let owners = vec![NodeId(1); Report::MAX_LIST_LENGTH];
-        let test_cases = [
-            (Report::Ack { epoch: 0, generation }, 16_384),
-            (Report::ConfirmKeys { generation, owners }, 128),
-        ];
-        for (report, expected_count) in test_cases {
-            let mut batcher = Batcher::<()>::new(ReplicaId(1), now);
-            while batcher.get_free_capacity() > 0 {
-                batcher.push_item(BatchItem::Report(NodeId(0), report.clone()), None);
-            }
-            let Some(Command::Reports { reports, .. }) = batcher.poll_command(now) else {
-                panic!("a batch is due");
-            };
-            assert_eq!(reports.len(), expected_count);
-            assert_eq!(batcher.get_free_capacity(), Batcher::<()>::MAX_ITEM_COUNT);
-        }
-    }
-}
+mod tests;

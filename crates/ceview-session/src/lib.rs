@@ -17,7 +17,7 @@ mod proxy_directory;
 mod redirects;
 mod route;
 
-pub use batcher::{BatchItem, Batcher, Health};
+pub use batcher::{BatchId, BatchItem, Batcher, Health};
 pub use check_requester::{AddressedCheckRequest, CheckRequester};
 pub use chunks::ChunkStore;
 pub use connection::{CloseReason, Connection, OfflineTimer, ReplicaStatus, SendProgress};

@@ -6,26 +6,51 @@ use std::time::{Duration, Instant};
 use ceview_model::NodeId;
 use ceview_rollout::{Command, Refusal, ReplicaId, Reply, Report};
 use ceview_session::{BatchItem, Batcher, Health};
-use futures::StreamExt;
 use futures::future::OptionFuture;
-use tokio::sync::{mpsc, oneshot, watch};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{sleep, sleep_until};
 
 use crate::raft::{MAX_COMMAND_BYTES, Replica};
 use crate::state::SharedState;
 
-/// A full queue makes connections keep their reports, and then stop reading.
-const QUEUE_CAPACITY: usize = 49_152;
+/// With this many uncommitted items, connections keep their reports, and then stop reading. Most
+/// acknowledgements do not count.
+const QUEUE_CAPACITY: usize = 65_536;
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 // A batch over the limit would be proposed for ever, and this replica would serve no node.
 const _: () =
     assert!(Batcher::<Waiter>::MAX_ITEM_COUNT * Report::MAX_ENCODED_BYTES < MAX_COMMAND_BYTES);
 
-type Waiter = oneshot::Sender<Result<(), Refusal>>;
-type QueueItem = (BatchItem, Option<Waiter>);
+/// Holds an item's part of the queue's capacity until it has committed.
+struct Waiter {
+    _permit: OwnedSemaphorePermit,
+    outcome: Option<oneshot::Sender<Result<(), Refusal>>>,
+}
+
+struct Queue {
+    batcher: Mutex<Batcher<Waiter>>,
+    /// Signals that the batcher's timeout has changed, or that its next batch is full.
+    timeout_change: Notify,
+}
+
+impl Queue {
+    fn edit_batcher<T>(&self, edit: impl FnOnce(&mut Batcher<Waiter>) -> T) -> T {
+        let mut batcher = self.batcher.lock();
+        let previous = (batcher.poll_timeout(), batcher.has_full_batch());
+        let result = edit(&mut batcher);
+        if previous != (batcher.poll_timeout(), batcher.has_full_batch()) {
+            self.timeout_change.notify_one();
+        }
+        result
+    }
+}
 
 pub struct Committer {
-    queue: mpsc::Sender<QueueItem>,
+    queue: Arc<Queue>,
+    capacity: Arc<Semaphore>,
     health: watch::Receiver<Health>,
 }
 
@@ -36,9 +61,12 @@ impl Committer {
         state: Arc<SharedState>,
         replica_id: ReplicaId,
     ) -> (Self, impl Future<Output = ()>) {
-        let (queue, items) = mpsc::channel(QUEUE_CAPACITY);
+        let batcher = Batcher::new(replica_id, Instant::now()).into();
+        let queue = Arc::new(Queue { batcher, timeout_change: Notify::new() });
+        let capacity = Arc::new(Semaphore::new(QUEUE_CAPACITY));
         let (health_sender, health) = watch::channel(Health::Stalled);
-        (Self { queue, health }, commit_batches(replica, state, replica_id, items, health_sender))
+        let serve = commit_batches(replica, state, queue.clone(), health_sender);
+        (Self { queue, capacity, health }, serve)
     }
 
     pub fn get_health(&self) -> Health {
@@ -49,25 +77,37 @@ impl Committer {
         self.health.clone()
     }
 
+    async fn queue_item(
+        &self,
+        item: BatchItem,
+        outcome: Option<oneshot::Sender<Result<(), Refusal>>>,
+    ) {
+        let _permit = self.capacity.clone().acquire_owned().await.expect("it is never closed");
+        self.queue.edit_batcher(|it| it.push_item(item, Some(Waiter { _permit, outcome })));
+    }
+
     pub async fn queue_report(&self, node_id: NodeId, report: Report) {
-        // The queue closes only when the process shuts down. `send` would keep copies of the much
-        // larger `QueueItem` in every connection's task.
-        if let Ok(permit) = self.queue.reserve().await {
-            permit.send((BatchItem::Report(node_id, report), None));
+        if let Err(report) = self.try_queue_report(node_id, report) {
+            // The box keeps the large future out of every connection's task.
+            Box::pin(self.queue_item(BatchItem::Report(node_id, report), None)).await;
         }
     }
 
     /// Returns `report` if the queue is full.
     pub fn try_queue_report(&self, node_id: NodeId, report: Report) -> Result<(), Report> {
-        let Ok(permit) = self.queue.try_reserve() else { return Err(report) };
-        permit.send((BatchItem::Report(node_id, report), None));
-        Ok(())
+        self.queue.edit_batcher(|batcher| {
+            let Err(report) = batcher.try_push_ack(node_id, report) else { return Ok(()) };
+            let Ok(_permit) = self.capacity.clone().try_acquire_owned() else { return Err(report) };
+            let waiter = Waiter { _permit, outcome: None };
+            batcher.push_item(BatchItem::Report(node_id, report), Some(waiter));
+            Ok(())
+        })
     }
 
     /// Returns once this replica has applied `item`.
     pub async fn commit_item(&self, item: BatchItem) -> Result<(), Refusal> {
-        let (waiter, outcome) = oneshot::channel();
-        let _ = self.queue.send((item, Some(waiter))).await;
+        let (sender, outcome) = oneshot::channel();
+        self.queue_item(item, Some(sender)).await;
         match outcome.await {
             Ok(outcome) => outcome,
             Err(_) => std::future::pending().await,
@@ -78,47 +118,42 @@ impl Committer {
 async fn commit_batches(
     replica: Replica,
     state: Arc<SharedState>,
-    replica_id: ReplicaId,
-    mut queue: mpsc::Receiver<QueueItem>,
+    queue: Arc<Queue>,
     health: watch::Sender<Health>,
 ) {
-    let mut batcher = Batcher::new(replica_id, Instant::now());
-    let (mut proposal, mut was_full) = (None, false);
+    let (mut proposals, mut was_full) = (FuturesUnordered::new(), false);
     let mut slow_commits = Box::pin(replica.watch_slow_commits().fuse());
     loop {
-        while batcher.get_free_capacity() > 0
-            && let Ok((item, waiter)) = queue.try_recv()
-        {
-            batcher.push_item(item, waiter);
-        }
-        let is_full = batcher.get_free_capacity() == 0;
+        let (is_full, current, timeout) = {
+            let mut batcher = queue.batcher.lock();
+            batcher.set_format_version(state.get_format_version());
+            while let Some((id, command)) = batcher.poll_command(Instant::now()) {
+                if !matches!(command, Command::Acks(_)) {
+                    slow_commits.set(replica.watch_slow_commits().fuse());
+                }
+                proposals.push(propose_until_committed(&replica, command).map(move |it| (id, it)));
+            }
+            (batcher.has_full_batch(), batcher.health(), batcher.poll_timeout())
+        };
         if std::mem::replace(&mut was_full, is_full) != is_full {
             state.fan_out.edit(|fan_out| fan_out.set_report_backlog(is_full));
         }
-        if let Some(command) = batcher.poll_command(Instant::now()) {
-            slow_commits.set(replica.watch_slow_commits().fuse());
-            proposal = Some(Box::pin(propose_until_committed(&replica, command)));
-        }
-        let current = batcher.health();
         if health.send_if_modified(|it| std::mem::replace(it, current) != current)
             && current == Health::Stalled
         {
             tracing::warn!("reports are not committing; sending nodes to other controllers");
         }
-        // Only the first item of a batch wakes this task.
-        let is_empty = batcher.get_free_capacity() == Batcher::<Waiter>::MAX_ITEM_COUNT;
-        let timer = OptionFuture::from(batcher.poll_timeout().map(|time| sleep_until(time.into())));
         tokio::select! {
-            Some(reply) = OptionFuture::from(proposal.as_mut()) => {
-                proposal = None;
-                for (waiter, outcome) in batcher.handle_commit(reply, Instant::now()) {
-                    let _ = waiter.send(outcome);
+            Some((id, reply)) = proposals.next() => {
+                let outcomes = queue.batcher.lock().handle_commit(id, reply, Instant::now());
+                for (waiter, outcome) in outcomes {
+                    let _ = waiter.outcome.map(|sender| sender.send(outcome));
                 }
             }
-            Some(()) = slow_commits.next() => batcher.record_cluster_delay(Instant::now()),
-            Some((item, waiter)) = queue.recv(), if is_empty => batcher.push_item(item, waiter),
-            () = state.unfinished_step.notified() => batcher.request_batch(),
-            Some(()) = timer => {}
+            Some(()) = slow_commits.next() => queue.batcher.lock().record_cluster_delay(Instant::now()),
+            () = queue.timeout_change.notified() => {}
+            () = state.unfinished_step.notified() => queue.batcher.lock().request_batch(),
+            Some(()) = OptionFuture::from(timeout.map(|time| sleep_until(time.into()))) => {}
         }
     }
 }

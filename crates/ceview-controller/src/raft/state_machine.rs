@@ -340,7 +340,9 @@ fn is_client_request(command: &Command) -> bool {
                 | Action::UpgradeToVersion5
         ),
         Command::Enroll(_) => true,
-        Command::Tick | Command::Reports { .. } => false,
+        Command::Tick | Command::Reports { .. } | Command::ReportSets { .. } | Command::Acks(_) => {
+            false
+        }
     }
 }
 

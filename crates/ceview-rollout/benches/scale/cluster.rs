@@ -6,6 +6,7 @@ use std::time::Duration;
 use ceview_model::NodeId;
 use ceview_model::encoding::Encoding;
 use ceview_rollout::*;
+use roaring::RoaringBitmap;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::fleet::{Fleet, Role};
@@ -22,10 +23,23 @@ pub fn measure_cpu_time<T>(run: impl FnOnce() -> T) -> (T, Duration) {
     (run(), read_clock() - started_at)
 }
 
+/// Builds the entry that a replica makes of `reports`.
+fn build_batch(replica: ReplicaId, reports: Vec<(NodeId, Report)>) -> Command {
+    let reports = group_reports(reports);
+    match reports.iter().map(|(nodes, it)| Some((nodes.clone(), it.to_ack()?))).collect() {
+        Some(acks) => Command::Acks(acks),
+        None => Command::ReportSets { replica, sequence: 0, acks: Vec::new(), reports },
+    }
+}
+
 pub struct Cluster<'a> {
     pub mesh: Mesh,
     pub fleet: &'a Fleet,
     pub has_outage: bool,
+    /// A clone of the state is held across each entry, as while a list or a snapshot is being read.
+    pub has_reader: bool,
+    /// This replica reports nothing.
+    pub dead_replica: Option<ReplicaId>,
     now_ms: u64,
     replica: Replica,
     sessions: BTreeMap<NodeId, Session>,
@@ -33,14 +47,21 @@ pub struct Cluster<'a> {
 }
 
 /// Takes the notices of the first replica.
+#[derive(Default)]
 struct Replica {
     replica_count: u32,
+    /// The nodes that it serves.
+    nodes: RoaringBitmap,
     notices: Vec<(NodeId, Notice)>,
+    /// As in a controller, their notices are built outside `apply`.
+    publications: Vec<Publication>,
 }
 
 #[derive(Default)]
 struct Costs {
     entry_times: Vec<Duration>,
+    /// The time in which the first replica built the notices of generations.
+    dispatch_time: Duration,
     log_bytes: usize,
     /// The messages and their bytes, for each node of the first replica.
     sent: BTreeMap<NodeId, (usize, usize)>,
@@ -59,6 +80,10 @@ impl Observer for Replica {
         }
     }
 
+    fn publish(&mut self, publication: &Publication) {
+        self.publications.push(publication.clone());
+    }
+
     fn is_watching(&self, node_id: NodeId) -> bool {
         self.find_replica(node_id) == ReplicaId(0)
     }
@@ -66,10 +91,20 @@ impl Observer for Replica {
 
 impl<'a> Cluster<'a> {
     pub fn new(fleet: &'a Fleet) -> Self {
-        let replica_count = (fleet.members.len() as u32 / 16_384).max(5);
-        let replica = Replica { replica_count, notices: Vec::new() };
+        let replica_count = (fleet.members.len() as u32 / 16_384).clamp(5, 16);
+        let replica = Replica { replica_count, ..Replica::default() };
         let (mesh, sessions, costs) = Default::default();
-        Self { mesh, fleet, has_outage: false, now_ms: 0, replica, sessions, costs }
+        Self {
+            mesh,
+            fleet,
+            has_outage: false,
+            has_reader: false,
+            dead_replica: None,
+            now_ms: 0,
+            replica,
+            sessions,
+            costs,
+        }
     }
 
     pub fn replica_count(&self) -> u32 {
@@ -85,8 +120,14 @@ impl<'a> Cluster<'a> {
         self.costs.log_bytes += Encoding::V2.encode(&command).len();
         let stamp = Stamp { clock_id: 1, monotonic_ms: self.now_ms, unix_ms: 0 };
         let entry = Entry { stamp, command };
+        let _clone = self.has_reader.then(|| self.mesh.clone());
         let (reply, time) = measure_cpu_time(|| self.mesh.apply(&entry, &mut self.replica));
         self.costs.entry_times.push(time);
+        let Replica { nodes, notices, publications, .. } = &mut self.replica;
+        let build_notices =
+            |it: Publication| notices.extend(it.iter_notices(|audience| audience & &*nodes));
+        self.costs.dispatch_time +=
+            measure_cpu_time(|| publications.drain(..).for_each(build_notices)).1;
         assert!(!matches!(reply, Reply::Operated(Err(_))), "{reply:?}");
         if !self.mesh.has_unfinished_step() {
             self.send_notices();
@@ -123,6 +164,7 @@ impl<'a> Cluster<'a> {
         if self.replica.is_watching(node_id) {
             self.count_messages(node_id, &output);
             self.sessions.insert(node_id, session);
+            self.replica.nodes.insert(node_id.0);
         }
         output.reports
     }
@@ -142,7 +184,7 @@ impl<'a> Cluster<'a> {
                 reports.push((node_id, report));
             }
             let replica = self.replica.find_replica(reports[0].0);
-            self.apply_command(Command::Reports { replica, sequence: 0, reports });
+            self.apply_command(build_batch(replica, reports));
         }
     }
 
@@ -164,12 +206,30 @@ impl<'a> Cluster<'a> {
         !batches.is_empty()
     }
 
+    /// Commits the acknowledgements of a rule change as they arrive: early, and each replica's in ten
+    /// batches that are scattered over its nodes.
+    pub fn commit_early_acks(&mut self) {
+        let (generation, mut batches) = (self.mesh.head().generation, BTreeMap::<_, Vec<_>>::new());
+        for node_id in self.mesh.iter_nodes().map(Node::id).filter(|&id| self.is_online(id)) {
+            let ack =
+                Report::EarlyAck { epoch: 0, generation, stored: self.mesh.get_acked(node_id) };
+            let batch_index = blake3::hash(&node_id.0.to_le_bytes()).as_bytes()[0] % 10;
+            let key = (batch_index, self.replica.find_replica(node_id));
+            batches.entry(key).or_default().push((node_id, ack));
+        }
+        batches.values().for_each(|reports| self.commit_reports(reports));
+    }
+
     /// Commits an empty batch of each replica in turn, one every 10 ms.
     pub fn wait_for(&mut self, duration: Duration) {
         for _ in 0..duration.as_millis() / 10 {
             self.now_ms += 8;
             let replica = ReplicaId(self.now_ms / 10 % u64::from(self.replica_count()));
-            self.apply_command(Command::Reports { replica, sequence: 0, reports: Vec::new() });
+            let (acks, reports) = Default::default();
+            self.apply_command(match self.dead_replica == Some(replica) {
+                true => Command::Tick,
+                false => Command::ReportSets { replica, sequence: 0, acks, reports },
+            });
         }
     }
 
@@ -178,13 +238,13 @@ impl<'a> Cluster<'a> {
         self.costs = Costs::default();
         step(self);
         self.send_notices();
-        let Costs { entry_times, log_bytes, sent } = &self.costs;
+        let Costs { entry_times, dispatch_time, log_bytes, sent } = &self.costs;
         let longest = entry_times.iter().max().copied().unwrap_or_default();
         print!(
-            "{label:<26} {longest:>9.2?} {:>9.2?} {:>7} {:>5} ",
+            "{label:<26} {longest:>9.2?} {:>9.2?} {dispatch_time:>9.2?} {:>7} {:>7.2} ",
             entry_times.iter().sum::<Duration>(),
             entry_times.len(),
-            log_bytes / self.fleet.members.len()
+            *log_bytes as f64 / self.fleet.members.len() as f64
         );
         for role in Role::ALL.into_iter().filter(|_| !sent.is_empty()) {
             let has_role = |&node_id: &NodeId| self.fleet.get_member(node_id).role == role;

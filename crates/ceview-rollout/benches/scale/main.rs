@@ -1,7 +1,8 @@
 //! Times the state machine alone on the freight workload:
-//! `cargo bench -p ceview-rollout --bench scale -- [NODES]`.
+//! `cargo bench -p ceview-rollout --bench scale -- [NODES] [rules]`. With `rules`, it skips the transitions.
 //!
-//! Each step prints its longest entry, the time and number of its entries, their bytes for each node,
+//! Each step prints its longest entry, the time of all its entries, the time in which one replica builds
+//! its notices, the number of entries, their bytes for each node,
 //! and the mean bytes and messages that a node of each role receives, before framing and TLS.
 
 mod cluster;
@@ -182,15 +183,57 @@ fn measure_setup(cluster: &mut Cluster) {
     measure_snapshot(mesh);
 }
 
-fn measure_changes(cluster: &mut Cluster) {
-    let (fleet, mut confirmed) = (cluster.fleet, BTreeSet::new());
+fn measure_rule_changes(cluster: &mut Cluster) {
+    let fleet = cluster.fleet;
     cluster.commit_all(|_, node_id| fleet.get_member(node_id).is_away.then_some(Report::Offline));
     cluster.has_outage = true;
     cluster.measure_step("idle for 15 s", |cluster| cluster.wait_for(SECOND * 15));
-    for port in 2..4 {
-        cluster.measure_step("rule change for all", |cluster| apply_policy(cluster, port));
-        cluster.measure_step("  acks", |cluster| _ = acknowledge_all(cluster));
+    for port in 5..8 {
+        cluster.has_reader = port == 7;
+        let label =
+            if cluster.has_reader { "the same beside a reader" } else { "rule change for all" };
+        cluster.measure_step(label, |cluster| apply_policy(cluster, port));
+        cluster.measure_step("  acks", Cluster::commit_early_acks);
     }
+    cluster.has_reader = false;
+    cluster.measure_step("rule change, late acks", |cluster| apply_policy(cluster, 2));
+    cluster.measure_step("  3 s without any", |cluster| cluster.wait_for(SECOND * 3));
+    cluster.measure_step("  acks", |cluster| _ = acknowledge_all(cluster));
+}
+
+/// Measures failures beside a reader, and leaves the state as it was.
+fn measure_failures(cluster: &mut Cluster) {
+    let original = cluster.mesh.clone();
+    cluster.has_reader = true;
+    cluster.measure_step("a fifth goes offline", |cluster| {
+        cluster.commit_all(|_, id| id.0.is_multiple_of(5).then_some(Report::Offline));
+        cluster.wait_for(SECOND * 5);
+    });
+    cluster.measure_step("  a rule change", |cluster| apply_policy(cluster, 3));
+    cluster.measure_step("  it returns", |cluster| {
+        cluster
+            .commit_all(|mesh, id| id.0.is_multiple_of(5).then(|| Report::OnlineSince(mesh.now())));
+    });
+    cluster.mesh = original.clone();
+    cluster.measure_step("a double replica dies", |cluster| {
+        let reports = cluster.mesh.iter_nodes().filter(|node| node.replica == Some(ReplicaId(2)));
+        let reports = Vec::from_iter(reports.map(|node| (node.id(), Report::Online)));
+        for reports in reports.chunks(1024) {
+            cluster.apply_command(Command::Reports {
+                replica: ReplicaId(1),
+                sequence: 0,
+                reports: reports.into(),
+            });
+        }
+        cluster.dead_replica = Some(ReplicaId(1));
+        cluster.wait_for(SECOND * 20);
+        assert!(cluster.mesh.iter_replica_loads().all(|(replica, _)| replica != ReplicaId(1)));
+    });
+    (cluster.mesh, cluster.has_reader, cluster.dead_replica) = (original, false, None);
+}
+
+fn measure_changes(cluster: &mut Cluster) {
+    let (fleet, mut confirmed) = (cluster.fleet, BTreeSet::new());
     let rotation = Action::RotateKeys { selection: NodeSelection::All, deadline: None };
     cluster.measure_step("rotation: start", |cluster| cluster.submit_action(rotation));
     cluster.measure_step("  other steps", |cluster| answer_steps(cluster, &mut confirmed));
@@ -255,10 +298,23 @@ fn main() {
     let fleet = Fleet::new(node_count);
     let mut cluster = Cluster::new(&fleet);
     println!(
-        "{:<26} {:>9} {:>9} {:>7} {:>5} {:>15}{:>15}{:>15}{:>15}",
-        "step", "longest", "total", "entries", "log", "central", "server", "gateway", "scanner"
+        "{:<26} {:>9} {:>9} {:>9} {:>7} {:>7} {:>15}{:>15}{:>15}{:>15}",
+        "step",
+        "longest",
+        "total",
+        "notices",
+        "entries",
+        "log",
+        "central",
+        "server",
+        "gateway",
+        "scanner"
     );
     measure_setup(&mut cluster);
-    measure_changes(&mut cluster);
+    measure_rule_changes(&mut cluster);
+    measure_failures(&mut cluster);
+    if std::env::args().all(|argument| argument != "rules") {
+        measure_changes(&mut cluster);
+    }
     measure_leases(&mut cluster);
 }

@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use ceview_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Members;
-use crate::{ClusterTime, Command, ReplicaId, Report};
+use crate::{ClusterTime, ReplicaId, Report};
 
 /// The longest heartbeat timeout, after which every node has left a silent controller.
 pub(super) const MAX_FAILOVER_TIME: Duration = Duration::from_secs(60);
@@ -29,9 +30,13 @@ pub(super) struct Failover {
 }
 
 impl Members {
-    /// Call before the batch of `command` is recorded.
-    pub fn track_failovers(&mut self, command: &Command, now: ClusterTime) {
-        let Command::Reports { replica, reports, .. } = command else { return };
+    /// Call before the batch of `replica` with `reports` is recorded.
+    pub fn track_failovers(
+        &mut self,
+        replica: ReplicaId,
+        reports: &[(NodeId, &Report)],
+        now: ClusterTime,
+    ) {
         let last_report_at =
             self.replicas.values().map(|it| it.last_report_at).max().unwrap_or(now);
         let gap = Duration::from_millis(now.0 - last_report_at.0);
@@ -45,7 +50,7 @@ impl Members {
                 presence.failover.last_arrival_at = Some(now);
             }
         }
-        if let Some(presence) = self.replicas.get_mut(replica) {
+        if let Some(presence) = self.replicas.get_mut(&replica) {
             presence.failover = Failover::default();
         }
     }

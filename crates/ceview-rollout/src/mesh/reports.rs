@@ -1,22 +1,59 @@
 //! Applies a replica's batch of node reports.
 
-use ceview_model::{Endpoints, Generation, NodeId};
+use ceview_model::{Endpoints, NodeId};
 
 use super::peerings::PeeringDraft;
 use crate::generations::Draft;
-use crate::{Behavior, Mesh, Notice, Observer, ReplicaId, Report};
+use crate::{Ack, Behavior, Mesh, NodeSet, Notice, Observer, ReplicaId, Report};
 
 impl Mesh {
-    pub(super) fn apply_reports(
+    /// Applies the batch `sequence` of `replica`, unless a later one has been applied.
+    pub(super) fn apply_batch(
         &mut self,
         replica: ReplicaId,
-        reports: &[(NodeId, Report)],
+        sequence: u64,
+        acks: &[(NodeSet, Ack)],
+        reports: &[(NodeId, &Report)],
+        observer: &mut dyn Observer,
+    ) {
+        let now = self.now();
+        self.common.members.track_failovers(replica, reports, now);
+        if self.common.members.record_batch(replica, sequence, now) {
+            self.apply_acks(acks);
+            self.apply_reports(replica, reports, observer);
+        }
+    }
+
+    fn iter_known_ids<'a>(&self, nodes: &'a NodeSet) -> impl Iterator<Item = NodeId> + use<'a> {
+        let next_id = self.common.members.get_next_id();
+        nodes.iter().take_while(move |&node_id| node_id < next_id)
+    }
+
+    pub(super) fn expand_report_sets<'a>(
+        &self,
+        sets: &'a [(NodeSet, Report)],
+    ) -> Vec<(NodeId, &'a Report)> {
+        let expand =
+            |(nodes, report): &'a (_, _)| self.iter_known_ids(nodes).map(move |id| (id, report));
+        sets.iter().flat_map(expand).collect()
+    }
+
+    pub(super) fn apply_acks(&mut self, acks: &[(NodeSet, Ack)]) {
+        for (nodes, ack) in acks {
+            self.record_acks(self.iter_known_ids(nodes), *ack);
+        }
+    }
+
+    fn apply_reports(
+        &mut self,
+        replica: ReplicaId,
+        reports: &[(NodeId, &Report)],
         observer: &mut dyn Observer,
     ) {
         let now = self.now();
         let mut peerings = PeeringDraft::default();
         let (mut resyncs, mut deferred_rotations) = (Draft::default(), Vec::new());
-        for &(node_id, ref report) in reports {
+        for &(node_id, report) in reports {
             let Some(node) = self.common.members.get(node_id) else { continue };
             let has_moved = node.replica.is_some_and(|current| current != replica);
             match report {
@@ -51,12 +88,10 @@ impl Mesh {
                 Report::Identify { instance, release } => {
                     self.common.members.identify(node_id, *instance, release, now, observer)
                 }
-                &Report::Ack { epoch, generation } => {
-                    self.record_ack(node_id, epoch, generation, generation)
-                }
-                &Report::EarlyAck { epoch, generation, stored } => {
-                    self.record_ack(node_id, epoch, generation, stored)
-                }
+                Report::Ack { .. } | Report::EarlyAck { .. } => report
+                    .to_ack()
+                    .into_iter()
+                    .for_each(|it| self.record_acks([node_id].into_iter(), it)),
                 Report::Status(status) => {
                     if status.is_forwarding {
                         self.discard_unconfirmed_report(node_id);
@@ -158,9 +193,9 @@ impl Mesh {
         self.start_deferred_rotation(deferred_rotations, observer);
     }
 
-    fn record_ack(&mut self, node_id: NodeId, epoch: u64, acked: Generation, stored: Generation) {
-        if epoch == self.head().epoch && acked <= self.head().generation {
-            self.common.record_acks([node_id].into_iter(), acked, stored);
+    fn record_acks(&mut self, nodes: impl Iterator<Item = NodeId>, ack: Ack) {
+        if ack.epoch == self.head().epoch && ack.generation <= self.head().generation {
+            self.common.record_acks(nodes, ack.generation, ack.stored);
         }
     }
 

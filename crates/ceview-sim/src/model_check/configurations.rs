@@ -20,6 +20,7 @@ pub struct Budget {
     pub rollbacks: u8,
     pub shutdowns: u8,
     pub delays: u8,
+    pub bulk_delays: u8,
     pub failovers: u8,
     pub peering_drops: u8,
     pub peering_requests: u8,
@@ -269,6 +270,11 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             .with_initial_backup(),
         new("revoke", &[Revoke(1)], budget!(ticks: 1, disconnects: 1, shutdowns: 1)),
         new("keys", &[Rotate(None)], budget!(ticks: 2)),
+        new(
+            "keys-overtaken",
+            &[Rotate(Some(0)), allow_ports(&[1])],
+            budget!(ticks: 1, bulk_delays: 1),
+        ),
         new("keys-rollback", &[Rotate(Some(0))], budget!(ticks: 1, rollbacks: 1)),
         new(
             "keys-peering",

@@ -9,8 +9,8 @@ use ceview_model::NodeId;
 use ceview_model::control::{ControllerMessage, NodeMessage, Rejection, ResyncReason};
 use ceview_node::StoredNode;
 use ceview_rollout::{
-    Admission, AdmissionRequest, Command, Entry, Mesh, Notice, ReplicaId, Reply, Report,
-    SessionOutput, Stamp,
+    Admission, AdmissionRequest, Command, Entry, Mesh, NodeSet, Notice, ReplicaId, Reply, Report,
+    SessionOutput, Stamp, group_reports,
 };
 use foldhash::quality::FixedState;
 
@@ -121,11 +121,19 @@ impl State {
         Ok(matches!(self.commit(command, Some(operation))?, Reply::Operated(Ok(_))))
     }
 
-    pub fn commit_reports(&mut self, reports: Vec<(NodeId, Report)>) -> Result<()> {
-        if !reports.is_empty() {
-            self.commit(Command::Reports { replica: REPLICA, sequence: 0, reports }, None)?;
-        }
-        Ok(())
+    /// Commits `reports` in the form that a replica gives them.
+    pub fn commit_reports(&mut self, mut reports: Vec<(NodeId, Report)>) -> Result<()> {
+        let to_set = |(node_id, report): &(_, Report)| {
+            Some((NodeSet::new(vec![*node_id]), report.to_ack()?))
+        };
+        let acks = Vec::from_iter(reports.iter().map_while(to_set));
+        let reports = group_reports(reports.split_off(acks.len()));
+        let command = match (acks.is_empty(), reports.is_empty()) {
+            (true, true) => return Ok(()),
+            (false, true) => Command::Acks(acks),
+            (_, false) => Command::ReportSets { replica: REPLICA, sequence: 0, acks, reports },
+        };
+        self.commit(command, None).map(drop)
     }
 
     pub fn commit(&mut self, command: Command, operation: Option<&Operation>) -> Result<Reply> {

@@ -52,6 +52,8 @@ pub enum Step {
     DelayReports(Slot),
     /// As `DelayReports`, but the leader fails, and the node loses its connection before the commit.
     FailOver(Slot),
+    /// As `DelayReports`, but the acknowledgements commit at once if they may overtake the others.
+    DelayBulkReports(Slot),
     /// Stalled reports commit, possibly after later ones.
     CommitStalled,
     /// A copy of the node's disk starts on another machine, which gets the next free slot.
@@ -116,6 +118,7 @@ impl State {
                     (Step::RollBackDisk(slot), budget.rollbacks > 0),
                     (Step::ShutDown(slot), budget.shutdowns > 0 && is_connected),
                     (Step::DelayReports(slot), budget.delays > 0 && can_stall),
+                    (Step::DelayBulkReports(slot), budget.bulk_delays > 0 && can_stall),
                     (Step::FailOver(slot), budget.failovers > 0 && can_stall),
                 ]);
             }
@@ -185,6 +188,7 @@ impl State {
             | Step::RollBackDisk(slot)
             | Step::ShutDown(slot)
             | Step::DelayReports(slot)
+            | Step::DelayBulkReports(slot)
             | Step::FailOver(slot) => self.take_node_step(slot, step)?,
         }
         self.check_invariants()?;
@@ -285,6 +289,15 @@ impl State {
                 self.stalled = Some(StalledReports(self.collect_reports(slot)?.into()));
                 Ok(())
             }
+            Step::DelayBulkReports(_) => {
+                let mut reports = self.collect_reports(slot)?;
+                let is_ack = |(_, report): &(_, Report)| report.to_ack().is_some();
+                let is_unordered = |it: &&(_, Report)| is_ack(it) || it.1.commutes_with_acks();
+                let end = reports.iter().take_while(is_unordered).count();
+                let acks = reports.extract_if(..end, |it| is_ack(it)).collect();
+                self.stalled = Some(StalledReports(reports.into()));
+                self.commit_reports(acks)
+            }
             Step::FailOver(_) => {
                 self.take_node_step(slot, Step::DelayReports(slot))?;
                 self.clock_id += 1;
@@ -334,6 +347,7 @@ impl State {
             Step::RollBackDisk(_) => &mut budget.rollbacks,
             Step::ShutDown(_) => &mut budget.shutdowns,
             Step::DelayReports(_) => &mut budget.delays,
+            Step::DelayBulkReports(_) => &mut budget.bulk_delays,
             Step::FailOver(_) => &mut budget.failovers,
             Step::DropPeering(_) => &mut budget.peering_drops,
             Step::RequestPeering(_) => &mut budget.peering_requests,

@@ -6,7 +6,10 @@ use std::rc::Rc;
 
 use anyhow::{Result, ensure};
 use ceview_model::{ChangeId, Generation, Head, NodeId, NodeView};
-use ceview_rollout::{Command, CutOffReason, Entry, Mesh, NodeState, ReplicaId, Reply, Stamp};
+use ceview_rollout::{
+    Command, CutOffReason, Entry, Mesh, NodeSet, NodeState, ReplicaId, Reply, Stamp,
+};
+use ceview_session::BatchId;
 
 use super::INITIAL_UNIX_MS;
 use super::network::Environment;
@@ -19,7 +22,7 @@ pub(super) struct Proposal {
     pub command: Command,
     pub operation: Option<Rc<Operation>>,
     /// The replica that waits for this copy of the command.
-    pub proposer: Option<ReplicaId>,
+    pub proposer: Option<(ReplicaId, BatchId)>,
 }
 
 impl Proposal {
@@ -34,7 +37,7 @@ pub(super) struct Commit {
     pub entry: Entry,
     /// The head after `entry`.
     pub head: Head,
-    pub proposer: Option<ReplicaId>,
+    pub proposer: Option<(ReplicaId, BatchId)>,
 }
 
 #[derive(Clone, Default)]
@@ -79,7 +82,7 @@ impl Cluster {
 
     /// Loses what `replica` has proposed and not committed.
     pub fn discard_proposals(&mut self, replica: ReplicaId) {
-        self.proposals.retain(|proposal| proposal.proposer != Some(replica));
+        self.proposals.retain(|proposal| proposal.proposer.is_none_or(|it| it.0 != replica));
     }
 
     pub fn discard_all_proposals(&mut self) {
@@ -130,6 +133,11 @@ impl Cluster {
             (Command::Reports { reports, .. }, _) if !reports.is_empty() => {
                 environment.trace(|| format!("commit {reports:?}"))
             }
+            (Command::ReportSets { acks, reports, .. }, _) => {
+                trace_sets(environment, acks);
+                trace_sets(environment, reports);
+            }
+            (Command::Acks(acks), _) => trace_sets(environment, acks),
             _ => {}
         }
         for event in mesh.iter_events_after(last_event) {
@@ -156,5 +164,11 @@ impl Cluster {
             }
         }
         Ok(reply)
+    }
+}
+
+fn trace_sets(environment: &Environment, sets: &[(NodeSet, impl std::fmt::Debug)]) {
+    for (nodes, report) in sets {
+        environment.trace(|| format!("commit {report:?} of {:?}", Vec::from_iter(nodes.iter())));
     }
 }

@@ -51,8 +51,8 @@ pub(super) struct Replica {
     pub commit_delay_ms: u64,
     pub index: usize,
     batcher: Batcher<SocketId>,
-    /// The batcher's command, until the leader has it.
-    proposal: Option<Proposal>,
+    /// The batcher's commands, until the leader has them.
+    proposals: Vec<Proposal>,
     redirects: Redirects,
     plans_redirects_at: Instant,
     pub proxies: ProxyDirectory,
@@ -89,7 +89,7 @@ impl Replica {
             fan_out: FanOut::new(environment.get_instant()),
             mailboxes: BTreeMap::new(),
             batcher: Batcher::new(id, environment.get_instant()),
-            proposal: None,
+            proposals: Vec::new(),
             check_requester: CheckRequester::new(id),
             redirects: Redirects::default(),
             plans_redirects_at: environment.get_instant(),
@@ -160,14 +160,15 @@ impl Replica {
         self.deliver_notices();
         self.fan_out.release_mailboxes(now);
         self.advance_sockets(environment, machines, read_index)?;
-        if let Some(command) = self.batcher.poll_command(now) {
+        self.batcher.set_format_version(self.mesh.format_version());
+        while let Some((batch_id, command)) = self.batcher.poll_command(now) {
             let byte_count = Encoding::V2.encode(&command).len();
             let delay_ms = self.interface.send_raft_message(byte_count, now_ms);
             let due_ms = environment.draw_due_time() + delay_ms + self.commit_delay_ms;
-            self.proposal =
-                Some(Proposal { due_ms, command, operation: None, proposer: Some(self.id) });
+            let proposer = Some((self.id, batch_id));
+            self.proposals.push(Proposal { due_ms, command, operation: None, proposer });
         }
-        if let Some(proposal) = self.proposal.take_if(|_| has_leader) {
+        for proposal in self.proposals.extract_if(.., |_| has_leader) {
             cluster.propose(environment, proposal);
         }
         Ok(())
@@ -209,8 +210,8 @@ impl Replica {
                 self.batcher.request_batch();
             }
             self.send_raft_packets(entry, now_ms);
-            if *proposer == Some(self.id) {
-                for (socket_id, outcome) in self.batcher.handle_commit(reply, now) {
+            if let Some((_, batch_id)) = proposer.filter(|it| it.0 == self.id) {
+                for (socket_id, outcome) in self.batcher.handle_commit(batch_id, reply, now) {
                     if let Some(socket) = self.sockets.iter_mut().find(|it| it.id == socket_id) {
                         socket.commit_outcome = Some(outcome);
                     }

@@ -1,0 +1,82 @@
+//! The reports and enrollments that wait for an ordered batch.
+//!
+//! Key offers and requests for peerings can wait for seconds. The reports of other nodes, such as an
+//! admission or a lease request, overtake them. The reports of one node never overtake each other.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use ceview_model::NodeId;
+use foldhash::HashMap;
+
+use super::BatchItem;
+
+type QueuedItem<Waiter> = (BatchItem, Option<Waiter>);
+
+/// A multiset of nodes.
+#[derive(Default)]
+pub(super) struct NodeCounts(HashMap<NodeId, u32>);
+
+impl NodeCounts {
+    pub fn contains(&self, node_id: NodeId) -> bool {
+        self.0.contains_key(&node_id)
+    }
+
+    pub fn insert(&mut self, node_id: NodeId) {
+        *self.0.entry(node_id).or_default() += 1;
+    }
+
+    pub fn remove(&mut self, node_id: NodeId) {
+        if let Entry::Occupied(mut entry) = self.0.entry(node_id) {
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+}
+
+pub(super) struct ItemQueue<Waiter> {
+    urgent: VecDeque<QueuedItem<Waiter>>,
+    bulk: VecDeque<QueuedItem<Waiter>>,
+    /// The node of each report in `bulk`.
+    bulk_nodes: NodeCounts,
+    /// The sum of the costs of all items.
+    cost: usize,
+}
+
+impl<Waiter> ItemQueue<Waiter> {
+    pub fn new() -> Self {
+        let (urgent, bulk, bulk_nodes, cost) = Default::default();
+        Self { urgent, bulk, bulk_nodes, cost }
+    }
+
+    pub fn cost(&self) -> usize {
+        self.cost
+    }
+
+    pub fn push_item(&mut self, item: BatchItem, waiter: Option<Waiter>) {
+        self.cost += item.estimate_cost();
+        match item {
+            BatchItem::Report(node_id, ref report)
+                if report.commutes_with_acks() || self.bulk_nodes.contains(node_id) =>
+            {
+                self.bulk_nodes.insert(node_id);
+                self.bulk.push_back((item, waiter));
+            }
+            _ => self.urgent.push_back((item, waiter)),
+        }
+    }
+
+    pub fn pop_item(&mut self) -> Option<QueuedItem<Waiter>> {
+        let (item, waiter) = self.urgent.pop_front().or_else(|| {
+            self.bulk.pop_front().inspect(|(item, _)| {
+                if let &BatchItem::Report(node_id, _) = item {
+                    self.bulk_nodes.remove(node_id);
+                }
+            })
+        })?;
+        self.cost -= item.estimate_cost();
+        Some((item, waiter))
+    }
+}

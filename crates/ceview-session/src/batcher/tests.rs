@@ -1,0 +1,139 @@
+use ceview_model::control::PeerTarget;
+use ceview_model::{Generation, LockId};
+use ceview_rollout::Ack;
+
+use super::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+fn create_batcher(version: FormatVersion, now: Instant) -> Batcher<()> {
+    let mut batcher = Batcher::new(ReplicaId(1), now);
+    batcher.set_format_version(version);
+    batcher
+}
+
+fn build_ack(generation: u64) -> Report {
+    Report::Ack { epoch: 0, generation: Generation(generation) }
+}
+
+fn build_peering_request() -> Report {
+    Report::RequestPeering(PeerTarget::Name("hub".into()))
+}
+
+/// Lists the reports of `command` in the order in which they are applied.
+fn list_reports(command: &Command) -> Vec<(NodeId, Report)> {
+    let to_report = |(nodes, ack): &(_, Ack)| (Clone::clone(nodes), build_ack(ack.generation.0));
+    let sets: Vec<(ceview_rollout::NodeSet, _)> = match command {
+        Command::Reports { reports, .. } => return reports.clone(),
+        Command::ReportSets { acks, reports, .. } => {
+            acks.iter().map(to_report).chain(reports.iter().cloned()).collect()
+        }
+        Command::Acks(acks) => acks.iter().map(to_report).collect(),
+        _ => panic!("{command:?} has no reports"),
+    };
+    sets.iter().flat_map(|(nodes, report)| nodes.iter().map(|id| (id, report.clone()))).collect()
+}
+
+/// With syncs of 2 s, a commit waits for the running sync and for its own.
+#[test]
+fn a_replica_with_steadily_slow_commits_keeps_its_nodes() {
+    let mut now = Instant::now();
+    let mut batcher = create_batcher(FormatVersion::LATEST, now);
+    for commit_count in 0..10 {
+        let (id, _) = batcher.poll_command(now).unwrap();
+        batcher.record_cluster_delay(now + Duration::from_secs(2));
+        now += Duration::from_secs(4);
+        assert!(batcher.poll_command(now).is_none());
+        let is_serving = batcher.health() != Health::Stalled;
+        assert!(is_serving || commit_count < 5, "the replica sends its nodes away");
+        batcher.handle_commit(id, Reply::Applied, now);
+    }
+    assert!(batcher.poll_command(now).is_some());
+    batcher.poll_command(now + HEALTH_TIMEOUT);
+    assert_eq!(batcher.health(), Health::Stalled, "slow commits have lengthened the timeout");
+}
+
+#[test]
+fn a_batch_takes_fewer_reports_that_are_expensive_to_apply() {
+    let (now, generation) = (Instant::now(), Generation(1));
+    let owners = vec![NodeId(1); Report::MAX_LIST_LENGTH];
+    let test_cases = [(build_ack(1), 16_384), (Report::ConfirmKeys { generation, owners }, 128)];
+    for version in [FormatVersion::V5, FormatVersion::LATEST] {
+        for (report, expected_count) in &test_cases {
+            let mut batcher = create_batcher(version, now);
+            for index in 0..expected_count + 1 {
+                batcher.push_item(BatchItem::Report(NodeId(index), report.clone()), None);
+            }
+            let (_, command) = batcher.poll_command(now).unwrap();
+            assert_eq!(list_reports(&command).len(), *expected_count as usize);
+            assert_eq!(command.clone().restrict_to(version), Ok(command));
+            assert!(!batcher.has_full_batch());
+        }
+    }
+}
+
+#[test]
+fn an_ack_leaves_within_5_ms_while_bulk_reports_wait_and_nothing_commits() {
+    let start = Instant::now();
+    let mut batcher = create_batcher(FormatVersion::LATEST, start);
+    for index in 0..10_000 {
+        batcher.push_item(BatchItem::Report(NodeId(index), build_peering_request()), None);
+    }
+    batcher.poll_command(start).unwrap();
+    for index in 0..20 {
+        let (now, node_id) = (start + 5 * index * MILLISECOND, NodeId(500 * index));
+        batcher.push_item(BatchItem::Report(node_id, build_ack(1)), None);
+        let (_, command) = batcher.poll_command(now).unwrap();
+        assert_eq!(list_reports(&command), [(node_id, build_ack(1))]);
+    }
+}
+
+/// Commands commit in a random order, and each node reports a random mixture.
+#[test]
+fn only_bulk_reports_and_acks_of_one_node_overtake_each_other() {
+    for seed in 1..=200_u64 {
+        let mut state = seed.wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let mut sample = |limit: usize| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 33) as usize % limit
+        };
+        let mut now = Instant::now();
+        let mut batcher = create_batcher(FormatVersion::LATEST, now);
+        let (mut uncommitted, mut in_flight) = (Vec::new(), Vec::new());
+        for number in 0..1000 {
+            let (generation, owners) = (Generation(number), vec![NodeId(0); 8000]);
+            let reports = [
+                build_ack(number),
+                Report::Lock(LockId(number)),
+                Report::ConfirmKeys { generation, owners },
+            ];
+            if number < 200 {
+                let (node_id, report) = (NodeId(sample(12) as u32), reports[sample(3)].clone());
+                uncommitted.push((node_id, report.clone()));
+                batcher.push_item(BatchItem::Report(node_id, report), None);
+            }
+            now += 2 * MILLISECOND;
+            in_flight.extend(std::iter::from_fn(|| batcher.poll_command(now)));
+            if in_flight.is_empty() || sample(3) > 0 {
+                continue;
+            }
+            let (id, command) = in_flight.swap_remove(sample(in_flight.len()));
+            for item @ (node_id, report) in &list_reports(&command) {
+                let Some(index) = uncommitted.iter().position(|it| it == item) else { continue };
+                for (_, earlier) in uncommitted[..index].iter().filter(|it| it.0 == *node_id) {
+                    let are_unordered = |ack: &Report, other: &Report| {
+                        ack.to_ack().is_some()
+                            && (other.to_ack().is_some() || other.commutes_with_acks())
+                    };
+                    assert!(
+                        are_unordered(report, earlier) || are_unordered(earlier, report),
+                        "seed={seed}: a report of node_id={node_id} overtook another"
+                    );
+                }
+                uncommitted.remove(index);
+            }
+            batcher.handle_commit(id, Reply::Applied, now);
+        }
+        assert_eq!(uncommitted.len(), 0, "seed={seed}");
+    }
+}
