@@ -11,6 +11,8 @@ use crate::{FormatVersion, Refusal};
 pub enum Behavior {
     /// The log has reports with sets of nodes, and acknowledgements in entries of their own (R5).
     ReportSets,
+    /// The silent nodes, and those of a dead replica, are judged in parts, by several entries (R23).
+    CohortTimers,
     /// A generation for much of the fleet is in no backlog, and a timer compacts pending ones (R23).
     WideGenerations,
     /// Log entries and the state may have fields and variants that release 0.4.0 lacks.

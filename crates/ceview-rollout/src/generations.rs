@@ -130,6 +130,18 @@ impl GenerationLog {
             + self.iter_unacked_wide(node_id, acked).count()
     }
 
+    /// Returns a superset of those of `nodes` that have not acknowledged a generation from `emitted_by`
+    /// or earlier.
+    pub fn list_late_candidates(
+        &self,
+        nodes: &RoaringBitmap,
+        emitted_by: ClusterTime,
+    ) -> RoaringBitmap {
+        let wide = self.iter_wide_after(Generation(0)).map(|(_, pending)| pending);
+        let late = wide.take_while(|it| it.emitted_at <= emitted_by).map(|it| &it.nodes);
+        late.chain([&self.index.unacked_backlogs]).map(|late| late & nodes).union()
+    }
+
     pub fn insert_node(&mut self, node_id: NodeId) {
         self.backlogs.insert(node_id, Backlog::new());
     }
@@ -188,6 +200,11 @@ impl GenerationLog {
             .map(AsRef::as_ref)
             .filter(|&edit| addresses.insert(std::ptr::from_ref(edit)))
             .collect()
+    }
+
+    /// Returns the oldest generation for which [`Self::get_hash`] has a result.
+    pub fn get_oldest_hashed(&self) -> Generation {
+        Generation(self.history.head.generation.0 - self.history.previous_hashes.len() as u64)
     }
 
     pub fn forget_hashes_before(&mut self, generation: Generation) {

@@ -1,5 +1,6 @@
 //! The nodes of the mesh: their records, their membership, their leases and their presence.
 
+mod block_timers;
 mod failover;
 mod instances;
 mod leases;
@@ -53,9 +54,6 @@ pub(crate) struct Members {
     active: RoaringBitmap,
     /// The nodes for which [`Node::is_reachable`] holds.
     reachable: RoaringBitmap,
-    /// No lease of a reachable node expires before this time.
-    #[serde(skip)]
-    min_lease_expiry: ClusterTime,
     recovery: Recovery,
     /// An enrollment that was validated before this generation is stale.
     #[serde(with = "ceview_model::encoding::added")]
@@ -142,6 +140,11 @@ impl Members {
         self.nodes.target_addresses.iter().map(|(node_id, &address)| (node_id, address))
     }
 
+    /// Returns the nodes that a replica serves.
+    pub fn connected(&self) -> &RoaringBitmap {
+        &self.nodes.connected
+    }
+
     pub fn reachable(&self) -> &RoaringBitmap {
         &self.reachable
     }
@@ -201,6 +204,8 @@ impl Members {
     pub fn activate(&mut self, node_id: NodeId) {
         self.nodes[node_id].membership = Membership::Active;
         self.active.insert(node_id.0);
+        let cut_off_at = self.nodes[node_id].cut_off_at;
+        self.nodes.cut_off_timers.schedule_node(node_id, cut_off_at);
     }
 
     pub fn deactivate(
@@ -314,7 +319,8 @@ impl Members {
         let node = &self.nodes[node_id];
         if node.is_reachable(now) {
             self.reachable.insert(node_id.0);
-            self.min_lease_expiry = self.min_lease_expiry.min(node.lease.expires_at);
+            let expires_at = node.lease.expires_at;
+            self.nodes.lease_timers.schedule_node(node_id, expires_at);
         } else {
             self.reachable.remove(node_id.0);
         }
@@ -328,6 +334,20 @@ impl Members {
                     && self.get_untagged().contains(id.0) == node.record.identity.tags.is_empty()
                     && self.get_ack_state(id).snapshot_generation == node.snapshot_generation,
                 "a column is wrong for node_id={id}"
+            );
+            let NodeTable { cut_off_timers, lease_timers, connected, .. } = &self.nodes;
+            ensure!(
+                (!node.is_active() || cut_off_timers.is_scheduled(id, node.cut_off_at))
+                    && (!node.is_reachable(now)
+                        || lease_timers.is_scheduled(id, node.lease.expires_at)),
+                "a timer is late for node_id={id}"
+            );
+            ensure!(
+                connected.contains(id.0) == node.replica.is_some()
+                    && node
+                        .replica
+                        .is_none_or(|it| self.nodes.get_replica_nodes(it).contains(id.0)),
+                "the nodes of the replicas are wrong about node_id={id}"
             );
             let is_named = self.by_name.get(node.name()) == Some(&id);
             let is_removed = node.membership == Membership::Removed;
@@ -354,7 +374,8 @@ impl Members {
         for (replica, node_count) in self.iter_replica_loads() {
             let expected = self.iter().filter(|node| node.replica == Some(replica)).count() as u32;
             ensure!(
-                node_count == expected,
+                node_count == expected
+                    && self.nodes.get_replica_nodes(replica).len() == u64::from(expected),
                 "{replica:?} has node_count={node_count}, not {expected}"
             );
         }

@@ -116,6 +116,13 @@ pub struct Mesh {
 
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) devices: crate::devices::Devices,
+
+    /// The nodes before this one have been judged since the last sweep.
+    #[serde(with = "ceview_model::encoding::added")]
+    first_unswept_id: u32,
+    /// A cache: the node that was furthest behind at the last sweep.
+    #[serde(skip)]
+    oldest_node: Option<NodeId>,
 }
 
 impl Mesh {
@@ -150,6 +157,7 @@ impl Mesh {
         if self.check_timers(observer) {
             self.advance_rule_changes(observer);
         }
+        self.sweep_due_cohort();
         self.advance_renumber(observer);
         self.advance_rotations(observer);
         self.advance_revocations();
@@ -163,7 +171,8 @@ impl Mesh {
             return false;
         }
         self.next_timer_check_at = now + Command::TICK_INTERVAL;
-        self.common.members.expire_replicas(now, self.settings().replica_timeout, observer);
+        let (timeout, version) = (self.settings().replica_timeout, self.common.version);
+        self.common.members.expire_replicas(now, timeout, version, observer);
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_INTERVAL;
             self.run_sweep(observer);

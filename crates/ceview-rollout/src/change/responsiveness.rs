@@ -5,6 +5,7 @@
 //! grace period, its unresponsive time adds up until it has been responsive for a whole `grace`.
 //! Earlier unresponsive time never takes away the time to leave a failed path.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ceview_model::NodeId;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::SWEEP_INTERVAL;
 use crate::common::Common;
 use crate::membership::MAX_REPORT_INTERVAL;
-use crate::node_map::NodeMap;
+use crate::node_map::{NodeMap, collect_sorted, iter_ids};
 use crate::{ClusterTime, Node};
 
 /// The longest time for which a proxy or an unreachable controller can delay an update or its
@@ -42,6 +43,18 @@ pub(crate) fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterT
     common.get_silence_start(node).into_iter().chain(resynced_at).min()
 }
 
+/// Returns a superset of the active nodes in `ids` whose silence is overdue, without reading any node.
+fn list_overdue_candidates(ids: Range<u32>, common: &Common) -> RoaringBitmap {
+    let (members, mut cohort) = (&common.members, RoaringBitmap::new());
+    cohort.insert_range(ids);
+    cohort &= members.active();
+    let emitted_by = common.now() - common.settings.step_timeout.max(MAX_REPORT_INTERVAL);
+    let resyncing = collect_sorted(cohort.iter().filter(|&it| members.is_resyncing(NodeId(it))));
+    common.generations.list_late_candidates(&cohort, emitted_by)
+        | resyncing
+        | (cohort - members.connected())
+}
+
 /// A controller's failure shows only after [`MAX_REPORT_INTERVAL`], so no node is judged sooner.
 /// The delays of a proxy that is too fast for its nodes to leave it must not add up to a cut-off.
 pub(super) fn get_response_timeout(node: &Node, common: &Common) -> Duration {
@@ -56,16 +69,16 @@ fn get_min_silence(common: &Common) -> Duration {
 }
 
 impl Responsiveness {
-    /// Call every [`SWEEP_INTERVAL`]. The failure of a controller keeps its nodes from becoming unresponsive,
-    /// but changes nothing for those that already are.
-    /// `silent_nodes` is sorted and has [`get_silence_start`]. The records of other nodes are not read.
-    pub fn update(&mut self, silent_nodes: &[(NodeId, ClusterTime)], common: &Common) {
+    /// Call for each ID once in every [`SWEEP_INTERVAL`]. The failure of a controller keeps its nodes from
+    /// becoming unresponsive, but changes nothing for those that already are.
+    pub fn update(&mut self, ids: Range<u32>, common: &Common) {
         let (now, grace) = (common.now(), common.settings.grace);
-        let get_status = |node_id: NodeId, status: Option<Status>, silence_start: Option<_>| {
+        let get_status = |node_id: NodeId, status: Option<Status>| {
             if !common.members.active().contains(node_id.0) {
                 return None;
             }
             let node = &common.members[node_id];
+            let silence_start = get_silence_start(node, common);
             let is_overdue = |start| now >= start + get_response_timeout(node, common);
             match status {
                 Some(Status::Unresponsive { since }) if !silence_start.is_some_and(is_overdue) => {
@@ -88,25 +101,13 @@ impl Responsiveness {
                 status => status,
             }
         };
-        let mut silent_nodes = silent_nodes.iter().copied().peekable();
-        let mut edits = Vec::new();
-        let mut check_node = |node_id, previous, silence_start| {
-            let status = get_status(node_id, previous, silence_start);
-            edits.extend((status != previous).then_some((node_id, status)));
-        };
-        self.by_node.iter().for_each(|(node_id, &status)| {
-            while let Some((earlier_id, start)) = silent_nodes.next_if(|it| it.0 < node_id) {
-                check_node(earlier_id, None, Some(start));
-            }
-            check_node(
-                node_id,
-                Some(status),
-                silent_nodes.next_if(|it| it.0 == node_id).map(|it| it.1),
-            );
-        });
-        silent_nodes.for_each(|(node_id, start)| check_node(node_id, None, Some(start)));
-        for (node_id, status) in edits {
-            match status {
+        let mut candidates = list_overdue_candidates(ids.clone(), common);
+        let has_status = |&index: &u32| self.by_node.get(NodeId(index)).is_some();
+        candidates |= collect_sorted(ids.filter(has_status));
+        for node_id in iter_ids(&candidates) {
+            let previous = self.by_node.get(node_id).copied();
+            match get_status(node_id, previous) {
+                status if status == previous => {}
                 Some(status) => self.by_node.insert(node_id, status),
                 None => self.remove(node_id),
             }

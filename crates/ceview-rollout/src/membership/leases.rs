@@ -6,7 +6,6 @@ use ceview_model::control::{LeaseGrant, LeaseTerms};
 use ceview_model::{Generation, Head, NodeId};
 
 use super::{Members, Node};
-use crate::node_map::iter_ids;
 use crate::{ClusterTime, Gate, Notice, Observer, Settings};
 
 /// A node's clock may run this much slower than a controller's: 1 part in 100.
@@ -34,6 +33,8 @@ impl Members {
         node.lease.is_released = false;
         node.lease.expires_at = node.lease.expires_at.max(expires_at);
         node.cut_off_at = node.lease.expires_at;
+        let cut_off_at = node.cut_off_at;
+        self.nodes.cut_off_timers.schedule_node(node_id, cut_off_at);
         self.refresh_reachable(node_id, now);
         duration
     }
@@ -98,10 +99,26 @@ impl Members {
 
     /// Takes the nodes whose leases have expired out of the reachable set.
     pub fn expire_reachable(&mut self, now: ClusterTime) {
-        if now >= self.min_lease_expiry {
-            self.min_lease_expiry = ClusterTime(u64::MAX);
-            iter_ids(&self.reachable.clone()).for_each(|id| self.refresh_reachable(id, now));
+        for node_id in self.nodes.lease_timers.take_due_nodes(now) {
+            if self.reachable.contains(node_id.0) {
+                self.refresh_reachable(node_id, now);
+            }
         }
+    }
+
+    /// Returns the active nodes whose [`Node::cut_off_at`] has passed, in ID order. The caller has to
+    /// deactivate them.
+    pub fn take_expired_nodes(&mut self, now: ClusterTime) -> Vec<NodeId> {
+        let mut node_ids = self.nodes.cut_off_timers.take_due_nodes(now);
+        node_ids.retain(|node_id| self.active.contains(node_id.0));
+        node_ids.retain(|&node_id| {
+            let cut_off_at = self.nodes[node_id].cut_off_at;
+            if now < cut_off_at {
+                self.nodes.cut_off_timers.schedule_node(node_id, cut_off_at);
+            }
+            now >= cut_off_at
+        });
+        node_ids
     }
 
     /// Returns whether an instance of `node_id` may be forwarding under a generation before `generation`.

@@ -78,9 +78,9 @@ pub struct Node {
     pub(crate) membership: Membership,
     /// The node's incarnation starts with a snapshot of this generation or a later one.
     pub(crate) snapshot_generation: Generation,
-    /// Until this time, the failure of the node's controller explains its silence (R18).
-    #[serde(with = "ceview_model::encoding::added")]
-    pub(crate) failover_ends_at: ClusterTime,
+    /// Like `encoded_acked`, for the time until which a controller's failure excuses the node (R18).
+    #[serde(rename = "failover_ends_at", with = "ceview_model::encoding::added")]
+    pub(super) encoded_failover_ends_at: ClusterTime,
     /// What the agent reported when it last connected.
     pub release: Release,
     pub(crate) instances: Instances,
@@ -134,7 +134,7 @@ impl Node {
             encoded_lagging_stored: None,
             membership: Membership::Reserved,
             snapshot_generation: Generation(0),
-            failover_ends_at: ClusterTime::default(),
+            encoded_failover_ends_at: ClusterTime::default(),
             key_dropped_in: Generation(0),
             membership_generation: Generation(0),
             admitted_at: ClusterTime(0),

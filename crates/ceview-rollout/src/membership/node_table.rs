@@ -1,17 +1,22 @@
-//! The nodes by ID, with dense columns for what a rule change reads and writes.
+//! The nodes by ID, with dense columns and indexes for what one entry reads or writes of many nodes.
 //!
 //! A rule change writes the acknowledgement of every node. In the column that touches 32 bytes for
 //! each, and copies no [`Node`] that a clone of the state shares (`journal/sets-in-the-log.md`).
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::net::Ipv4Addr;
 use std::ops::{Deref, Index, IndexMut};
 
 use ceview_model::{Generation, NodeId, NodeRecord};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use triomphe::Arc;
 
 use super::Node;
+use super::block_timers::BlockTimers;
 use crate::node_map::NodeMap;
+use crate::{ClusterTime, ReplicaId};
 
 /// How far one node has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,17 +39,55 @@ pub(super) struct NodeTable {
     pub target_addresses: NodeMap<Ipv4Addr, 256>,
     /// The only nodes that selectors of users match.
     pub untagged: RoaringBitmap,
+    /// Until this time, the failure of the node's controller explains its silence (R18).
+    pub failover_ends: NodeMap<ClusterTime, 256>,
+    /// The nodes that have a [`Node::replica`], and those of each replica.
+    pub connected: RoaringBitmap,
+    by_replica: BTreeMap<ReplicaId, Arc<RoaringBitmap>>,
+    /// Has [`Node::cut_off_at`] of each active node.
+    pub cut_off_timers: BlockTimers,
+    /// Has the end of the lease of each reachable node.
+    pub lease_timers: BlockTimers,
 }
 
 impl NodeTable {
-    /// Takes the acknowledgement from the fields in which a snapshot has it.
+    /// Takes the values of the columns from the fields in which a snapshot has them.
     pub fn insert(&mut self, node_id: NodeId, mut node: Node) {
         let acked = std::mem::take(&mut node.encoded_acked);
         let stored = node.encoded_lagging_stored.take().unwrap_or(acked);
         let snapshot_generation = node.snapshot_generation;
         self.acks.insert(node_id, AckState { acked, stored, snapshot_generation });
+        self.failover_ends.insert(node_id, std::mem::take(&mut node.encoded_failover_ends_at));
+        if node.is_active() {
+            self.cut_off_timers.schedule_node(node_id, node.cut_off_at);
+        }
+        if node.replica.is_some() {
+            self.lease_timers.schedule_node(node_id, node.lease.expires_at);
+        }
+        let replica = node.replica.take();
         self.nodes.insert(node_id, node);
+        self.set_replica(node_id, replica);
         self.edit_record(node_id, |_| {});
+    }
+
+    pub fn set_replica(&mut self, node_id: NodeId, replica: Option<ReplicaId>) {
+        if let Some(previous) = std::mem::replace(&mut self.nodes[node_id].replica, replica)
+            && let Entry::Occupied(mut nodes) = self.by_replica.entry(previous)
+        {
+            self.connected.remove(node_id.0);
+            Arc::make_mut(nodes.get_mut()).remove(node_id.0);
+            if nodes.get().is_empty() {
+                nodes.remove();
+            }
+        }
+        if let Some(replica) = replica {
+            self.connected.insert(node_id.0);
+            Arc::make_mut(self.by_replica.entry(replica).or_default()).insert(node_id.0);
+        }
+    }
+
+    pub fn get_replica_nodes(&self, replica: ReplicaId) -> Arc<RoaringBitmap> {
+        self.by_replica.get(&replica).cloned().unwrap_or_default()
     }
 
     pub fn edit_record(&mut self, node_id: NodeId, edit: impl FnOnce(&mut NodeRecord)) {
@@ -61,6 +104,7 @@ impl NodeTable {
 
     pub fn remove(&mut self, node_id: NodeId) {
         self.acks.remove(node_id);
+        self.failover_ends.remove(node_id);
         self.target_addresses.remove(node_id);
         self.untagged.remove(node_id.0);
         self.nodes.remove(node_id);
@@ -94,7 +138,12 @@ impl Serialize for NodeTable {
         self.nodes.serialize_with(serializer, |node_id, node| {
             let AckState { acked, stored, .. } = self.acks[node_id];
             let encoded_lagging_stored = (stored != acked).then_some(stored);
-            Node { encoded_acked: acked, encoded_lagging_stored, ..node.clone() }
+            Node {
+                encoded_acked: acked,
+                encoded_lagging_stored,
+                encoded_failover_ends_at: self.failover_ends[node_id],
+                ..node.clone()
+            }
         })
     }
 }

@@ -7,7 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Members;
 use super::failover::{Failover, MAX_FAILOVER_TIME, MAX_REPORT_INTERVAL};
-use crate::{ClusterTime, Gate, Node, Notice, Observer, ReplicaId};
+use crate::node_map::iter_ids;
+use crate::{Behavior, ClusterTime, FormatVersion, Gate, Node, Notice, Observer, ReplicaId};
+
+/// The most nodes of dead replicas that one entry marks offline (R23).
+const MAX_EXPIRY_COUNT: usize = 4096;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaPresence {
@@ -52,8 +56,8 @@ impl Members {
         };
         if excuses_failover() && self.replicas.get(&replica).is_some_and(was_silent) {
             // A replica that was frozen resumes with its connections.
-            for node_id in self.list_ids(|node| node.replica == Some(replica)) {
-                self.nodes[node_id].failover_ends_at = now;
+            for node_id in iter_ids(&self.nodes.get_replica_nodes(replica)) {
+                self.nodes.failover_ends[node_id] = now;
             }
         }
         let presence = self.replicas.entry(replica).or_default();
@@ -68,14 +72,14 @@ impl Members {
         let presence = node.replica.and_then(|replica| self.replicas.get(&replica));
         match excuses_failover() && presence.is_some_and(|it| !it.is_reporting(now)) {
             true => now,
-            false => node.failover_ends_at,
+            false => self.nodes.failover_ends[node.id()],
         }
     }
 
     /// Gives a node that returns from a cut-off `grace` to acknowledge its snapshot. The deadline
     /// that cut it off would otherwise do so again at once.
     pub fn restart_grace_period(&mut self, node_id: NodeId, now: ClusterTime) {
-        self.nodes[node_id].failover_ends_at = now;
+        self.nodes.failover_ends[node_id] = now;
     }
 
     pub fn record_admission(&mut self, node_id: NodeId, admitted_at: ClusterTime) {
@@ -92,7 +96,7 @@ impl Members {
         observer: &mut dyn Observer,
     ) {
         let failover_end = self.get_failover_end(&self.nodes[node_id], now);
-        self.nodes[node_id].failover_ends_at = failover_end.min(now);
+        self.nodes.failover_ends[node_id] = failover_end.min(now);
         self.set_presence(node_id, Some(replica), now, observer);
         self.notify_released_lease(node_id, observer);
     }
@@ -104,13 +108,13 @@ impl Members {
         now: ClusterTime,
         observer: &mut dyn Observer,
     ) {
-        let node = &mut self.nodes[node_id];
-        let previous = std::mem::replace(&mut node.replica, replica);
+        let previous = self.nodes[node_id].replica;
         if previous == replica {
             return;
         }
+        self.nodes.set_replica(node_id, replica);
         if replica.is_none() {
-            node.offline_since = now;
+            self.nodes[node_id].offline_since = now;
         }
         for (replica, increment) in [(previous, -1), (replica, 1)] {
             if let Some(presence) = replica.and_then(|replica| self.replicas.get_mut(&replica)) {
@@ -133,24 +137,31 @@ impl Members {
         serving.map(|presence| presence.last_report_at).min()
     }
 
-    /// Marks the nodes of silent replicas offline.
+    /// Marks the nodes of silent replicas offline, or a part of them.
     pub fn expire_replicas(
         &mut self,
         now: ClusterTime,
         timeout: Duration,
-
+        version: FormatVersion,
         observer: &mut dyn Observer,
     ) {
         let expired = self.replicas.iter().filter(|&(&replica, presence)| {
             now >= presence.last_report_at + timeout
                 && !self.is_failover_pending(replica, timeout, now)
         });
-        for replica in Vec::from_iter(expired.map(|(&replica, _)| replica)) {
-            self.replicas.remove(&replica);
-            for node_id in self.list_ids(|node| node.replica == Some(replica)) {
+        let expired = Vec::from_iter(expired.map(|(&replica, _)| replica));
+        let is_limited = version.supports(Behavior::CohortTimers);
+        let mut remaining_count = if is_limited { MAX_EXPIRY_COUNT } else { usize::MAX };
+        for replica in expired {
+            let nodes = self.nodes.get_replica_nodes(replica);
+            if nodes.len() as usize <= remaining_count {
+                self.replicas.remove(&replica);
+            }
+            for node_id in iter_ids(&nodes).take(remaining_count) {
+                remaining_count -= 1;
                 self.set_presence(node_id, None, now, observer);
                 if excuses_failover() {
-                    self.nodes[node_id].failover_ends_at = now + MAX_FAILOVER_TIME;
+                    self.nodes.failover_ends[node_id] = now + MAX_FAILOVER_TIME;
                 }
             }
         }

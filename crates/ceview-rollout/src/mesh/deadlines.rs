@@ -106,16 +106,9 @@ impl Mesh {
         self.set_deadline(id, self.deadlines.get_duration(id));
     }
 
-    /// `silent_nodes` has the nodes that are silent and since when, in ID order.
-    pub(super) fn enforce_deadlines(
-        &mut self,
-        silent_nodes: &[(NodeId, ClusterTime)],
-        observer: &mut dyn Observer,
-    ) {
+    pub(super) fn enforce_deadlines(&mut self, observer: &mut dyn Observer) {
         let near = self.iter_open_changes().filter(|change| self.is_deadline_near(change));
         let ids = Vec::from_iter(near.map(|change| change.id));
-
-        self.deadlines.responsiveness.update(silent_nodes, &self.common);
         self.suspend_renumber_deadline();
         let Deadlines { missing_keys, timed_requests, .. } = &mut self.deadlines;
         missing_keys.update_nodes(timed_requests, &self.rotations, &self.common);

@@ -1,51 +1,61 @@
-//! The work of each second that concerns every node (R23).
+//! The work of each second (R23).
 //!
-//! Reading the node table costs more than all that follows, so a sweep reads it once
-//! (`journal/transition-steps.md`).
+//! No part of it reads every node. Timers find the expired leases, bitmaps find the silent nodes, and
+//! those are judged in cohorts of consecutive IDs throughout the second (`journal/timers-by-cohort.md`).
 
 use ceview_model::{Generation, NodeId};
 
-use crate::change::get_silence_start;
-use crate::{ClusterTime, CutOffReason, Mesh, Observer};
+use crate::clock::SWEEP_INTERVAL;
+use crate::node_map::iter_ids;
+use crate::{Behavior, CutOffReason, Mesh, Observer};
 
-/// What one pass finds among the active nodes. The lists are in ID order.
-struct NodeScan {
-    lease_expired: Vec<NodeId>,
-    /// Each silent node, with the start of its silence.
-    silent: Vec<(NodeId, ClusterTime)>,
-    /// The oldest generation from which a node can continue.
-    oldest_generation: Option<Generation>,
-}
+/// Fewer nodes wait for a later entry, or for the end of the second.
+const MIN_COHORT_LENGTH: u32 = 16_384;
 
 impl Mesh {
-    pub(super) fn run_sweep(&mut self, observer: &mut dyn Observer) {
-        let active_count = self.common.members.active().len();
-        let mut scan = self.scan_active_nodes();
-        self.cut_off_nodes(&scan.lease_expired, CutOffReason::LeaseExpired, observer);
-        self.enforce_deadlines(&scan.silent, observer);
-        if self.common.members.active().len() < active_count {
-            scan = self.scan_active_nodes();
+    /// Judges the responsiveness of the nodes that are due in the elapsed part of this second.
+    pub(super) fn sweep_due_cohort(&mut self) {
+        let remaining = self.next_sweep_at.duration_since(self.now());
+        let elapsed_ms = SWEEP_INTERVAL.saturating_sub(remaining).as_millis() as u64;
+        let id_count = u64::from(self.common.members.get_next_id().0);
+        let end = (id_count * elapsed_ms / SWEEP_INTERVAL.as_millis() as u64) as u32;
+        if self.common.version.supports(Behavior::CohortTimers)
+            && end >= self.first_unswept_id + MIN_COHORT_LENGTH
+        {
+            let start = std::mem::replace(&mut self.first_unswept_id, end);
+            self.deadlines.responsiveness.update(start..end, &self.common);
         }
+    }
+
+    pub(super) fn run_sweep(&mut self, observer: &mut dyn Observer) {
+        let expired = self.common.members.take_expired_nodes(self.now());
+        self.cut_off_nodes(&expired, CutOffReason::LeaseExpired, observer);
+        let start = std::mem::take(&mut self.first_unswept_id);
+        let end = self.common.members.get_next_id().0;
+        self.deadlines.responsiveness.update(start..end, &self.common);
+        self.enforce_deadlines(observer);
+        let oldest = self.find_oldest_resumable_generation();
         self.rotate_expired_keys(observer);
         self.rotations.disregard_earlier_instances(&self.common);
         self.rotations.forget_refused_keys(&self.common);
-        let oldest = scan.oldest_generation.unwrap_or(self.head().generation);
-        self.common.generations.forget_hashes_before(oldest);
+        self.common.generations.forget_hashes_before(oldest.unwrap_or(self.head().generation));
         self.delete_obsolete_state();
     }
 
-    fn scan_active_nodes(&self) -> NodeScan {
-        let mut scan =
-            NodeScan { lease_expired: Vec::new(), silent: Vec::new(), oldest_generation: None };
-        for node in self.common.members.iter().filter(|node| node.is_active()) {
-            if self.now() >= node.cut_off_at {
-                scan.lease_expired.push(node.id());
-            }
-            scan.silent.extend(get_silence_start(node, &self.common).map(|it| (node.id(), it)));
-            let generation = self.get_stored(node.id()).max(node.snapshot_generation);
-            scan.oldest_generation =
-                Some(scan.oldest_generation.map_or(generation, |oldest| oldest.min(generation)));
-        }
-        scan
+    /// Returns the oldest generation from which an active node can continue. While one node stays at the
+    /// oldest retained hash, this reads only that node.
+    fn find_oldest_resumable_generation(&mut self) -> Option<Generation> {
+        let members = &self.common.members;
+        let get_generation = |node_id: NodeId| {
+            let state = members.get_ack_state(node_id);
+            state.stored.max(state.snapshot_generation)
+        };
+        let is_oldest = |&node_id: &NodeId| {
+            members.active().contains(node_id.0)
+                && get_generation(node_id) <= self.common.generations.get_oldest_hashed()
+        };
+        let find_oldest = || iter_ids(members.active()).min_by_key(|&it| get_generation(it));
+        self.oldest_node = self.oldest_node.filter(is_oldest).or_else(find_oldest);
+        self.oldest_node.map(get_generation)
     }
 }

@@ -85,7 +85,7 @@ impl Members {
         for node_id in self.list_ids(Node::is_member) {
             self.recovery.awaited.insert(node_id.0);
             // The time that it takes to find the new controllers counts against no node (R18).
-            self.nodes[node_id].failover_ends_at = now + MAX_FAILOVER_TIME;
+            self.nodes.failover_ends[node_id] = now + MAX_FAILOVER_TIME;
             // The lost history may have made an earlier instance the current one again.
             let Node { instances, lease, .. } = &mut self.nodes[node_id];
             instances.earlier.retain(|earlier| now < earlier.lease_expires_at);
