@@ -2,7 +2,7 @@
 //! does not grow with the number of connections.
 //!
 //! One **ordered batch** is in flight at a time, because most reports overwrite earlier ones.
-//! Acknowledgements commute, so they leave in batches of their own while that one commits. An
+//! Acknowledgements commute, so while that one commits they leave in batches of their own. An
 //! acknowledgement and another report of the same node keep their order, unless
 //! [`Report::commutes_with_acks`].
 
@@ -20,7 +20,7 @@ use ceview_rollout::{
 use self::ack_lane::AckLane;
 use self::item_queue::{ItemQueue, NodeCounts};
 
-/// Caps the rate of ordered batches, which would otherwise take CPU from fan-out.
+/// Caps the rate of batches of each kind, which would otherwise take CPU from fan-out.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// An empty batch at this interval keeps this replica's nodes live.
 pub(crate) const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -156,14 +156,21 @@ impl<Waiter> Batcher<Waiter> {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.get_ordered_timeout().into_iter().chain(self.acks.poll_timeout()).min()
+        self.get_ordered_timeout().into_iter().chain(self.get_ack_timeout()).min()
+    }
+
+    /// With no ordered batch in flight, the acknowledgements lead the next one, which saves an entry.
+    fn get_ack_timeout(&self) -> Option<Instant> {
+        self.in_flight.as_ref().and(self.acks.poll_timeout())
     }
 
     fn get_ordered_timeout(&self) -> Option<Instant> {
         match (&self.in_flight, self.health) {
             (Some(_), Health::Stalled) => None,
             (Some((started_at, _)), _) => Some(*started_at + HEALTH_TIMEOUT),
-            (None, _) if self.items.cost() == 0 => Some(self.next_batch_times.1),
+            (None, _) if self.items.cost() == 0 && self.acks.is_empty() => {
+                Some(self.next_batch_times.1)
+            }
             (None, _) => Some(self.next_batch_times.0),
         }
     }
@@ -172,7 +179,7 @@ impl<Waiter> Batcher<Waiter> {
     pub fn poll_command(&mut self, now: Instant) -> Option<(BatchId, Command)> {
         let id = self.next_id;
         let command = self.poll_ordered_command(now).or_else(|| {
-            let is_due = self.acks.poll_timeout().is_some_and(|time| time <= now);
+            let is_due = self.get_ack_timeout().is_some_and(|time| time <= now);
             is_due.then(|| Command::Acks(self.acks.start_batch(id, now)))
         })?;
         self.next_id.0 += 1;

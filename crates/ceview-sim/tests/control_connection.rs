@@ -526,21 +526,22 @@ fn a_node_with_two_seconds_of_grace_left_survives_a_route_loss() {
 
 #[test]
 fn a_node_with_a_grace_of_three_seconds_survives_a_route_loss() {
-    assert_grace_covers_route_loss(3 * SECOND, 250);
+    assert_grace_covers_route_loss(1, 3 * SECOND, 250);
 }
 
 /// A known issue: see `journal/bugs/unmetered-node-near-cut-off.md`.
 #[test]
 #[should_panic(expected = "a route loss cut off a node")]
 fn a_node_with_a_grace_of_one_second_survives_a_route_loss() {
-    assert_grace_covers_route_loss(SECOND, 10);
+    // Whether the move is too slow depends on the delays that a seed draws.
+    (1..=16).for_each(|seed| assert_grace_covers_route_loss(seed, SECOND, 10));
 }
 
-fn assert_grace_covers_route_loss(grace: Duration, pause_step_ms: usize) {
+fn assert_grace_covers_route_loss(seed: u64, grace: Duration, pause_step_ms: usize) {
     // The pauses cover the phases of the node's heartbeats.
     for pause_ms in (0..3000).step_by(pause_step_ms) {
         let settings = Settings { grace, ..Settings::default() };
-        let mut simulation = Simulation::new(1, 2, &settings).unwrap();
+        let mut simulation = Simulation::new(seed, 2, &settings).unwrap();
         simulation.converge(MINUTE).unwrap();
         simulation.run_for(10 * SECOND + Duration::from_millis(pause_ms)).unwrap();
         assert_no_cut_off_after_route_loss(&mut simulation);

@@ -1,17 +1,15 @@
 //! The acknowledgements that wait for no other report. Many of their batches are in flight at once.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use ceview_model::NodeId;
 use ceview_rollout::{Ack, AckSets, NodeSet};
 use foldhash::HashSet;
 
-use super::BatchId;
+use super::{BatchId, MIN_BATCH_INTERVAL};
 
-/// The longest that an acknowledgement waits for its batch. It bounds a replica to 200 entries a second.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(5);
-/// Enough for a commit time of 120 ms. The leader takes 1,024 uncommitted entries from all replicas.
+/// Enough for a commit time of 240 ms. The leader takes 1,024 uncommitted entries from all replicas.
 const MAX_IN_FLIGHT_COUNT: usize = 24;
 /// Bounds the time for which a batch occupies `apply` (R23). A node costs 1.
 const MAX_BATCH_COST: usize = 16_384;
@@ -54,7 +52,7 @@ impl AckLane {
             cost += SET_COST + node_ids.len();
             sets.push((NodeSet::new(node_ids), ack));
         }
-        if !sets.is_empty() && self.is_empty() {
+        if self.is_empty() {
             self.next_batch_at = now + MIN_BATCH_INTERVAL;
         }
         sets

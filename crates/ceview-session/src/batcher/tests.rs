@@ -73,15 +73,15 @@ fn a_batch_takes_fewer_reports_that_are_expensive_to_apply() {
 }
 
 #[test]
-fn an_ack_leaves_within_5_ms_while_bulk_reports_wait_and_nothing_commits() {
+fn an_ack_leaves_within_10_ms_while_bulk_reports_wait_and_nothing_commits() {
     let start = Instant::now();
     let mut batcher = create_batcher(FormatVersion::LATEST, start);
     for index in 0..10_000 {
         batcher.push_item(BatchItem::Report(NodeId(index), build_peering_request()), None);
     }
     batcher.poll_command(start).unwrap();
-    for index in 0..20 {
-        let (now, node_id) = (start + 5 * index * MILLISECOND, NodeId(500 * index));
+    for index in 1..20 {
+        let (now, node_id) = (start + 10 * index * MILLISECOND, NodeId(500 * index));
         batcher.push_item(BatchItem::Report(node_id, build_ack(1)), None);
         let (_, command) = batcher.poll_command(now).unwrap();
         assert_eq!(list_reports(&command), [(node_id, build_ack(1))]);
