@@ -183,7 +183,7 @@ impl Members {
             }
             self.by_tag.replace_tags(node_id, &record.identity.tags, &identity.tags);
         }
-        self.nodes.edit_record(node_id, |record| _ = operation.edit_record(record));
+        self.nodes.edit_record(node_id, |record| operation.edit_record(record));
     }
 
     /// Enrolls the reserved node `node_id`. It has no peer yet, so its record needs no generation.
