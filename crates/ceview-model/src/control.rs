@@ -196,6 +196,9 @@ pub enum ControllerMessage {
     GatewayAssignment(Arc<crate::GatewayAssignment>),
     /// Replaces the node's exclusions. From state version 6, it precedes each `Ranges` that needs it.
     Exclusions(Arc<crate::Exclusions>),
+    /// How many short records precede this message, so that a proxy cannot skip one (R30). The first
+    /// lets the node send its own. It needs [`crate::Capability::ShortRecords`].
+    ShortRecordCount(u64),
 }
 
 impl ControllerMessage {

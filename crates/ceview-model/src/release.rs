@@ -31,6 +31,8 @@ pub enum Capability {
     StopConfirmations = 41,
     /// Since 0.5.0: a kernel interface follows [`crate::Exclusions`].
     Exclusions = 42,
+    /// Since 0.5.0: an agent exchanges short records through a proxy, after a `ShortRecordCount`.
+    ShortRecords = 43,
     /// Since 0.5.0: an agent presents its fencing token to peers and relays, and checks those of peers.
     FencingTokens = 46,
 
@@ -55,6 +57,7 @@ impl Capabilities {
         .with(Capability::Chunks)
         .with(Capability::CheckRequests)
         .with(Capability::Exclusions)
+        .with(Capability::ShortRecords)
         .with(Capability::EarlyAcks)
         .with(Capability::LostEnrollments)
         .with(Capability::KeySteps)

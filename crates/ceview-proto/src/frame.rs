@@ -29,6 +29,8 @@ pub enum FrameError {
     Malformed { size: usize, cause: encoding::Error },
     #[error("the connection closed in the middle of a frame")]
     Truncated,
+    #[error(transparent)]
+    ShortRecord(#[from] ceview_proxy::CodecError),
 }
 
 /// Appends the frame of `message` to `bytes`.
@@ -68,6 +70,8 @@ pub struct MessageStream<S, In, Out> {
     /// The start of the unwritten bytes in `write_buffer`.
     write_offset: usize,
     needs_flush: bool,
+    /// The messages of a later release that were dropped.
+    unknown_count: u32,
     message_types: PhantomData<fn(Out) -> In>,
 }
 
@@ -82,6 +86,7 @@ impl<S, In, Out> MessageStream<S, In, Out> {
             write_buffer: Vec::new(),
             write_offset: 0,
             needs_flush: false,
+            unknown_count: 0,
             message_types: PhantomData,
         }
     }
@@ -92,6 +97,15 @@ impl<S, In, Out> MessageStream<S, In, Out> {
 
     pub fn get_ref(&self) -> &S {
         &self.io
+    }
+
+    pub fn get_mut(&mut self) -> &mut S {
+        &mut self.io
+    }
+
+    /// Returns how many messages of a later release were dropped since the last call.
+    pub fn take_unknown_count(&mut self) -> u32 {
+        std::mem::take(&mut self.unknown_count)
     }
 
     /// Returns the bytes that are queued and not yet accepted by `S`.
@@ -168,6 +182,7 @@ impl<S: AsyncRead + Unpin, In: DeserializeOwned, Out> MessageStream<S, In, Out> 
             if message.is_some() {
                 return Ok(message);
             }
+            self.unknown_count = self.unknown_count.saturating_add(1);
         }
         Ok(None)
     }

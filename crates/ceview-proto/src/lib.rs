@@ -12,7 +12,9 @@ mod frame;
 mod identity;
 mod neighbor_filter;
 pub mod netlink;
+mod node_stream;
 mod node_tls;
+mod record_socket;
 mod record_stream;
 mod relay_tls;
 mod resolver;
@@ -32,10 +34,10 @@ pub use file_lock::retry_while_locked;
 pub use frame::{FrameError, MessageStream, StreamEvent, encode_frame};
 pub use identity::{ChannelBinding, IdentityKeyPair};
 pub use neighbor_filter::NeighborFilter;
+pub use node_stream::NodeSideStream;
 pub use node_tls::{
     AcceptedNode, ConnectedController, ControllerSideStream, MAX_CONTROLLER_FRAME_BYTES,
     MAX_HELLO_FRAME_BYTES, MAX_NODE_FRAME_BYTES, NODE_PROTOCOL, NodeAcceptor, NodeConnector,
-    NodeSideStream,
 };
 pub use record_stream::RecordStream;
 #[cfg(any(test, feature = "fuzzing"))]

@@ -18,9 +18,12 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, client};
 
 use crate::identity::parse_spki;
+use crate::record_socket::RecordSocket;
 use crate::record_stream::CompletedHandshake;
 use crate::tls::{self, ReplaceableCertificate};
-use crate::{ChannelBinding, HandshakeError, IdentityKeyPair, MessageStream, RecordStream};
+use crate::{
+    ChannelBinding, HandshakeError, IdentityKeyPair, MessageStream, NodeSideStream, RecordStream,
+};
 
 /// Carries the messages in [`ceview_model::control`].
 pub const NODE_PROTOCOL: &str = "ceview-node/2";
@@ -38,9 +41,6 @@ pub const MAX_CONTROLLER_FRAME_BYTES: usize = ControllerMessage::MAX_BYTES;
 /// The controller's end of a control connection.
 pub type ControllerSideStream<S = TcpStream> =
     MessageStream<RecordStream<S>, NodeMessage, ControllerMessage>;
-/// The node's end of a control connection.
-pub type NodeSideStream<S = TcpStream> =
-    MessageStream<client::TlsStream<S>, ControllerMessage, NodeMessage>;
 
 pub struct AcceptedNode<S = TcpStream> {
     /// Limited to [`MAX_HELLO_FRAME_BYTES`]. Raise that to [`MAX_NODE_FRAME_BYTES`] once authorized.
@@ -134,9 +134,9 @@ impl NodeConnector {
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let tls_stream = self.connect_tls(io, identity, NODE_PROTOCOL).await?;
+        let tls_stream = self.connect_tls(RecordSocket::new(io), identity, NODE_PROTOCOL).await?;
         let binding = export_binding(tls_stream.get_ref().1)?;
-        let stream = MessageStream::new(tls_stream, MAX_CONTROLLER_FRAME_BYTES);
+        let stream = NodeSideStream::new(tls_stream, &binding);
         Ok(ConnectedController { stream, binding })
     }
 

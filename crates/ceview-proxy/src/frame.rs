@@ -14,18 +14,23 @@ pub enum ProtocolError {
     WindowExceeded { stream_id: u32 },
     #[error("the other end sends frames and reads none")]
     NotReading,
+    #[error("a frame has an invalid body")]
+    InvalidBody,
+    #[error("the proxy sends reports faster than the controller verifies them")]
+    TooManyReports,
 }
 
 pub(crate) const HEADER_BYTES: usize = 7;
 /// The unit in which a `Credit` frame counts.
 pub(crate) const CREDIT_UNIT_BYTES: usize = 1 << 10;
 
-pub(crate) type StreamId = u32;
+pub type StreamId = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {
-    /// Only a proxy opens streams.
-    Open(StreamId),
+    /// Only a proxy opens streams. The value is 1 if it knows the frames from `EnableRecords` on.
+    /// Release 0.4.0 sends 0, and ignores the value.
+    Open { id: StreamId, has_records: bool },
     /// The value is the length of the bytes that follow.
     Data(StreamId, &'a [u8]),
     /// The receiver may send this many more units on the stream.
@@ -36,24 +41,39 @@ pub(crate) enum Frame<'a> {
     Ping { interval: Duration },
     /// The value is 1 if the controller has a leader and can write its log.
     Pong { is_serving: bool },
+    /// The node on this stream may send short records.
+    EnableRecords(StreamId),
+    /// A short record for each of several nodes. The value is the length of the body.
+    Shared(&'a [u8]),
+    /// A [`crate::MergedReport`], with its ID as the stream ID. The value is the length of the body.
+    Report(u32, &'a [u8]),
+    /// Asks for the single MACs of the report with this ID.
+    SplitReport(u32),
 }
 
 impl<'a> Frame<'a> {
     pub fn encode(self, output: &mut impl BufMut) {
+        let body = match self {
+            Self::Data(_, bytes) | Self::Shared(bytes) | Self::Report(_, bytes) => bytes,
+            _ => &[],
+        };
+        let length = u16::try_from(body.len()).expect("a frame is short");
         let (frame_type, stream_id, value) = match self {
-            Self::Open(id) => (0, id, 0),
-            Self::Data(id, bytes) => (1, id, u16::try_from(bytes.len()).expect("a frame is short")),
+            Self::Open { id, has_records } => (0, id, has_records.into()),
+            Self::Data(id, _) => (1, id, length),
             Self::Credit(id, unit_count) => (2, id, unit_count),
             Self::Close(id) => (3, id, 0),
             Self::Ping { interval } => (4, 0, interval.as_millis().try_into().unwrap_or(u16::MAX)),
             Self::Pong { is_serving } => (5, 0, is_serving.into()),
+            Self::EnableRecords(id) => (6, id, 0),
+            Self::Shared(_) => (7, 0, length),
+            Self::Report(id, _) => (8, id, length),
+            Self::SplitReport(id) => (9, id, 0),
         };
         output.put_u8(frame_type);
         output.put_u32(stream_id);
         output.put_u16(value);
-        if let Self::Data(_, bytes) = self {
-            output.put_slice(bytes);
-        }
+        output.put_slice(body);
     }
 
     /// Returns the first frame of `bytes` and the remainder, or `None` if the frame is incomplete.
@@ -64,16 +84,19 @@ impl<'a> Frame<'a> {
             return Ok(None);
         };
         let (id, value) = (StreamId::from_be_bytes(id), u16::from_be_bytes([high, low]));
+        let length = if matches!(frame_type, 1 | 7 | 8) { value.into() } else { 0 };
+        let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
         let frame = match frame_type {
-            0 => Self::Open(id),
-            1 => {
-                let parts = rest.split_at_checked(value.into());
-                return Ok(parts.map(|(bytes, rest)| (Self::Data(id, bytes), rest)));
-            }
+            0 => Self::Open { id, has_records: value & 1 == 1 },
+            1 => Self::Data(id, body),
             2 => Self::Credit(id, value),
             3 => Self::Close(id),
             4 => Self::Ping { interval: Duration::from_millis(value.into()) },
             5 => Self::Pong { is_serving: value == 1 },
+            6 => Self::EnableRecords(id),
+            7 => Self::Shared(body),
+            8 => Self::Report(id, body),
+            9 => Self::SplitReport(id),
             _ => return Err(ProtocolError::UnknownFrame { frame_type }),
         };
         Ok(Some((frame, rest)))
@@ -87,7 +110,7 @@ mod tests {
     #[test]
     fn frames_keep_the_bytes_of_version_1() {
         let test_cases: [(Frame, &[u8]); 6] = [
-            (Frame::Open(0x0102_0304), &[0, 1, 2, 3, 4, 0, 0]),
+            (Frame::Open { id: 0x0102_0304, has_records: false }, &[0, 1, 2, 3, 4, 0, 0]),
             (Frame::Data(9, b"ab"), &[1, 0, 0, 0, 9, 0, 2, b'a', b'b']),
             (Frame::Credit(9, 258), &[2, 0, 0, 0, 9, 1, 2]),
             (Frame::Close(9), &[3, 0, 0, 0, 9, 0, 0]),

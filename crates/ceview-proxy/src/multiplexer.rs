@@ -2,6 +2,11 @@
 //!
 //! Each stream has its own window, so one whose reader is slow delays no other. Streams with
 //! little to send go first, so a rule change overtakes other sessions' snapshots.
+//!
+//! Short records cross the uplink outside their streams: toward the nodes in shared frames, which
+//! the proxy expands into the streams, and from the nodes as merged reports.
+
+mod records;
 
 use std::collections::VecDeque;
 use std::task::{Poll, Waker};
@@ -11,6 +16,8 @@ use bytes::{Buf, BufMut, BytesMut};
 use foldhash::HashMap;
 
 use crate::frame::{CREDIT_UNIT_BYTES, Frame, HEADER_BYTES, ProtocolError, StreamId};
+use crate::shared_frames::SharedFrames;
+use crate::{MergedReport, RecordScanner, ReportMerger, Segment};
 
 /// The most sessions that one proxy carries.
 pub const MAX_STREAM_COUNT: usize = 4096;
@@ -25,7 +32,7 @@ const MAX_SHORT_BYTES: usize = 512;
 /// What a stream sends in one turn.
 const QUANTUM_BYTES: usize = 4 << 10;
 /// The other end can cause control frames without reading them.
-const MAX_CONTROL_BYTES: usize = 64 * MAX_STREAM_COUNT;
+const MAX_CONTROL_BYTES: usize = 256 * MAX_STREAM_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -67,6 +74,12 @@ struct StreamState {
     is_closed_remotely: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
+    /// On a controller, the proxy supports short records. On a proxy, the node may send them.
+    has_records: bool,
+    /// Follows what the node sends.
+    scanner: RecordScanner,
+    /// The first shared frame that can take the stream's next short record.
+    min_frame_number: u64,
 }
 
 impl StreamState {
@@ -87,6 +100,14 @@ pub struct Multiplexer {
     control: Vec<u8>,
     /// The streams that had little to send when they were queued, and the others.
     send_queues: [VecDeque<StreamId>; 2],
+    shared_frames: SharedFrames,
+    merger: ReportMerger,
+    /// The reports that a controller has yet to take, and the sum of their streams.
+    reports: (Vec<MergedReport>, usize),
+    /// The streams that wait for capacity in `merger`.
+    blocked_writers: Vec<Waker>,
+    /// `control` has a frame that gains nothing from waiting for others.
+    is_output_urgent: bool,
     remote: RemoteStatus,
     is_ping_unanswered: bool,
     is_closed: bool,
@@ -101,10 +122,19 @@ impl Multiplexer {
             unaccepted: VecDeque::new(),
             control: Vec::new(),
             send_queues: Default::default(),
+            shared_frames: SharedFrames::default(),
+            merger: ReportMerger::default(),
+            reports: Default::default(),
+            blocked_writers: Vec::new(),
+            is_output_urgent: false,
             remote: RemoteStatus { last_received_at: now, is_serving: true, ping_interval: None },
             is_ping_unanswered: false,
             is_closed: false,
         }
+    }
+
+    pub fn role(&self) -> Role {
+        self.role
     }
 
     pub fn remote(&self) -> RemoteStatus {
@@ -132,10 +162,10 @@ impl Multiplexer {
     fn handle_frame(&mut self, frame: Frame<'_>) -> Result<(), ProtocolError> {
         let (send_window, receive_window) = self.role.get_windows();
         match frame {
-            Frame::Open(stream_id) => {
+            Frame::Open { id: stream_id, has_records } => {
                 if self.role == Role::Proxy || self.streams.contains_key(&stream_id) {
                     return Err(ProtocolError::InvalidOpen { stream_id });
-                } else if self.insert_stream(stream_id) {
+                } else if self.insert_stream(stream_id, has_records) {
                     self.unaccepted.push_back(stream_id);
                 } else {
                     Frame::Close(stream_id).encode(&mut self.control);
@@ -164,6 +194,14 @@ impl Multiplexer {
                 (self.remote.ping_interval, self.is_ping_unanswered) = (Some(interval), true);
             }
             Frame::Pong { is_serving } => self.remote.is_serving = is_serving,
+            Frame::EnableRecords(stream_id) => {
+                self.streams.get_mut(&stream_id).into_iter().for_each(|it| it.has_records = true);
+            }
+            Frame::Shared(body) => self.expand_shared_frame(body)?,
+            Frame::Report(id, body) => self.queue_report(MergedReport::decode(id, body)?)?,
+            Frame::SplitReport(id) => {
+                self.merger.split_report(id).iter().for_each(|it| it.encode(&mut self.control))
+            }
         }
         Ok(())
     }
@@ -172,10 +210,10 @@ impl Multiplexer {
     pub fn open_stream(&mut self) -> Option<StreamId> {
         let stream_id = self.next_stream_id;
         self.next_stream_id = stream_id.wrapping_add(1);
-        if self.streams.contains_key(&stream_id) || !self.insert_stream(stream_id) {
+        if self.streams.contains_key(&stream_id) || !self.insert_stream(stream_id, false) {
             return None;
         }
-        Frame::Open(stream_id).encode(&mut self.control);
+        Frame::Open { id: stream_id, has_records: true }.encode(&mut self.control);
         Some(stream_id)
     }
 
@@ -183,11 +221,14 @@ impl Multiplexer {
         self.unaccepted.pop_front()
     }
 
-    fn insert_stream(&mut self, stream_id: StreamId) -> bool {
+    fn insert_stream(&mut self, stream_id: StreamId, has_records: bool) -> bool {
         let has_capacity = self.streams.len() < MAX_STREAM_COUNT && !self.is_closed;
         if has_capacity {
             let send_credit = self.role.get_windows().0;
-            self.streams.insert(stream_id, StreamState { send_credit, ..StreamState::default() });
+            self.streams.insert(
+                stream_id,
+                StreamState { send_credit, has_records, ..StreamState::default() },
+            );
         }
         has_capacity
     }
@@ -220,7 +261,8 @@ impl Multiplexer {
         Poll::Ready(())
     }
 
-    /// Returns how many of `bytes` were queued, or `None` if the other end has closed the stream.
+    /// Returns how many of `bytes` were queued, or `None` if the other end has closed the stream or
+    /// the node has sent an invalid short record.
     pub fn poll_write(
         &mut self,
         stream_id: StreamId,
@@ -236,7 +278,25 @@ impl Multiplexer {
             stream.writer = Some(waker.clone());
             return Poll::Pending;
         }
-        let byte_count = bytes.len().min(capacity);
+        let mut byte_count = bytes.len().min(capacity);
+        if self.role == Role::Proxy {
+            if !self.merger.has_capacity(stream_id) {
+                self.blocked_writers.push(waker.clone());
+                return Poll::Pending;
+            }
+            let max_body_bytes = if stream.has_records { ReportMerger::MAX_BODY_BYTES } else { 0 };
+            let segment;
+            (byte_count, segment) = stream.scanner.scan_bytes(&bytes[..byte_count], max_body_bytes);
+            let is_valid = match segment {
+                Segment::Tls => None,
+                Segment::Partial => Some(true),
+                Segment::Record(body) => Some(self.merger.add_report(stream_id, body)),
+                Segment::TooLong => Some(false),
+            };
+            if let Some(is_valid) = is_valid {
+                return Poll::Ready(is_valid.then_some(byte_count));
+            }
+        }
         stream.send_credit -= byte_count;
         stream.unsent.extend_from_slice(&bytes[..byte_count]);
         if !std::mem::replace(&mut stream.is_queued, true) {
@@ -268,22 +328,32 @@ impl Multiplexer {
 
     pub fn send_ping(&mut self, interval: Duration) {
         Frame::Ping { interval }.encode(&mut self.control);
+        self.is_output_urgent = true;
     }
 
     /// Answers the pings that have arrived, if any.
     pub fn answer_pings(&mut self, is_serving: impl FnOnce() -> bool) {
         if std::mem::take(&mut self.is_ping_unanswered) {
             Frame::Pong { is_serving: is_serving() }.encode(&mut self.control);
+            self.is_output_urgent = true;
         }
     }
 
     pub fn has_output(&self) -> bool {
-        !self.control.is_empty() || self.send_queues.iter().any(|queue| !queue.is_empty())
+        !(self.control.is_empty() && self.shared_frames.is_empty())
+            || self.send_queues.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Returns whether the output should leave without waiting for more.
+    pub fn is_output_urgent(&self) -> bool {
+        self.is_output_urgent && self.shared_frames.is_empty()
     }
 
     /// Appends frames to `output` until it has about `max_byte_count` bytes.
     pub fn take_output(&mut self, output: &mut Vec<u8>, max_byte_count: usize) {
         output.append(&mut self.control);
+        self.is_output_urgent = false;
+        self.shared_frames.take_output(output);
         // Long streams get a quantum of each call, so that short ones cannot starve them.
         let mut is_long_turn = !self.send_queues[1].is_empty();
         while output.len() + HEADER_BYTES < max_byte_count {

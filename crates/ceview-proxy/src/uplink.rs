@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use crate::frame::StreamId;
-use crate::{Multiplexer, ProtocolError, RemoteStatus, Role};
+use crate::{
+    MergedReport, Multiplexer, ProtocolError, RemoteStatus, ReportMerger, Role, SealedPayload, Tag,
+};
 
 /// The first bytes after a pause wait this long for those of other streams, which fills packets.
 const BATCH_DELAY: Duration = Duration::from_millis(1);
@@ -36,6 +38,8 @@ struct Shared {
     sender: Option<Waker>,
     /// Waits for a new stream.
     acceptor: Option<Waker>,
+    /// Waits for reports: to merge them on a proxy, and to verify them on a controller.
+    report_reader: Option<Waker>,
 }
 
 /// One end of an uplink. Clones refer to the same one.
@@ -60,7 +64,12 @@ impl Drop for CloseGuard<'_> {
 impl Uplink {
     pub fn new(role: Role) -> Self {
         let multiplexer = Multiplexer::new(role, Instant::now());
-        Self(Arc::new(Mutex::new(Shared { multiplexer, sender: None, acceptor: None })))
+        Self(Arc::new(Mutex::new(Shared {
+            multiplexer,
+            sender: None,
+            acceptor: None,
+            report_reader: None,
+        })))
     }
 
     /// Exchanges frames on `socket` until it fails. `is_serving` gives the answer to each ping.
@@ -71,8 +80,13 @@ impl Uplink {
     ) -> UplinkError {
         let _guard = CloseGuard(self);
         let (reader, writer) = tokio::io::split(socket);
-        let Err(error) =
-            tokio::try_join!(self.receive_frames(reader, is_serving), self.send_frames(writer));
+        // In this order, a pong or a merged report leaves in the poll that has produced it.
+        let Err(error) = tokio::try_join!(
+            biased;
+            self.receive_frames(reader, is_serving),
+            self.merge_reports(),
+            self.send_frames(writer),
+        );
         error
     }
 
@@ -105,6 +119,37 @@ impl Uplink {
         self.0.lock().multiplexer.count_streams()
     }
 
+    /// Returns the reports that the controller has received. If there are none, the next wakes `waker`.
+    pub fn take_reports(&self, waker: &Waker) -> Vec<MergedReport> {
+        let mut shared = self.0.lock();
+        shared.report_reader = Some(waker.clone());
+        shared.multiplexer.take_reports()
+    }
+
+    /// See [`Multiplexer::request_split`].
+    pub fn request_split(&self, id: u32) {
+        self.edit_multiplexer(|multiplexer| multiplexer.request_split(id));
+    }
+
+    async fn merge_reports(&self) -> Result<Infallible, UplinkError> {
+        if self.0.lock().multiplexer.role() == Role::Controller {
+            return std::future::pending().await;
+        }
+        loop {
+            poll_fn(|context| {
+                let mut shared = self.0.lock();
+                if shared.multiplexer.has_pending_reports() {
+                    return Poll::Ready(());
+                }
+                shared.report_reader = Some(context.waker().clone());
+                Poll::Pending
+            })
+            .await;
+            tokio::time::sleep(ReportMerger::DELAY).await;
+            self.edit_multiplexer(|multiplexer| multiplexer.merge_reports(Instant::now()));
+        }
+    }
+
     async fn receive_frames(
         &self,
         mut reader: impl AsyncRead + Unpin,
@@ -130,8 +175,10 @@ impl Uplink {
         mut writer: impl AsyncWrite + Unpin,
     ) -> Result<Infallible, UplinkError> {
         loop {
-            poll_fn(|context| self.poll_output(context)).await;
-            tokio::time::sleep(BATCH_DELAY).await;
+            let is_urgent = poll_fn(|context| self.poll_output(context)).await;
+            if !is_urgent {
+                tokio::time::sleep(BATCH_DELAY).await;
+            }
             let mut output = Vec::new();
             loop {
                 self.0.lock().multiplexer.take_output(&mut output, MAX_WRITE_BYTES);
@@ -145,10 +192,11 @@ impl Uplink {
         }
     }
 
-    fn poll_output(&self, context: &mut Context<'_>) -> Poll<()> {
+    /// Returns whether the output is urgent.
+    fn poll_output(&self, context: &mut Context<'_>) -> Poll<bool> {
         let mut shared = self.0.lock();
         if shared.multiplexer.has_output() {
-            return Poll::Ready(());
+            return Poll::Ready(shared.multiplexer.is_output_urgent());
         }
         shared.sender = Some(context.waker().clone());
         Poll::Pending
@@ -156,12 +204,14 @@ impl Uplink {
 
     /// Runs `edit`, and wakes the tasks for which it has made work.
     fn edit_multiplexer<T>(&self, edit: impl FnOnce(&mut Multiplexer) -> T) -> T {
-        let Shared { multiplexer, sender, acceptor } = &mut *self.0.lock();
+        let Shared { multiplexer, sender, acceptor, report_reader } = &mut *self.0.lock();
         let stream_count = multiplexer.count_streams();
         let result = edit(multiplexer);
         let sender = sender.take_if(|_| multiplexer.has_output());
         let acceptor = acceptor.take_if(|_| multiplexer.count_streams() > stream_count);
-        sender.into_iter().chain(acceptor).for_each(Waker::wake);
+        let report_reader = report_reader
+            .take_if(|_| multiplexer.has_pending_reports() || multiplexer.has_received_reports());
+        sender.into_iter().chain(acceptor).chain(report_reader).for_each(Waker::wake);
         result
     }
 }
@@ -173,6 +223,20 @@ pub struct Stream {
 }
 
 impl Stream {
+    pub fn id(&self) -> StreamId {
+        self.id
+    }
+
+    /// See [`Multiplexer::enable_records`].
+    pub fn enable_records(&self) -> bool {
+        self.uplink.edit_multiplexer(|multiplexer| multiplexer.enable_records(self.id))
+    }
+
+    /// See [`Multiplexer::send_record`].
+    pub fn send_record(&self, sealed: &SealedPayload, tag: Tag) -> bool {
+        self.uplink.edit_multiplexer(|multiplexer| multiplexer.send_record(self.id, sealed, tag))
+    }
+
     /// Returns whether the other end has closed the stream, even if bytes are left to read.
     pub fn is_closed(&self) -> bool {
         self.uplink.0.lock().multiplexer.is_closed_remotely(self.id)

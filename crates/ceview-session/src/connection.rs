@@ -1,5 +1,7 @@
 //! An admitted node's session with its timers and limits.
 
+mod records;
+
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -9,8 +11,10 @@ use ceview_model::control::{
     ANSWER_TIMEOUT, ChunkId, ControllerMessage, IdentityProof, NodeMessage,
 };
 use ceview_model::{ControlPath, Head, NodeId, ProxyListener, ProxyOffer};
+use ceview_proxy::ControllerCodec;
 use ceview_rollout::{Notice, Report, Session, SessionEnd, SessionOutput, sanitize_error};
 
+pub(crate) use self::records::is_shareable;
 use crate::redirects::RedirectBackoff;
 use crate::{ChunkStore, Health, ProxyDirectory, Receipt, ReceiptId, Route};
 
@@ -28,6 +32,8 @@ pub enum CloseReason {
     UnexpectedMessage { expected: &'static str },
     #[error("invalid identity proof")]
     InvalidProof,
+    #[error("a short report has an invalid MAC")]
+    InvalidReport,
     #[error("the node did not send within its timeout")]
     Silence,
     #[error("this controller cannot reach a leader")]
@@ -84,6 +90,8 @@ pub struct Connection {
     receipt: Option<Receipt>,
     /// The version of the directory, and the offer that the node has from it.
     proxy_offer: (Option<u64>, Option<Arc<ProxyOffer>>),
+    /// Present if the node and its proxy exchange short records.
+    codec: Option<ControllerCodec>,
 }
 
 impl Connection {
@@ -108,6 +116,7 @@ impl Connection {
             receipt_id: None,
             receipt: None,
             proxy_offer: (None, None),
+            codec: None,
         };
         let path = ControlPath {
             proxy_id: route.proxy.map(|proxy| proxy.node_id),
@@ -257,7 +266,12 @@ impl Connection {
                 None => self.unsent.push_back(message),
             }
         }
-        let message = self.unsent.pop_front();
+        let codec = self.codec.as_mut().filter(|_| !self.unsent.is_empty());
+        let message = codec.and_then(ControllerCodec::poll_announcement);
+        let message = message.or_else(|| self.unsent.pop_front());
+        if let Some((codec, message)) = self.codec.as_mut().zip(message.as_ref()) {
+            codec.record_message(message);
+        }
         if self.unsent.is_empty() {
             self.unsent = VecDeque::new();
         }

@@ -10,6 +10,7 @@ use ceview_rollout::Notice;
 
 use crate::mailbox::Priority;
 use crate::pacer::Pacer;
+use crate::packet_count::PacketCounter;
 use crate::{Mailbox, Receipt};
 
 /// The most packets that may be in the interface's queue, which commonly holds 1,000. The
@@ -134,11 +135,12 @@ impl FanOut {
         let is_holding = self.has_report_backlog || self.holds_until.is_some_and(|time| now < time);
         let windows = [WINDOW, WINDOW, if is_holding { 0.0 } else { TRANSITION_WINDOW }];
         let mut queue_length = self.pacer.estimate_queue_length(now);
+        let mut counter = PacketCounter::default();
         for (queue, window) in self.queues.iter_mut().zip(windows) {
             while queue_length < window
                 && let Some(mailbox) = queue.pop_mailbox()
             {
-                mailbox.release(self.paces_loopback, |packet_count| {
+                mailbox.release(self.paces_loopback, &mut counter, |packet_count| {
                     queue_length += packet_count;
                     self.pacer.record_sent(packet_count, now)
                 });

@@ -13,7 +13,9 @@ mod fan_out;
 mod mailbox;
 mod negotiation;
 mod pacer;
+mod packet_count;
 mod proxy_directory;
+mod proxy_watch;
 mod redirects;
 mod route;
 
@@ -26,5 +28,6 @@ pub use mailbox::{Mailbox, MailboxClosed, UsageSupport};
 pub use negotiation::{Negotiation, NegotiationStep};
 pub use pacer::{Receipt, ReceiptId};
 pub use proxy_directory::ProxyDirectory;
+pub use proxy_watch::{ProxyWatch, UplinkEnd};
 pub use redirects::Redirects;
 pub use route::{ProxyRoute, Route};

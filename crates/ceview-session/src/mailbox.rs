@@ -6,6 +6,7 @@ use ceview_model::{KeyStep, Keys, NodeId, Operation};
 use ceview_rollout::Notice;
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::packet_count::PacketCounter;
 use crate::{ReceiptId, Route};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,11 +37,6 @@ impl From<&Notice> for Priority {
 /// A connection this far behind is closed. Its node loses nothing, because it can replay.
 /// One batch can bring a hub a notice for each of its peers, so the limit is above that count.
 const MAX_NOTICE_COUNT: usize = 65_536;
-const SEGMENT_BYTES: f64 = 1220.0;
-/// The framing of a message, and the two heads of an update.
-const MESSAGE_BYTES: usize = 80;
-/// TCP's own congestion window paces the remainder of a larger message.
-const MAX_BURST_PACKET_COUNT: f64 = 32.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MailboxClosed {
@@ -78,6 +74,7 @@ struct Inner {
     closed: Option<MailboxClosed>,
     waker: Option<Waker>,
     usage_support: Option<UsageSupport>,
+    has_records: bool,
 }
 
 /// The link of a node that answers usage queries.
@@ -121,20 +118,34 @@ impl Mailbox {
 
     /// Wakes the connection, unless it has taken its notices meanwhile. `record_sent` gets the
     /// number of packets that they will take.
-    pub(crate) fn release(&self, paces_loopback: bool, record_sent: impl FnOnce(f64) -> ReceiptId) {
+    pub(crate) fn release(
+        &self,
+        paces_loopback: bool,
+        counter: &mut PacketCounter,
+        record_sent: impl FnOnce(f64) -> ReceiptId,
+    ) {
         let mut inner = self.inner.lock();
         let Pacing::Waiting(priority) = inner.pacing else { return };
-        let packet_count = (MESSAGE_BYTES + inner.byte_count) as f64 / SEGMENT_BYTES;
         // Each answer to a request for keys is verified, and copied to every follower. Those of a
         // whole fleet at once would delay the next rule change.
         let awaits_offer =
             priority == Priority::Transition && inner.notices.iter().any(is_key_request);
-        let shares_packets = self.proxy_id.is_some() && !awaits_offer;
-        let packet_count = if shares_packets { packet_count } else { packet_count.ceil() };
-        let receipt_id = ((self.is_paced || paces_loopback) && inner.byte_count > 0)
-            .then(|| record_sent(packet_count.min(MAX_BURST_PACKET_COUNT)));
+        let proxy_id = self.proxy_id.filter(|_| !awaits_offer);
+        let receipt_id = ((self.is_paced || paces_loopback) && inner.byte_count > 0).then(|| {
+            let is_shared = inner.has_records && proxy_id.is_some();
+            let packet_count =
+                is_shared.then(|| counter.add_record(proxy_id, &inner.notices)).flatten();
+            record_sent(
+                packet_count.unwrap_or_else(|| counter.add_message(proxy_id, inner.byte_count)),
+            )
+        });
         inner.pacing = Pacing::Released(receipt_id);
         wake_connection(inner);
+    }
+
+    /// Tells the pacer that the session's updates go into shared frames.
+    pub fn enable_records(&self) {
+        self.inner.lock().has_records = true;
     }
 
     pub fn set_usage_support(&self, support: UsageSupport) {
@@ -182,25 +193,24 @@ impl Mailbox {
         self.inner.lock().is_ready()
     }
 
-    pub async fn wait_until_ready(&self) {
-        self.wait_until(Inner::is_ready).await
+    /// Like [`Self::is_ready`], and otherwise wakes `waker` when it is.
+    pub fn poll_ready(&self, waker: &Waker) -> bool {
+        self.poll_condition(Inner::is_ready, waker).is_ready()
     }
 
     /// Waits until the node has a newer connection to this controller.
     pub async fn wait_until_superseded(&self) {
-        self.wait_until(|inner| inner.closed == Some(MailboxClosed::Superseded)).await
+        let is_superseded = |inner: &Inner| inner.closed == Some(MailboxClosed::Superseded);
+        std::future::poll_fn(|context| self.poll_condition(is_superseded, context.waker())).await
     }
 
-    async fn wait_until(&self, condition: impl Fn(&Inner) -> bool) {
-        std::future::poll_fn(|context| {
-            let mut inner = self.inner.lock();
-            if condition(&inner) {
-                return Poll::Ready(());
-            }
-            inner.waker = Some(context.waker().clone());
-            Poll::Pending
-        })
-        .await
+    fn poll_condition(&self, condition: impl Fn(&Inner) -> bool, waker: &Waker) -> Poll<()> {
+        let mut inner = self.inner.lock();
+        if condition(&inner) {
+            return Poll::Ready(());
+        }
+        inner.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
+        Poll::Pending
     }
 }
 

@@ -36,8 +36,14 @@ pub struct Receipt {
     pub(crate) received_at: Instant,
 }
 
+impl Receipt {
+    /// Returns the one that confirms more, and so makes the other redundant.
+    pub fn select_latest(left: Option<Self>, right: Option<Self>) -> Option<Self> {
+        left.into_iter().chain(right).max_by(|a, b| a.id.sent_count.total_cmp(&b.id.sent_count))
+    }
+}
+
 pub(crate) struct Pacer {
-    /// Fractional, because the sessions of a proxy share packets.
     sent_count: f64,
     /// The receipt of the latest message, or one that stands for the start of the burst.
     newest_receipt: Receipt,

@@ -102,7 +102,7 @@ impl Connection {
     }
 
     fn read_statistics(&self) -> std::io::Result<StreamStatistics> {
-        self.stream.get_ref().get_ref().0.read_statistics()
+        self.stream.get_socket().read_statistics()
     }
 }
 

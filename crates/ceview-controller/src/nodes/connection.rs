@@ -1,14 +1,19 @@
 //! Connects an admitted node's [`Connection`] to its stream, its mailbox and the committer.
 
-use std::convert::Infallible;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
+use ceview_model::NodeId;
 use ceview_model::control::NodeMessage;
 use ceview_proto::{AcceptedNode, ChannelBinding, ControllerSideStream, StreamEvent};
+use ceview_proxy::{Sealer, ShortReport};
 use ceview_rollout::Report;
-use ceview_session::{Connection, Mailbox, MailboxClosed, OfflineTimer, ReplicaStatus};
+use ceview_session::{
+    Connection, Mailbox, MailboxClosed, OfflineTimer, ProxyDirectory, Receipt, ReplicaStatus,
+};
+use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep_until, timeout};
@@ -24,6 +29,8 @@ const MAX_QUEUED_BYTES: usize = 16 << 10;
 /// A connection whose reports wait for the committer keeps reading until it has this many. It thus
 /// answers heartbeats, and the node does not add a move to the overload (R31).
 const MAX_WAITING_REPORT_COUNT: usize = 16;
+/// After this many events in one turn, a connection lets the others of its task run.
+const MAX_EVENT_COUNT: usize = 64;
 
 pub struct ConnectionTask<S> {
     connection: Connection,
@@ -32,142 +39,251 @@ pub struct ConnectionTask<S> {
     mailbox: Arc<Mailbox>,
     /// A heartbeat arrived while the send queue was full.
     has_unanswered_heartbeat: bool,
+    /// The stream has woken its waker since it was last pending.
+    is_stream_ready: bool,
+    bypass: Option<LiveGuard>,
 }
 
+/// What the connections of one task share while it runs.
+pub struct Turn<'a> {
+    pub server: &'a Server,
+    pub now: Instant,
+    /// Present on an uplink.
+    pub sealer: Option<&'a mut Sealer>,
+    /// Dropping the turn passes this to the pacer. It confirms the earlier ones too.
+    receipt: Option<Receipt>,
+}
+
+impl<'a> Turn<'a> {
+    pub fn new(server: &'a Server, sealer: Option<&'a mut Sealer>) -> Self {
+        Self { server, now: Instant::now(), sealer, receipt: None }
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        if let Some(receipt) = self.receipt {
+            self.server.state.fan_out.edit(|fan_out| fan_out.handle_receipt(receipt));
+        }
+    }
+}
+
+/// Queues the first report of a connection for which the committer had no capacity.
+pub type BlockedReport<'a> = Option<BoxFuture<'a, ()>>;
+
 impl<S: SessionSocket> ConnectionTask<S> {
-    pub fn new(node: AcceptedNode<S>, connection: Connection, mailbox: Arc<Mailbox>) -> Self {
+    pub fn new(node: AcceptedNode<S>, mut connection: Connection, mailbox: Arc<Mailbox>) -> Self {
+        let socket = node.stream.get_ref().get_ref();
+        if connection.enable_records(&node.binding.0, || socket.enable_records()) {
+            mailbox.enable_records();
+        }
         Self {
             connection,
             stream: node.stream,
             binding: node.binding,
             mailbox,
             has_unanswered_heartbeat: false,
+            is_stream_ready: true,
+            bypass: None,
         }
     }
 
-    /// Serves the node until the connection ends, and then reports it offline unless it returns.
-    /// `permit` is for the connection's file descriptor.
-    pub async fn run(mut self: Box<Self>, server: &Server, permit: Option<OwnedSemaphorePermit>) {
-        let node_id = self.connection.node_id();
-        let Err(reason) = self.exchange_messages(server).await;
-        tracing::debug!(%node_id, %reason, "closed a node connection");
-        let (timer, mailbox) = {
-            let Self { connection, mailbox, .. } = *{ self };
-            (connection.close(Instant::now()), mailbox)
-        };
-        drop(permit);
-        mailbox.close(MailboxClosed::Disconnected);
+    /// Serves the node, or passes it to the task of its uplink. `permit` is for the connection's file
+    /// descriptor.
+    pub async fn run(self: Box<Self>, server: &Server, permit: Option<OwnedSemaphorePermit>) {
+        S::serve_connection(self, server, permit).await
+    }
 
-        // A node that reconnects in a loop must not leave a task behind each time.
-        tokio::select! {
-            biased;
-            () = mailbox.wait_until_superseded() => {}
-            Ok(()) = wait_until_offline(server, timer) => {
-                server.committer.queue_report(node_id, Report::Offline).await;
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+
+    pub fn get_socket(&self) -> &S {
+        self.stream.get_ref().get_ref()
+    }
+
+    /// Call after the waker of `stream_context` in [`Self::exchange_messages`] may have been woken.
+    pub fn mark_stream_ready(&mut self) {
+        self.is_stream_ready = true;
+    }
+
+    /// Does all that is possible without waiting. The stream then wakes `stream_context`, and
+    /// everything else `context`. After an error the caller calls [`Self::close`].
+    pub fn exchange_messages<'a>(
+        &mut self,
+        server: &'a Server,
+        turn: &mut Turn<'_>,
+        blocked_report: &mut BlockedReport<'a>,
+        context: &mut Context<'_>,
+        stream_context: &mut Context<'_>,
+    ) -> anyhow::Result<()> {
+        for _ in 0..MAX_EVENT_COUNT {
+            self.dispatch_output(turn);
+            if blocked_report.is_none() {
+                *blocked_report = self.queue_reports(server, turn.now);
             }
-        }
-    }
-
-    async fn exchange_messages(&mut self, server: &Server) -> anyhow::Result<Infallible> {
-        let mut timer = std::pin::pin!(sleep_until(self.connection.poll_timeout().into()));
-        let mut bypass: Option<LiveGuard> = None;
-        let mut blocked_report = None;
-        loop {
-            let count_bypass =
-                || bypass.take().unwrap_or_else(|| server.state.bypass_count.create_guard());
-            bypass = self.connection.is_bypassing_proxies().then(count_bypass);
-            self.dispatch_output(server);
-            blocked_report = blocked_report.or_else(|| self.queue_reports(server));
-            let is_reading = !self.connection.is_throttled()
-                && self.connection.count_reports() < MAX_WAITING_REPORT_COUNT;
             if self.can_queue() && std::mem::take(&mut self.has_unanswered_heartbeat) {
-                self.handle_message(server, NodeMessage::Heartbeat)?;
+                self.handle_message(turn, NodeMessage::Heartbeat)?;
+            } else if self.can_queue() && self.mailbox.poll_ready(context.waker()) {
+                self.handle_notices(turn.now)?;
+            } else if blocked_report.take_if(|it| it.poll_unpin(context).is_ready()).is_some() {
                 continue;
-            }
-            let deadline = self.connection.poll_timeout().into();
-            if deadline != timer.deadline() || timer.is_elapsed() {
-                timer.as_mut().reset(deadline);
-            }
-            tokio::select! {
-                biased;
-                () = self.mailbox.wait_until_ready(), if self.can_queue() => self.handle_notices()?,
-                Some(()) = OptionFuture::from(blocked_report.as_mut()) => blocked_report = None,
-                event = self.stream.next_event(), if is_reading => match event? {
-                    StreamEvent::Message(message) => self.handle_message(server, message)?,
-                    StreamEvent::Flushed => {}
-                    StreamEvent::Closed => bail!("the node closed the connection"),
-                },
-                () = &mut timer, if is_reading || blocked_report.is_none() => {
-                    let socket = self.stream.get_ref().get_ref();
-                    self.connection.handle_timeout(|| socket.read_send_progress(), Instant::now())?;
+            } else if self.is_reading() && (self.is_stream_ready || !self.stream.is_flushed()) {
+                match self.stream.poll_event(stream_context)? {
+                    Poll::Pending => {
+                        self.is_stream_ready = false;
+                        return Ok(());
+                    }
+                    Poll::Ready(StreamEvent::Message(message)) => {
+                        self.handle_message(turn, message)?
+                    }
+                    Poll::Ready(StreamEvent::Flushed) => {}
+                    Poll::Ready(StreamEvent::Closed) => bail!("the node closed the connection"),
                 }
+            } else {
+                return Ok(());
             }
         }
+        context.waker().wake_by_ref();
+        Ok(())
+    }
+
+    /// Handles a verified short report. `replica` is from after its arrival.
+    pub fn handle_report(
+        &mut self,
+        turn: &Turn<'_>,
+        report: ShortReport,
+        replica: ReplicaStatus<'_>,
+    ) -> anyhow::Result<()> {
+        let mut messages = self.connection.accept_report(report);
+        messages.try_for_each(|message| self.pass_message(turn, message, replica))
+    }
+
+    /// Returns when to call [`Self::handle_timeout`]. A node is not silent while it is not read.
+    pub fn poll_timeout(&self, blocked_report: &BlockedReport<'_>) -> Option<Instant> {
+        (self.is_reading() || blocked_report.is_none()).then(|| self.connection.poll_timeout())
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) -> anyhow::Result<()> {
+        let socket = self.stream.get_ref().get_ref();
+        Ok(self.connection.handle_timeout(|| socket.read_send_progress(), now)?)
+    }
+
+    /// Closes the stream.
+    pub fn close(self, reason: &anyhow::Error) -> ClosedConnection {
+        let Self { connection, mailbox, .. } = self;
+        let node_id = connection.node_id();
+        tracing::debug!(%node_id, %reason, "closed a node connection");
+        mailbox.close(MailboxClosed::Disconnected);
+        ClosedConnection { node_id, timer: connection.close(Instant::now()), mailbox }
     }
 
     fn can_queue(&self) -> bool {
         !self.connection.has_unsent_messages()
     }
 
-    fn handle_notices(&mut self) -> anyhow::Result<()> {
-        let mut notices = Vec::new();
-        let receipt_id = self.mailbox.take_notices(&mut notices)?;
-        Ok(self.connection.handle_notices(notices.into_iter(), receipt_id, Instant::now())?)
+    fn is_reading(&self) -> bool {
+        !self.connection.is_throttled()
+            && self.connection.count_reports() < MAX_WAITING_REPORT_COUNT
     }
 
-    fn handle_message(&mut self, server: &Server, mut message: NodeMessage) -> anyhow::Result<()> {
+    fn handle_notices(&mut self, now: Instant) -> anyhow::Result<()> {
+        let mut notices = Vec::new();
+        let receipt_id = self.mailbox.take_notices(&mut notices)?;
+        Ok(self.connection.handle_notices(notices.into_iter(), receipt_id, now)?)
+    }
+
+    fn handle_message(
+        &mut self,
+        turn: &mut Turn<'_>,
+        mut message: NodeMessage,
+    ) -> anyhow::Result<()> {
+        let server = turn.server;
         if let NodeMessage::Usage(report) = &mut message {
             server
                 .state
                 .usage_queries
                 .add_report(self.connection.node_id(), std::mem::take(report));
         }
-        let replica = ReplicaStatus {
-            // In this order, because the head is published after its notices.
-            head: Some(server.state.head()).filter(|_| !self.mailbox.is_held()),
-            health: server.committer.get_health(),
-            is_detached: server.replica.is_detached(),
-            proxies: &server.proxies.read(),
-        };
+        turn.now = Instant::now();
+        self.pass_message(turn, message, get_replica_status(server, &server.proxies.read()))?;
+        let count_bypass =
+            || self.bypass.take().unwrap_or_else(|| server.state.bypass_count.create_guard());
+        self.bypass = self.connection.is_bypassing_proxies().then(count_bypass);
+        Ok(())
+    }
+
+    fn pass_message(
+        &mut self,
+        turn: &Turn<'_>,
+        message: NodeMessage,
+        mut replica: ReplicaStatus<'_>,
+    ) -> anyhow::Result<()> {
+        // After the head was read, because that is published after its notices.
+        replica.head = replica.head.filter(|_| !self.mailbox.is_held());
         if message == NodeMessage::Heartbeat {
             if !self.can_queue() {
                 self.has_unanswered_heartbeat = true;
-                self.connection.record_heartbeat(Instant::now());
+                self.connection.record_heartbeat(turn.now);
                 return Ok(());
             }
             // The answer advances the node to the head.
             if replica.head.is_some() {
-                self.handle_notices()?;
+                self.handle_notices(turn.now)?;
             }
         }
         let verify = |proof: &_| self.binding.verify_proof(proof);
-        let take_redirect = || server.redirects.lock().take_message();
-        Ok(self.connection.handle_message(
-            message,
-            replica,
-            verify,
-            take_redirect,
-            Instant::now(),
-        )?)
+        let take_redirect = || turn.server.redirects.lock().take_message();
+        Ok(self.connection.handle_message(message, replica, verify, take_redirect, turn.now)?)
     }
 
-    fn dispatch_output(&mut self, server: &Server) {
-        if let Some(receipt) = self.connection.take_receipt() {
-            server.state.fan_out.edit(|fan_out| fan_out.handle_receipt(receipt));
+    fn dispatch_output(&mut self, turn: &mut Turn<'_>) {
+        turn.receipt = Receipt::select_latest(turn.receipt, self.connection.take_receipt());
+        if let Some(sealer) = turn.sealer.as_mut().filter(|_| self.stream.is_flushed()) {
+            let socket = self.stream.get_ref().get_ref();
+            self.connection.send_record(sealer, |sealed, tag| socket.send_record(sealed, tag));
         }
         while self.stream.get_queued_bytes() < MAX_QUEUED_BYTES
-            && let Some(message) = self.connection.poll_message(&server.chunks)
+            && let Some(message) = self.connection.poll_message(&turn.server.chunks)
         {
             self.stream.queue(&message);
         }
     }
 
-    /// Returns the future that queues the first report for which the committer has no capacity.
-    fn queue_reports<'a>(&mut self, server: &'a Server) -> Option<BoxFuture<'a, ()>> {
-        let (node_id, now) = (self.connection.node_id(), Instant::now());
+    fn queue_reports<'a>(&mut self, server: &'a Server, now: Instant) -> BlockedReport<'a> {
+        let node_id = self.connection.node_id();
         let mut reports = std::iter::from_fn(|| self.connection.poll_report(now));
         let report = reports.find_map(|it| server.committer.try_queue_report(node_id, it).err())?;
         Some(Box::pin(server.committer.queue_report(node_id, report)))
+    }
+}
+
+pub fn get_replica_status<'a>(server: &Server, proxies: &'a ProxyDirectory) -> ReplicaStatus<'a> {
+    ReplicaStatus {
+        head: Some(server.state.head()),
+        health: server.committer.get_health(),
+        is_detached: server.replica.is_detached(),
+        proxies,
+    }
+}
+
+pub struct ClosedConnection {
+    node_id: NodeId,
+    timer: OfflineTimer,
+    mailbox: Arc<Mailbox>,
+}
+
+impl ClosedConnection {
+    /// Reports the node offline, unless it returns.
+    pub async fn report_offline(self, server: &Server) {
+        // A node that reconnects in a loop must not leave a task behind each time.
+        tokio::select! {
+            biased;
+            () = self.mailbox.wait_until_superseded() => {}
+            Ok(()) = wait_until_offline(server, self.timer) => {
+                server.committer.queue_report(self.node_id, Report::Offline).await;
+            }
+        }
     }
 }
 

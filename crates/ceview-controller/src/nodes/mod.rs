@@ -1,10 +1,12 @@
-//! Serves nodes from this replica's applied state: one task for each connection.
+//! Serves nodes from this replica's applied state: one task for each direct connection, and one for
+//! the sessions of each proxy.
 
 mod admitter;
 mod committer;
 mod connection;
 mod connection_limit;
 mod handshake;
+mod proxied_sessions;
 mod socket;
 mod uplink;
 
@@ -55,7 +57,7 @@ struct Server {
     handshakes: HandshakeLimit,
     redirects: Mutex<Redirects>,
     chunks: ChunkStore,
-    proxies: RwLock<ProxyDirectory>,
+    proxies: RwLock<Arc<ProxyDirectory>>,
     /// The permits for the uplinks of each proxy.
     uplinks: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
     /// Apart from those of direct connections, so that proxies cannot block the fallback.
@@ -118,7 +120,7 @@ async fn survey_nodes(server: Arc<Server>) {
             let mesh = server.state.read().clone_nodes();
             *server.redirects.lock() = Redirects::new(server.replica_id, &mesh);
             let directory = server.proxies.read().build_successor(&mesh);
-            directory.into_iter().for_each(|directory| *server.proxies.write() = directory);
+            directory.into_iter().for_each(|directory| *server.proxies.write() = directory.into());
         });
         if survey.await.is_err() {
             return;

@@ -2,12 +2,12 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::Context;
 use ceview_model::NodeId;
 use ceview_proxy::{Role, Uplink};
-use ceview_session::{Health, Negotiation, ProxyRoute, Redirects, Route};
+use ceview_session::{Health, Negotiation, ProxyRoute, ProxyWatch, Route};
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -15,16 +15,12 @@ use tokio::time::{sleep_until, timeout};
 
 use super::Server;
 use super::handshake::serve_node;
+use super::proxied_sessions::ProxiedSessions;
 
 /// A proxy's share of the replica's handshakes. A hostile one could otherwise hold them all.
 const MAX_HANDSHAKE_COUNT: usize = 256;
 /// The most uplinks of one proxy: one in use, and one that has not timed out yet.
 const MAX_UPLINK_COUNT: usize = 2;
-/// A ping that is this late makes the replica send check requests to the proxy's nodes.
-const PING_TOLERANCE: Duration = Duration::from_millis(200);
-const MIN_CHECK_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
-const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs on the runtime that reads and writes uplinks, where no fan-out delays the answer to a ping.
 pub async fn serve_proxy(
@@ -42,15 +38,15 @@ pub async fn serve_proxy(
     drop(handshake_permit);
 
     let _guards = (register_uplink(server, node_id)?, server.state.uplink_count.create_guard());
-    let route =
-        Route { remote_address, proxy: Some(ProxyRoute { node_id, opened_at: Instant::now() }) };
+    let proxy = ProxyRoute { node_id, opened_at: Instant::now() };
+    let route = Route { remote_address, proxy: Some(proxy) };
     let uplink = Uplink::new(Role::Controller);
     let is_serving =
         || server.committer.get_health() != Health::Stalled && !server.replica.is_detached();
     tokio::select! {
         biased;
         error = uplink.run(stream, is_serving) => Err(error.into()),
-        result = watch_proxy(server, &uplink, node_id) => result,
+        result = watch_proxy(server, &uplink, proxy) => result,
         result = accept_sessions(server, &uplink, route) => result,
     }
 }
@@ -70,6 +66,7 @@ async fn accept_sessions(
     route: Route,
 ) -> anyhow::Result<Infallible> {
     let own_handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    let mut sessions = None;
     loop {
         let stream = uplink.accept_stream().await;
         if server.committer.get_health() == Health::Stalled {
@@ -80,42 +77,25 @@ async fn accept_sessions(
         if stream.is_closed() {
             continue;
         }
+        let sessions =
+            sessions.get_or_insert_with(|| ProxiedSessions::start(server, uplink.clone()));
+        let socket = sessions.create_socket(stream);
         let (runtime, server) = (&server.runtime, server.clone());
-        runtime.spawn(async move { serve_node(&server, stream, route, permits, None).await });
+        runtime.spawn(async move { serve_node(&server, socket, route, permits, None).await });
     }
 }
 
-/// Fails once the node is no longer a proxy, or has been silent for long. A short silence only
-/// sends check requests to its nodes, each of which then checks for itself.
 async fn watch_proxy(
     server: &Server,
     uplink: &Uplink,
-    node_id: NodeId,
+    route: ProxyRoute,
 ) -> anyhow::Result<Infallible> {
-    let started_at = Instant::now();
-    let (mut checks_at, mut check_requests_at) = (started_at + MAX_CHECK_INTERVAL, started_at);
+    let mut watch = ProxyWatch::new(route);
     loop {
-        sleep_until(checks_at.into()).await;
-        let (remote, now) = (uplink.get_remote_status(), Instant::now());
-        // The directory can be older than the state in which the proxy was found.
-        ensure!(
-            now < started_at + 2 * Redirects::INTERVAL || server.proxies.read().is_proxy(node_id),
-            "the node is no longer a proxy"
-        );
-        if now >= remote.last_received_at + SILENCE_TIMEOUT {
-            bail!("the proxy has been silent for {SILENCE_TIMEOUT:?}");
-        }
-        let due_at = remote.last_received_at
-            + remote.ping_interval.unwrap_or(SILENCE_TIMEOUT)
-            + PING_TOLERANCE;
-        if now >= due_at.max(check_requests_at) && uplink.count_streams() > 0 {
-            check_requests_at = now + MIN_CHECK_REQUEST_INTERVAL;
-            server.silent_proxies.lock().push(node_id);
-        }
-        checks_at = if due_at > now {
-            due_at.min(now + MAX_CHECK_INTERVAL)
-        } else {
-            now + MAX_CHECK_INTERVAL
-        };
+        sleep_until(watch.poll_timeout().into()).await;
+        let (remote, has_sessions) = (uplink.get_remote_status(), uplink.count_streams() > 0);
+        let silent_id =
+            watch.handle_timeout(remote, has_sessions, &server.proxies.read(), Instant::now())?;
+        silent_id.into_iter().for_each(|node_id| server.silent_proxies.lock().push(node_id));
     }
 }

@@ -1,8 +1,7 @@
 //! The controller's end of each simulated stream.
 
-use std::pin::pin;
 use std::sync::{Arc, mpsc};
-use std::task::{Context, Wake, Waker};
+use std::task::{Wake, Waker};
 use std::time::Instant;
 
 use anyhow::{Result, bail};
@@ -179,8 +178,7 @@ impl Replica {
             }
             socket.phase = self.advance_socket(environment, socket, read_index)?;
             if matches!(socket.phase, Phase::Established(_)) {
-                let _ = pin!(socket.mailbox.wait_until_ready())
-                    .poll(&mut Context::from_waker(&socket.waker));
+                socket.mailbox.poll_ready(&socket.waker);
             }
             let pipe = &mut socket.stream.borrow_mut().to_node;
             socket.sender.flush(environment, &mut self.interface, pipe);
