@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use ceview_model::Capability;
 use ceview_model::control::PeerTarget;
 use ceview_model::encoding::Encoding;
 use ceview_rollout::{Action, EventKind, NodeState, Settings};
-use ceview_sim::simulation::{Flow, HeldMessages, Machine, ProxyFault, Simulation};
+use ceview_sim::simulation::{Flow, HeldMessages, Machine, ProxyFault, Simulation, Tampering};
 use ceview_sim::{Grant, Operation, RuleChange};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -253,6 +254,74 @@ fn hostile_proxies_delay_a_rule_change_for_less_than_five_seconds() -> Result<()
         simulation.run_for(phase * SECOND / 4)?;
         enforce_rule_change(&mut simulation, 5 * SECOND)
             .with_context(|| format!("{fault:?} phase={phase}"))?;
+    }
+    Ok(())
+}
+
+/// The simulation also checks that no node skips a generation (P1), and that none is credited with one
+/// that it does not enforce (P5).
+#[test]
+fn a_proxy_that_tampers_with_short_records_only_delays_a_rule_change() -> Result<()> {
+    use Tampering::*;
+    // The bits are in the tag, in the commitment and in the ciphertext.
+    let tamperings = [3, 130, 260, 400].map(AlterUpdates).into_iter().chain([
+        SkipUpdates,
+        RepeatRecords,
+        ReplayAnswers,
+        ReorderUpdates,
+        AcknowledgeFor(1),
+        RepeatReports,
+        SkipReports,
+    ]);
+    for (tampering, phase) in tamperings.flat_map(|tampering| (0..4).map(move |it| (tampering, it)))
+    {
+        let mut simulation = start_hostile_proxies(Settings::default(), ProxyFault::default())?;
+        simulation.run_for(2 * SECOND + phase * SECOND / 2)?;
+        let fault =
+            ProxyFault { until_ms: u64::MAX, tampering: Some(tampering), ..ProxyFault::default() };
+        [0, 3].into_iter().for_each(|slot| simulation.set_proxy_fault(slot, fault));
+        let dial_count = simulation.machines[1].dial_count;
+        let case = format!("tampering={tampering:?} phase={phase}");
+        enforce_rule_change(&mut simulation, 5 * SECOND).context(case.clone())?;
+        simulation.run_for(5 * SECOND).context(case.clone())?;
+        assert!(simulation.machines[1].dial_count > dial_count, "{case}: the node noticed nothing");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_with_invalid_macs_disturbs_no_other_node_of_its_proxy() -> Result<()> {
+    let mut simulation = start_mesh(3, |_| {})?;
+    enable_proxies(&mut simulation)?;
+    simulation.run_for(10 * SECOND)?;
+    let counts = simulation.count_reports();
+    assert!(counts.merged_count > 0 && counts.split_count == 0, "{counts:?}");
+    let tampering = Some(Tampering::CorruptReports(2));
+    simulation
+        .set_proxy_fault(0, ProxyFault { until_ms: u64::MAX, tampering, ..ProxyFault::default() });
+    let list_dial_counts = |it: &Simulation| [0, 1, 2].map(|slot| it.machines[slot].dial_count);
+    let previous = list_dial_counts(&simulation);
+    enforce_rule_change(&mut simulation, SECOND)?;
+    simulation.run_for(MINUTE)?;
+    let current = list_dial_counts(&simulation);
+    assert!(current[..2] == previous[..2] && current[2] > previous[2], "{previous:?} {current:?}");
+    assert!(simulation.count_reports().split_count > 0);
+    Ok(())
+}
+
+#[test]
+fn agents_and_proxies_without_short_records_work_in_any_mix() -> Result<()> {
+    for old_slots in [&[0][..], &[1], &[0, 1, 2]] {
+        let mut simulation = start_mesh(3, |machine| {
+            if old_slots.contains(&machine.slot) {
+                machine.capabilities = machine.capabilities.without(Capability::ShortRecords);
+            }
+        })?;
+        enable_proxies(&mut simulation)?;
+        simulation.run_for(10 * SECOND)?;
+        enforce_rule_change(&mut simulation, SECOND)?;
+        assert!(simulation.machines.iter().all(|it| it.get_proxy_slot() == Some(0)));
+        assert_eq!(simulation.count_reports().merged_count > 0, !old_slots.contains(&0));
     }
     Ok(())
 }

@@ -149,7 +149,7 @@ impl ControlSockets {
                 let (stream, remote, path_round_trip_ms) = match target {
                     Target::Replica(_) => {
                         let round_trip_ms = attachment.round_trips_ms[index];
-                        let stream = Stream::open(round_trip_ms);
+                        let stream = Stream::open(round_trip_ms, replica.get_next_secret());
                         replica.accept_stream(
                             Origin::from(machine),
                             tls_key,
@@ -177,7 +177,7 @@ impl ControlSockets {
                 if let ceview_model::control::NodeMessage::Hello(hello) = &mut hello {
                     hello.release.capabilities = machine.capabilities;
                 }
-                stream.borrow_mut().to_controller.send_message(environment, &hello);
+                stream.borrow_mut().send_from_node(environment, &hello);
                 self.replica_index = matches!(target, Target::Replica(_)).then_some(index);
                 self.replica_epoch = replica.mesh.head().epoch;
                 self.stream = Some(stream);

@@ -242,7 +242,7 @@ impl Machine {
         let stream = self.process.as_ref().and_then(|process| process.sockets.stream.as_ref());
         now_ms < self.wakeup_ms
             && self.inbox.is_empty()
-            && stream.is_some_and(|stream| stream.borrow().to_node.is_idle(now_ms))
+            && stream.is_some_and(|stream| stream.borrow().is_idle_at_node(now_ms))
     }
 
     pub(super) fn schedule_wakeup(&mut self, now_ms: u64) {
@@ -429,16 +429,14 @@ impl Machine {
         while self.output.is_empty()
             && let Some(stream) = process.sockets.stream.clone()
         {
-            let Some(message) = stream.borrow_mut().to_node.receive_message()? else {
+            let Some(message) = stream.borrow_mut().receive_at_node()? else {
                 if stream.borrow().to_node.has_partial_frame() {
                     process.node.handle_receive_progress(self.get_now());
                 }
                 break;
             };
-            let Some(message) = message else {
-                process.node.handle_disconnect("it closed the connection", self.get_now());
-                break;
-            };
+            let disconnect = |cause: String| process.node.handle_disconnect(&cause, self.get_now());
+            let Ok(message) = message.map_err(disconnect) else { break };
             let event = process.node.handle_message(message, self.get_now(), &mut self.output);
             process.sockets.run_actions(environment, self, &mut process.node);
             if event != Ok(None) {
@@ -564,8 +562,9 @@ impl Machine {
                     self.slot
                 );
             }
-            stream.borrow_mut().to_controller.send_message(environment, &message);
+            stream.borrow_mut().send_from_node(environment, &message);
         }
+        process.sockets.stream.iter().for_each(|it| it.borrow_mut().flush_from_node(environment));
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 mod interface;
 mod relay;
+mod reports;
 mod socket;
 mod tcp;
 
@@ -13,6 +14,7 @@ use anyhow::{Result, ensure};
 use ceview_model::NodeId;
 use ceview_model::encoding::Encoding;
 use ceview_node::DialFailure;
+use ceview_proxy::Sealer;
 use ceview_rollout::{Entry, Mesh, Notice, ReplicaId};
 use ceview_session::{
     Batcher, CheckRequester, ChunkStore, FanOut, Health, Mailbox, ProxyDirectory, Redirects,
@@ -23,6 +25,8 @@ use rand::RngExt;
 
 use self::interface::Interface;
 pub use self::interface::{PacketCounts, PacketKind};
+use self::reports::MergedReports;
+pub use self::reports::ReportCounts;
 pub(super) use self::socket::Origin;
 use self::socket::{Socket, SocketId};
 use super::cluster::{Cluster, Commit, Proposal};
@@ -62,6 +66,8 @@ pub(super) struct Replica {
     chunks: ChunkStore,
     is_detached: bool,
     pub check_requester: CheckRequester,
+    pub reports: MergedReports,
+    sealer: Sealer,
     relay: RelayServer,
     /// In the order of their IDs.
     sockets: Vec<Socket>,
@@ -70,7 +76,16 @@ pub(super) struct Replica {
     notices: Vec<(NodeId, Notice)>,
 }
 
+fn expand_to_secret(replica: ReplicaId, number: u64) -> [u8; 32] {
+    std::array::from_fn(|index| [replica.0, number][index / 8 % 2].to_le_bytes()[index % 8])
+}
+
 impl Replica {
+    /// Returns what TLS exports for the next stream that this replica accepts.
+    pub fn get_next_secret(&self) -> [u8; 32] {
+        expand_to_secret(self.id, self.next_socket_id)
+    }
+
     pub fn new(environment: &mut Environment, index: usize, lag_ms: u64) -> Self {
         let id = ReplicaId::new(&format_controller_name(index), environment.random.random());
         Self {
@@ -95,6 +110,8 @@ impl Replica {
             plans_redirects_at: environment.get_instant(),
             relay: RelayServer::new(PrivateKey::from_bytes(environment.random.random())),
             chunks: ChunkStore::default(),
+            reports: MergedReports::default(),
+            sealer: Sealer::new(expand_to_secret(id, u64::MAX)),
             is_detached: false,
             sockets: Vec::new(),
             woken_sockets: mpsc::channel(),
@@ -159,6 +176,7 @@ impl Replica {
         self.is_detached = read_index.is_none();
         self.deliver_notices();
         self.fan_out.release_mailboxes(now);
+        self.verify_reports(environment, machines);
         self.advance_sockets(environment, machines, read_index)?;
         self.batcher.set_format_version(self.mesh.format_version());
         while let Some((batch_id, command)) = self.batcher.poll_command(now) {

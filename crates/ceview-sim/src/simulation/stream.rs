@@ -8,16 +8,35 @@ use std::rc::Rc;
 use anyhow::Result;
 use ceview_model::control::{ControllerMessage, NodeMessage};
 use ceview_model::encoding::Encoding;
+use ceview_proxy::{CodecError, NodeCodec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::network::Environment;
 
-/// An encoded message, or `None` for the end of the stream.
+/// An encoded message, a [`RecordKind`] and the body of a short record, or `None` for the end of the stream.
 pub(super) type Frame = Option<Vec<u8>>;
 
 pub(super) fn encode_frame(message: &impl Serialize) -> Frame {
     Some(Encoding::V2.encode(message))
+}
+
+/// No encoded message starts with these bytes. A real proxy would tell them apart by their lengths.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RecordKind {
+    /// It has a delta.
+    Update = 0xfe,
+    Other = 0xff,
+}
+
+impl RecordKind {
+    pub fn from_frame(frame: &[u8]) -> Option<Self> {
+        [Self::Update, Self::Other].into_iter().find(|&kind| frame.first() == Some(&(kind as u8)))
+    }
+
+    pub fn encode_frame(self, parts: &[&[u8]]) -> Frame {
+        Some([&[self as u8][..], &parts.concat()].concat())
+    }
 }
 
 /// One direction of a connection: ordered and lossless, but it can be slow or stall.
@@ -93,23 +112,9 @@ impl<Message: Serialize + DeserializeOwned> Pipe<Message> {
         Ok(Some(frame.map(|frame| Encoding::V2.decode(&frame)).transpose()?))
     }
 
-    /// Moves the arrived frames to `next`, up to the first that `is_held`. Returns false at the end
-    /// of the stream.
-    pub fn forward_frames(
-        &mut self,
-        environment: &mut Environment,
-        next: &mut Self,
-        departure_ms: u64,
-        is_held: impl Fn(&Message) -> bool,
-    ) -> bool {
-        let is_held = |bytes: &Vec<u8>| Encoding::V2.decode(bytes).is_ok_and(|it| is_held(&it));
-        while let Some(frame) = self.arrived.pop_front_if(|it| !it.as_ref().is_some_and(is_held)) {
-            if frame.is_none() {
-                return false;
-            }
-            next.send_frame(environment, frame, departure_ms);
-        }
-        true
+    /// Returns the next arrived frame, unless it `is_held`.
+    pub fn take_frame(&mut self, is_held: impl Fn(&[u8]) -> bool) -> Option<Frame> {
+        self.arrived.pop_front_if(|frame| !frame.as_deref().is_some_and(is_held))
     }
 
     pub fn has_arrived_frames(&self) -> bool {
@@ -130,16 +135,65 @@ impl<Message: Serialize + DeserializeOwned> Pipe<Message> {
 }
 
 pub(super) struct Stream {
+    /// Stands for what TLS exports at both ends of a session.
+    pub secret: [u8; 32],
+    /// The proxy has changed the order or the content of frames.
+    pub is_tampered: bool,
+    /// The node's end, and the messages of its last short record.
+    codec: NodeCodec,
+    received: VecDeque<ControllerMessage>,
     pub to_controller: Pipe<NodeMessage>,
     pub to_node: Pipe<ControllerMessage>,
 }
 
 impl Stream {
-    pub fn open(round_trip_ms: u64) -> SharedStream {
+    pub fn open(round_trip_ms: u64, secret: [u8; 32]) -> SharedStream {
         let latency_ms = round_trip_ms / 2;
-        Rc::new(
-            Self { to_controller: Pipe::new(latency_ms), to_node: Pipe::new(latency_ms) }.into(),
-        )
+        Rc::new(RefCell::new(Self {
+            secret,
+            is_tampered: false,
+            codec: NodeCodec::new(&secret),
+            received: VecDeque::new(),
+            to_controller: Pipe::new(latency_ms),
+            to_node: Pipe::new(latency_ms),
+        }))
+    }
+
+    /// Returns whether the node has nothing to read at `now_ms`.
+    pub fn is_idle_at_node(&self, now_ms: u64) -> bool {
+        self.received.is_empty() && self.to_node.is_idle(now_ms)
+    }
+
+    /// Returns the next message, or `Some(Err(cause))` at the end of the stream.
+    pub fn receive_at_node(&mut self) -> Result<Option<Result<ControllerMessage, String>>> {
+        while self.received.is_empty()
+            && let Some(frame) = self.to_node.arrived.pop_front()
+        {
+            let Some(frame) = frame else {
+                return Ok(Some(Err("it closed the connection".into())));
+            };
+            let result: Result<Vec<_>, CodecError> = match RecordKind::from_frame(&frame) {
+                Some(_) => self.codec.open_record(&frame[1..]).map(Vec::from_iter),
+                None => self.codec.handle_message(Encoding::V2.decode(&frame)?).map(Vec::from_iter),
+            };
+            match result {
+                Err(error) if self.is_tampered => return Ok(Some(Err(error.to_string()))),
+                result => self.received.extend(result?),
+            }
+        }
+        Ok(self.received.pop_front().map(Ok))
+    }
+
+    /// [`Self::flush_from_node`] follows each series of messages.
+    pub fn send_from_node(&mut self, environment: &mut Environment, message: &NodeMessage) {
+        self.codec.send_message(message, |it| self.to_controller.send_message(environment, it));
+    }
+
+    pub fn flush_from_node(&mut self, environment: &mut Environment) {
+        if let Some(body) = self.codec.take_report() {
+            let frame = RecordKind::Other.encode_frame(&[&body]);
+            self.to_controller.send_frame(environment, frame, environment.now_ms);
+        }
     }
 
     /// Loses everything in transit, and tells both ends.

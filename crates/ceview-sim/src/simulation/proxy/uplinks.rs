@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use ceview_model::NodeId;
 use ceview_proxy::{MonitorAction, RemoteStatus, UplinkMonitor};
 use ceview_rollout::ReplicaId;
-use ceview_session::{ProxyRoute, Redirects};
+use ceview_session::{ProxyRoute, ProxyWatch};
 
 use crate::simulation::machine::Machine;
 use crate::simulation::network::Environment;
@@ -13,17 +13,16 @@ use crate::simulation::replica::{Origin, Replica};
 use crate::simulation::underlay::REPLICA_COUNT;
 
 const REDIAL_DELAY_MS: u64 = 500;
-/// A replica sends check requests to a proxy's nodes if a ping is this late, and at most at this interval.
-const PING_TOLERANCE_MS: u64 = 200;
-const MIN_CHECK_REQUEST_INTERVAL_MS: u64 = 5000;
 
 struct Uplink {
     replica_id: ReplicaId,
     route: ProxyRoute,
     /// When the unanswered ping can be answered, and the interval that it announces.
     ping: Option<(u64, Duration)>,
-    /// When the replica sends check requests to the proxy's nodes, unless it gets a ping first.
-    check_requests_at_ms: u64,
+    /// The replica's end: what it knows of the proxy, and whether it has closed the uplink.
+    remote: RemoteStatus,
+    watch: ProxyWatch,
+    is_closed: bool,
 }
 
 pub(super) struct Uplinks {
@@ -59,16 +58,26 @@ impl Uplinks {
         &mut self,
         replicas: &mut [Replica],
         is_used: impl Fn(usize) -> bool,
+        now: Instant,
         now_ms: u64,
     ) {
         for (uplink, replica) in self.uplinks.iter_mut().zip(replicas) {
             if let Some(uplink) = uplink
-                && now_ms >= uplink.check_requests_at_ms
+                && now >= uplink.watch.poll_timeout()
+                && replica.is_running(now_ms)
                 && uplink.replica_id == replica.id
-                && is_used(replica.index)
             {
-                uplink.check_requests_at_ms = now_ms + MIN_CHECK_REQUEST_INTERVAL_MS;
-                replica.check_requester.record_silent_proxy(uplink.route.node_id);
+                match uplink.watch.handle_timeout(
+                    uplink.remote,
+                    is_used(replica.index),
+                    &replica.proxies,
+                    now,
+                ) {
+                    Ok(silent_id) => silent_id
+                        .into_iter()
+                        .for_each(|id| replica.check_requester.record_silent_proxy(id)),
+                    Err(_) => uplink.is_closed = true,
+                }
             }
         }
     }
@@ -93,13 +102,15 @@ impl Uplinks {
             let index = replica.index;
             match &mut self.uplinks[index] {
                 None => self.dial_replica(environment, machine, replica),
-                Some(uplink) if !uplink.is_accepted_by(replica, now) => closed_indexes.push(index),
+                Some(uplink) if uplink.is_closed || uplink.replica_id != replica.id => {
+                    closed_indexes.push(index)
+                }
                 Some(uplink) => {
                     let Some((_, interval)) = uplink.ping.take_if(|it| it.0 <= now_ms) else {
                         continue;
                     };
-                    uplink.check_requests_at_ms =
-                        now_ms + interval.as_millis() as u64 + PING_TOLERANCE_MS;
+                    (uplink.remote.last_received_at, uplink.remote.ping_interval) =
+                        (now, Some(interval));
                     let status = RemoteStatus {
                         last_received_at: now,
                         is_serving: replica.is_serving(),
@@ -154,16 +165,10 @@ impl Uplinks {
             replica_id: replica.id,
             route,
             ping: None,
-            check_requests_at_ms: u64::MAX,
+            remote: RemoteStatus { last_received_at: now, is_serving: true, ping_interval: None },
+            watch: ProxyWatch::new(route),
+            is_closed: false,
         });
-    }
-}
-
-impl Uplink {
-    /// Returns false once the replica has restarted, or no longer takes the node for a proxy.
-    fn is_accepted_by(&self, replica: &Replica, now: Instant) -> bool {
-        let is_new = now < self.route.opened_at + 2 * Redirects::INTERVAL;
-        self.replica_id == replica.id && (is_new || replica.proxies.is_proxy(self.route.node_id))
     }
 }
 

@@ -1,24 +1,26 @@
 //! The controller's end of each simulated stream.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::task::{Wake, Waker};
 use std::time::Instant;
 
 use anyhow::{Result, bail};
 use ceview_model::control::{ControllerMessage, NodeMessage};
-use ceview_model::{IdentityKey, NodeId};
-use ceview_rollout::{Refusal, Report, SessionEnd};
+use ceview_model::{Capability, IdentityKey, NodeId};
+use ceview_proxy::{StreamId, Verdict};
+use ceview_rollout::{Notice, Refusal, Report, SessionEnd};
 use ceview_session::{
     BatchItem, CloseReason, Connection, Mailbox, MailboxClosed, Negotiation, NegotiationStep,
     OfflineTimer, ReplicaStatus, Route, SendProgress,
 };
 
-use super::Replica;
 use super::tcp::TcpSender;
+use super::{PacketKind, Replica};
 use crate::Slot;
 use crate::simulation::machine::Machine;
 use crate::simulation::network::Environment;
-use crate::simulation::stream::SharedStream;
+use crate::simulation::stream::{RecordKind, SharedStream};
 
 pub(super) type SocketId = u64;
 
@@ -56,6 +58,8 @@ pub(in crate::simulation) struct Origin {
     slot: Slot,
     is_from_clone: bool,
     pub route: Route,
+    /// As a proxy, the machine supports short records.
+    has_records: bool,
 }
 
 impl From<&Machine> for Origin {
@@ -65,6 +69,7 @@ impl From<&Machine> for Origin {
             slot: machine.slot,
             is_from_clone: machine.is_clone(),
             route: Route { remote_address, proxy: None },
+            has_records: machine.capabilities.contains(Capability::ShortRecords),
         }
     }
 }
@@ -75,6 +80,11 @@ pub(super) struct Socket {
     slot: Slot,
     is_from_clone: bool,
     route: Route,
+    has_records: bool,
+    /// The messages of verified reports, or `None` after an invalid one.
+    reported: VecDeque<Option<NodeMessage>>,
+    /// The connection has a delta to send.
+    has_delta: bool,
     stream: SharedStream,
     sender: TcpSender,
     mailbox: Arc<Mailbox>,
@@ -94,17 +104,22 @@ impl Socket {
     fn is_idle(&self, environment: &Environment) -> bool {
         matches!(&self.phase, Phase::Established(it) if environment.get_instant() < it.poll_timeout())
             && self.sender.is_idle()
+            && self.reported.is_empty()
             && self.stream.borrow().to_controller.is_idle(environment.now_ms)
     }
 
-    fn pass_notices(&self, connection: &mut Connection, now: Instant) -> Result<()> {
+    fn pass_notices(&mut self, connection: &mut Connection, now: Instant) -> Result<()> {
         let mut notices = Vec::new();
         let receipt_id = self.mailbox.take_notices(&mut notices)?;
+        self.has_delta |= notices.iter().any(|it| matches!(it, Notice::Delta { .. }));
         Ok(connection.handle_notices(notices.into_iter(), receipt_id, now)?)
     }
 
-    fn receive_message(&self) -> Result<Option<Option<NodeMessage>>> {
-        self.stream.borrow_mut().to_controller.receive_message()
+    fn receive_message(&mut self) -> Result<Option<Option<NodeMessage>>> {
+        match self.reported.pop_front() {
+            None => self.stream.borrow_mut().to_controller.receive_message(),
+            message => Ok(message),
+        }
     }
 
     fn send_message(&mut self, message: &ControllerMessage) {
@@ -127,13 +142,14 @@ impl Socket {
 }
 
 impl Replica {
+    /// Returns the stream's ID on its uplink, if it has one.
     pub fn accept_stream(
         &mut self,
-        Origin { slot, is_from_clone, route }: Origin,
+        Origin { slot, is_from_clone, route, has_records }: Origin,
         tls_key: IdentityKey,
         stream: SharedStream,
         now_ms: u64,
-    ) {
+    ) -> StreamId {
         self.next_socket_id += 1;
         self.sockets.push(Socket {
             id: self.next_socket_id,
@@ -141,6 +157,9 @@ impl Replica {
             slot,
             is_from_clone,
             route,
+            has_records: has_records && route.proxy.is_some(),
+            reported: VecDeque::new(),
+            has_delta: false,
             waker: Arc::new(SocketWaker(self.next_socket_id, self.woken_sockets.0.clone())).into(),
             sender: TcpSender::default(),
             mailbox: Mailbox::new(route).into(),
@@ -148,6 +167,49 @@ impl Replica {
             phase: Phase::AwaitingHello(tls_key),
             deadline_ms: now_ms + Negotiation::HELLO_TIMEOUT.as_millis() as u64,
         });
+        self.next_socket_id as StreamId
+    }
+
+    pub(super) fn verify_reports(&mut self, environment: &mut Environment, machines: &[Machine]) {
+        let now_ms = environment.now_ms;
+        let is_working = |slot: Slot| {
+            now_ms >= machines[slot].uplink_blocked_until_ms
+                && machines[slot].can_reach_replica(self.index, now_ms)
+        };
+        for (slot, merged) in self.reports.to_replica.take_items(now_ms, is_working) {
+            let find_index = |sockets: &[Socket], id| {
+                sockets.binary_search_by_key(&SocketId::from(id), |socket| socket.id).ok()
+            };
+            let verdict = merged.verify(|id, report| {
+                match &self.sockets[find_index(&self.sockets, id)?].phase {
+                    Phase::Established(connection) => connection.compute_report_mac(report),
+                    _ => None,
+                }
+            });
+            environment.trace(|| {
+                format!("replica {} has {verdict:?} for {:?}", self.index, merged.stream_ids)
+            });
+            if verdict == Verdict::Split {
+                self.reports.counts.split_count += 1;
+                self.reports.to_proxies.push_item(slot, environment.draw_due_time(), merged.id);
+                continue;
+            }
+            self.reports.counts.merged_count += u64::from(merged.stream_ids.len() > 1);
+            for &id in &merged.stream_ids {
+                let Some(index) = find_index(&self.sockets, id) else { continue };
+                let Socket { phase: Phase::Established(connection), reported, .. } =
+                    &mut self.sockets[index]
+                else {
+                    continue;
+                };
+                match verdict {
+                    Verdict::Accept(report) => {
+                        reported.extend(connection.accept_report(report).map(Some))
+                    }
+                    _ => reported.push_back(None),
+                }
+            }
+        }
     }
 
     /// `read_index` is the length of the log, if a linearizable read is possible.
@@ -297,6 +359,11 @@ impl Replica {
                     return socket.close();
                 }
                 NegotiationStep::Accept(mut connection) => {
+                    if connection
+                        .enable_records(&socket.stream.borrow().secret, || socket.has_records)
+                    {
+                        socket.mailbox.enable_records();
+                    }
                     let previous =
                         self.mailboxes.insert(connection.node_id(), socket.mailbox.clone());
                     previous.inspect(|mailbox| mailbox.close(MailboxClosed::Superseded));
@@ -349,6 +416,14 @@ impl Replica {
         connection: &mut Connection,
     ) {
         connection.take_receipt().into_iter().for_each(|it| self.fan_out.handle_receipt(it));
+        let (record_kind, packet_kind) = match std::mem::take(&mut socket.has_delta) {
+            true => (RecordKind::Update, PacketKind::Update),
+            false => (RecordKind::Other, PacketKind::HeartbeatAnswer),
+        };
+        connection.send_record(&mut self.sealer, |sealed, tag| {
+            socket.sender.write_frame(packet_kind, record_kind.encode_frame(&[&tag, sealed]));
+            true
+        });
         while let Some(message) = connection.poll_message(&self.chunks) {
             socket.send_message(&message);
         }

@@ -47,7 +47,10 @@ impl TcpSender {
             }
             _ => PacketKind::OtherMessage,
         };
-        let frame = message.and_then(encode_frame);
+        self.write_frame(kind, message.and_then(encode_frame));
+    }
+
+    pub fn write_frame(&mut self, kind: PacketKind, frame: Frame) {
         let write = self.write.get_or_insert((kind, 0));
         *write = (write.0.min(kind), write.1 + FRAMING_BYTES + frame.as_ref().map_or(0, Vec::len));
         self.frames.push(frame);

@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use super::{MAX_FAULT_MS, Schedule};
 use crate::Slot;
-use crate::simulation::{HeldMessages, ProxyFault};
+use crate::simulation::{HeldMessages, ProxyFault, Tampering};
 
 /// In either direction.
 const MAX_CLOCK_STEP_MS: u64 = 3_600_000;
@@ -175,7 +175,24 @@ impl Schedule {
                 Some(ToNode),
                 Some(ToController),
             ]),
+            tampering: None,
         };
+        let victim = self.sample_range(self.simulation.machines.len() as u64 - 1) as Slot;
+        let tamperings = [
+            Tampering::AlterUpdates(self.sample_range(4096) as usize),
+            Tampering::SkipUpdates,
+            Tampering::RepeatRecords,
+            Tampering::ReplayAnswers,
+            Tampering::ReorderUpdates,
+            Tampering::AcknowledgeFor(victim),
+            Tampering::RepeatReports,
+            Tampering::SkipReports,
+            Tampering::CorruptReports(victim),
+        ];
+        let tampering = self.choose(&tamperings);
+        let tampering_fault =
+            ProxyFault { until_ms, tampering: Some(tampering), ..ProxyFault::default() };
+        let fault = self.choose(&[fault, fault, tampering_fault]);
         self.simulation.set_proxy_fault(slot, fault);
     }
 
