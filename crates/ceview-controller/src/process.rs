@@ -26,7 +26,7 @@ use crate::raft::{Replica, ReplicaOptions, RestartRequired};
 use crate::relay::RelayListener;
 
 const RAFT_THREAD_COUNT: usize = 3;
-/// One task relays all frames. The other threads are for TLS handshakes and the uplinks of proxies.
+/// One task relays all frames. The other threads are for TLS handshakes.
 const RELAY_THREAD_COUNT: usize = 4;
 const API_THREAD_COUNT: usize = 2;
 const MAX_DEFAULT_NODE_THREAD_COUNT: usize = 8;

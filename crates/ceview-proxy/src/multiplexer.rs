@@ -106,7 +106,7 @@ pub struct Multiplexer {
     reports: (Vec<MergedReport>, usize),
     /// The streams that wait for capacity in `merger`.
     blocked_writers: Vec<Waker>,
-    /// `control` has a frame that gains nothing from waiting for others.
+    /// The output gains nothing from waiting for more.
     is_output_urgent: bool,
     remote: RemoteStatus,
     is_ping_unanswered: bool,
@@ -335,7 +335,7 @@ impl Multiplexer {
     pub fn answer_pings(&mut self, is_serving: impl FnOnce() -> bool) {
         if std::mem::take(&mut self.is_ping_unanswered) {
             Frame::Pong { is_serving: is_serving() }.encode(&mut self.control);
-            self.is_output_urgent = true;
+            self.is_output_urgent |= self.shared_frames.is_empty();
         }
     }
 
@@ -346,7 +346,11 @@ impl Multiplexer {
 
     /// Returns whether the output should leave without waiting for more.
     pub fn is_output_urgent(&self) -> bool {
-        self.is_output_urgent && self.shared_frames.is_empty()
+        self.is_output_urgent
+    }
+
+    pub fn mark_output_urgent(&mut self) {
+        self.is_output_urgent = self.has_output();
     }
 
     /// Appends frames to `output` until it has about `max_byte_count` bytes.

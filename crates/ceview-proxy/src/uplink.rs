@@ -126,6 +126,11 @@ impl Uplink {
         shared.multiplexer.take_reports()
     }
 
+    /// Says that no more output follows soon, so that none waits for it.
+    pub fn flush_output(&self) {
+        self.0.lock().multiplexer.mark_output_urgent();
+    }
+
     /// See [`Multiplexer::request_split`].
     pub fn request_split(&self, id: u32) {
         self.edit_multiplexer(|multiplexer| multiplexer.request_split(id));

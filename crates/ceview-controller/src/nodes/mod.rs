@@ -9,6 +9,7 @@ mod handshake;
 mod proxied_sessions;
 mod socket;
 mod uplink;
+mod uplink_threads;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -33,6 +34,7 @@ use crate::state::SharedState;
 use admitter::Admitter;
 use committer::Committer;
 use connection_limit::ConnectionLimit;
+use uplink_threads::UplinkThreads;
 
 /// Admission control (R13): further clients wait in the order of their ClientHellos.
 const MAX_HANDSHAKE_COUNT: usize = 512;
@@ -60,6 +62,7 @@ struct Server {
     proxies: RwLock<Arc<ProxyDirectory>>,
     /// The permits for the uplinks of each proxy.
     uplinks: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
+    uplink_threads: UplinkThreads,
     /// Apart from those of direct connections, so that proxies cannot block the fallback.
     proxied_handshakes: Arc<Semaphore>,
     /// The proxies whose nodes have yet to get a check request.
@@ -97,6 +100,7 @@ pub(crate) async fn serve(
         chunks: ChunkStore::default(),
         proxies: RwLock::default(),
         uplinks: Mutex::default(),
+        uplink_threads: UplinkThreads::default(),
         proxied_handshakes: Arc::new(Semaphore::new(MAX_PROXIED_HANDSHAKE_COUNT)),
         silent_proxies: Mutex::default(),
         runtime: Handle::current(),
@@ -197,13 +201,16 @@ async fn serve_client(
                 .await
         }
         ClientKind::Proxy => {
-            let (Ok(socket), runtime) = (socket.into_std(), server.relay.runtime().clone()) else {
+            let (Ok(socket), Ok(thread)) =
+                (socket.into_std(), server.uplink_threads.select_thread())
+            else {
                 return;
             };
-            runtime.spawn(async move {
-                let Err(error) = uplink::serve_proxy(&server, socket, handshake_permit).await;
+            thread.runtime.clone().spawn(async move {
+                let Err(error) =
+                    uplink::serve_proxy(&server, socket, &thread.timer, handshake_permit).await;
                 tracing::debug!(%address, %error, "closed the uplink of a proxy");
-                drop(connection_permit);
+                drop((connection_permit, thread));
             });
         }
     }

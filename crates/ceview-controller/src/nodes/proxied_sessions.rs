@@ -19,6 +19,7 @@ use tokio::time::sleep_until;
 use super::Server;
 use super::connection::{BlockedReport, ConnectionTask, Turn, get_replica_status};
 use super::socket::SessionSocket;
+use super::uplink_threads::RoundTimer;
 
 /// The task then lets others run, because a turn can encode a snapshot for each session.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(1);
@@ -32,9 +33,9 @@ type Task = Box<ConnectionTask<ProxiedSocket>>;
 pub struct ProxiedSessions(mpsc::UnboundedSender<Task>);
 
 impl ProxiedSessions {
-    pub fn start(server: &Arc<Server>, uplink: Uplink) -> Self {
+    pub fn start(server: &Arc<Server>, uplink: Uplink, round_timer: Arc<RoundTimer>) -> Self {
         let (sender, admitted) = mpsc::unbounded_channel();
-        server.runtime.spawn(serve_sessions(server.clone(), uplink, admitted));
+        server.runtime.spawn(serve_sessions(server.clone(), uplink, round_timer, admitted));
         Self(sender)
     }
 
@@ -140,6 +141,7 @@ struct Members<'a> {
 async fn serve_sessions(
     server: Arc<Server>,
     uplink: Uplink,
+    round_timer: Arc<RoundTimer>,
     mut admitted: mpsc::UnboundedReceiver<Task>,
 ) {
     let (queue, deadline) = (Arc::<WakeupQueue>::default(), Instant::now() + IDLE_DELAY);
@@ -157,6 +159,11 @@ async fn serve_sessions(
         reports.iter().for_each(|report| members.handle_report(&mut turn, &uplink, report));
         if wakeups.len() == 0 {
             wakeups = std::mem::take(&mut *members.queue.wakeups.lock()).into_iter();
+        }
+        if wakeups.len() > 0 {
+            round_timer.record_activity(turn.now);
+        } else if !reports.is_empty() {
+            uplink.flush_output();
         }
         // Only the turn of a stream reads the clock.
         let ends_at = turn.now + MAX_TURN_DURATION;

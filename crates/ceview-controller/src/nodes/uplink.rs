@@ -16,24 +16,27 @@ use tokio::time::{sleep_until, timeout};
 use super::Server;
 use super::handshake::serve_node;
 use super::proxied_sessions::ProxiedSessions;
+use super::uplink_threads::RoundTimer;
 
 /// A proxy's share of the replica's handshakes. A hostile one could otherwise hold them all.
 const MAX_HANDSHAKE_COUNT: usize = 256;
 /// The most uplinks of one proxy: one in use, and one that has not timed out yet.
 const MAX_UPLINK_COUNT: usize = 2;
 
-/// Runs on the runtime that reads and writes uplinks, where no fan-out delays the answer to a ping.
+/// Runs on the [`super::uplink_threads::UplinkThread`] that has `timer`.
 pub async fn serve_proxy(
     server: &Arc<Server>,
     socket: std::net::TcpStream,
+    timer: &Arc<RoundTimer>,
     handshake_permit: impl Send,
 ) -> anyhow::Result<Infallible> {
+    timer.record_activity(Instant::now());
     SockRef::from(&socket).set_tcp_notsent_lowat(ceview_proto::MAX_UNSENT_BYTES)?;
     let remote_address = socket.peer_addr()?.ip().to_canonical();
     let handshake = server.acceptor.accept_proxy(TcpStream::from_std(socket)?);
     let (stream, key) = timeout(Negotiation::HELLO_TIMEOUT, handshake).await??;
     let state = server.state.clone();
-    let lookup = tokio::task::spawn_blocking(move || Some(state.read().find_proxy(&key)?.id()));
+    let lookup = server.runtime.spawn_blocking(move || Some(state.read().find_proxy(&key)?.id()));
     let node_id = lookup.await?.context("the key is not that of an active proxy")?;
     drop(handshake_permit);
 
@@ -47,7 +50,7 @@ pub async fn serve_proxy(
         biased;
         error = uplink.run(stream, is_serving) => Err(error.into()),
         result = watch_proxy(server, &uplink, proxy) => result,
-        result = accept_sessions(server, &uplink, route) => result,
+        result = accept_sessions(server, &uplink, timer, route) => result,
     }
 }
 
@@ -63,12 +66,14 @@ fn register_uplink(server: &Server, node_id: NodeId) -> anyhow::Result<OwnedSema
 async fn accept_sessions(
     server: &Arc<Server>,
     uplink: &Uplink,
+    timer: &Arc<RoundTimer>,
     route: Route,
 ) -> anyhow::Result<Infallible> {
     let own_handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     let mut sessions = None;
     loop {
         let stream = uplink.accept_stream().await;
+        timer.record_activity(Instant::now());
         if server.committer.get_health() == Health::Stalled {
             continue;
         }
@@ -77,8 +82,8 @@ async fn accept_sessions(
         if stream.is_closed() {
             continue;
         }
-        let sessions =
-            sessions.get_or_insert_with(|| ProxiedSessions::start(server, uplink.clone()));
+        let sessions = sessions
+            .get_or_insert_with(|| ProxiedSessions::start(server, uplink.clone(), timer.clone()));
         let socket = sessions.create_socket(stream);
         let (runtime, server) = (&server.runtime, server.clone());
         runtime.spawn(async move { serve_node(&server, socket, route, permits, None).await });

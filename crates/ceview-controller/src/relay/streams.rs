@@ -78,10 +78,6 @@ pub(crate) struct Streams {
 }
 
 impl RelayListener {
-    pub fn runtime(&self) -> &Handle {
-        &self.runtime
-    }
-
     pub fn new(acceptor: RelayAcceptor, runtime: Handle) -> (Self, Streams) {
         let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
         let [expiries, budget_checks] = [EXPIRY_INTERVAL, BUDGET_CHECK_INTERVAL].map(|period| {
