@@ -17,6 +17,7 @@ pub(crate) enum Command {
     SendPackets(PacketBatch),
     #[cfg(feature = "egress-bypass")]
     SendPacketsIgnoringRules(PacketBatch),
+    ReceiveLegacyPackets(PacketBatch),
     OpenPort(Box<PortQueue>),
     Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),
     ReadNode(NodeReader),

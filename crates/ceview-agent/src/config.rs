@@ -34,6 +34,8 @@ pub struct NodeConfig {
     pub awaits_interface: bool,
     /// What the routes of a former `--tun` keep outside the tunnel. Their withdrawal waits for the node.
     pub former_exclusions: std::collections::BTreeSet<ipnet::Ipv4Net>,
+    /// `--tun` also uses an interface of an old mesh.
+    pub has_legacy_interface: bool,
     /// The node stands for a device behind this gateway, whose connections outlive the gateway.
     pub is_device: bool,
     pub hooks: Hooks,
@@ -54,6 +56,7 @@ impl NodeConfig {
             waits_for_listeners: false,
             awaits_interface: false,
             former_exclusions: Default::default(),
+            has_legacy_interface: false,
             is_device: false,
             hooks: Hooks::default(),
             platform: Arc::new(OperatingSystem),

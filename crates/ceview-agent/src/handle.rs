@@ -11,7 +11,7 @@ use ceview_node::{Node, Refusal, StopReason};
 use smol_str::SmolStr;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use crate::apps::tun::{KernelSnapshot, NodeSnapshot};
+use crate::apps::tun::{KernelSnapshot, LegacyLink, NodeSnapshot};
 use crate::command::Command;
 use crate::task::{InterfaceState, PortQueue};
 use crate::{AgentError, PacketPort, PacketSender, StatusReport, doctor};
@@ -91,8 +91,9 @@ impl NodeHandle {
         &self,
         update_request: Arc<Notify>,
         inherited_ranges: BTreeSet<ipnet::Ipv4Net>,
+        legacy_link: Option<Arc<LegacyLink>>,
     ) {
-        let state = InterfaceState::new(update_request, inherited_ranges);
+        let state = InterfaceState::new(update_request, inherited_ranges, legacy_link);
         self.send_command(Command::AttachInterface(Box::new(state))).await;
     }
 
@@ -116,6 +117,10 @@ impl NodeHandle {
 
     pub(crate) async fn set_former_exclusions(&self, prefixes: BTreeSet<ipnet::Ipv4Net>) {
         self.send_command(Command::SetFormerExclusions(prefixes)).await;
+    }
+
+    pub(crate) async fn receive_legacy_packets(&self, batch: crate::PacketBatch) {
+        self.send_command(Command::ReceiveLegacyPackets(batch)).await;
     }
 
     pub(crate) async fn stop_with_error(&self, error: AgentError) {

@@ -153,6 +153,7 @@ impl Host {
         let mut node = Node::new(client, link, Entropy::System, read_now(), read_clocks().unix_ms);
         node.set_device(config.is_device);
         node.set_former_exclusions(config.former_exclusions.clone(), read_now().instant);
+        node.set_legacy_interface(config.has_legacy_interface);
         node.restore_flows(&stored_flows, config.awaits_interface, get_flow_clock(), read_now());
         let task = Box::new(NodeTask::new(
             node,

@@ -25,6 +25,7 @@ pub mod local;
 mod log_limit;
 mod packet_batch;
 mod packet_port;
+mod packet_socket;
 pub mod platform;
 mod process;
 mod quota;

@@ -50,12 +50,14 @@ pub fn run_agent(options: AgentOptions) -> anyhow::Result<()> {
     result.and(delivery_result.context("cannot deliver the unread streams"))
 }
 
-/// Drops `CAP_NET_ADMIN` unless `apps` need it, and `CAP_NET_RAW` unless `is_gateway`. The systemd
-/// unit grants both, so that `--tun` and `--gateway` work without editing it. Capabilities belong to
+/// Drops `CAP_NET_ADMIN` unless `apps` need it, and `CAP_NET_RAW` unless they need it or `is_gateway`.
+/// The systemd unit grants both, so that `--tun` and `--gateway` work without editing it. Capabilities belong to
 /// a thread, so call this before any other one starts.
 pub fn drop_unused_capabilities(apps: &AppArgs, is_gateway: bool) -> std::io::Result<()> {
-    let needs =
-        [(CapabilitySet::NET_ADMIN, apps.tun.is_some()), (CapabilitySet::NET_RAW, is_gateway)];
+    let needs = [
+        (CapabilitySet::NET_ADMIN, apps.tun.is_some()),
+        (CapabilitySet::NET_RAW, is_gateway || apps.legacy_interface.is_some()),
+    ];
     for (capability, is_needed) in needs {
         if !is_needed && capability_is_in_ambient_set(capability) == Ok(true) {
             let mut sets = capabilities(None)?;
@@ -144,6 +146,7 @@ async fn run_nodes(
     let mut has_former_interface = false;
     if let [config] = options.nodes.as_mut_slice() {
         config.awaits_interface = options.apps.tun.is_some();
+        config.has_legacy_interface = options.apps.legacy_interface.is_some();
         if !config.awaits_interface {
             config.former_exclusions = former_interface::list_former_exclusions();
             has_former_interface = !config.former_exclusions.is_empty();

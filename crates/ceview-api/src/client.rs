@@ -281,6 +281,10 @@ impl Client {
         self.get("/v1/exclusions", &DetailQuery { limit: Some(limit) }).await
     }
 
+    pub async fn get_adoption(&self, limit: usize) -> Result<crate::AdoptionStatus, ClientError> {
+        self.get("/v1/adoption", &DetailQuery { limit: Some(limit) }).await
+    }
+
     pub async fn get_overview(&self) -> Result<Overview, ClientError> {
         self.get("/v1/overview", &()).await
     }

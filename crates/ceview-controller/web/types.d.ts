@@ -208,3 +208,23 @@ export type Content = Node | string | false | null | Content[];
 
 /** Fetches the data of one screen and returns its elements. Called again for each refresh. */
 export type View = (parameters: URLSearchParams, overview: Overview) => Promise<Content>;
+
+export interface NodeExamples {
+  names: string[];
+  count: number;
+}
+
+export interface AdoptionStatus {
+  change: number | null;
+  unenrolled: NodeExamples;
+  observing: NodeExamples;
+  filtering: NodeExamples;
+  switched: NodeExamples;
+  outdated: NodeExamples;
+  incomplete_reports: NodeExamples;
+  unenforced_pair_count: number;
+  denied_flows: { source: string; destination: string; service: string }[];
+  denied_flow_count: number;
+  fallbacks: { sender: string; receiver: string }[];
+  fallback_count: number;
+}

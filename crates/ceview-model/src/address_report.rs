@@ -35,6 +35,7 @@ impl AddressReport {
         self.omitted_flow_count = self.omitted_flow_count.saturating_add(excess_count as u32);
         self.flows.truncate(Self::MAX_FLOW_COUNT);
         self.flows.shrink_to_fit();
+        self.interface.iter_mut().flat_map(|it| &mut it.legacy).for_each(|it| it.truncate_lists());
         if let Some(InterfaceReport { listeners, dependencies, bindings, route_spans, .. }) =
             &mut self.interface
         {
@@ -96,6 +97,9 @@ pub struct InterfaceReport {
     /// The kernel and the disk have no exclusion that [`Exclusions::revision`] has withdrawn.
     #[serde(with = "crate::encoding::added")]
     pub exclusion_revision: u64,
+    /// Present if the agent runs with `--legacy-interface`.
+    #[serde(with = "crate::encoding::added")]
+    pub legacy: Option<Box<crate::LegacyReport>>,
 }
 
 /// The prefixes in which no node has an address, and which therefore stay outside the tunnel (R27).

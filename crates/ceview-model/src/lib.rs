@@ -10,6 +10,7 @@ pub mod encoding;
 mod fencing;
 mod gateway;
 mod ids;
+mod legacy;
 mod membership_stamp;
 mod proxy;
 mod record;
@@ -32,6 +33,7 @@ pub use gateway::{
 pub use ids::{
     ChangeId, Generation, Head, HistoryHash, IdentityKey, InstanceId, LockId, NodeId, WireguardKey,
 };
+pub use legacy::{LegacyFlow, LegacyReport, LegacyState, PairPath};
 pub use membership_stamp::MembershipStamp;
 pub use proxy::{ControlPath, ProxyCandidate, ProxyListener, ProxyOffer, is_public_address};
 pub use record::{Addresses, Endpoints, Identity, KeyStep, Keys, NodeRecord};

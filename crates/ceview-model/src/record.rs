@@ -192,6 +192,8 @@ pub struct NodeRecord {
     /// of a lost node to another (R21).
     #[serde(with = "crate::encoding::added")]
     pub first_epoch: Option<u64>,
+    #[serde(with = "crate::encoding::added")]
+    pub legacy: crate::LegacyState,
 }
 
 /// Where a node's UDP socket can be reached. Endpoints are hints, and not part of any generation.

@@ -40,6 +40,8 @@ pub enum Capability {
     MembershipRefusals = 54,
     /// Since 0.5.0: tells a peer which end has opened one of their TCP connections.
     InitiatorQueries = 55,
+    /// Since 0.5.0: applies `Operation::SetLegacyState`.
+    LegacyStates = 59,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -66,6 +68,7 @@ impl Capabilities {
         .with(Capability::StopConfirmations)
         .with(Capability::MembershipRefusals)
         .with(Capability::InitiatorQueries)
+        .with(Capability::LegacyStates)
         .with(Capability::RelayVersion2)
         .with(Capability::OptionalKeys);
 

@@ -33,6 +33,8 @@ pub enum Operation {
     /// A `RemovePeer` whose only cause is that both ends have reported the peering idle. It needs
     /// [`crate::Capability::IdleDrops`].
     RemoveIdlePeer(NodeId),
+    /// It needs [`crate::Capability::LegacyStates`].
+    SetLegacyState(NodeId, crate::LegacyState),
 }
 
 /// What one generation changes on one node. Like nodes share the allocation.
@@ -267,6 +269,7 @@ impl NodeView {
             | Operation::SetAddresses(node_id, _)
             | Operation::SetKeys(node_id, _)
             | Operation::AdvanceKeys(node_id, _)
+            | Operation::SetLegacyState(node_id, _)
             | Operation::SetCutOff(node_id, _) => {
                 let peer = self.peers.get_mut(node_id);
                 operation.edit_record(peer.map_or(&mut self.local, |peer| &mut peer.record));
@@ -287,6 +290,7 @@ impl Operation {
             | Self::SetAddresses(node_id, _)
             | Self::SetKeys(node_id, _)
             | Self::AdvanceKeys(node_id, _)
+            | Self::SetLegacyState(node_id, _)
             | Self::SetCutOff(node_id, _) => Some(*node_id),
         }
     }
@@ -320,6 +324,7 @@ impl Operation {
             Self::AdvanceKeys(_, step) => {
                 record.keys = record.keys.apply_step(step).expect("the update was validated")
             }
+            Self::SetLegacyState(_, state) => record.legacy = *state,
             Self::SetCutOff(_, is_cut_off) => record.is_cut_off = *is_cut_off,
             Self::EditRules(_)
             | Self::AddPeer(_)

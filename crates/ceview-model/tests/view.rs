@@ -21,6 +21,7 @@ fn build_peer(id: u32) -> Peer {
         keys: Keys::Single(WireguardKey([id as u8; 32])),
         is_cut_off: false,
         first_epoch: None,
+        legacy: Default::default(),
     };
     Peer { record, endpoints: Arc::default() }
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{
-    AddressReport, Addresses, Exclusions, FlowSummary, InterfaceReport, NodeView, ViewChange,
+    AddressReport, Addresses, Exclusions, FlowSummary, InterfaceReport, LegacyState, NodeView,
+    ViewChange,
 };
 use ceview_tunnel::{DataPlane, OldFlowScan};
 use ipnet::Ipv4Net;
@@ -131,14 +132,16 @@ impl AddressReporter {
         let mut flows = data_plane.list_old_flows(Some(*scan), view, now);
         // Without a kernel interface a flow holds no address, so its client's report is enough.
         flows.retain(|flow| self.interface.is_some() || !flow.is_inbound);
-        let needs_scan = is_renumbering || !flows.is_empty();
+        let legacy = data_plane.build_legacy_report(view, now).map(Box::new);
+        let is_adopting = legacy.is_some() && view.local.legacy != LegacyState::Retired;
+        let needs_scan = is_renumbering || is_adopting || !flows.is_empty();
         flows.extend(&self.local_flows);
         let mut report = AddressReport {
             epoch: view.head.epoch,
             generation: view.head.generation,
             flows,
             omitted_flow_count: 0,
-            interface: self.interface.clone(),
+            interface: self.interface.clone().map(|it| InterfaceReport { legacy, ..it }),
         };
         report.truncate_lists();
         let is_content_equal = self.report.as_ref().is_some_and(|previous| {
@@ -146,7 +149,7 @@ impl AddressReporter {
                 == (&report.flows, report.omitted_flow_count > 0, &report.interface)
         });
         let is_outdated = std::mem::take(&mut self.is_outdated);
-        self.scan_interval = match is_outdated || is_content_equal {
+        self.scan_interval = match is_outdated || is_content_equal || is_adopting {
             true => SCAN_INTERVAL,
             false => (2 * self.scan_interval).clamp(SCAN_INTERVAL, MAX_SCAN_INTERVAL),
         };

@@ -6,6 +6,7 @@ mod deferral;
 mod flows;
 mod gateway;
 mod idle;
+mod legacy;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -61,6 +62,7 @@ pub struct Node {
     has_restarted: bool,
     /// The applications run on a device behind this gateway.
     is_device: bool,
+    has_legacy_interface: bool,
     /// The node forwards from its disk, and the data plane has yet to learn of the relays.
     needs_initial_relays: bool,
     /// The controllers have refused this instance, so it uses no relay.
@@ -102,6 +104,7 @@ impl Node {
         let mut node = Self {
             has_restarted: client.view().is_some(),
             is_device: false,
+            has_legacy_interface: false,
             needs_initial_relays: false,
             is_refused: false,
             is_uplink_ipv4: true,
@@ -457,6 +460,7 @@ impl Node {
             Config { entropy: self.entropy, unix_time: unix_time + (now.instant - instant) };
         self.data_plane = self.client.view().map(|view| DataPlane::new(config, view, now.instant));
         self.set_device(self.is_device);
+        self.set_legacy_interface(self.has_legacy_interface);
     }
 
     /// Gives a new connection the reports that only the data plane can list.

@@ -55,6 +55,7 @@ fn build_snapshot(generation: u64, keys: Keys) -> ControllerMessage {
         keys,
         is_cut_off: false,
         first_epoch: None,
+        legacy: Default::default(),
     };
     let head = build_head(generation);
     let view = NodeView {

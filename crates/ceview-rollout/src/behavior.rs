@@ -38,6 +38,8 @@ pub enum Behavior {
     TrustedStops,
     /// A request that repeats the saved policy and tags records its outcome, and saves no change (R1).
     RepeatedChanges,
+    /// Nodes can share an old mesh, which an adoption replaces (R35).
+    Adoptions,
 }
 
 impl FormatVersion {

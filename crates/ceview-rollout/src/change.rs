@@ -32,6 +32,8 @@ pub enum ChangeKind {
     KeyRotation,
     #[display("revocation")]
     Revocation,
+    #[display("adoption")]
+    Adoption,
 }
 
 /// States only advance, in this order. `Complete` and `Aborted` are final.

@@ -334,6 +334,11 @@ pub enum Action {
     /// Makes this saved rule change the outcome of a request that only repeats it, and changes nothing
     /// else. An earlier attempt that is still on its way can then not undo a later change.
     RepeatChange(ChangeId),
+    /// Starts the adoption of the old mesh (R35). If it `is_staged`, it waits for `Advance` and
+    /// `ApproveRetire`.
+    Adopt {
+        is_staged: bool,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,6 +26,8 @@ pub(crate) struct Common {
     pub members: Members,
     pub peerings: Peerings,
     pub generations: GenerationLog,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub legacy_peers: crate::adoption::LegacyPeers,
 }
 
 impl Common {
@@ -34,7 +36,8 @@ impl Common {
     }
 
     /// Applies the record edits of `draft`, and appends it as the next generation.
-    pub fn publish(&mut self, draft: Draft, observer: &mut dyn Observer) -> Generation {
+    pub fn publish(&mut self, mut draft: Draft, observer: &mut dyn Observer) -> Generation {
+        self.legacy_peers.forward_identities(&mut draft);
         let has_key_steps = draft.has_only_key_steps(&self.members);
         for operation in draft.iter_record_edits() {
             if let Operation::SetIdentity(node_id, identity) = operation

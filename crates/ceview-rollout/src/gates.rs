@@ -37,6 +37,14 @@ pub enum Gate {
     AddressesSwitched,
     /// Old addresses are retired after every switch wave is acknowledged (R15).
     AddressWavesAcked,
+    /// A machine switches from the old mesh after it has acknowledged that it filters (R35).
+    LegacyFiltered,
+    /// The old mesh is retired after every machine has enrolled (R35).
+    LegacyEnrolled,
+    /// The old mesh is retired after every enrolled machine is switched (R35).
+    LegacySwitched,
+    /// The old mesh is retired after every switch is acknowledged (R35).
+    LegacyWavesAcked,
     /// An old key is retired after its owner has confirmed (R12).
     OwnerConfirmed,
     /// An old key is retired after every peer has confirmed (R12).
@@ -70,7 +78,7 @@ pub enum Gate {
 }
 
 impl Gate {
-    pub const ALL: [Self; 32] = [
+    pub const ALL: [Self; 36] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::SkippedRuleChanges,
@@ -88,6 +96,10 @@ impl Gate {
         Self::RevertedNodes,
         Self::AddressesSwitched,
         Self::AddressWavesAcked,
+        Self::LegacyFiltered,
+        Self::LegacyEnrolled,
+        Self::LegacySwitched,
+        Self::LegacyWavesAcked,
         Self::OwnerConfirmed,
         Self::PeersConfirmed,
         Self::LeaseOutlivesCutOff,

@@ -8,6 +8,7 @@
 mod address_plan;
 mod address_pool;
 mod address_reports;
+mod adoption;
 mod behavior;
 mod change;
 mod classes;

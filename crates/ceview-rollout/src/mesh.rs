@@ -6,6 +6,7 @@
 mod actions;
 mod address_reports;
 mod admission;
+mod adoptions;
 mod captured_networks;
 mod changes;
 mod cleanup;
@@ -123,6 +124,8 @@ pub struct Mesh {
     /// A cache: the node that was furthest behind at the last sweep.
     #[serde(skip)]
     oldest_node: Option<NodeId>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) adoption: Arc<crate::adoption::Adoption>,
 }
 
 impl Mesh {
@@ -154,6 +157,7 @@ impl Mesh {
         };
         // Rule changes go first, because their latency is the one that operators wait for.
         self.advance_rule_changes(observer);
+        self.advance_adoption(observer);
         if self.check_timers(observer) {
             self.advance_rule_changes(observer);
         }
@@ -298,7 +302,9 @@ impl Mesh {
             local: self.rotations.to_local_record(record),
             key_request: self.rotations.keys().get_phase(node_id).get_request(),
             rules: self.policies.select_rules(record.as_subject()),
-            peers: peerings.map(|(&id, end)| (id, self.build_peer(id, end.created))).collect(),
+            peers: (peerings.map(|(&id, end)| (id, self.build_peer(id, end.created))))
+                .chain(self.iter_legacy_peers(node_id))
+                .collect(),
         }
     }
 }

@@ -39,6 +39,10 @@ pub enum Hold {
     Stage { node_count: u64 },
     /// Services listen only on addresses that are going away (R25). `Mesh::list_listeners` names them.
     Listeners,
+    /// This many machines of the old mesh have no agent yet (R35).
+    UnenrolledMachines { node_count: u64 },
+    /// This many nodes have a switched peer that falls back to the old mesh (R35).
+    Fallbacks { node_count: u64 },
     /// Resolved by `Action::ApproveRetire`.
     RetireApproval,
     /// Resolved by `Action::ApproveCutOff`.

@@ -130,6 +130,7 @@ impl Session {
                     delta = delta.iter().map(Operation::abbreviate).collect();
                 }
 
+                remove_unknown_operations(&mut delta, self.capabilities);
                 self.required_ack = head.generation;
                 self.send_update(head, Some(delta), output);
             }
@@ -341,6 +342,15 @@ impl Session {
             output.messages.push(ControllerMessage::Update(Update { from, to, deltas }));
         }
         true
+    }
+}
+
+/// Removes the states of an adoption, which concern no agent that lacks the capability.
+pub(crate) fn remove_unknown_operations(delta: &mut Delta, capabilities: Capabilities) {
+    let is_known = |operation: &Operation| !matches!(operation, Operation::SetLegacyState(..));
+    if !capabilities.contains(ceview_model::Capability::LegacyStates) && !delta.iter().all(is_known)
+    {
+        *delta = delta.iter().filter(|it| is_known(it)).cloned().collect();
     }
 }
 

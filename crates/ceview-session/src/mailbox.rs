@@ -254,6 +254,7 @@ pub(crate) fn estimate_delta_bytes(delta: &[Operation], has_key_steps: bool) -> 
         | Operation::RemovePeer(_)
         | Operation::RemoveIdlePeer(_)
         | Operation::SetCutOff(..)
+        | Operation::SetLegacyState(..)
         | Operation::SetKeyRequest(_) => 5,
     };
     5 + delta.iter().map(estimate_operation).sum::<usize>()

@@ -29,6 +29,8 @@ pub enum Operation {
     ApproveRetire,
     /// The node reports where its service listens.
     SetService(Slot, ServiceState),
+    /// The node reports an interface of an old mesh.
+    ReportLegacyInterface(Slot),
     /// Moves one node within the range.
     Move(Slot, Ipv4Addr),
     /// `None` rotates the keys of every node.
@@ -117,8 +119,12 @@ impl Operation {
                 deadline,
             })
         };
-        let find_renumber =
-            || mesh.iter_open_changes().find(|it| it.kind == ChangeKind::Renumber).map(|it| it.id);
+        let find_renumber = || {
+            mesh.iter_open_changes()
+                .find(|it| it.kind == ChangeKind::Renumber)
+                .map(|it| it.id)
+                .or(mesh.get_open_adoption_id())
+        };
         let action = match self {
             Self::ChangeRules(change) => {
                 let (retags, is_overlapping) = (change.list_identities(), change.is_overlapping);
@@ -142,6 +148,10 @@ impl Operation {
             }
             Self::ApproveRetire => Action::ApproveRetire(find_renumber()?),
             &Self::SetService(slot, state) => return report_service(mesh, slot, state),
+            &Self::ReportLegacyInterface(slot) => {
+                let interface = InterfaceReport { legacy: Some(Box::default()), ..<_>::default() };
+                return report_interface(mesh, slot, interface);
+            }
             Self::Move(slot, address) => {
                 renumber(mesh.get_range()?, [(format_name(*slot), *address)].into())
             }
@@ -173,10 +183,15 @@ fn report_service(mesh: &Mesh, slot: Slot, state: ServiceState) -> Option<Comman
     let (own, listener) = (node.record.addresses, Listener { protocol: TCP, port: 5432 });
     let sockets =
         state.list_addresses(own).into_iter().map(|address| Binding { listener, address });
+    report_interface(mesh, slot, InterfaceReport::new(own, &sockets.collect(), Vec::new()))
+}
+
+fn report_interface(mesh: &Mesh, slot: Slot, interface: InterfaceReport) -> Option<Command> {
+    let node = mesh.find_node(&format_name(slot)).ok()?;
     let report = AddressReport {
         epoch: mesh.head().epoch,
         generation: mesh.get_acked(node.id()),
-        interface: Some(InterfaceReport::new(own, &sockets.collect(), Vec::new())),
+        interface: Some(interface),
         ..AddressReport::default()
     };
     let reports = vec![(node.id(), Report::Addresses(report.into()))];

@@ -37,6 +37,10 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::AddressAccepted | Gate::AddressesSwitched | Gate::AddressWavesAcked => {
                 ("addresses", "share no addresses")
             }
+            Gate::LegacyFiltered => ("adoption", "does not filter"),
+            Gate::LegacyWavesAcked => ("adoption", "share no path"),
+            Gate::LegacySwitched => ("adoption-staged", "share no path"),
+            Gate::LegacyEnrolled => ("adoption-unenrolled", "has no other"),
             Gate::EarlierInstance => ("rules-clone", "R9"),
             Gate::FirstInstance => ("rules-clone", "R28"),
             Gate::Fence | Gate::LatestLease => ("exact-clone", "R34"),

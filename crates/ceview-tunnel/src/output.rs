@@ -88,6 +88,8 @@ pub struct Output {
     stream_commands: Vec<(SocketAddr, StreamAction)>,
     packet_bytes: Arena,
     packets: Vec<Range<usize>>,
+    legacy_bytes: Vec<u8>,
+    legacy_packets: Vec<Range<usize>>,
     /// The packet in `packet_bytes` that is not output yet.
     staged: Range<usize>,
     /// `packet_bytes` came from a batch, and is not worth keeping for reuse.
@@ -149,6 +151,16 @@ impl Output {
         self.packets.iter().map(|range| &self.packet_bytes.bytes[range.clone()])
     }
 
+    /// Iterates over the IP packets for the interface of the old mesh.
+    pub fn iter_legacy_packets(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.legacy_packets.iter().map(|range| &self.legacy_bytes[range.clone()])
+    }
+
+    pub(crate) fn append_legacy_packet(&mut self, packet: &[u8]) {
+        self.legacy_packets.push(self.legacy_bytes.len()..self.legacy_bytes.len() + packet.len());
+        self.legacy_bytes.extend_from_slice(packet);
+    }
+
     /// Removes the IP packets, and returns a buffer and the range of each in it.
     pub fn take_packets(&mut self) -> (Vec<u8>, Vec<Range<usize>>) {
         let length = std::mem::take(&mut self.packet_bytes.length);
@@ -163,6 +175,7 @@ impl Output {
         self.transmits.is_empty()
             && self.stream_commands.is_empty()
             && self.packets.is_empty()
+            && self.legacy_packets.is_empty()
             && self.events.is_empty()
     }
 
@@ -172,6 +185,8 @@ impl Output {
         self.transmits.clear();
         self.stream_commands.clear();
         self.packets.clear();
+        self.legacy_packets.clear();
+        self.legacy_bytes.clear();
         self.stream_bytes.length = 0;
         self.datagram_bytes.length = 0;
         self.packet_bytes.length = 0;

@@ -44,6 +44,10 @@ impl PeeringRequests {
         self.requests.remove(&address).map(|(queue, _)| queue)
     }
 
+    pub fn is_requested(&self, address: Ipv4Addr) -> bool {
+        self.requests.contains_key(&address)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }

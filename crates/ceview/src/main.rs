@@ -35,6 +35,8 @@ enum Command {
     Policy(commands::policy::Arguments),
     /// Move the mesh to a new address range, or some nodes to new addresses
     Renumber(commands::renumber::Arguments),
+    /// Move a running WireGuard mesh to Ceview; --dry-run shows its machines and the flows that the policy denies
+    Adopt(commands::adopt::Arguments),
     /// Exclude prefixes from the mesh, and release the ranges that renumbers have retired
     #[command(subcommand)]
     Range(commands::range::Arguments),
@@ -99,6 +101,7 @@ fn main() -> ExitCode {
         Command::Overview => commands::overview::run(&options),
         Command::Policy(arguments) => commands::policy::run(arguments, &options),
         Command::Renumber(arguments) => commands::renumber::run(arguments, &options),
+        Command::Adopt(arguments) => commands::adopt::run(arguments, &options),
         Command::Range(arguments) => commands::range::run(arguments, &options),
         Command::Key(arguments) => commands::key::run(arguments, &options),
         Command::Change(arguments) => commands::change::run(arguments, &options),

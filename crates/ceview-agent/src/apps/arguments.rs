@@ -40,6 +40,11 @@ pub struct AppArgs {
     #[arg(long, value_name = "NAME", num_args = 0..=1, default_missing_value = super::DEFAULT_INTERFACE_NAME)]
     #[arg(conflicts_with_all = ["socks5", "http_proxy", "expose", "forward"])]
     pub(crate) tun: Option<String>,
+    /// Keep using this interface of the mesh that Ceview replaces, such as wg0; needs CAP_NET_RAW
+    // Off by default because it trusts that mesh's addresses. Turn it on for an adoption, in which it
+    // keeps the machines without an agent reachable. See journal/adoption.md.
+    #[arg(long, value_name = "NAME", requires = "tun")]
+    pub(crate) legacy_interface: Option<String>,
     /// Ignored. Units from before release 0.2.0 have it.
     #[arg(long = "tun-route", hide = true, requires = "tun")]
     tun_routes: Vec<Ipv4Net>,

@@ -59,7 +59,9 @@ pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<App
     let _listener_permits =
         permits.collect::<Result<_, _>>().context("cannot bind the listeners")?;
     if let Some(name) = &arguments.tun {
-        tasks.spawn(tun::start_interface(node.clone(), name).await?);
+        tasks.spawn(
+            tun::start_interface(node.clone(), name, arguments.legacy_interface.as_deref()).await?,
+        );
     } else {
         let sockets = sockets.insert(Sockets::open(node));
         start_proxies(sockets, arguments, &mut tasks)?;

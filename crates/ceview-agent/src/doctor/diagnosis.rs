@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
+use ceview_model::LegacyState;
 use ceview_model::control::Rejection;
 use ceview_node::StopReason;
 use ceview_proto::HandshakeError;
@@ -10,6 +11,7 @@ use ceview_proto::HandshakeError;
 use super::firewall::FirewallResult;
 use super::probes::{Controller, Measurements, PROBED_MTUS, Path};
 use super::{Check, Verdict};
+use crate::apps::tun::LegacyLinkStatus;
 use crate::control::DialError;
 use crate::{AgentError, ProxyReport};
 
@@ -76,7 +78,34 @@ pub(super) fn diagnose_node(measurements: &Measurements) -> Vec<Check> {
         finding,
         remedy,
     };
-    outcomes.map(build_check).into()
+    let link = measurements.collisions.as_ref().and_then(|it| it.legacy_link.as_ref());
+    let old_mesh = link.map(|link| ("old mesh", check_old_mesh(link)));
+    old_mesh.into_iter().chain(outcomes).map(build_check).collect()
+}
+
+fn check_old_mesh(LegacyLinkStatus { name, state, has_address }: &LegacyLinkStatus) -> Outcome {
+    match state {
+        LegacyState::Retired => Outcome::warning(
+            format!("the adoption has retired {name}"),
+            format!("delete {name}, and remove --legacy-interface from the agent's options"),
+        ),
+        _ if !has_address => Outcome::failed(
+            format!("{name} is missing or lacks the node's address, and peers still use it"),
+            format!("bring {name} up, or correct --legacy-interface"),
+        ),
+        LegacyState::Absent | LegacyState::Unenrolled => Outcome::failed(
+            format!("the controllers do not know of {name} yet, so the node passes nothing"),
+            "restore the connection to a controller",
+        ),
+        LegacyState::Observing => Outcome::warning(
+            format!("the node passes all traffic on {name}, whatever the policy says"),
+            "check `ceview adopt --dry-run`, and run `ceview adopt --staged`",
+        ),
+        LegacyState::Filtering => Outcome::ok(format!("the node uses and filters {name}")),
+        LegacyState::Switched => Outcome::ok(format!(
+            "the node filters {name}, and uses it only for peers that have not switched"
+        )),
+    }
 }
 
 /// Describes a node that has ended with `error` while its agent runs.

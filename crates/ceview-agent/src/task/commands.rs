@@ -42,7 +42,9 @@ impl NodeTask {
                 return;
             };
             packet_count += match &command {
-                Command::SendPackets(batch) => batch.len().max(1),
+                Command::SendPackets(batch) | Command::ReceiveLegacyPackets(batch) => {
+                    batch.len().max(1)
+                }
                 _ => 1,
             };
             self.handle_command(command, turn);
@@ -60,6 +62,9 @@ impl NodeTask {
                     self.node.handle_packet_ignoring_rules(packet, turn.now, turn.output);
                 }
             }
+            Command::ReceiveLegacyPackets(batch) => batch
+                .iter()
+                .for_each(|it| self.node.handle_legacy_packet(it, turn.now, turn.output)),
             Command::OpenPort(port) => self.port = Some(port),
             Command::Resolve(target, reply) => self.start_lookup(target, reply, turn.now),
             Command::ReadNode(read) => read(&self.node),

@@ -18,12 +18,14 @@ use tokio::sync::Notify;
 
 use super::NodeTask;
 use crate::apps::tun::{
-    AddressPair, Collisions, KernelSnapshot, NodeSnapshot, RangeStorage, read_address_pair,
+    AddressPair, Collisions, KernelSnapshot, LegacyLink, NodeSnapshot, RangeStorage,
+    read_address_pair,
 };
 
 #[derive(Default)]
 pub(crate) struct InterfaceState {
     update_request: Arc<Notify>,
+    pub legacy_link: Option<Arc<LegacyLink>>,
     /// See [`NodeSnapshot::sequence`].
     sequence: u64,
     /// The result of the last update that succeeded.
@@ -43,12 +45,21 @@ pub(crate) struct InterfaceState {
 }
 
 impl InterfaceState {
-    pub fn new(update_request: Arc<Notify>, inherited_ranges: BTreeSet<Ipv4Net>) -> Self {
-        Self { update_request, inherited_ranges, ..Self::default() }
+    pub fn new(
+        update_request: Arc<Notify>,
+        inherited_ranges: BTreeSet<Ipv4Net>,
+        legacy_link: Option<Arc<LegacyLink>>,
+    ) -> Self {
+        Self { update_request, inherited_ranges, legacy_link, ..Self::default() }
     }
 
-    pub fn get_collisions(&self) -> &Collisions {
-        &self.kernel.collisions
+    /// The node follows the state of an adoption in `view` before the kernel does.
+    pub fn get_collisions(&self, view: Option<&NodeView>) -> Collisions {
+        let mut collisions = self.kernel.collisions.clone();
+        if let Some((link, view)) = collisions.legacy_link.as_mut().zip(view) {
+            link.state = view.local.legacy;
+        }
+        collisions
     }
 
     /// Returns whether the outbound `packet` may be meant for the former owner of its destination.
@@ -86,7 +97,9 @@ impl InterfaceState {
 
     fn handle_view_change(&mut self, node: &mut Node, change: &ViewChange, now: Now) {
         let Some(view) = node.client().view() else { return };
-        let (mut has_step, mut is_kernel_behind) = (false, false);
+        let previous_local = change.previous_records.get(&view.local.id).and_then(Option::as_ref);
+        let mut is_kernel_behind = previous_local.is_some_and(|it| it.legacy != view.local.legacy);
+        let mut has_step = false;
         for (&id, previous) in &change.previous_records {
             let previous = previous.as_ref().map(|record| record.addresses);
             let current = view.get_record(id).map(|record| record.addresses);

@@ -50,6 +50,10 @@ impl NodeTask {
                 return turn.output.clear();
             }
             self.send_transmits(turn);
+            if let Some(link) = self.interface.as_ref().and_then(|it| it.legacy_link.as_ref()) {
+                self.drops.send_failed +=
+                    link.send_packets(turn.output.iter_legacy_packets()) as u64;
+            }
             let (context, cluster) =
                 (self.wakers.get_context(Source::Socket), self.node.client().cluster());
             let commands = turn.output.iter_stream_commands();

@@ -75,7 +75,10 @@ impl NodeTask {
             status: self.build_report(now),
             dialer: self.control.create_dialer(client.cluster()),
             peers: peers.map(describe_peer).collect(),
-            collisions: self.interface.as_ref().map(|it| it.get_collisions().clone()),
+            collisions: self
+                .interface
+                .as_ref()
+                .map(|it| it.get_collisions(self.node.client().view())),
         }
     }
 

@@ -23,6 +23,7 @@ pub enum ChangeKind {
     Renumber,
     KeyRotation,
     Revocation,
+    Adoption,
 }
 
 /// States only advance, in this order. `complete` and `aborted` are final.

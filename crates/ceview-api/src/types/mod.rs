@@ -4,6 +4,7 @@
 //! misspelled or unsupported option never goes unnoticed. Times are milliseconds since the Unix
 //! epoch, and durations are strings such as `"30s"`.
 
+mod adoption;
 mod change;
 mod cluster;
 mod event;
@@ -15,6 +16,7 @@ mod range;
 mod token;
 mod usage;
 
+pub use adoption::*;
 pub use change::*;
 pub use cluster::*;
 pub use event::*;

@@ -54,6 +54,7 @@ pub fn to_change_kind(kind: rollout::ChangeKind) -> ChangeKind {
         rollout::ChangeKind::Policy => ChangeKind::Policy,
         rollout::ChangeKind::Renumber => ChangeKind::Renumber,
         rollout::ChangeKind::KeyRotation => ChangeKind::KeyRotation,
+        rollout::ChangeKind::Adoption => ChangeKind::Adoption,
         rollout::ChangeKind::Revocation => ChangeKind::Revocation,
     }
 }

@@ -96,7 +96,7 @@ fn describe_exclusions(mesh: &Mesh, collision_limit: usize) -> ExclusionList {
     }
 }
 
-fn list_examples<'a>(mut nodes: impl Iterator<Item = &'a Node>) -> NodeExamples {
+pub fn list_examples<'a>(mut nodes: impl Iterator<Item = &'a Node>) -> NodeExamples {
     let names =
         Vec::from_iter(nodes.by_ref().take(MAX_EXAMPLE_COUNT).map(|it| it.name().to_string()));
     NodeExamples { count: (names.len() + nodes.count()) as u64, names }

@@ -25,8 +25,13 @@ use super::request_metrics::Labels;
 use super::scan_permits::ScanKind;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-const CHANGE_KINDS: [ChangeKind; 4] =
-    [ChangeKind::Policy, ChangeKind::Renumber, ChangeKind::KeyRotation, ChangeKind::Revocation];
+const CHANGE_KINDS: [ChangeKind; 5] = [
+    ChangeKind::Policy,
+    ChangeKind::Renumber,
+    ChangeKind::KeyRotation,
+    ChangeKind::Revocation,
+    ChangeKind::Adoption,
+];
 
 pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_metrics)).routes(routes!(get_performance))

@@ -3,6 +3,7 @@
 //! A handler names the credential that it needs with an extractor: [`reader::Reader`] for a read, or
 //! [`submission::Submission`] for a write. Both confirm the token with a majority.
 
+mod adoption;
 mod auth;
 mod bodies;
 mod changes;
@@ -78,6 +79,7 @@ pub async fn serve(
 
 fn build_router(api: Api) -> Router {
     let routes = Routes::new()
+        .merge(adoption::build_routes())
         .merge(changes::build_routes())
         .merge(controllers::build_routes())
         .merge(upgrade::build_routes())

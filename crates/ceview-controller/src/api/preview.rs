@@ -122,10 +122,13 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
     );
     let audience_count = match (&request.action, &address_map) {
         (Action::Advance { .. } | Action::Revert { .. }, Some(map)) => map.moves.len() as u64,
+        (Action::Advance { .. } | Action::Revert { .. }, None) => {
+            before.count_held_nodes(id).abs_diff(after.count_held_nodes(id))
+        }
         _ => change.audience_count,
     };
     let kind = Some(to_change_kind(change.kind));
-    if matches!(request.action, Action::ApproveRetire(_)) {
+    if matches!(request.action, Action::ApproveRetire(_)) && change.kind == ChangeKind::Renumber {
         preview.old_address_uses = Some(list_old_address_uses(before, id));
     }
     // Freeing a copy in which every node has changed takes as long as describing it.

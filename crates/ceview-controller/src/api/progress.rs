@@ -92,7 +92,27 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
         until_unix_ms: None,
         command,
     };
+    let is_adoption = mesh.get_open_adoption_id() == Some(id);
     match hold {
+        rollout::Hold::Drain { ends_at } if is_adoption => Hold {
+            until_unix_ms: Some(mesh.to_unix_ms(ends_at)),
+            ..build(HoldKind::Drain, "the nodes have time to report tunnels that do not work", None)
+        },
+        rollout::Hold::RetireApproval if is_adoption => build(
+            HoldKind::RetireApproval,
+            "an operator has to approve retiring the old mesh",
+            Some(format!("ceview change approve-retire {id}")),
+        ),
+        rollout::Hold::UnenrolledMachines { node_count } => build(
+            HoldKind::Stage,
+            &format!("reserved nodes that have to enroll or be removed: {node_count}"),
+            Some("ceview node list --state reserved".into()),
+        ),
+        rollout::Hold::Fallbacks { node_count } => build(
+            HoldKind::Stage,
+            &format!("nodes with a peer that has no tunnel and uses the old mesh: {node_count}"),
+            None,
+        ),
         rollout::Hold::EarlierChange(earlier) => {
             let awaited = list_awaited_nodes(mesh, earlier, &mesh.get_progress(earlier));
             let message = format!("change {earlier} is still open");

@@ -34,6 +34,12 @@ pub fn list_remedies(
 }
 
 fn list_hold_remedies(change: &Change, hold: &Hold) -> Vec<Remedy> {
+    if change.kind == ChangeKind::Adoption && hold.kind != HoldKind::LostHistory {
+        let listing =
+            build_remedy("ceview adopt --dry-run".into(), "see what the old mesh still carries");
+        let next = hold.command.clone().map(|command| build_remedy(command, "the next step"));
+        return [listing].into_iter().chain(next).collect();
+    }
     let Some(command) = hold.command.clone() else { return Vec::new() };
     let purpose = match hold.kind {
         HoldKind::EarlierChange => "see what that one waits for",

@@ -8,7 +8,7 @@ pub fn list_route_scopes(path: &str) -> &'static [WriteScope] {
     match path.split('/').nth(2) {
         Some("policy") => &[WriteScope::Policy],
         Some("nodes" | "inventory") => &[WriteScope::Nodes],
-        Some("renumber") => &[WriteScope::Renumber],
+        Some("renumber" | "adoption") => &[WriteScope::Renumber],
         _ => &[],
     }
 }
@@ -36,6 +36,7 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
         | Action::Revoke(_)
         | Action::Remove(_) => &[Nodes],
         Action::Renumber(_)
+        | Action::Adopt { .. }
         | Action::ReleaseRange(_)
         | Action::ExcludePrefixes(_)
         | Action::WithdrawExclusions(_)
@@ -51,7 +52,7 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
                     &[Policy, Nodes]
                 }
                 ChangeKind::Policy => &[Policy],
-                ChangeKind::Renumber => &[Renumber],
+                ChangeKind::Renumber | ChangeKind::Adoption => &[Renumber],
                 ChangeKind::KeyRotation => &[Keys],
                 ChangeKind::Revocation => &[Nodes],
             }

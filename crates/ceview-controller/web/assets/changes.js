@@ -1,5 +1,6 @@
 // The list of changes, and one change in detail.
 
+import { renderAdoption } from "./adoption.js";
 import { fetchJson } from "./api.js";
 import {
   PAGE_SIZE,
@@ -22,17 +23,17 @@ import { renderProgress } from "./progress.js";
 /** @type {View} */
 export async function renderChanges(parameters) {
   const id = parameters.get("id");
+  const limit = getListLimit(parameters);
+  const fetchAdoption = async () => renderAdoption(await fetchJson("adoption", { limit }));
   if (id !== null) {
-    return renderDetail(
-      await fetchJson(`changes/${Number(id)}`, { limit: getListLimit(parameters) }),
-    );
+    /** @type {ChangeDetail} */
+    const change = await fetchJson(`changes/${Number(id)}`, { limit });
+    return [renderDetail(change), change.kind === "adoption" && (await fetchAdoption())];
   }
   /** @type {Page<Change>} */
   const page = await fetchJson("changes", { limit: PAGE_SIZE, after: parameters.get("after") });
-  return renderCard("Changes", [
-    renderChangeTable(page.items),
-    renderPager(page, "changes", parameters),
-  ]);
+  const content = [renderChangeTable(page.items), renderPager(page, "changes", parameters)];
+  return [await fetchAdoption(), renderCard("Changes", content)];
 }
 
 /**

@@ -171,6 +171,7 @@ fn convert_change(change: &Change) -> ObservedChange {
         ChangeKind::Policy => checker::ChangeKind::Policy,
         ChangeKind::Renumber => checker::ChangeKind::Renumber,
         ChangeKind::KeyRotation => checker::ChangeKind::KeyRotation,
+        ChangeKind::Adoption => unreachable!("no scenario adopts a mesh"),
         ChangeKind::Revocation => checker::ChangeKind::Revocation,
     };
     let state = match change.state {

@@ -168,6 +168,7 @@ mod tests {
             keys: Keys::Single(WireguardKey([id; 32])),
             is_cut_off: false,
             first_epoch: None,
+            legacy: Default::default(),
         }
     }
 

@@ -126,6 +126,7 @@ mod tests {
                 keys: Keys::Single(WireguardKey([0; 32])),
                 is_cut_off: false,
                 first_epoch: None,
+                legacy: Default::default(),
             }));
         }
         members

@@ -69,6 +69,9 @@ impl Mesh {
             Action::Renumber(renumber) => {
                 return self.start_renumber(renumber, request, observer).map(Some);
             }
+            &Action::Adopt { is_staged } => {
+                return self.start_adoption(is_staged, actor, observer).map(Some);
+            }
             Action::RotateKeys { selection, deadline } => {
                 return self.rotate_keys(selection, *deadline, actor, observer).map(Some);
             }
@@ -143,6 +146,18 @@ impl Mesh {
             &Action::StartChange(id) => {
                 self.release_rule_change(id)?;
                 (Some(id), format!("start change {id} while removed flows can pass"))
+            }
+            Action::Advance { id, selection } | Action::Revert { id, selection }
+                if self.get_open_adoption_id() == Some(*id) =>
+            {
+                let is_advanced = matches!(action, Action::Advance { .. });
+                let subject = self.stage_adoption(selection, is_advanced)?;
+                let verb = if is_advanced { "advance" } else { "revert" };
+                (Some(*id), format!("{verb} {subject} in change {id}"))
+            }
+            Action::ApproveRetire(id) if self.get_open_adoption_id() == Some(*id) => {
+                self.approve_adoption()?;
+                (Some(*id), format!("approve retiring the old mesh in change {id}"))
             }
             Action::Advance { id, selection } => {
                 let subject = self.advance_nodes(*id, selection)?;
@@ -270,6 +285,7 @@ impl Mesh {
         match change.kind {
             ChangeKind::Policy => self.abort_rule_change(id),
             ChangeKind::Renumber => self.abort_renumber(request, observer),
+            ChangeKind::Adoption => self.abort_adoption(),
             ChangeKind::KeyRotation => self.abort_rotation(id, observer),
             ChangeKind::Revocation => Err(Refusal::conflict(format!(
                 "change {id} is a revocation, which cannot be undone"

@@ -120,6 +120,7 @@ impl Mesh {
             observer.notify(node_id, Notice::Ranges(self.list_ranges()));
         }
         self.address_reports.insert(node_id, report.clone(), self.now());
+        self.update_legacy_node(node_id);
         self.update_listener_hold(node_id);
     }
 
@@ -128,6 +129,7 @@ impl Mesh {
             self.address_reports.remove(node_id);
             self.update_listener_hold(node_id);
         }
+        self.update_legacy_node(node_id);
     }
 
     /// The deadline starts again when the last listener stops holding the renumber.

@@ -230,7 +230,7 @@ impl AdmissionRequest {
         &self,
         mesh: &Mesh,
         node: &Node,
-        replay: Option<Update>,
+        mut replay: Option<Update>,
         replica: ReplicaId,
     ) -> Admission {
         if mesh.has_admission_barrier(node.id()) {
@@ -238,6 +238,9 @@ impl AdmissionRequest {
         }
         let mut output = SessionOutput::default();
         let (instance, release) = (self.hello.instance, &self.hello.release);
+        for (_, delta) in replay.iter_mut().flat_map(|update| &mut update.deltas) {
+            crate::session::remove_unknown_operations(delta, release.capabilities);
+        }
         if (instance, release) != (node.instances.current(), &node.release) {
             output.reports.push(Report::Identify { instance, release: Box::new(release.clone()) });
         }

@@ -133,7 +133,7 @@ impl Mesh {
 
     fn is_deadline_near(&self, change: &Change) -> bool {
         let lead = match change.kind {
-            ChangeKind::Renumber | ChangeKind::KeyRotation => {
+            ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => {
                 NEAR_GRACE_PERIODS * self.settings().grace
             }
             ChangeKind::Policy | ChangeKind::Revocation => Duration::ZERO,

@@ -143,6 +143,7 @@ impl Mesh {
             keys,
             is_cut_off: false,
             first_epoch: None,
+            legacy: Default::default(),
         }));
         id
     }
@@ -297,6 +298,7 @@ impl Mesh {
         let token_id = Some(enrollment.token_hash.to_id());
         self.common.members.enroll(node_id, enrollment.keys.wireguard, addresses, token_id);
         self.common.record_membership_change(node_id);
+        self.record_legacy_membership(node_id);
         self.common.start_incarnation(node_id, observer);
         let predicate = format!("enrolled with token {}", enrollment.token_hash.to_id());
         self.log_node_event(EventKind::NodeEnrolled, node_id, &predicate);

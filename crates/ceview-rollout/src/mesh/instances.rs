@@ -159,7 +159,7 @@ impl Mesh {
                 let generation = change.generation.or(self.get_awaited_generation(change));
                 generation.map_or(recovery, |it| it.max(recovery))
             }
-            ChangeKind::Renumber | ChangeKind::KeyRotation => recovery,
+            ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => recovery,
         };
         let is_current_awaited =
             self.get_acked(node.id()) < generation && node.is_leased(self.now());
@@ -167,7 +167,7 @@ impl Mesh {
             ChangeKind::Policy | ChangeKind::Revocation => {
                 node.instances.get_earlier_lease_end(generation, self.now())
             }
-            ChangeKind::Renumber | ChangeKind::KeyRotation => {
+            ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => {
                 node.instances.get_replaced_lease_end(generation, self.now())
             }
         };

@@ -36,6 +36,8 @@ impl Mesh {
         let rule_changes = self.rule_changes.iter().map(|change| change.id).chain(queued);
         self.check_open_changes(ChangeKind::Policy, rule_changes)?;
         self.check_open_changes(ChangeKind::Renumber, self.renumber.iter().map(Renumber::id))?;
+        self.adoption.check_invariants(&self.common)?;
+        self.check_open_changes(ChangeKind::Adoption, self.get_open_adoption_id().into_iter())?;
         self.check_open_changes(ChangeKind::KeyRotation, self.rotations.iter_ids())?;
         self.check_open_changes(ChangeKind::Revocation, self.revocations.iter_ids())
     }

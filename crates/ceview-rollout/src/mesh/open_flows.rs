@@ -74,7 +74,9 @@ impl Mesh {
                 changes.filter_map(get_pending).union()
             }
             ChangeKind::Policy | ChangeKind::Revocation => get_pending(change).union(),
-            ChangeKind::Renumber | ChangeKind::KeyRotation => return Vec::new(),
+            ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => {
+                return Vec::new();
+            }
         };
         iter_ids(&nodes).map(|node_id| &self.common.members[node_id]).collect()
     }
@@ -86,7 +88,9 @@ impl Mesh {
         let mut flows = match change.kind {
             ChangeKind::Policy => self.revocations.list_flows_until(generation, &self.common),
             ChangeKind::Revocation => self.revocations.list_flows_of(change.id, &self.common),
-            ChangeKind::Renumber | ChangeKind::KeyRotation => return Vec::new(),
+            ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => {
+                return Vec::new();
+            }
         };
         let revoked_pairs = BTreeSet::from_iter(flows.iter().map(|it| (it.source, it.destination)));
         let removed = index.list_flows(generation, &self.common, &self.policies.current().rules);

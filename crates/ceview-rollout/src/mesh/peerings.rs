@@ -109,6 +109,8 @@ impl Mesh {
         second: NodeId,
     ) {
         let generation = self.common.generations.get_next_generation();
+        self.common.legacy_peers.remove(first, second);
+        self.common.legacy_peers.remove(second, first);
         let is_restored = self.common.peerings.get(first).contains_key(&second);
         let Some(created) = self.common.peerings.add(first, second, generation) else { return };
         if let Some(renumber) = self.renumber.as_mut().filter(|_| is_restored) {

@@ -58,6 +58,7 @@ impl Mesh {
                 progress.steps = self.rotations.list_steps(id);
                 progress.hold = self.rotations.find_predecessor(id).map(Hold::EarlierChange);
             }
+            ChangeKind::Adoption => self.describe_adoption_progress(&mut progress),
             ChangeKind::Revocation => progress.steps = enforce_step(),
         }
         if change.state == ChangeState::Queued && change.kind != ChangeKind::Policy {
@@ -160,7 +161,7 @@ impl Mesh {
                 ChangeKind::Revocation => {
                     self.revocations.awaits_only_suspects(change.id, &self.common)
                 }
-                ChangeKind::Renumber | ChangeKind::KeyRotation => false,
+                ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => false,
             }
     }
 
@@ -229,6 +230,7 @@ impl Mesh {
             ChangeKind::KeyRotation => {
                 self.rotations.list_pending_responses(id, &self.common, is_included)
             }
+            ChangeKind::Adoption => self.adoption.list_pending_responses(&self.common),
             ChangeKind::Revocation => self.revocations.list_pending_responses(id, &self.common),
         };
         for response in &mut responses {

@@ -29,6 +29,7 @@ impl Mesh {
             return Err(Refusal::conflict(format!("change {} is still renumbering", open.id()))
                 .with_help(format!("`ceview change show {}` says what it waits for", open.id())));
         }
+        self.ensure_no_adoption()?;
         let plan =
             AddressPlan::new(request, &self.addresses, &self.exclusions, &self.common.members)?;
         self.address_reports.validate_plan(
@@ -265,6 +266,9 @@ impl Mesh {
 
     /// Returns how many nodes the operator or a listener keeps from switching in change `id`.
     pub fn count_held_nodes(&self, id: ChangeId) -> u64 {
+        if self.get_open_adoption_id() == Some(id) {
+            return self.count_staged_machines();
+        }
         self.renumber
             .as_ref()
             .filter(|it| it.id() == id)

@@ -155,6 +155,8 @@ impl Mesh {
                 }
                 Report::RequestPeering(target) => match self.resolve_peer_target(node_id, target) {
                     Ok(peer) => self.add_peering(&mut peerings, node_id, peer),
+                    Err(ceview_model::control::PeeringRefusal::NotEnrolled)
+                        if self.add_legacy_peer(&mut peerings.draft, node_id, target) => {}
                     Err(reason) => {
                         self.record_refused_target(node_id, target);
                         self.identify_resolver(node_id, target, observer);

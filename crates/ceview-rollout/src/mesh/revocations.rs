@@ -65,6 +65,7 @@ impl Mesh {
         }
         self.revocations.keep_awaiting_peer(node_id, &self.common);
         self.deactivate_node(node_id, membership, observer);
+        self.record_legacy_membership(node_id);
         if membership == Membership::Removed {
             self.common.record_membership_change(node_id);
         }

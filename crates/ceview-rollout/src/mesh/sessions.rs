@@ -25,6 +25,7 @@ impl Mesh {
     /// Returns whether the next entry continues a step of a transition (R23).
     pub fn has_unfinished_step(&self) -> bool {
         self.rotations.has_due_wave(&self.common)
+            || self.has_due_adoption_step()
             || self.renumber.as_ref().is_some_and(|renumber| renumber.has_due_wave())
     }
 

@@ -196,6 +196,19 @@ fn a_session_bounds_each_report_and_loses_no_item() {
     let interface = Some(InterfaceReport {
         has_unstored_range: true,
         exclusion_revision: u64::MAX,
+        legacy: Some(Box::new(ceview_model::LegacyReport {
+            denied_flows: vec![
+                ceview_model::LegacyFlow {
+                    remote: local,
+                    is_inbound: true,
+                    protocol,
+                    port
+                };
+                50_000
+            ],
+            is_truncated: false,
+            fallback_peers: peers.clone(),
+        })),
         route_spans: vec![[[255; 4].into(); 2]; 1000],
         bindings: Some(vec![binding; 50_000]),
         listeners: vec![Listener { protocol, port }; 50_000],

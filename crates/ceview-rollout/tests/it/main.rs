@@ -1,6 +1,7 @@
 //! Drives the state machine with scripted nodes, one behavior in each test.
 
 mod admission;
+mod adoption;
 mod deadlines;
 mod devices;
 mod enforcement;

@@ -1,5 +1,7 @@
 //! The configurations that the model checker searches.
 
+mod adoptions;
+
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -352,6 +354,9 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         .with_deadline(),
         new("addresses-deadline", &renumber, budget!(ticks: 2)).with_deadline(),
     ]
+    .into_iter()
+    .chain(adoptions::list_configurations())
+    .collect()
 }
 
 /// Larger configurations, for the `model-check` example.

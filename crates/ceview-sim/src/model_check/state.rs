@@ -236,6 +236,7 @@ impl State {
         if !self.has_lost_keys && mesh.head().epoch == 0 {
             oracle.check_keys_after_resyncs(&nodes)?;
         }
+        crate::oracle::legacy_paths::check_legacy_paths(mesh, &nodes)?;
         oracle.check_nodes(mesh, &nodes)
     }
 

@@ -6,6 +6,7 @@
 mod cut_offs;
 mod holds;
 mod instances;
+pub(crate) mod legacy_paths;
 mod nodes;
 mod rotations;
 

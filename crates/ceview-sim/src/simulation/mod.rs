@@ -228,7 +228,7 @@ impl Simulation {
                 let is_only_held = progress.hold.is_some() && progress.pending_responses.is_empty();
                 !is_only_held && !awaits_only_revoked_peers(change.id)
             }
-            ChangeKind::Renumber | ChangeKind::KeyRotation => true,
+            ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => true,
         };
         if let Some(change) = mesh.iter_open_changes().find(is_unfinished) {
             return Some(format!(

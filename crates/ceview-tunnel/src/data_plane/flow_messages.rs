@@ -89,7 +89,8 @@ pub(super) struct FlowExchange {
 
 impl FlowExchange {
     pub fn announce_restart(&mut self, view: &NodeView) {
-        self.notices = view.peers.keys().map(|&id| (id, PendingNotice::default())).collect();
+        let peers = super::legacy::iter_enrolled_peers(view);
+        self.notices = peers.map(|id| (id, PendingNotice::default())).collect();
     }
 }
 

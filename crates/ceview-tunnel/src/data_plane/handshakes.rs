@@ -77,7 +77,7 @@ impl DataPlane {
     /// before it learned that its session is gone. Call it once the node forwards.
     pub fn reconnect_peers(&mut self, view: &NodeView) {
         self.flow_exchange.announce_restart(view);
-        self.shared.handshakes.reconnects = view.peers.keys().copied().collect();
+        self.shared.handshakes.reconnects = super::legacy::iter_enrolled_peers(view).collect();
     }
 
     pub(super) fn handle_initiation(

@@ -222,7 +222,8 @@ impl DataPlane {
                 if let Some((_, answer)) = rejection {
                     let shared = &mut self.shared;
                     let context = &mut TunnelContext { node: context, shared, peer };
-                    state.tunnel.send_packet(context, &answer);
+                    let legacy_state = untracked.select_legacy_state(&view.local);
+                    super::legacy::send_on_path(&mut state.tunnel, context, legacy_state, &answer);
                 }
                 if denial == Denial::InvalidAddress {
                     self.probe_retired_connection(context, peer_id, &packet);

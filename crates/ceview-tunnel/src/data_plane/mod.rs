@@ -8,6 +8,7 @@ pub(crate) mod flow_messages;
 mod handshakes;
 mod inbound;
 mod initiator_queries;
+mod legacy;
 mod old_flows;
 mod outbound;
 mod refresh;
@@ -69,6 +70,8 @@ pub struct DataPlane {
     ended_flows: EndedFlows,
     flow_store: FlowStore,
     flow_exchange: FlowExchange,
+    /// Present if the machine has an interface of an old mesh.
+    legacy: Option<Box<legacy::LegacyPath>>,
     /// `None` once the node has forwarded.
     inherited: Option<Box<InheritedFlows>>,
     peerings: PeeringRequests,
@@ -128,6 +131,7 @@ impl DataPlane {
             ended_flows: EndedFlows::new(shared.hasher.clone()),
             flow_store: FlowStore::default(),
             flow_exchange: FlowExchange::default(),
+            legacy: None,
             inherited: Some(Box::default()),
             shared,
             directory: Directory::default(),

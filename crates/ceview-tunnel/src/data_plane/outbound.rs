@@ -12,10 +12,11 @@
 use std::net::Ipv4Addr;
 use std::time::Instant;
 
-use ceview_model::NodeId;
 use ceview_model::control::PeeringRefusal;
+use ceview_model::{LegacyState, NodeId};
 
 use super::initiator_queries::get_ports;
+use super::legacy::send_on_path;
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{AddressPair, Denial, Direction, FilterContext, FlowMatch};
 use crate::packet::{Packet, write_rejection};
@@ -65,7 +66,9 @@ impl DataPlane {
     }
 
     pub(super) fn release_waiting_packets(&mut self, context: &mut Context<'_>, address: Ipv4Addr) {
-        let Some(mut queue) = self.peerings.take_queue(address) else { return };
+        let queue = self.peerings.take_queue(address);
+        self.release_legacy_packets(context, address);
+        let Some(mut queue) = queue else { return };
         self.shared.counters.count_drops(DropReason::NoSession, queue.remove_expired(context.now));
         for packet in queue.take_packets() {
             self.send_packet(context, &packet.bytes, packet.expires_at);
@@ -121,6 +124,15 @@ impl DataPlane {
         if is_local && former_owner.is_none() {
             context.output.append_packet(bytes);
             return Ok(());
+        }
+        if self.legacy.is_some() {
+            if local.legacy == LegacyState::Absent {
+                return Err(Failure::Dropped(DropReason::NotForwarding));
+            }
+            if self.observe_packet(context, Direction::Outbound, packet) {
+                context.output.append_legacy_packet(bytes);
+                return Ok(());
+            }
         }
         let peer_id = former_owner.or_else(|| self.directory.find_by_address(packet.destination));
         if !self.can_forward(context.view)
@@ -205,9 +217,13 @@ impl DataPlane {
         bytes: &[u8],
         expires_at: Instant,
     ) -> Result<(), Failure> {
+        let legacy_state = self.get_legacy_state(context.view);
         let (view, now, shared) = (context.view, context.now, &mut self.shared);
         let peer =
             view.peers.get(&peer_id).ok_or(Failure::Refused(RefusalReason::DeniedByPolicy))?;
+        if peer.record.legacy == LegacyState::Unenrolled && !legacy_state.is_on_old_mesh() {
+            return Err(Failure::Refused(RefusalReason::PeerNotEnrolled));
+        }
         if peer.record.is_cut_off {
             if let Some(state) = self.peers.get_mut(&peer_id) {
                 state.filter.tracker.postpone_expiry(now, packet);
@@ -276,8 +292,8 @@ impl DataPlane {
         } else {
             bytes
         };
-        if state.tunnel.send_packet(&mut TunnelContext { node: context, shared, peer }, wire_bytes)
-        {
+        let tunnel_context = &mut TunnelContext { node: context, shared, peer };
+        if send_on_path(&mut state.tunnel, tunnel_context, legacy_state, wire_bytes) {
             shared.counters.sent_packet_count += 1;
         } else if !state.outbound.push(&self.queue_budget, bytes, expires_at) {
             return Err(Failure::Dropped(DropReason::NoSession));

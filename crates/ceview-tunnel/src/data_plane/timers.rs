@@ -116,6 +116,7 @@ impl DataPlane {
             self.adopt_inherited_flows(context);
         }
         self.reset_expired_suspensions(context);
+        self.expire_legacy_packets(now);
         let Self { shared, peerings, .. } = self;
         let counters = &mut shared.counters;
         counters.count_drops(DropReason::UnknownKey, shared.handshakes.remove_expired(now));
@@ -249,7 +250,7 @@ impl DataPlane {
         }
     }
 
-    fn remove_peer(&mut self, context: &Context<'_>, peer_id: NodeId) {
+    pub(super) fn remove_peer(&mut self, context: &Context<'_>, peer_id: NodeId) {
         if let Some(state) = self.peers.get_mut(&peer_id) {
             state.tunnel.close(&mut self.shared);
         }

@@ -21,6 +21,7 @@ impl Edit<'_> {
             previous.identity != current.identity
                 || previous.addresses.target() != current.addresses.target()
                 || previous.is_cut_off != current.is_cut_off
+                || previous.legacy != current.legacy
         })
     }
 }
@@ -76,6 +77,11 @@ impl DataPlane {
         let mut resumed_peers = Vec::new();
         for edit in &edits {
             match (edit.previous, edit.current) {
+                (Some(previous), None)
+                    if self.get_legacy_state(view).is_unfiltered(previous.legacy) =>
+                {
+                    self.remove_peer(context, previous.id)
+                }
                 (Some(previous), None) => self.suspend_flows(context, previous),
                 (None, Some(peer)) if self.resume_flows(context, peer) => {
                     resumed_peers.push(peer.id)
@@ -91,6 +97,9 @@ impl DataPlane {
                 false => change.edited_services.clone(),
             });
             self.peerings.forget_refusals();
+            if change.has_rule_changes {
+                self.request_observed_peers(context);
+            }
             self.shared.relays.discard_waiting_packets();
             if !self.peers.is_empty() && self.rule_version.may_affect_tcp() {
                 self.revocation_sweep.schedule(now);

@@ -10,6 +10,7 @@
 mod flow;
 mod fragments;
 mod history;
+mod observed;
 mod policy;
 mod port_aliases;
 mod previous_release;
@@ -183,6 +184,8 @@ impl Filter {
         kind: &SegmentKind,
         application: AddressPair,
     ) -> Option<Direction> {
+        let find_observed =
+            || context.untracked.find_observed_initiator(application.remote, ports, context.now);
         match kind {
             SegmentKind::Tcp(tcp) if !tcp.is_opening() => {
                 let mut expired = self.tracker.flows.get(ports).iter();
@@ -191,12 +194,16 @@ impl Filter {
                 let recorded = context.untracked.find_unconfirmed_initiator(context.peer.id, ports);
                 (expired.map(|flow| flow.initiator))
                     .or_else(|| context.untracked.find_initiator(ports.to_ends(application)))
+                    .or_else(find_observed)
                     .or(recorded.filter(|_| direction == Direction::Outbound))
             }
             // In a renumber, an unbound socket can answer an open flow on other addresses.
             SegmentKind::Datagram => {
                 let mut flows = self.tracker.flows.get(ports).iter();
-                let initiator = flows.find(|it| it.expires_at > context.now)?.get_first_initiator();
+                let Some(flow) = flows.find(|it| it.expires_at > context.now) else {
+                    return find_observed().filter(|&initiator| context.allows(initiator, ports));
+                };
+                let initiator = flow.get_first_initiator();
                 (context.allows(initiator, ports) && context.allows(direction, ports))
                     .then_some(initiator)
             }

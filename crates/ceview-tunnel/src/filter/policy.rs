@@ -51,7 +51,12 @@ impl<'a> FilterContext<'a> {
         let (source, destination) =
             initiator.orient(self.local.as_subject(), self.peer.as_subject());
         let port = ports.get_service_port(initiator);
-        !self.peer.is_cut_off && self.rules.allows(source, destination, ports.protocol, port)
+        self.get_legacy_state().is_unfiltered(self.peer.legacy)
+            || !self.peer.is_cut_off && self.rules.allows(source, destination, ports.protocol, port)
+    }
+
+    fn get_legacy_state(&self) -> ceview_model::LegacyState {
+        self.untracked.select_legacy_state(self.local)
     }
 
     /// Returns whether the rules allow a TCP connection between `ends` that `initiator` opens.

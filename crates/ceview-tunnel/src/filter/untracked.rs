@@ -39,6 +39,8 @@ pub(crate) struct UntrackedConnections {
     pub is_unlisted: bool,
     /// The machine's kernel has the sockets, and can route connections that it does not list.
     pub has_host_sockets: bool,
+    /// Present if the machine has an interface of an old mesh.
+    pub observed: Option<Box<super::observed::ObservedFlows>>,
     current: BTreeMap<FlowEnds, Direction>,
     previous: BTreeMap<FlowEnds, Direction>,
     /// The records of release 0.4.0. They include closed connections, so each counts only once the

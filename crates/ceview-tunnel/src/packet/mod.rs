@@ -26,7 +26,7 @@ pub(crate) type Port = u32;
 
 /// The port of the end that answers an ICMP echo. It is outside the range of identifiers, so echoes
 /// with one identifier in opposite directions are different flows.
-const ECHO_PORT: Port = 1 << 16;
+pub(crate) const ECHO_PORT: Port = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Packet {

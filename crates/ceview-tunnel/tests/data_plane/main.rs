@@ -9,6 +9,7 @@ mod hub;
 mod hub_failover;
 mod initiators;
 mod keys;
+mod legacy;
 mod nat;
 mod overload;
 mod peerings;

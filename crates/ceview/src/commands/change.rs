@@ -26,7 +26,7 @@ pub enum Arguments {
         /// Only changes that have not ended
         #[arg(long)]
         open: bool,
-        /// policy, renumber, key_rotation or revocation
+        /// policy, renumber, key_rotation, revocation or adoption
         #[arg(long, value_parser = parse_keyword::<ChangeKind>)]
         kind: Option<ChangeKind>,
         /// Only this many of the newest [default: 50, or all with --json or --open]
@@ -49,7 +49,7 @@ pub enum Arguments {
         #[arg(long, value_parser = ceview_api::parse_duration, value_name = "DURATION")]
         wait_timeout: Option<Duration>,
     },
-    /// Drop a queued rule change, undo an unfinished renumber, or stop a rotation
+    /// Drop a queued rule change, undo an unfinished renumber or adoption, or stop a rotation
     Abort {
         id: u64,
         #[command(flatten)]
@@ -61,7 +61,7 @@ pub enum Arguments {
         #[command(flatten)]
         submit: SubmitArguments,
     },
-    /// Switch nodes in a renumber with --staged; --node also overrides that node's listeners
+    /// Switch nodes in a renumber or an adoption with --staged; --node also overrides that node's listeners
     Advance {
         id: u64,
         #[command(flatten)]
@@ -69,7 +69,7 @@ pub enum Arguments {
         #[command(flatten)]
         submit: SubmitArguments,
     },
-    /// Move nodes of a renumber back to their old addresses; --node also overrides that node's listeners
+    /// Move nodes of a renumber back to their old addresses, or of an adoption to the old mesh; --node also overrides that node's listeners
     Revert {
         id: u64,
         #[command(flatten)]
@@ -77,7 +77,7 @@ pub enum Arguments {
         #[command(flatten)]
         submit: SubmitArguments,
     },
-    /// Let a renumber with --staged or --manual-retire retire its old addresses
+    /// Let a renumber with --staged or --manual-retire retire its old addresses, or an adoption the old mesh
     ApproveRetire {
         id: u64,
         #[command(flatten)]

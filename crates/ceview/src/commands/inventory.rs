@@ -6,7 +6,8 @@ use ceview_api::{Inventory, InventoryRow, Node, NodeFilter, NodeState, Operation
 use ceview_policy::write_table;
 
 use crate::operator::format::format_quantity;
-use crate::operator::input::read_inventory_rows;
+use crate::operator::input::{convert_mesh_file, read_inventory_rows, read_mesh_rows};
+use crate::operator::mesh_formats::MeshFormat;
 use crate::operator::submit::{DryRunArguments, submit_action};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
@@ -18,8 +19,18 @@ pub enum Arguments {
         /// The columns name, address, tags and user, and for devices via and lan_address; or - for standard input
         #[arg(value_name = "CSV")]
         file: PathBuf,
+        /// Read the file of another mesh instead of CSV
+        #[arg(long, value_name = "FORMAT")]
+        from: Option<MeshFormat>,
         #[command(flatten)]
         preview: DryRunArguments,
+    },
+    /// Print the machines of another mesh as CSV, to which you can add names and tags before `import`
+    Convert {
+        /// Or - for standard input
+        file: PathBuf,
+        #[arg(long, value_name = "FORMAT")]
+        from: MeshFormat,
     },
     /// Print every node that is not revoked, with its queued tags, as CSV that `import` reads
     Export,
@@ -27,8 +38,15 @@ pub enum Arguments {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     match arguments {
-        Arguments::Import { file, preview } => {
-            let nodes = read_inventory_rows(&file)?;
+        Arguments::Convert { file, from } => {
+            let csv = convert_mesh_file(&file, from)?;
+            print_result(options.json, &serde_json::json!({ "csv": csv }), |_| csv)
+        }
+        Arguments::Import { file, from, preview } => {
+            let nodes = match from {
+                Some(format) => read_mesh_rows(&file, format)?,
+                None => read_inventory_rows(&file)?,
+            };
             let confirmation = format!("imported {}", format_quantity(nodes.len() as u64, "row"));
             submit_action(
                 options,

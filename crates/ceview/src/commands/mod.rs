@@ -1,5 +1,6 @@
 //! One module for each subcommand, with its `Arguments` and a synchronous `run`.
 
+pub mod adopt;
 pub mod agent;
 pub mod change;
 pub mod completions;

@@ -17,6 +17,16 @@ pub fn format_quantity(count: u64, noun: &str) -> String {
     format!("{} {noun}{}", format_count(count), if count == 1 { "" } else { "s" })
 }
 
+/// Names at most `max_count` of the nodes, and counts the others.
+pub fn format_node_examples(nodes: &ceview_api::NodeExamples, max_count: usize) -> String {
+    let shown = &nodes.names[..nodes.names.len().min(max_count)];
+    match nodes.count - shown.len() as u64 {
+        0 if shown.is_empty() => "-".into(),
+        0 => shown.join(", "),
+        omitted_count => format!("{} and {omitted_count} more", shown.join(", ")),
+    }
+}
+
 /// Keeps the two largest units: `140ms`, `2.5s`, `3m 10s`, `23h 59m`, `2d 4h`.
 pub fn format_ms(ms: u64) -> String {
     let seconds = ms / 1000;

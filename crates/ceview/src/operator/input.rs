@@ -8,8 +8,13 @@ use anyhow::Context;
 use ceview_api::InventoryRow;
 use ceview_policy::{Inventory, MAX_CSV_BYTES, MAX_POLICY_BYTES};
 
+use super::mesh_formats::{MeshFormat, convert_to_inventory};
 use crate::exit::Failure;
 use crate::output::warn;
+
+/// Headscale writes about 1 kB for each node.
+const MAX_MESH_FILE_BYTES: usize = 1 << 30;
+const MAX_WARNING_COUNT: usize = 20;
 
 fn read_text(path: &Path, max_bytes: usize) -> anyhow::Result<String> {
     let read_bytes = || -> io::Result<_> {
@@ -47,8 +52,30 @@ pub fn read_inventory_file(path: &Path) -> anyhow::Result<Inventory> {
     Ok(inventory)
 }
 
+/// Returns the machines of another mesh as an inventory in CSV.
+pub fn convert_mesh_file(path: &Path, format: MeshFormat) -> anyhow::Result<String> {
+    let text = read_text(path, MAX_MESH_FILE_BYTES)?;
+    let conversion = convert_to_inventory(&text, format).with_context(|| format!("{path:?}"))?;
+    let (warnings, omitted) =
+        conversion.warnings.split_at(conversion.warnings.len().min(MAX_WARNING_COUNT));
+    warnings.iter().for_each(|warning| warn(&format!("{path:?}: {warning}")));
+    if !omitted.is_empty() {
+        warn(&format!("{path:?}: {} more warnings", omitted.len()));
+    }
+    Ok(conversion.csv)
+}
+
+pub fn read_mesh_rows(path: &Path, format: MeshFormat) -> anyhow::Result<Vec<InventoryRow>> {
+    let inventory = ceview_policy::read_inventory(&convert_mesh_file(path, format)?)
+        .with_context(|| format!("the result of `ceview inventory convert` for {path:?}"))?;
+    Ok(convert_rows(inventory))
+}
+
 pub fn read_inventory_rows(path: &Path) -> anyhow::Result<Vec<InventoryRow>> {
-    let Inventory { rows, has_user_column, .. } = read_inventory_file(path)?;
+    read_inventory_file(path).map(convert_rows)
+}
+
+fn convert_rows(Inventory { rows, has_user_column, .. }: Inventory) -> Vec<InventoryRow> {
     let to_row =
         |ceview_policy::InventoryRow { identity, address, export_digest, device }| InventoryRow {
             name: identity.name.into(),
@@ -59,5 +86,5 @@ pub fn read_inventory_rows(path: &Path) -> anyhow::Result<Vec<InventoryRow>> {
             lan_address: device.as_ref().map(|&(_, address)| address),
             via: device.map(|(via, _)| via.into()),
         };
-    Ok(rows.into_iter().map(to_row).collect())
+    rows.into_iter().map(to_row).collect()
 }

@@ -253,6 +253,9 @@ async fn confirm_impact(client: &Client, operation: &Operation) -> anyhow::Resul
     let Outcome { preview, warnings, .. } = client.preview(operation).await?;
     let Preview { impact, retag_count, old_address_uses, stragglers, holds_queue, .. } =
         preview.filter(|it| !it.is_unchanged).unwrap_or_default();
+    if matches!(operation, Operation::ApproveRetire(_)) && old_address_uses.is_none() {
+        return ask_confirmation("This cannot be undone. Retire the old mesh?");
+    }
     if let Some(uses) = old_address_uses {
         let stragglers = render_stragglers("Completion would wait for", &stragglers);
         note(&join_sections([render_old_address_uses(&uses), stragglers]));

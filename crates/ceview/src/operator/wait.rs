@@ -89,7 +89,8 @@ pub async fn wait_and_print(
         _ => false,
     };
     anyhow::ensure!(!is_unexpected_end, "change {id} ended as {}, not {milestone}", latest.state);
-    if (latest.kind, latest.state) == (ChangeKind::Renumber, ChangeState::Enforced)
+    if matches!(latest.kind, ChangeKind::Renumber | ChangeKind::Adoption)
+        && latest.state == ChangeState::Enforced
         && let Ok(ChangeDetail { hold: Some(hold), .. }) = client.get_change(id, 0).await
         && matches!(hold.kind, HoldKind::Stage | HoldKind::Listeners)
     {
@@ -188,7 +189,7 @@ pub async fn warn_of_remaining_access(client: &Client, change: &Change) -> Resul
             matches!(state, ChangeState::Enforced | ChangeState::Complete)
         }
         ChangeKind::KeyRotation => state == ChangeState::Complete,
-        ChangeKind::Renumber => false,
+        ChangeKind::Renumber | ChangeKind::Adoption => false,
     };
     if !claims_success {
         return Ok(());

@@ -26,6 +26,7 @@ fn build_body(template: &str) -> Value {
         | "nodes/{name}/remove"
         | "nodes/{name}/revoke"
         | "tokens/{id}/revoke"
+        | "adoption"
         | "upgrade/finalize" => json!({}),
         "authority/rotate" => json!({ "replaces": "missing" }),
         "changes/{id}/advance" | "changes/{id}/revert" => selection,
@@ -150,7 +151,8 @@ fn a_request_outside_the_scope_of_its_token_is_refused_before_it_is_prepared() {
     let mut client = HttpClient::new(&cluster);
     client.config.token =
         cluster.run_expecting_success("token create --operator k --scope keys").trim().into();
-    let prefixes = ["policy", "nodes", "inventory", "renumber"].map(|it| format!("POST /v1/{it}"));
+    let prefixes =
+        ["policy", "nodes", "inventory", "renumber", "adoption"].map(|it| format!("POST /v1/{it}"));
     for (target, body) in list_writes(&client) {
         if prefixes.iter().any(|prefix| target.starts_with(prefix)) {
             assert_eq!(client.send(&target, "", &body.to_string()).0, 403, "{target}");

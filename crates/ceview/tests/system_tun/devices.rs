@@ -19,11 +19,11 @@ use crate::support::{Agent, exchange_echo, wait_until};
 use crate::tun_support::{Host, Testbed};
 use crate::{serve_echo, wait_for_echo};
 
-const ROUTER_ADDRESS: &str = "192.168.1.2";
+pub const ROUTER_ADDRESS: &str = "192.168.1.2";
 const PRINTER_ADDRESS: &str = "192.168.1.40";
 
 /// The LAN 192.168.0.0/21 behind a NAT. Every site has that prefix.
-struct Site {
+pub struct Site {
     router: Namespace,
     gateway_tag: String,
 }
@@ -34,7 +34,7 @@ struct Gateway {
 }
 
 impl Site {
-    fn create(name: &str, number: u8) -> Self {
+    pub fn create(name: &str, number: u8) -> Self {
         let router = Namespace::create();
         run_script(&format!(
             "ip link add name {name} up type veth peer name wan netns {}
@@ -55,7 +55,7 @@ impl Site {
         Self { router, gateway_tag: format!("tag:{name}-gateway") }
     }
 
-    fn add_host(&self, address: &str) -> Namespace {
+    pub fn add_host(&self, address: &str) -> Namespace {
         let host = Namespace::create();
         self.connect_host(&host, address);
         host
@@ -87,7 +87,7 @@ impl Site {
         host
     }
 
-    fn add_printer(&self, testbed: &Testbed, name: &str) -> Namespace {
+    pub fn add_printer(&self, testbed: &Testbed, name: &str) -> Namespace {
         let via = &self.gateway_tag;
         testbed.run_json(&format!(
             "node add {name} --tag printer --via {via} --lan-address {PRINTER_ADDRESS}"
@@ -163,7 +163,7 @@ fn build_policy(services: &[&str]) -> String {
     json!({"grants": [{"src": ends, "dst": ends, "ip": services}]}).to_string()
 }
 
-fn get_echo_address(testbed: &Testbed, name: &str) -> SocketAddr {
+pub fn get_echo_address(testbed: &Testbed, name: &str) -> SocketAddr {
     (get_address(&testbed.cluster, name), 7).into()
 }
 
@@ -182,7 +182,7 @@ fn exchange_datagram(socket: &UdpSocket) {
     assert_eq!((socket.recv(&mut received).unwrap(), received), (sent.len(), sent));
 }
 
-fn run_tool(namespace: &Namespace, command_line: &str) -> String {
+pub fn run_tool(namespace: &Namespace, command_line: &str) -> String {
     let output = namespace.run(|| Command::new("sh").args(["-c", command_line]).output()).unwrap();
     assert!(output.status.success(), "{command_line}: {output:?}");
     String::from_utf8(output.stdout).unwrap()

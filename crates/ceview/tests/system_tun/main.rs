@@ -1,5 +1,6 @@
 //! The kernel interface follows the mesh and fails closed (R24, R27).
 
+mod adoption;
 #[path = "../app_support/mod.rs"]
 mod app_support;
 mod carriers;

@@ -106,19 +106,8 @@ impl Testbed {
 
     /// Like [`Self::add_host`], but calls `prepare` on the thread that then starts the agent.
     pub fn add_host_with(&mut self, name: &str, tag: &str, prepare: impl FnOnce() + Send) -> Host {
-        self.host_count += 1;
-        let (number, namespace) = (self.host_count, Namespace::create());
-        run_script(&format!(
-            "ip link add name port{number} up type veth peer name eth0 netns {}
-             ip address add 203.0.{number}.1/24 dev port{number}",
-            namespace.get_path()
-        ));
-        let token = self.cluster.create_token(tag);
+        let (namespace, token) = (self.add_machine(), self.cluster.create_token(tag));
         let agent = namespace.run(|| {
-            run_script(&format!(
-                "ip address add 203.0.{number}.2/24 dev eth0; ip link set eth0 up
-                 ip route add default via 203.0.{number}.1"
-            ));
             prepare();
             let options =
                 ["--listen", "0.0.0.0:0", "--token", &token, "--dns=127.0.0.1:53", "--tun"];
@@ -126,6 +115,23 @@ impl Testbed {
         });
         agent.wait_until_forwarding();
         Host { agent, namespace }
+    }
+
+    /// Adds a machine without an agent, at `203.0.N.2`.
+    pub fn add_machine(&mut self) -> Namespace {
+        self.host_count += 1;
+        let (number, namespace) = (self.host_count, Namespace::create());
+        run_script(&format!(
+            "ip link add name port{number} up type veth peer name eth0 netns {}
+             ip address add 203.0.{number}.1/24 dev port{number}",
+            namespace.get_path()
+        ));
+        let script = format!(
+            "ip address add 203.0.{number}.2/24 dev eth0; ip link set eth0 up
+             ip route add default via 203.0.{number}.1"
+        );
+        namespace.run(|| run_script(&script));
+        namespace
     }
 
     /// Runs a `ceview` command that has to succeed, and returns its JSON output.

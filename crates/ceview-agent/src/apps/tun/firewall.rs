@@ -44,6 +44,10 @@ pub struct Firewall<'a> {
     /// Those of the interface.
     pub addresses: &'a BTreeSet<Ipv4Addr>,
     pub collisions: &'a Collisions,
+    /// The interface of an old mesh that is not retired. The machine may forward within that mesh.
+    pub transit_name: Option<&'a str>,
+    /// The node does not filter yet, so it may also reach the networks behind that interface.
+    pub is_observing: bool,
 }
 
 impl Firewall<'_> {
@@ -124,6 +128,10 @@ impl Firewall<'_> {
             let has_type = Condition::Transport { offset: 0, value: vec![icmp_type] };
             (vec![Condition::Protocol(ICMP), has_type], NF_ACCEPT)
         }));
+        let is_for_mesh = || Condition::AddressInSet { offset: IPV4_DESTINATION_OFFSET };
+        rules.extend(
+            self.match_transit(Condition::InputName).map(|it| (vec![it, is_for_mesh()], NF_ACCEPT)),
+        );
         rules.push((vec![Condition::AddressInSet { offset: IPV4_SOURCE_OFFSET }], NF_DROP));
         rules
     }
@@ -159,12 +167,18 @@ impl Firewall<'_> {
     fn list_forwarded_mesh_rules(&self) -> Vec<Rule> {
         let is_in_mesh = |offset| Condition::AddressInSet { offset };
         let name = || Vec::from(self.interface_name);
-        vec![
-            (vec![Condition::InputName(name())], NF_ACCEPT),
-            (vec![Condition::Protocol(TCP), is_in_mesh(IPV4_SOURCE_OFFSET)], NF_DROP),
-            (vec![Condition::OutputName(name())], NF_ACCEPT),
-            (vec![is_in_mesh(IPV4_DESTINATION_OFFSET)], NF_DROP),
-        ]
+        let transit =
+            self.match_transit(Condition::InputName).zip(self.match_transit(Condition::OutputName));
+        let transit = transit.map(|(input, output)| (vec![input, output], NF_ACCEPT));
+        transit
+            .into_iter()
+            .chain([
+                (vec![Condition::InputName(name())], NF_ACCEPT),
+                (vec![Condition::Protocol(TCP), is_in_mesh(IPV4_SOURCE_OFFSET)], NF_DROP),
+                (vec![Condition::OutputName(name())], NF_ACCEPT),
+                (vec![is_in_mesh(IPV4_DESTINATION_OFFSET)], NF_DROP),
+            ])
+            .collect()
     }
 
     /// The first rules keep the machine from answering in a peer's name.
@@ -179,6 +193,8 @@ impl Firewall<'_> {
         conditions.push(Condition::LocalSocket);
         rules.push((conditions, verdict));
         rules.push(accept_udp_ports(DHCP_CLIENT_PORT, DHCP_SERVER_PORT));
+        // The chain `from_node` drops the machine's own packets on that interface.
+        rules.extend(self.match_transit(Condition::OutputName).map(|it| (vec![it], NF_ACCEPT)));
         rules.push((vec![Condition::AddressInSet { offset: IPV4_DESTINATION_OFFSET }], NF_DROP));
         rules
     }
@@ -196,9 +212,21 @@ impl Firewall<'_> {
 
     fn list_rules_from_node(&self) -> Vec<Rule> {
         let mut rules = self.accept_internal_interfaces(Condition::OutputName);
+        if let Some(name) = self.transit_name.filter(|_| self.is_observing) {
+            for &address in self.addresses {
+                let (mut conditions, verdict) = drop_address(IPV4_SOURCE_OFFSET, address);
+                conditions.push(Condition::AddressInSet { offset: IPV4_DESTINATION_OFFSET });
+                rules.push((conditions, verdict));
+            }
+            rules.push((vec![Condition::OutputName(name.into())], NF_ACCEPT));
+        }
         let addresses = self.addresses.difference(&self.collisions.shared_addresses);
         rules.extend(addresses.map(|&address| drop_address(IPV4_SOURCE_OFFSET, address)));
         rules
+    }
+
+    fn match_transit(&self, has_name: fn(Vec<u8>) -> Condition) -> Option<Condition> {
+        self.transit_name.map(|name| has_name(name.into()))
     }
 
     fn accept_own_interfaces(&self, has_name: fn(Vec<u8>) -> Condition) -> Vec<Rule> {

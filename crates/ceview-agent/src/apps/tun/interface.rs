@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 
 use anyhow::Context;
-use ceview_model::{Addresses, Dependency, DependencyKind};
+use ceview_model::{Addresses, Dependency, DependencyKind, LegacyState, Listener, TCP};
 use ceview_tunnel::HostConnections;
 use ipnet::Ipv4Net;
 use tokio_util::sync::CancellationToken;
@@ -17,6 +18,7 @@ use super::conntrack::{
 };
 use super::firewall::Firewall;
 use super::ingress::IngressFilter;
+use super::legacy_link::{LegacyLink, LegacyLinkStatus};
 use super::links::{LinkRoles, list_links};
 use super::local_flows::LocalFlows;
 use super::nftables::Table;
@@ -52,6 +54,9 @@ pub struct Interface {
     /// The addresses that [`Self::delete_translations`] has yet to handle.
     deleted_addresses: BTreeSet<Ipv4Addr>,
     has_applied_snapshot: bool,
+    legacy_link: Option<Arc<LegacyLink>>,
+    /// That of the last snapshot.
+    legacy_state: Option<LegacyState>,
 }
 
 /// What the machine has when an update starts.
@@ -59,6 +64,7 @@ struct Machine {
     installed: Configuration,
     dependencies: Vec<Dependency>,
     links: LinkRoles,
+    legacy_addresses: BTreeSet<Ipv4Addr>,
 }
 
 impl Interface {
@@ -68,6 +74,7 @@ impl Interface {
         index: u32,
         wireguard_port: u16,
         is_probed: CancellationToken,
+        legacy_link: Option<Arc<LegacyLink>>,
     ) -> anyhow::Result<(Self, BTreeSet<Ipv4Net>)> {
         let mut interface = Self {
             name: name.into(),
@@ -87,6 +94,8 @@ impl Interface {
             is_probed,
             deleted_addresses: BTreeSet::new(),
             has_applied_snapshot: false,
+            legacy_link,
+            legacy_state: None,
         };
         // An agent on a kernel without policy routing or nftables fails here, and not later.
         let inherited_ranges = interface.read_machine()?.installed.fallbacks;
@@ -99,19 +108,27 @@ impl Interface {
         if !node.ambiguous_pairs.is_empty() {
             abort_or_warn(|local, remote| node.ambiguous_pairs.contains(&(local, remote)));
         }
+        self.legacy_state = Some(node.local.legacy);
         let machine = self.read_machine()?;
-        let Machine { installed, dependencies, links } = &machine;
+        let Machine { installed, dependencies, links, .. } = &machine;
+        let legacy_link = self.attach_legacy_link(&node, &machine)?;
         if let Addresses::Single(address) = node.local.addresses
             && !self.has_applied_snapshot
             && is_underlay_address(dependencies, address)
             && !links.uplink_addresses.contains(&address)
         {
             let (name, kind) = (&node.local.identity.name, DependencyKind::Endpoint);
-            return Err(AddressInUse(describe_collision(address, name, kind)).into());
+            let collision = describe_collision(address, name, kind);
+            let message = format!(
+                "{collision}, or name the interface of a mesh to adopt in --legacy-interface"
+            );
+            return Err(AddressInUse(message.into()).into());
         }
         let expected = self.plan_configuration(&node, &machine)?;
-        let collisions =
-            Collisions::find_all(&node, &expected, dependencies, &links.uplink_addresses);
+        let collisions = Collisions {
+            legacy_link,
+            ..Collisions::find_all(&node, &expected, dependencies, &links.uplink_addresses)
+        };
         let addresses = &installed.addresses | &expected.addresses;
         self.protect_addresses(&addresses, &expected, &collisions, links)?;
         let result = self.routing.apply_difference(installed, &expected);
@@ -123,10 +140,23 @@ impl Interface {
         let deleted = installed.addresses.difference(&expected.addresses).copied();
         self.deleted_addresses.extend(deleted.filter(|&it| !is_underlay_address(dependencies, it)));
         let bindings = list_bindings().context("cannot list sockets with sock_diag")?;
-        let inherited_connections = (!self.has_applied_snapshot)
+        let mut inherited_connections = (!self.has_applied_snapshot)
             .then(|| list_host_connections(&expected.addresses))
             .transpose()
             .context("cannot list the connections with sock_diag")?;
+        if self.legacy_link.is_some() && installed.addresses.is_empty() {
+            // These connections are older than any agent on this machine, so nothing has a record.
+            let listeners = BTreeSet::from_iter(
+                bindings.iter().filter(|it| !it.address.is_loopback()).map(|it| it.listener),
+            );
+            for ((local, _), is_inbound) in
+                inherited_connections.iter_mut().flat_map(|it| &mut it.connections)
+            {
+                is_inbound.get_or_insert(
+                    listeners.contains(&Listener { protocol: TCP, port: local.port() }),
+                );
+            }
+        }
         self.has_applied_snapshot = true;
         Ok(KernelSnapshot {
             sequence: node.sequence,
@@ -137,6 +167,45 @@ impl Interface {
             local_flows: self.local_flows.flows.clone(),
             inherited_connections,
         })
+    }
+
+    /// Fails before the first update, and so leaves the old mesh alone, if the node could not use it.
+    fn attach_legacy_link(
+        &self,
+        node: &NodeSnapshot,
+        Machine { legacy_addresses, .. }: &Machine,
+    ) -> anyhow::Result<Option<LegacyLinkStatus>> {
+        let Some(link) = &self.legacy_link else { return Ok(None) };
+        let (address, state, name) = (node.local.addresses.active(), node.local.legacy, &link.name);
+        let has_address = legacy_addresses.contains(&address);
+        let obstacle = match legacy_addresses.first() {
+            _ if self.has_applied_snapshot || state == LegacyState::Retired => None,
+            _ if node.exclusions.is_none() => {
+                Some("needs state version 6; run `ceview controller finalize-upgrade`".into())
+            }
+            _ if !matches!(node.local.addresses, Addresses::Single(_)) => {
+                Some("cannot start during a renumber".into())
+            }
+            Some(other) if !has_address => Some(format!(
+                "has address={other}, and node={} has address={address}; remove the node, and import it \
+                 with the machine's address",
+                node.local.identity.name
+            )),
+            _ => None,
+        };
+        if let Some(obstacle) = obstacle {
+            return Err(AddressInUse(format!("--legacy-interface {name} {obstacle}").into()).into());
+        }
+        if let Some(index) = self.routing.legacy_index {
+            link.attach_sockets(index, address).context("cannot bind to --legacy-interface")?;
+        }
+        Ok(Some(LegacyLinkStatus { name: name.clone(), state, has_address }))
+    }
+
+    /// Returns the name of the interface of an old mesh, until that is retired.
+    fn get_transit_name(&self) -> Option<&str> {
+        let link = self.legacy_link.as_ref();
+        link.filter(|_| self.legacy_state != Some(LegacyState::Retired)).map(|link| &*link.name)
     }
 
     /// Deletes the conntrack entries of the deleted addresses. That can take seconds, and no
@@ -182,16 +251,28 @@ impl Interface {
 
     /// Also restores the routing rules, and notices a change of the firewall.
     fn read_machine(&mut self) -> anyhow::Result<Machine> {
+        let all_links = list_links().context("cannot list the interfaces")?;
+        if let Some(LegacyLink { name, .. }) = self.legacy_link.as_deref() {
+            let link = all_links.iter().find(|link| link.name == name.as_bytes());
+            anyhow::ensure!(
+                link.is_none_or(|link| link.is_ip_tunnel),
+                "--legacy-interface {name} is neither a WireGuard nor a TUN interface"
+            );
+            self.routing.legacy_index = link.map(|link| link.index);
+        }
         let state = self.routing.read_state().context("cannot read routes")?;
         let endpoints = state.dependencies.iter().filter(|it| it.kind == DependencyKind::Endpoint);
         let underlay_addresses = (endpoints.map(|it| it.network.addr()))
             .filter(|it| !it.is_loopback() && !state.installed.addresses.contains(it));
-        set_rules(get_table(&self.name), &Vec::from_iter(underlay_addresses))
-            .context("cannot add a routing rule")?;
+        set_rules(
+            get_table(&self.name),
+            &Vec::from_iter(underlay_addresses),
+            self.get_transit_name(),
+        )
+        .context("cannot add a routing rule")?;
         self.table.verify_table().context("cannot read the nftables rules")?;
         self.routing.restore_local_routes(&state).context("cannot add a local route")?;
-        let RoutingState { installed, mut dependencies, link_uses, .. } = state;
-        let all_links = list_links().context("cannot list the interfaces")?;
+        let RoutingState { installed, mut dependencies, link_uses, legacy_addresses, .. } = state;
         if let Some(own_link) = all_links.iter().find(|link| link.index == self.index) {
             own_link.limit_packet_size().context("cannot set the interface's MTU")?;
         }
@@ -203,7 +284,12 @@ impl Interface {
         let hosts = controllers.chain(list_resolvers().map(|it| (DependencyKind::Resolver, it)));
         dependencies.extend(hosts.map(|(kind, it)| Dependency { kind, network: it.into() }));
         dependencies.retain(|dependency| !dependency.network.addr().is_loopback());
-        Ok(Machine { installed, dependencies: dependencies.into_iter().collect(), links })
+        Ok(Machine {
+            installed,
+            dependencies: dependencies.into_iter().collect(),
+            links,
+            legacy_addresses,
+        })
     }
 
     /// Keeps `addresses`, and whatever `plan` routes, off the external interfaces.
@@ -223,6 +309,11 @@ impl Interface {
             container_names: &links.container_names,
             addresses,
             collisions,
+            transit_name: self.get_transit_name(),
+            is_observing: matches!(
+                self.legacy_state,
+                Some(LegacyState::Absent | LegacyState::Observing)
+            ),
         };
         let ruleset = firewall.build_ruleset(plan.list_boundaries());
         self.table.install_ruleset(ruleset).context("cannot install the nftables rules")?;

@@ -5,7 +5,9 @@ use std::io;
 use std::net::Ipv4Addr;
 
 use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkHeader, LinkMessage};
+use netlink_packet_route::link::{
+    LinkAttribute, LinkFlags, LinkHeader, LinkLayerType, LinkMessage,
+};
 use netlink_sys::protocols::NETLINK_ROUTE;
 
 use super::netlink::{RawMessage, dump_objects, find_attribute, find_string, send_request};
@@ -31,6 +33,8 @@ pub struct Link {
     /// The MAC address that the hardware stores, as sysfs prints one. Linux 5.6 reports it.
     pub permanent_address: Option<String>,
     pub has_carrier: bool,
+    /// Its packets have no link-layer header, as in a WireGuard or a TUN interface.
+    pub is_ip_tunnel: bool,
     kind: Vec<u8>,
     master_index: Option<u32>,
     mtu: Option<u32>,
@@ -65,6 +69,7 @@ fn parse_link(RawMessage(bytes): &RawMessage) -> Option<Link> {
         index: header.index,
         name: find_string(attributes, libc::IFLA_IFNAME)?.into(),
         has_carrier: header.flags.contains(LinkFlags::LowerUp),
+        is_ip_tunnel: header.link_layer_type == LinkLayerType::None,
         kind: find_string(info, libc::IFLA_INFO_KIND).unwrap_or_default().into(),
         permanent_address: find_attribute(attributes, libc::IFLA_PERM_ADDRESS)
             .map(|bytes| Vec::from_iter(bytes.iter().map(|it| format!("{it:02x}"))).join(":")),
@@ -166,6 +171,7 @@ mod tests {
             master_index,
             permanent_address: None,
             has_carrier: true,
+            is_ip_tunnel: kind == "tun",
             mtu: None,
             max_segment_count: None,
         });

@@ -97,6 +97,7 @@ mod tests {
             keys: Keys::Single(WireguardKey([0; 32])),
             is_cut_off: false,
             first_epoch: None,
+            legacy: Default::default(),
         }
     }
 

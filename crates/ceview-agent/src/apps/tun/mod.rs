@@ -11,6 +11,7 @@ mod firewall;
 pub(crate) mod former_interface;
 mod ingress;
 mod interface;
+mod legacy_link;
 pub(crate) mod links;
 mod local_flows;
 mod maintenance;
@@ -37,6 +38,7 @@ use tun_rs::DeviceBuilder;
 
 pub(crate) use self::collisions::Collisions;
 use self::interface::Interface;
+pub(crate) use self::legacy_link::{LegacyLink, LegacyLinkStatus};
 use self::maintenance::Maintainer;
 pub(crate) use self::packets::read_address_pair;
 pub(crate) use self::update::{AddressPair, KernelSnapshot, NodeSnapshot, RangeStorage};
@@ -49,27 +51,40 @@ pub const DEFAULT_INTERFACE_NAME: &str = "ceview0";
 pub(super) async fn start_interface(
     node: NodeHandle,
     name: &str,
+    legacy_name: Option<&str>,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    anyhow::ensure!(legacy_name != Some(name), "--tun and --legacy-interface both name {name:?}");
+    let legacy_link = (legacy_name.map(LegacyLink::open).transpose())
+        .context("--legacy-interface needs CAP_NET_RAW")?
+        .map(Arc::new);
     let builder = DeviceBuilder::new().name(name).mtu(ceview_tunnel::DEFAULT_MTU as u16);
     let device = builder.offload(true).build_async().with_context(|| {
         format!("cannot create --tun {name:?}, which needs CAP_NET_ADMIN and /dev/net/tun")
     })?;
     let (index, is_probed) = (device.if_index()?, CancellationToken::new());
     let routing = routing::Routing::new(name, index);
-    let (interface, inherited_ranges) =
-        Interface::open(name, index, node.listen_address().port(), is_probed.clone())
-            .context("--tun needs Linux 4.17 or later, with policy routing and nftables")?;
+    let (interface, inherited_ranges) = Interface::open(
+        name,
+        index,
+        node.listen_address().port(),
+        is_probed.clone(),
+        legacy_link.clone(),
+    )
+    .context("--tun needs Linux 4.17 or later, with policy routing and nftables")?;
     // Any user can attach to a persistent interface that has no owner.
     device.user(rustix::process::geteuid().as_raw().cast_signed())?;
     device.persist()?;
     let PacketPort { sender, receiver } = node.open_packet_port().await;
     let mut maintainer = Maintainer::new(node.clone(), interface)?;
-    node.attach_interface(maintainer.update_request.clone(), inherited_ranges).await;
+    node.attach_interface(maintainer.update_request.clone(), inherited_ranges, legacy_link.clone())
+        .await;
+    let legacy_reader = legacy_link.map(|link| tokio::spawn(link.read_packets(node.clone())));
+    let legacy_reader = legacy_reader.map(AbortOnDropHandle::new);
     // A node that resumes from its disk forwards once this function has returned.
     maintainer.update_kernel().await?;
     let addresses = maintainer.addresses.subscribe();
     Ok(async move {
-        let device = Arc::new(device);
+        let (device, _legacy_reader) = (Arc::new(device), legacy_reader);
         let reader = tokio::spawn(packets::read_packets(device.clone(), sender));
         let (ended_sender, ended) = tokio::sync::mpsc::channel(dead_sockets::QUEUE_LENGTH);
         let error: anyhow::Error = tokio::select! {

@@ -30,6 +30,8 @@ const ROUTE_HEADER_BYTES: usize = 12;
 pub struct Routing {
     interface_index: u32,
     table: u32,
+    /// The addresses and routes of this interface of an old mesh count as no dependency.
+    pub legacy_index: Option<u32>,
 }
 
 #[derive(Default)]
@@ -39,6 +41,8 @@ pub struct RoutingState {
     pub dependencies: BTreeSet<Dependency>,
     /// The addresses whose packets the kernel delivers locally through the interface.
     local_addresses: BTreeSet<Ipv4Addr>,
+    /// Those of the interface of an old mesh.
+    pub legacy_addresses: BTreeSet<Ipv4Addr>,
     /// By interface index.
     pub link_uses: BTreeMap<u32, LinkUse>,
 }
@@ -100,7 +104,7 @@ pub fn list_excluding_tables() -> io::Result<BTreeMap<u32, Vec<Ipv4Net>>> {
 
 impl Routing {
     pub fn new(interface_name: &str, interface_index: u32) -> Self {
-        Self { interface_index, table: get_table(interface_name) }
+        Self { interface_index, table: get_table(interface_name), legacy_index: None }
     }
 
     pub fn read_state(&self) -> io::Result<RoutingState> {
@@ -113,6 +117,9 @@ impl Routing {
                 let &AddressAttribute::Local(IpAddr::V4(address)) = attribute else { continue };
                 if message.header.index == self.interface_index {
                     state.installed.addresses.insert(address);
+                } else if Some(message.header.index) == self.legacy_index {
+                    state.legacy_addresses.insert(address);
+                    state.link_uses.entry(message.header.index).or_default();
                 } else {
                     let (kind, network) = (DependencyKind::Endpoint, address.into());
                     state.dependencies.insert(Dependency { kind, network });
@@ -134,7 +141,7 @@ impl Routing {
     }
 
     fn classify_route(&self, route: &RouteMessage, state: &mut RoutingState) {
-        let RoutingState { installed, dependencies, local_addresses, link_uses } = state;
+        let RoutingState { installed, dependencies, local_addresses, link_uses, .. } = state;
         let (mut link_indexes, mut has_other_gateway) = (Vec::new(), false);
         let (mut table, mut gateways) = (route.header.table.into(), Vec::new());
         let (mut destination, mut source) = (Ipv4Addr::UNSPECIFIED, Ipv4Addr::UNSPECIFIED);
@@ -157,6 +164,9 @@ impl Routing {
         let network = Ipv4Net::new_assert(destination, route.header.destination_prefix_length);
         if route.header.kind == RouteType::Local && link_indexes == [self.interface_index] {
             local_addresses.insert(destination);
+        }
+        if self.legacy_index.is_some_and(|index| link_indexes == [index]) {
+            return;
         }
         for index in link_indexes {
             let link_use = link_uses.entry(index).or_default();

@@ -30,7 +30,13 @@ pub const SOCKET_MARK_MASK: u32 = 0xff;
 /// The lookup of a reverse path has no mark, so a strict filter would drop the packets and ARP requests
 /// from underlay hosts in the range. `underlay_addresses` then skip `table` too, and only nftables
 /// stops a program that binds one of them.
-pub fn set_rules(table: u32, underlay_addresses: &[Ipv4Addr]) -> io::Result<()> {
+///
+/// The packets that arrive on `transit_name` skip it, so that the hub of an old mesh keeps forwarding.
+pub fn set_rules(
+    table: u32,
+    underlay_addresses: &[Ipv4Addr],
+    transit_name: Option<&str>,
+) -> io::Result<()> {
     let is_local = || RuleAttribute::Iifname("lo".into());
     let marks = [RuleAttribute::FwMark(SOCKET_MARK), RuleAttribute::FwMask(SOCKET_MARK_MASK)];
     let mut tunnel_rule = build_rule(RULE_PRIORITY, table, marks.into_iter().chain([is_local()]));
@@ -40,6 +46,12 @@ pub fn set_rules(table: u32, underlay_addresses: &[Ipv4Addr]) -> io::Result<()> 
     let mut last_rule = build_rule(RULE_PRIORITY + 1, table, match_dhcp_client());
     last_rule.header.action = RuleAction::Nop;
     let mut rules = vec![build_dhcp_rule(), tunnel_rule, last_rule];
+    rules.extend(transit_name.map(|name| {
+        let jump = [RuleAttribute::Iifname(name.into()), RuleAttribute::Goto(RULE_PRIORITY + 1)];
+        let mut rule = build_rule(RULE_PRIORITY - 1, table, jump);
+        rule.header.action = RuleAction::Goto;
+        rule
+    }));
     if has_strict_reverse_path_filter() {
         rules.extend(underlay_addresses.iter().map(|&address| {
             let jump =

@@ -23,6 +23,7 @@ fn build_record(id: u8) -> NodeRecord {
         keys: Keys::Single(WireguardKey([id; 32])),
         is_cut_off: false,
         first_epoch: None,
+        legacy: Default::default(),
     }
 }
 

@@ -293,6 +293,7 @@ impl Network {
             }
             self[index].events.push(event);
         }
+        self[index].legacy_outbox.extend(output.iter_legacy_packets().map(<[u8]>::to_vec));
         for packet in output.iter_packets() {
             packets::assert_valid_checksums(packet);
             match packets::build_echo_reply(packet) {

@@ -48,6 +48,8 @@ pub struct Node {
     pub ignores_rules: bool,
     /// Inbound packets other than echo requests, with their arrival times.
     pub inbox: Vec<(Instant, Vec<u8>)>,
+    /// What the node has sent on the interface of an old mesh.
+    pub legacy_outbox: Vec<Vec<u8>>,
     pub events: Vec<Event>,
     /// Sent and received, with all headers from IP upward.
     pub wire_byte_count: usize,
@@ -76,6 +78,7 @@ impl Node {
             keys: Keys::Single(key.public_key()),
             is_cut_off: false,
             first_epoch: None,
+            legacy: Default::default(),
         };
         let (rules, peers) = (vec![build_echo_rule()].into(), Default::default());
         let view = NodeView { head: Head::default(), local, key_request: None, rules, peers };
@@ -102,6 +105,7 @@ impl Node {
             has_controller: true,
             ignores_rules: false,
             inbox: Vec::new(),
+            legacy_outbox: Vec::new(),
             events: Vec::new(),
             wire_byte_count: 0,
             dial_count: 0,

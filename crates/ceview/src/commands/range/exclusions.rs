@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use ceview_api::{ExclusionList, ExclusionRequest, MAX_PAGE_SIZE, NodeExamples, Operation};
 use ipnet::Ipv4Net;
 
-use crate::operator::format::{format_omitted, format_table, indent};
+use crate::operator::format::{format_node_examples, format_omitted, format_table, indent};
 use crate::operator::submit::{DryRunArguments, submit_action};
 use crate::options::GlobalOptions;
 use crate::output::print_result;
@@ -80,11 +80,6 @@ fn render_list(
     )
 }
 
-fn render_names(NodeExamples { names, count }: &NodeExamples) -> String {
-    let shown = &names[..names.len().min(SHOWN_NAME_COUNT)];
-    match count - shown.len() as u64 {
-        0 if shown.is_empty() => "-".into(),
-        0 => shown.join(", "),
-        omitted_count => format!("{} and {omitted_count} more", shown.join(", ")),
-    }
+fn render_names(nodes: &NodeExamples) -> String {
+    format_node_examples(nodes, SHOWN_NAME_COUNT)
 }

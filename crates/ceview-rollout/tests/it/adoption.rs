@@ -1,0 +1,149 @@
+//! The adoption of an old mesh (R35). The model check covers the orders of its steps.
+
+use std::time::Duration;
+
+use ceview_model::control::{NodeStatus, PeeringRefusal};
+use ceview_model::*;
+use ceview_rollout::*;
+
+use crate::fleet::Fleet;
+use crate::renumber::make_request;
+use crate::renumber_holds::send_report;
+
+fn build_identity(name: &str, tag: &str) -> Identity {
+    Identity { name: name.into(), tags: vec![tag.into()], user: None }
+}
+
+fn report_interface(fleet: &mut Fleet, name: &str, fallback_peers: Vec<NodeId>) {
+    let legacy = Some(Box::new(LegacyReport { fallback_peers, ..LegacyReport::default() }));
+    let interface = Some(InterfaceReport { legacy, ..InterfaceReport::default() });
+    send_report(fleet, name, AddressReport { interface, ..AddressReport::default() });
+}
+
+/// server-1 and scanner-1 are on the old mesh, and so is the reserved scanner-3. scanner-2 is not.
+fn create_fleet() -> Fleet {
+    let mut fleet = Fleet::new_site();
+    fleet.edit_settings(|settings| settings.drain = Duration::from_secs(1));
+    let row = Reservation { identity: build_identity("scanner-3", "tag:scanner"), address: None };
+    fleet.operate(Action::ImportInventory(vec![row])).unwrap();
+    for name in ["server-1", "scanner-1"] {
+        report_interface(&mut fleet, name, Vec::new());
+    }
+    fleet
+}
+
+fn find_peer<'a>(fleet: &'a Fleet, name: &str, peer_name: &str) -> Option<&'a NodeRecord> {
+    let mut peers = fleet.get_view(name).peers.values().map(|peer| &peer.record);
+    peers.find(|record| record.identity.name == peer_name)
+}
+
+#[test]
+fn the_record_of_an_unenrolled_machine_follows_its_retag_and_its_removal() {
+    let mut fleet = create_fleet();
+    fleet.request_peering("scanner-1", "scanner-3");
+    assert_eq!(find_peer(&fleet, "scanner-1", "scanner-3"), None);
+    fleet.request_peering("server-1", "scanner-3");
+    assert_eq!(find_peer(&fleet, "server-1", "scanner-3").unwrap().legacy, LegacyState::Unenrolled);
+
+    let identity = build_identity("scanner-3", "tag:quarantine");
+    let retags = vec![identity.clone()];
+    fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..PolicyRequest::default() }));
+    assert_eq!(*find_peer(&fleet, "server-1", "scanner-3").unwrap().identity, identity);
+
+    fleet.submit(Action::Remove("scanner-3".into()));
+    assert_eq!(find_peer(&fleet, "server-1", "scanner-3"), None);
+}
+
+#[test]
+fn a_node_without_the_old_mesh_gets_no_unenrolled_machine() {
+    let mut fleet = create_fleet();
+    fleet.apply_grants(&[("tag:scanner", "tag:scanner", "tcp:22")]);
+    fleet.request_peering("scanner-2", "scanner-3");
+    let is_refusal = |(_, notice): &(_, Notice)| {
+        matches!(notice, Notice::PeeringRefused { reason: PeeringRefusal::NotEnrolled, .. })
+    };
+    assert!(fleet.notices.iter().any(is_refusal));
+    assert_eq!(find_peer(&fleet, "scanner-2", "scanner-3"), None);
+}
+
+#[test]
+fn an_enrolling_machine_stays_on_the_old_mesh_until_it_forwards_without_it() {
+    let mut fleet = create_fleet();
+    fleet.request_peering("server-1", "scanner-3");
+    fleet.notices.clear();
+    fleet.enroll("scanner-3").unwrap();
+    let server_id = fleet.get_id("server-1");
+    let deltas = fleet.notices.iter().filter_map(|(node_id, notice)| match notice {
+        Notice::Delta { delta, .. } if *node_id == server_id => Some(delta.iter()),
+        _ => None,
+    });
+    let states = deltas.flatten().map(|operation| match operation {
+        Operation::AddPeer(peer) => peer.record.legacy,
+        Operation::SetLegacyState(_, state) => *state,
+        _ => panic!("operation={operation:?}"),
+    });
+    assert_eq!(Vec::from_iter(states), [LegacyState::Observing, LegacyState::Absent]);
+    assert!(fleet.mesh.are_peered(server_id, fleet.get_id("scanner-3")));
+}
+
+#[test]
+fn the_retirement_waits_for_each_hold_and_then_allows_a_renumber() {
+    let mut fleet = create_fleet();
+    let renumber = || Action::Renumber(make_request("100.64.0.0/10", &[]));
+    assert!(fleet.operate(renumber()).unwrap_err().message.contains("adoption"));
+    let id = fleet.submit(Action::Adopt { is_staged: true });
+    let assert_hold = |fleet: &mut Fleet, expected| {
+        fleet.run_for(Duration::from_secs(2));
+        assert_eq!(
+            (fleet.get_state(id), fleet.mesh.get_progress(id).hold),
+            (ChangeState::Enforced, expected)
+        );
+    };
+    assert_hold(&mut fleet, Some(Hold::Stage { node_count: 2 }));
+    fleet.take_offline("scanner-1");
+    fleet.submit(Action::Advance { id, selection: NodeSelection::All });
+    assert_hold(&mut fleet, Some(Hold::UnenrolledMachines { node_count: 1 }));
+    assert!(fleet.operate(Action::ApproveRetire(id)).unwrap_err().message.contains("scanner-3"));
+    fleet.submit(Action::Remove("scanner-3".into()));
+    assert_hold(&mut fleet, Some(Hold::RetireApproval));
+    fleet.submit(Action::ApproveRetire(id));
+    assert_hold(&mut fleet, None);
+    assert_eq!(fleet.list_awaited(id), ["scanner-1"]);
+
+    let peer_id = fleet.get_id("scanner-1");
+    report_interface(&mut fleet, "server-1", vec![peer_id]);
+    fleet.frozen.clear();
+    fleet.report("scanner-1", Report::Online);
+    report_interface(&mut fleet, "scanner-1", Vec::new());
+    fleet.report("scanner-1", Report::Status(NodeStatus { is_forwarding: true, error: None }));
+    assert_hold(&mut fleet, Some(Hold::Fallbacks { node_count: 1 }));
+    report_interface(&mut fleet, "server-1", Vec::new());
+    fleet.run_for(Duration::from_secs(2));
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+    assert_eq!(fleet.get_record("scanner-1").legacy, LegacyState::Retired);
+    assert!(fleet.operate(Action::Adopt { is_staged: false }).is_err());
+    fleet.submit(renumber());
+}
+
+#[test]
+fn an_agent_of_the_previous_release_gets_no_state_of_its_peers() {
+    let mut fleet = create_fleet();
+    let (node_id, head) = (fleet.get_id("scanner-2"), fleet.get_view("scanner-2").head);
+    fleet.freeze("scanner-2");
+    fleet.submit(Action::Adopt { is_staged: true });
+    let identity_key = fleet.mesh.iter_identity_keys(node_id).next().unwrap();
+    for (capabilities, expected_count) in
+        [(Capabilities::REQUIRED, 0), (Capabilities::SUPPORTED, 1)]
+    {
+        let release = Release { capabilities, ..Release::CURRENT };
+        let hello = control::Hello { head: Some(head), release, ..control::Hello::default() };
+        let admission =
+            AdmissionRequest::new(hello, identity_key).admit(&fleet.mesh, crate::fleet::REPLICA);
+        let Admission::Accept(_, output) = admission else { panic!("not accepted") };
+        let updates = output.messages.iter().filter_map(|message| match message {
+            control::ControllerMessage::Update(update) => Some(update),
+            _ => None,
+        });
+        assert_eq!(updates.flat_map(Update::iter_operations).count(), expected_count);
+    }
+}

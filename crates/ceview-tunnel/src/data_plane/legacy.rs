@@ -1,0 +1,252 @@
+//! The path through the interface of an old mesh, while Ceview adopts that mesh (R35).
+//!
+//! A peer has one filter for both paths, so a flow notices no switch. The old mesh authenticates a
+//! packet's source address, which therefore selects the peer.
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use ceview_model::{LegacyFlow, LegacyReport, LegacyState, NodeId, NodeView, PairPath, TCP};
+
+use super::{Context, DataPlane, PeerState};
+use crate::filter::{Direction, FilterContext};
+use crate::packet::Packet;
+use crate::packet_queue::{PacketQueue, QUEUE_TIMEOUT};
+use crate::tunnel::{Tunnel, TunnelContext};
+use crate::{DropReason, HashMap};
+
+/// A peer counts as falling back for this long after its last packet on the old mesh.
+const FALLBACK_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct LegacyPath {
+    /// The inbound packets that wait for the record of their source.
+    waiting: HashMap<Ipv4Addr, PacketQueue>,
+    /// When each switched peer last sent on the old mesh while its tunnel had no session.
+    fallbacks: HashMap<NodeId, Instant>,
+}
+
+/// Sends an IP packet on the path that the `local` state and that of the peer select. Returns false
+/// if the packet has to wait for a session.
+pub(super) fn send_on_path(
+    tunnel: &mut Tunnel,
+    context: &mut TunnelContext<'_, '_>,
+    local: LegacyState,
+    packet: &[u8],
+) -> bool {
+    match local.select_path(context.peer.record.legacy) {
+        PairPath::Tunnel => return tunnel.send_packet(context, packet),
+        PairPath::TunnelWithFallback if tunnel.send_packet(context, packet) => {}
+        PairPath::TunnelWithFallback | PairPath::Legacy => {
+            context.node.output.append_legacy_packet(packet)
+        }
+    }
+    true
+}
+
+/// Lists the peers that can have a tunnel.
+pub(super) fn iter_enrolled_peers(view: &NodeView) -> impl Iterator<Item = NodeId> {
+    let peers = view.peers.iter().filter(|(_, peer)| peer.record.legacy != LegacyState::Unenrolled);
+    peers.map(|(&peer_id, _)| peer_id)
+}
+
+impl DataPlane {
+    /// States that the driver sends [`crate::Output::iter_legacy_packets`] on an old mesh. The node
+    /// then passes nothing until the controllers have given it a [`LegacyState`].
+    pub fn expect_legacy_interface(&mut self) {
+        self.flow_store.untracked.observed.get_or_insert_default();
+        self.legacy.get_or_insert_default();
+    }
+
+    pub(super) fn get_legacy_state(&self, view: &NodeView) -> LegacyState {
+        self.flow_store.untracked.select_legacy_state(&view.local)
+    }
+
+    /// Handles one IP packet from the old mesh, with complete checksums.
+    pub fn handle_legacy_packet(&mut self, context: &mut Context<'_>, bytes: &[u8]) {
+        if let Err(reason) = self.receive_legacy_packet(context, bytes, context.now + QUEUE_TIMEOUT)
+        {
+            self.shared.counters.count_drop(reason);
+        }
+        self.poll_relays(context);
+    }
+
+    fn receive_legacy_packet(
+        &mut self,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+        expires_at: Instant,
+    ) -> Result<(), DropReason> {
+        let (view, now, local) = (context.view, context.now, self.get_legacy_state(context.view));
+        let packet = Packet::parse(bytes).ok_or(DropReason::MalformedPacket)?;
+        let bytes = &bytes[..packet.length];
+        if !self.can_forward(view) {
+            return Err(DropReason::NotForwarding);
+        }
+        if !local.is_on_old_mesh() || !view.local.addresses.contains(packet.destination) {
+            return Err(DropReason::IngressDenied);
+        }
+        if self.observe_packet(context, Direction::Inbound, &packet) {
+            context.output.append_packet(bytes);
+            return Ok(());
+        }
+        let peer_id = self.directory.find_by_address(packet.source);
+        let Some((&peer_id, peer)) = peer_id.and_then(|id| view.peers.get_key_value(&id)) else {
+            return self.wait_for_record(context, packet.source, bytes, expires_at);
+        };
+        if !local.accepts_legacy_packets(peer.record.legacy) {
+            return Err(DropReason::IngressDenied);
+        }
+        let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(&self.shared));
+        if local.select_path(peer.record.legacy) == PairPath::TunnelWithFallback
+            && !state.tunnel.can_send(now)
+        {
+            self.legacy.get_or_insert_default().fallbacks.insert(peer_id, now);
+        }
+        self.redeliver_packet(context, peer_id, bytes, expires_at);
+        self.poll_peer_if_needed(context, peer_id);
+        Ok(())
+    }
+
+    fn poll_peer_if_needed(&mut self, context: &mut Context<'_>, peer_id: NodeId) {
+        if self.peers.get(&peer_id).is_some_and(|state| state.needs_poll()) {
+            self.poll_peer(context, peer_id);
+        }
+    }
+
+    /// Holds the inbound `bytes` while the node asks who has the address `source`.
+    fn wait_for_record(
+        &mut self,
+        context: &mut Context<'_>,
+        source: Ipv4Addr,
+        bytes: &[u8],
+        expires_at: Instant,
+    ) -> Result<(), DropReason> {
+        if self.peerings.find_refusal(source, context.now).is_some() {
+            return Err(DropReason::IngressDenied);
+        }
+        self.peerings.request(context, source).ok_or(DropReason::NoSession)?;
+        let queue = self.legacy.get_or_insert_default().waiting.entry(source).or_default();
+        queue.push(&self.queue_budget, bytes, expires_at).then_some(()).ok_or(DropReason::NoSession)
+    }
+
+    /// Follows the answer to a request for `address`.
+    pub(super) fn release_legacy_packets(&mut self, context: &mut Context<'_>, address: Ipv4Addr) {
+        let queue = self.legacy.as_mut().and_then(|legacy| legacy.waiting.remove(&address));
+        for packet in queue.into_iter().flat_map(|mut queue| queue.take_packets()) {
+            if let Err(reason) =
+                self.receive_legacy_packet(context, &packet.bytes, packet.expires_at)
+            {
+                self.shared.counters.count_drop(reason);
+            }
+        }
+    }
+
+    /// Drops the inbound packets whose request has expired.
+    pub(super) fn expire_legacy_packets(&mut self, now: Instant) {
+        let Some(legacy) = &mut self.legacy else { return };
+        legacy.waiting.retain(|&address, queue| {
+            queue.remove_expired(now);
+            !queue.is_empty() && self.peerings.is_requested(address)
+        });
+    }
+
+    /// Returns whether `packet` passes on the old mesh because the node only observes, and then
+    /// records its flow.
+    pub(super) fn observe_packet(
+        &mut self,
+        context: &mut Context<'_>,
+        direction: Direction,
+        packet: &Packet,
+    ) -> bool {
+        let (view, now) = (context.view, context.now);
+        if self.get_legacy_state(view) != LegacyState::Observing || !self.can_forward(view) {
+            return false;
+        }
+        let (_, remote) = direction.orient(packet.source, packet.destination);
+        let peer = self.directory.find_by_address(remote).and_then(|id| view.get_record(id));
+        if peer.is_some_and(|peer| !peer.legacy.is_on_old_mesh()) {
+            return false;
+        }
+        let tracker = peer.and_then(|peer| self.peers.get(&peer.id)).map(|it| &it.filter.tracker);
+        let new_flow = self.flow_store.untracked.observe_packet(tracker, direction, packet, now);
+        if let Some(peer) = peer {
+            let state = self.peers.entry(peer.id).or_insert_with(|| PeerState::new(&self.shared));
+            let untracked = &self.flow_store.untracked;
+            let filter_context = FilterContext::new(view, peer, &self.rule_version, untracked, now);
+            // The filter only tracks the flow, so that it can end it later.
+            let _ = state.filter.check_packet(&filter_context, context.output, direction, packet);
+            self.poll_peer_if_needed(context, peer.id);
+        } else if let Some((ends, initiator)) = new_flow {
+            if packet.protocol == TCP {
+                self.flow_store.record_untracked(ends, initiator);
+            }
+            if self.peerings.find_refusal(remote, now).is_none() {
+                self.peerings.request(context, remote);
+            }
+        }
+        true
+    }
+
+    /// Asks again for the machines that the previous rules did not relate to an observing node.
+    pub(super) fn request_observed_peers(&mut self, context: &mut Context<'_>) {
+        let observed = self.flow_store.untracked.observed.as_ref();
+        let observed = observed.filter(|_| context.view.local.legacy == LegacyState::Observing);
+        for flow in observed.into_iter().flat_map(|it| &it.services) {
+            if self.directory.find_by_address(flow.remote).is_none() {
+                self.peerings.request(context, flow.remote);
+            }
+        }
+    }
+
+    /// Returns `None` without an interface of an old mesh.
+    pub fn build_legacy_report(&self, view: &NodeView, now: Instant) -> Option<LegacyReport> {
+        let (legacy, observed) =
+            self.legacy.as_ref().zip(self.flow_store.untracked.observed.as_ref())?;
+        let is_denied = |flow: &&LegacyFlow| {
+            let peer =
+                self.directory.find_by_address(flow.remote).and_then(|id| view.get_record(id));
+            peer.is_none_or(|peer| {
+                let direction =
+                    if flow.is_inbound { Direction::Inbound } else { Direction::Outbound };
+                let (source, destination) =
+                    direction.orient(view.local.as_subject(), peer.as_subject());
+                !view.rules.allows(source, destination, flow.protocol, flow.port)
+            })
+        };
+        let is_falling_back = |&(peer_id, &used_at): &(&NodeId, &Instant)| {
+            let peer = view.get_record(*peer_id).filter(|_| now < used_at + FALLBACK_TIMEOUT);
+            peer.is_some_and(|it| {
+                view.local.legacy.select_path(it.legacy) == PairPath::TunnelWithFallback
+            }) && !self.peers.get(peer_id).is_some_and(|state| state.tunnel.can_send(now))
+        };
+        let mut report = LegacyReport {
+            fallback_peers: legacy
+                .fallbacks
+                .iter()
+                .filter(is_falling_back)
+                .map(|it| *it.0)
+                .collect(),
+            ..LegacyReport::default()
+        };
+        if view.local.legacy == LegacyState::Observing {
+            report.denied_flows = observed.services.iter().filter(is_denied).copied().collect();
+            report.is_truncated = observed.may_lack_services();
+        }
+        // One entry for each service comes first, so that a hub's report names every missing port.
+        report
+            .denied_flows
+            .sort_unstable_by_key(|it| (it.is_inbound, it.protocol, it.port, it.remote));
+        let services = report.denied_flows.chunk_by(|first, second| {
+            (first.is_inbound, first.protocol, first.port)
+                == (second.is_inbound, second.protocol, second.port)
+        });
+        let mut ranked =
+            Vec::from_iter(services.flat_map(|flows| flows.iter().copied().enumerate()));
+        ranked.sort_by_key(|&(rank, _)| rank);
+        report.denied_flows = ranked.into_iter().map(|(_, flow)| flow).collect();
+        report.fallback_peers.sort_unstable();
+        report.truncate_lists();
+        Some(report)
+    }
+}

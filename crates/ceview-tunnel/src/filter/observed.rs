@@ -1,0 +1,114 @@
+//! The flows on the old mesh that a node passes without filtering them (R35).
+//!
+//! The other end need not be a peer, so these flows have a table of their own. It tells the filter
+//! their initiators once the node filters.
+
+use std::net::Ipv4Addr;
+use std::time::Instant;
+
+use ceview_model::{LegacyFlow, LegacyState, NodeRecord, TCP};
+
+use super::flow::{DATAGRAM_TIMEOUT, FlowEnds, FlowPorts};
+use super::{ConnectionTracker, Direction, UntrackedConnections};
+use crate::packet::{ECHO_PORT, Packet, Payload, SegmentKind};
+use crate::{HashMap, HashSet};
+
+const MAX_FLOW_COUNT: usize = 1 << 17;
+const MAX_SERVICE_COUNT: usize = 1 << 16;
+
+#[derive(Default)]
+pub(crate) struct ObservedFlows {
+    /// The initiator of each flow, and the time of its last packet.
+    flows: HashMap<(Ipv4Addr, FlowPorts), (Direction, Instant)>,
+    /// Every service that was used since the start, up to [`MAX_SERVICE_COUNT`].
+    pub services: HashSet<LegacyFlow>,
+}
+
+impl ObservedFlows {
+    pub fn may_lack_services(&self) -> bool {
+        self.services.len() >= MAX_SERVICE_COUNT
+    }
+
+    pub(super) fn find_initiator(
+        &self,
+        remote: Ipv4Addr,
+        ports: FlowPorts,
+        now: Instant,
+    ) -> Option<Direction> {
+        let &(initiator, used_at) = self.flows.get(&(remote, ports))?;
+        (ports.protocol == TCP || now < used_at + DATAGRAM_TIMEOUT).then_some(initiator)
+    }
+
+    /// Returns whether the flow is new.
+    fn insert(
+        &mut self,
+        remote: Ipv4Addr,
+        ports: FlowPorts,
+        initiator: Direction,
+        now: Instant,
+    ) -> bool {
+        if self.flows.len() >= MAX_FLOW_COUNT {
+            let mut times = Vec::from_iter(self.flows.values().map(|&(_, used_at)| used_at));
+            let (_, &mut median, _) = times.select_nth_unstable(MAX_FLOW_COUNT / 2);
+            self.flows.retain(|_, &mut (_, used_at)| used_at > median);
+        }
+        let previous = self.flows.insert((remote, ports), (initiator, now));
+        let is_new = previous.is_none_or(|(previous, _)| previous != initiator);
+        if is_new && !self.may_lack_services() {
+            let (is_inbound, port) =
+                (initiator == Direction::Inbound, ports.get_service_port(initiator));
+            self.services.insert(LegacyFlow { remote, is_inbound, protocol: ports.protocol, port });
+        }
+        is_new
+    }
+}
+
+impl UntrackedConnections {
+    /// Returns the state of the `local` node. Its record can have one although the machine has no
+    /// interface of the old mesh, until the controllers learn that.
+    pub fn select_legacy_state(&self, local: &NodeRecord) -> LegacyState {
+        if self.observed.is_some() { local.legacy } else { LegacyState::Absent }
+    }
+
+    /// Records `packet` in [`Self::observed`]. `tracker` is that of the other end, if it has one.
+    /// Returns the ends and the initiator of the flow, if the packet is its first.
+    pub fn observe_packet(
+        &mut self,
+        tracker: Option<&ConnectionTracker>,
+        direction: Direction,
+        packet: &Packet,
+        now: Instant,
+    ) -> Option<(FlowEnds, Direction)> {
+        let Payload::Segment(segment) = packet.payload else { return None };
+        let addresses = direction.get_addresses(packet);
+        let ports =
+            direction.build_ports(packet.protocol, segment.source_port, segment.destination_port);
+        let find_known = || {
+            let mut tracked = tracker.into_iter().flat_map(|it| it.flows.get(ports));
+            let tracked = tracked.find(|it| it.expires_at > now && it.has_known_initiator());
+            (tracked.map(|flow| flow.initiator))
+                .or_else(|| self.observed.as_ref()?.find_initiator(addresses.remote, ports, now))
+        };
+        let initiator = match segment.kind {
+            SegmentKind::Tcp(tcp) if tcp.is_opening() => direction,
+            SegmentKind::Tcp(tcp) => (find_known())
+                .or_else(|| self.find_initiator(ports.to_ends(addresses)))
+                .or(tcp.is_syn.then_some(direction.reverse()))?,
+            SegmentKind::Datagram => find_known().unwrap_or(direction),
+            SegmentKind::IcmpRequest if segment.destination_port == ECHO_PORT => direction,
+            // A hub sends redirects for what it forwards, and no application depends on them.
+            SegmentKind::IcmpRequest | SegmentKind::EchoReply => return None,
+        };
+        let is_new = self.observed.as_mut()?.insert(addresses.remote, ports, initiator, now);
+        is_new.then(|| (ports.to_ends(addresses), initiator))
+    }
+
+    pub(super) fn find_observed_initiator(
+        &self,
+        remote: Ipv4Addr,
+        ports: FlowPorts,
+        now: Instant,
+    ) -> Option<Direction> {
+        self.observed.as_ref()?.find_initiator(remote, ports, now)
+    }
+}

@@ -1,0 +1,138 @@
+//! The path through an old mesh (R35).
+
+use ceview_model::{LegacyFlow, LegacyReport, LegacyState, NodeId, Operation, Rule, TCP, UDP};
+use ceview_tunnel::Event;
+
+use crate::filter::{BOTH, build_client_segment, build_server_segment, get_client, get_server};
+use crate::support::packets::{build_tcp, build_udp};
+use crate::support::{Network, build_rule, millis, seconds};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Delivery {
+    Legacy,
+    Tunnel,
+    Denied,
+}
+
+fn set_state(network: &mut Network, indexes: &[usize], state: LegacyState) {
+    for &index in indexes {
+        network.broadcast(Operation::SetLegacyState(NodeId(index as u32), state));
+    }
+}
+
+fn create_network(rules: &[Rule], state: LegacyState, is_peered: bool) -> Network {
+    let mut network = if is_peered { Network::new_pair(1) } else { Network::new(1, 2) };
+    BOTH.iter().for_each(|&index| network[index].data_plane.expect_legacy_interface());
+    network.set_rules(BOTH, rules);
+    set_state(&mut network, BOTH, state);
+    network
+}
+
+/// Returns whether node `index` delivers `packet`, which arrives on the old mesh.
+fn is_accepted(network: &mut Network, index: usize, packet: &Vec<u8>) -> bool {
+    network[index].inbox.clear();
+    network.call(index, |data_plane, context| data_plane.handle_legacy_packet(context, packet));
+    network[index].take_packets().contains(packet)
+}
+
+fn transfer_packet(network: &mut Network, sender: usize, packet: &Vec<u8>) -> Delivery {
+    let is_tunneled = network.transfer(sender, 1 - sender, packet).contains(packet);
+    let is_legacy = std::mem::take(&mut network[sender].legacy_outbox).contains(packet);
+    assert!(!(is_tunneled && is_legacy), "the packet took both paths");
+    match is_tunneled {
+        true => Delivery::Tunnel,
+        false if is_legacy && is_accepted(network, 1 - sender, packet) => Delivery::Legacy,
+        false => Delivery::Denied,
+    }
+}
+
+fn open_connection(network: &mut Network) {
+    let syn = build_tcp(get_client(), get_server(), "S", 100, None);
+    let syn_ack = build_tcp(get_server(), get_client(), "S", 500, Some(101));
+    for (sender, segment) in [(0, syn), (1, syn_ack), (0, build_client_segment())] {
+        assert_eq!(transfer_packet(network, sender, &segment), Delivery::Legacy);
+    }
+}
+
+fn build_report(network: &Network, index: usize) -> LegacyReport {
+    network[index].data_plane.build_legacy_report(&network[index].view, network.now).unwrap()
+}
+
+#[test]
+fn flows_from_before_the_peering_keep_their_initiator_through_every_step() {
+    let rules = [build_rule(0, 1, TCP, Some(22)), build_rule(0, 1, UDP, Some(22))];
+    let mut network = create_network(&rules, LegacyState::Observing, false);
+    open_connection(&mut network);
+    let request = build_udp(get_client(), get_server(), b"subscribe");
+    assert_eq!(transfer_packet(&mut network, 0, &request), Delivery::Legacy);
+    BOTH.iter().for_each(|&index| network.add_peer(index, 1 - index));
+    let replies = [build_server_segment(), build_udp(get_server(), get_client(), b"stream")];
+    for (state, expected) in [
+        (LegacyState::Filtering, [Delivery::Legacy; 2]),
+        // The first packet starts the handshake.
+        (LegacyState::Switched, [Delivery::Legacy, Delivery::Tunnel]),
+        (LegacyState::Filtering, [Delivery::Legacy; 2]),
+        (LegacyState::Switched, [Delivery::Tunnel; 2]),
+        (LegacyState::Retired, [Delivery::Tunnel; 2]),
+    ] {
+        set_state(&mut network, BOTH, state);
+        let actual = replies.each_ref().map(|reply| transfer_packet(&mut network, 1, reply));
+        assert_eq!(actual, expected, "state={state}");
+    }
+    assert!(!is_accepted(&mut network, 1, &request));
+}
+
+#[test]
+fn observing_node_reports_what_a_filtering_one_denies() {
+    let mut network = create_network(&[build_rule(1, 0, TCP, None)], LegacyState::Observing, true);
+    open_connection(&mut network);
+    network.set_rules(BOTH, &[]);
+    network.run_for(seconds(2));
+    let flow = LegacyFlow { remote: get_client().0, is_inbound: true, protocol: TCP, port: 22 };
+    assert_eq!(build_report(&network, 1).denied_flows, [flow]);
+    assert_eq!(transfer_packet(&mut network, 1, &build_server_segment()), Delivery::Legacy);
+
+    set_state(&mut network, &[1], LegacyState::Filtering);
+    assert!(!is_accepted(&mut network, 1, &build_client_segment()));
+    assert_eq!(transfer_packet(&mut network, 1, &build_server_segment()), Delivery::Denied);
+}
+
+#[test]
+fn inbound_packet_waits_for_the_record_of_its_source() {
+    let mut network =
+        create_network(&[build_rule(0, 1, UDP, Some(22))], LegacyState::Filtering, false);
+    let [allowed, denied] =
+        [22, 23].map(|port| build_udp(get_client(), (get_server().0, port), b"first"));
+    assert!(!is_accepted(&mut network, 1, &denied) && !is_accepted(&mut network, 1, &allowed));
+    assert!(network[1].events.contains(&Event::PeeringNeeded(get_client().0)));
+    network.run_for(millis(50));
+    network.add_peer(1, 0);
+    assert_eq!(network[1].take_packets(), [allowed]);
+}
+
+#[test]
+fn old_mesh_cannot_speak_for_a_node_that_is_not_on_it() {
+    let request = build_udp(get_client(), get_server(), b"request");
+    for state in [LegacyState::Observing, LegacyState::Filtering, LegacyState::Switched] {
+        let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))], state, true);
+        assert!(is_accepted(&mut network, 1, &request), "state={state}");
+        set_state(&mut network, &[0], LegacyState::Absent);
+        assert!(!is_accepted(&mut network, 1, &request), "state={state}");
+    }
+}
+
+#[test]
+fn switched_pair_without_a_tunnel_uses_the_old_mesh_and_reports_it() {
+    let mut network =
+        create_network(&[build_rule(0, 1, UDP, Some(22))], LegacyState::Switched, true);
+    let request = build_udp(get_client(), get_server(), b"request");
+    network.is_blocked = |_| true;
+    for _ in 0..20 {
+        assert_eq!(transfer_packet(&mut network, 0, &request), Delivery::Legacy);
+    }
+    assert_eq!(build_report(&network, 1).fallback_peers, [NodeId(0)]);
+    network.is_blocked = |_| false;
+    network.run_for(seconds(3));
+    assert_eq!(transfer_packet(&mut network, 0, &request), Delivery::Tunnel);
+    assert_eq!(build_report(&network, 1), LegacyReport::default());
+}

@@ -1,0 +1,264 @@
+//! Converts the machine lists of other WireGuard meshes to an inventory.
+//!
+//! A dump has private and preshared keys, so no result, warning or error quotes any of its fields
+//! except an address.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+
+use anyhow::{Context, bail, ensure};
+use ceview_policy::write_table;
+use ipnet::IpNet;
+use serde::Deserialize;
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum MeshFormat {
+    /// The output of `wg show all dump` on one or more machines
+    WgDump,
+    /// The output of `headscale nodes list --output json`
+    HeadscaleJson,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Conversion {
+    /// An inventory with the columns name, address, tags and user.
+    pub csv: String,
+    pub warnings: Vec<String>,
+}
+
+type Row = [String; 4];
+
+pub fn convert_to_inventory(text: &str, format: MeshFormat) -> anyhow::Result<Conversion> {
+    let (text, mut warnings) = (text.trim_start_matches('\u{feff}'), Vec::new());
+    let rows = match format {
+        MeshFormat::WgDump => read_wireguard_dump(text, &mut warnings)?,
+        MeshFormat::HeadscaleJson => read_headscale_nodes(text, &mut warnings)?,
+    };
+    ensure!(!rows.is_empty(), "the file has no machine with an IPv4 address");
+    Ok(Conversion { csv: write_table(["name", "address", "tags", "user"], rows), warnings })
+}
+
+fn is_public_key(field: &str) -> bool {
+    field.len() == 44 && field.ends_with('=')
+}
+
+/// A peer's address is its first allowed IPv4 host. A dump has no names, so the address gives one.
+fn read_wireguard_dump(text: &str, warnings: &mut Vec<String>) -> anyhow::Result<Vec<Row>> {
+    let (mut owners, mut addressed_keys) = (BTreeMap::new(), BTreeSet::new());
+    // The keys that may get no address, each with its line and the warning for that case.
+    let (mut other_keys, mut interface_names) = (Vec::new(), BTreeSet::new());
+    for (line, number) in text.lines().zip(1_usize..) {
+        let mut fields = Vec::from_iter(line.split_whitespace());
+        // Only `wg show all dump` starts each line with the name of the interface.
+        if matches!(fields.len(), 5 | 9) {
+            interface_names.insert(fields.remove(0));
+        }
+        let (key, allowed) = match fields[..] {
+            [] => continue,
+            [_private_key, key, _port, _mark] if is_public_key(key) || key == "(none)" => {
+                other_keys.push((key, number, "the machine that made this dump"));
+                continue;
+            }
+            [key, _preshared_key, _endpoint, allowed, _, _, _, _] if is_public_key(key) => {
+                (key, allowed)
+            }
+            _ => bail!("line {number} is neither an interface nor a peer of `wg show all dump`"),
+        };
+        let networks = allowed.split(',').filter(|&it| it != "(none)").map(str::parse::<IpNet>);
+        let networks = networks.collect::<Result<Vec<_>, _>>();
+        let networks =
+            networks.with_context(|| format!("line {number} has invalid allowed IPs"))?;
+        let (hosts, subnets): (Vec<ipnet::Ipv4Net>, Vec<_>) = (networks.into_iter())
+            .filter_map(
+                |network| if let IpNet::V4(network) = network { Some(network) } else { None },
+            )
+            .partition(|network| network.prefix_len() == network.max_prefix_len());
+        let Some(address) = hosts.first().map(|host| host.addr()) else {
+            other_keys.push((key, number, "this peer"));
+            continue;
+        };
+        let (owner, first_number) = *owners.entry(address).or_insert((key, number));
+        ensure!(
+            owner == key,
+            "lines {first_number} and {number} give {address} to different peers"
+        );
+        addressed_keys.insert(key);
+        if let Some(other) = hosts[1..].iter().chain(&subnets).next() {
+            warnings.push(format!(
+                "line {number}: only {address} is imported for this peer, which also routes {other}; \
+                 add the hosts behind it as devices"
+            ));
+        }
+    }
+    for (key, number, subject) in other_keys {
+        if addressed_keys.insert(key) {
+            warnings.push(format!(
+                "line {number}: no peer line gives {subject} a single IPv4 address; add its row yourself"
+            ));
+        }
+    }
+    if interface_names.len() > 1 {
+        warnings.push(format!(
+            "the file has {} interface names; if those are different meshes, use `wg show NAME dump`",
+            interface_names.len()
+        ));
+    }
+    let to_row = |address: Ipv4Addr| {
+        let address = address.to_string();
+        [format!("wg-{}", address.replace('.', "-")), address, String::new(), String::new()]
+    };
+    Ok(owners.into_keys().map(to_row).collect())
+}
+
+/// Headscale's command line omits empty fields. Its HTTP API writes the names in camel case.
+#[derive(Deserialize)]
+struct HeadscaleNode {
+    #[serde(default)]
+    name: String,
+    #[serde(default, alias = "givenName")]
+    given_name: String,
+    #[serde(default, alias = "ipAddresses")]
+    ip_addresses: Vec<String>,
+    user: Option<HeadscaleUser>,
+    /// Later releases have this in place of the other two.
+    #[serde(default)]
+    tags: Vec<String>,
+    #[serde(default, alias = "forcedTags")]
+    forced_tags: Vec<String>,
+    #[serde(default, alias = "validTags")]
+    valid_tags: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct HeadscaleUser {
+    #[serde(default)]
+    name: String,
+    #[serde(default)]
+    email: String,
+}
+
+fn read_headscale_nodes(text: &str, warnings: &mut Vec<String>) -> anyhow::Result<Vec<Row>> {
+    #[derive(Deserialize)]
+    struct Response {
+        nodes: Vec<HeadscaleNode>,
+    }
+    let nodes = match text.trim_start().starts_with('{') {
+        true => serde_json::from_str(text).map(|response: Response| response.nodes),
+        false => serde_json::from_str(text).map(Option::unwrap_or_default),
+    };
+    // The parser's message can quote a value, which may be a pre-authentication key.
+    let nodes = nodes.map_err(|error| {
+        let (line, column) = (error.line(), error.column());
+        anyhow::anyhow!("line {line}, column {column}: expected the output of `headscale nodes list --output json`")
+    })?;
+    let to_row = |node: HeadscaleNode| {
+        let name = if node.given_name.is_empty() { node.name } else { node.given_name };
+        let Some(address) = node.ip_addresses.into_iter().find(|it| it.parse::<Ipv4Addr>().is_ok())
+        else {
+            warnings.push(format!("node {name:?} has no IPv4 address, and is left out"));
+            return None;
+        };
+        let tags = BTreeSet::from_iter([node.tags, node.forced_tags, node.valid_tags].concat());
+        let user = node.user.filter(|_| tags.is_empty()).map(|user| match user {
+            HeadscaleUser { email, .. } if !email.is_empty() => email,
+            // Headscale's policies write a user without a domain as `NAME@`.
+            HeadscaleUser { name, .. } if !name.is_empty() && !name.contains('@') => name + "@",
+            HeadscaleUser { name, .. } => name,
+        });
+        Some([name, address, Vec::from_iter(tags).join(" "), user.unwrap_or_default()])
+    };
+    Ok(nodes.into_iter().filter_map(to_row).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_key(letter: char) -> String {
+        format!("{}=", letter.to_string().repeat(43))
+    }
+
+    /// Has the private key `P...` and the preshared key `S...`.
+    fn build_dump(prefix: &str, own_key: char, peers: &[(char, &str)]) -> String {
+        let [private, preshared] = ['P', 'S'].map(build_key);
+        let lines = peers.iter().map(|&(key, allowed)| {
+            format!("{prefix}{}\t{preshared}\t(none)\t{allowed}\t0\t0\t0\toff\n", build_key(key))
+        });
+        format!("{prefix}{private}\t{}\t51820\toff\n", build_key(own_key))
+            + &String::from_iter(lines)
+    }
+
+    fn list_rows(conversion: &Conversion) -> Vec<&str> {
+        ceview_policy::read_inventory(&conversion.csv).unwrap();
+        conversion.csv.lines().skip(1).collect()
+    }
+
+    #[test]
+    fn dump_gives_one_row_for_each_address_however_it_is_saved() {
+        let peers = [
+            ('b', "fd00::3/128,10.10.0.3/32,192.168.1.0/24"),
+            ('a', "10.10.0.2/32"),
+            ('c', "(none)"),
+        ];
+        let dump = build_dump("wg0\t", 'h', &peers);
+        let expected = convert_to_inventory(&dump, MeshFormat::WgDump).unwrap();
+        assert_eq!(list_rows(&expected), ["wg-10-10-0-2,10.10.0.2,,", "wg-10-10-0-3,10.10.0.3,,"]);
+        assert_eq!(expected.warnings.len(), 3, "{:?}", expected.warnings);
+        let windows_file = format!("\u{feff}{}\r\n", dump.replace('\n', "\r\n"));
+        for text in [build_dump("", 'h', &peers), dump.replace('\t', "   "), windows_file] {
+            assert_eq!(convert_to_inventory(&text, MeshFormat::WgDump).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn dumps_of_several_machines_complete_each_other() {
+        let text = build_dump("wg0\t", 'a', &[('b', "10.10.0.2/32")])
+            + &build_dump("wg0\t", 'b', &[('a', "10.10.0.1/32")]);
+        let conversion = convert_to_inventory(&text, MeshFormat::WgDump).unwrap();
+        assert_eq!((list_rows(&conversion).len(), conversion.warnings.len()), (2, 0));
+        let conflict = text + &build_dump("wg0\t", 'c', &[('d', "10.10.0.1/32")]);
+        let error = convert_to_inventory(&conflict, MeshFormat::WgDump).unwrap_err();
+        assert_eq!(error.to_string(), "lines 4 and 6 give 10.10.0.1 to different peers");
+    }
+
+    #[test]
+    fn no_result_has_a_secret_of_a_damaged_dump() {
+        let dump = build_dump("wg0\t", 'h', &[('a', "10.10.0.2/32"), ('b', "10.0.0.0/8")]);
+        for (index, replacement) in
+            (0..dump.len()).flat_map(|index| ["", "\t", "\n", "\""].map(|it| (index, it)))
+        {
+            let text = [&dump[..index], replacement, &dump[index + 1..]].concat();
+            for format in [MeshFormat::WgDump, MeshFormat::HeadscaleJson] {
+                let result = format!("{:?}", convert_to_inventory(&text, format));
+                assert!(!result.contains("PPPP") && !result.contains("SSSS"), "{result}");
+            }
+        }
+    }
+
+    #[test]
+    fn headscale_nodes_keep_their_names_tags_and_users() {
+        let nodes = r#"[
+            {"id": 1, "name": "DB", "given_name": "db", "ip_addresses": ["fd7a::1", "100.64.0.1"],
+             "user": {"name": "ops"}, "forced_tags": ["tag:db"], "valid_tags": ["tag:db", "tag:dc"],
+             "invalid_tags": ["tag:admin"], "pre_auth_key": {"key": "secret"}},
+            {"name": "laptop", "ip_addresses": ["100.64.0.2"], "user": {"name": "ops"}},
+            {"given_name": "desk", "ip_addresses": ["100.64.0.3"], "user": {"name": "x", "email": "x@example.com"}},
+            {"given_name": "hub", "ip_addresses": ["100.64.0.4"], "tags": ["tag:hub"]},
+            {"given_name": "v6", "ip_addresses": ["fd7a::5"]}
+        ]"#;
+        let response = format!(r#"{{"nodes": {nodes}}}"#).replace("given_name", "givenName");
+        let expected = [
+            "db,100.64.0.1,tag:db tag:dc,",
+            "laptop,100.64.0.2,,ops@",
+            "desk,100.64.0.3,,x@example.com",
+            "hub,100.64.0.4,tag:hub,",
+        ];
+        for text in [nodes, &response] {
+            let conversion = convert_to_inventory(text, MeshFormat::HeadscaleJson).unwrap();
+            assert_eq!(list_rows(&conversion), expected);
+            assert_eq!(conversion.warnings, [r#"node "v6" has no IPv4 address, and is left out"#]);
+        }
+        let error = convert_to_inventory("null", MeshFormat::HeadscaleJson).unwrap_err();
+        assert_eq!(error.to_string(), "the file has no machine with an IPv4 address");
+    }
+}

@@ -1,0 +1,269 @@
+//! A running wireguard-go mesh moves to Ceview (R35, `docs/adoption.md`).
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::process::Stdio;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::app_support::{
+    MAX_GAP, assert_streams_survive, connect_tcp, measure_max_gap, run_all_changes,
+};
+use crate::devices::{ROUTER_ADDRESS, Site, get_echo_address, run_tool};
+use crate::nat_support::Namespace;
+use crate::support::{Agent, exchange_echo, wait_until};
+use crate::tun_support::{Process, Testbed};
+use crate::{serve_echo, wait_for_echo};
+
+const HUB_ENDPOINT: &str = "203.0.1.2:51820";
+const DENIED_PORT: u16 = 9;
+
+/// A machine of the old mesh, with echo servers on port 7 and on [`DENIED_PORT`].
+struct Machine {
+    name: &'static str,
+    address: [u8; 4],
+    /// The name of wireguard-go's control socket is global, unlike the interface.
+    interface: String,
+    wireguard: Option<Process>,
+    namespace: Namespace,
+}
+
+impl Machine {
+    fn start(name: &'static str, number: u8, namespace: Namespace) -> Self {
+        let interface = format!("wg{:08x}", rand::random::<u32>());
+        let mut command = Process::build_command(&format!("wireguard-go --foreground {interface}"));
+        command.stdout(Stdio::null()).stderr(Stdio::null());
+        let wireguard = Some(Process(namespace.run(|| command.spawn()).unwrap()));
+        let machine = Self { name, address: [10, 10, 0, number], interface, wireguard, namespace };
+        wait_until(|| machine.run("wg show $WG listen-port || true"), |port| !port.is_empty());
+        machine.run(&format!(
+            "wg genkey | wg set $WG listen-port 51820 private-key /dev/stdin &&
+             ip address add 10.10.0.{number}/16 dev $WG && ip link set $WG up"
+        ));
+        serve_echo(&machine.namespace);
+        let listener =
+            machine.namespace.run(|| TcpListener::bind(("0.0.0.0", DENIED_PORT))).unwrap();
+        std::thread::spawn(move || {
+            for stream in listener.incoming().flatten() {
+                std::thread::spawn(move || std::io::copy(&mut &stream, &mut &stream));
+            }
+        });
+        machine
+    }
+
+    /// Runs `script` with the name of the WireGuard interface in `$WG`.
+    fn run(&self, script: &str) -> String {
+        run_tool(&self.namespace, &format!("WG={}; {script}", self.interface)).trim().into()
+    }
+
+    fn add_spoke(&self, spoke: &Self) {
+        let [hub_key, spoke_key] = [self, spoke].map(|it| it.run("wg show $WG public-key"));
+        self.run(&format!(
+            "wg set $WG peer {spoke_key} allowed-ips 10.10.0.{}/32 && echo 1 > /proc/sys/net/ipv4/ip_forward",
+            spoke.address[3]
+        ));
+        spoke.run(&format!(
+            "wg set $WG peer {hub_key} allowed-ips 10.10.0.0/16 endpoint {HUB_ENDPOINT} persistent-keepalive 5"
+        ));
+        wait_for_echo(&spoke.namespace, "10.10.0.1:7");
+    }
+
+    fn spawn_agent(&self, testbed: &Testbed, options: &[&str]) -> Agent {
+        let token = testbed.cluster.create_token(&format!("{}-gateway", self.name));
+        let common = [
+            "--listen",
+            "0.0.0.0:0",
+            "--token",
+            &token,
+            "--tun",
+            "--legacy-interface",
+            &self.interface,
+        ];
+        self.namespace.run(|| testbed.cluster.spawn_agent(self.name, &[&common, options].concat()))
+    }
+
+    fn start_agent(&self, testbed: &Testbed, options: &[&str]) -> Agent {
+        let agent = self.spawn_agent(testbed, options);
+        agent.wait_until_forwarding();
+        agent
+    }
+
+    fn connect(&self, server: &Self, port: u16) -> TcpStream {
+        let stream = self.namespace.run(|| connect_tcp((server.address, port)));
+        exchange_echo(&stream).unwrap();
+        stream
+    }
+
+    fn can_connect(&self, server: &Self, port: u16) -> bool {
+        let address = (server.address, port).into();
+        self.namespace.run(|| TcpStream::connect_timeout(&address, MAX_GAP)).is_ok()
+    }
+
+    /// Returns whether this machine's echoes on `stream` return through the old mesh.
+    fn is_on_old_mesh(&self, stream: &TcpStream) -> bool {
+        const BYTE_COUNT: u64 = 4 << 20;
+        let count_bytes = || self.run("wg show $WG transfer | cut -f 2").parse::<u64>().unwrap();
+        let before = count_bytes();
+        let (sent, mut received) =
+            (Vec::from_iter((0..BYTE_COUNT).map(|it| (it % 251) as u8)), Vec::new());
+        std::thread::scope(|scope| {
+            scope.spawn(|| (&*stream).write_all(&sent).unwrap());
+            stream.take(BYTE_COUNT).read_to_end(&mut received).unwrap();
+        });
+        assert!(sent == received, "the echo differs");
+        count_bytes() - before >= BYTE_COUNT
+    }
+}
+
+/// A hub with a spoke in each of two sites behind NAT. Ceview has imported them from the hub's dump.
+struct OldMesh {
+    sites: [Site; 2],
+    machines: [Machine; 3],
+    testbed: Testbed,
+}
+
+fn build_policy(services: &[&str]) -> String {
+    json!({"grants": [{"src": ["*"], "dst": ["*"], "ip": services}]}).to_string()
+}
+
+fn start_old_mesh() -> OldMesh {
+    let mut testbed = Testbed::start();
+    testbed.run_json("settings set drain=4s");
+    let hub = Machine::start("hub", 1, testbed.add_machine());
+    let sites = [Site::create("north", 101), Site::create("south", 102)];
+    let north = Machine::start("north", 2, sites[0].add_host("192.168.1.11"));
+    let south = Machine::start("south", 3, sites[1].add_host("192.168.1.11"));
+    hub.add_spoke(&north);
+    hub.add_spoke(&south);
+
+    let path = testbed.cluster.get_path("inventory");
+    std::fs::write(&path, hub.run("wg show $WG dump")).unwrap();
+    let path = path.to_str().unwrap();
+    let csv = (testbed.cluster.run_ok(&["inventory", "convert", "--from=wg-dump", path]))
+        .replace("wg-10-10-0-2,10.10.0.2,", "north,10.10.0.2,north-gateway")
+        .replace("wg-10-10-0-3,10.10.0.3,", "south,10.10.0.3,south-gateway");
+    std::fs::write(path, format!("{}\nhub,10.10.0.1,hub-gateway,\n", csv.trim_end())).unwrap();
+    testbed.cluster.run_ok(&["inventory", "import", path]);
+    testbed.cluster.apply_policy(&build_policy(&["tcp:7"]), "complete");
+    OldMesh { sites, machines: [hub, north, south], testbed }
+}
+
+fn get_status(testbed: &Testbed) -> Value {
+    testbed.run_json("adopt --dry-run")
+}
+
+fn wait_for_reset(stream: &TcpStream) {
+    let error = wait_until(|| exchange_echo(stream), Result::is_err).unwrap_err();
+    assert!(!matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut), "{error}");
+}
+
+/// Fails if a datagram from `sender` reaches [`DENIED_PORT`] of `receiver` during `action`.
+fn assert_datagrams_denied(sender: &Machine, receiver: &Machine, action: impl FnOnce()) {
+    let server = receiver.namespace.run(|| UdpSocket::bind(("0.0.0.0", DENIED_PORT))).unwrap();
+    let client = sender.namespace.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+    let address = std::net::SocketAddr::from((receiver.address, DENIED_PORT));
+    measure_max_gap(|| _ = client.send_to(b"forbidden", address), action);
+    server.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    assert_eq!(server.recv(&mut [0; 16]).map_err(|it| it.kind()), Err(ErrorKind::WouldBlock));
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn two_sites_move_to_ceview_and_through_all_changes_without_a_gap() {
+    let OldMesh { sites, machines: [hub, north, south], testbed } = &mut start_old_mesh();
+    let printers = [(&sites[0], "north-printer"), (&sites[1], "south-printer")]
+        .map(|(site, name)| site.add_printer(testbed, name));
+    let pairs = [(&*north, &*south), (south, north), (north, hub), (hub, south)];
+    let streams = pairs.map(|(client, server)| client.connect(server, 7));
+    let (idle, bulk) = (south.connect(north, 7), north.connect(south, 7));
+    let denied = north.connect(south, DENIED_PORT);
+    let (gateway, mut agents) = (["--gateway", ROUTER_ADDRESS], Vec::new());
+
+    assert_streams_survive(&streams.each_ref(), || {
+        agents.push(north.start_agent(testbed, &gateway));
+        exchange_echo(&denied).unwrap();
+        let status = wait_until(|| get_status(testbed), |it| it["denied_flow_count"] == 1);
+        let flow = json!({"source": "north", "destination": "south", "service": "tcp:9"});
+        assert_eq!(
+            (&status["denied_flows"][0], &status["unenforced_pair_count"]),
+            (&flow, &json!(3))
+        );
+        assert!(testbed.run_refused("renumber 100.64.0.0/10").contains("adoption"));
+
+        let id = testbed.run_json("adopt --staged")["id"].clone();
+        let run_step = |verb, options| testbed.run_json(&format!("change {verb} {id} {options}"));
+        wait_for_reset(&denied);
+        assert_eq!(get_status(testbed)["unenforced_pair_count"], 1);
+        assert_datagrams_denied(south, north, || {
+            assert!(!south.can_connect(north, DENIED_PORT) && south.can_connect(hub, DENIED_PORT));
+            assert!(south.can_connect(north, 7) && north.is_on_old_mesh(&bulk));
+            assert!(
+                testbed.run_refused(&format!("change approve-retire {id}")).contains("south, hub")
+            );
+
+            agents.push(hub.start_agent(testbed, &[]));
+            assert!(north.is_on_old_mesh(&bulk));
+            run_step("advance", "--tag north-gateway");
+            agents.push(south.start_agent(testbed, &gateway));
+            assert!(north.is_on_old_mesh(&bulk));
+            for (verb, is_expected) in [("advance", false), ("revert", true), ("advance", false)] {
+                run_step(verb, "--tag south-gateway");
+                assert_eq!(north.is_on_old_mesh(&bulk), is_expected, "verb={verb}");
+            }
+            run_step("advance", "--all");
+            run_step("approve-retire", "--wait complete");
+        });
+    });
+
+    let printer_streams = [(&south.namespace, "north-printer"), (&printers[0], "south-printer")]
+        .map(|(client, name)| wait_for_echo(client, &get_echo_address(testbed, name).to_string()));
+    let all_streams = Vec::from_iter(streams.iter().chain(&printer_streams));
+    assert_streams_survive(&all_streams, || {
+        for machine in [&mut *hub, &mut *north, &mut *south] {
+            machine.wireguard = None;
+        }
+        assert_datagrams_denied(south, north, || {
+            run_all_changes(&testbed.cluster, &build_policy(&["tcp:7", "udp:7"]))
+        });
+    });
+    exchange_echo(&idle).unwrap();
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn an_abort_and_a_restart_keep_the_old_mesh_and_a_stop_closes_it() {
+    let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    let mut agent = north.start_agent(testbed, &[]);
+    assert_eq!(agent.run_check("old mesh")["verdict"], "warning");
+    let stream = south.connect(north, 7);
+    let id = testbed.run_json("adopt")["id"].clone();
+
+    agent.kill();
+    assert!(!south.can_connect(north, DENIED_PORT) && !north.can_connect(south, DENIED_PORT));
+    north.namespace.run(|| agent.restart());
+    exchange_echo(&stream).unwrap();
+    assert!(!south.can_connect(north, DENIED_PORT));
+
+    testbed.run_json(&format!("change abort {id}"));
+    assert!(south.can_connect(north, DENIED_PORT));
+    exchange_echo(&stream).unwrap();
+
+    agent.kill();
+    north.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+    exchange_echo(&stream).unwrap();
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn an_agent_whose_address_differs_leaves_the_old_mesh_alone() {
+    let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    north.run("ip address add 10.10.0.77/24 dev $WG && ip address delete 10.10.0.2/16 dev $WG");
+    let mut agent = north.spawn_agent(testbed, &[]);
+    assert_eq!(agent.wait_for_exit().code(), Some(1));
+    assert!(
+        agent.read_log().contains("has address=10.10.0.77, and node=north has address=10.10.0.2")
+    );
+    north.run("ip address flush dev $WG && ip address add 10.10.0.2/16 dev $WG");
+    assert!(north.can_connect(south, DENIED_PORT));
+}

@@ -1,0 +1,60 @@
+# Adopting a running mesh
+
+## Problem
+
+A model tester imported a wireguard-go mesh and started `--tun` on one server. The server lost every unmigrated machine at once, because the
+agent routes and firewalls the whole range. There was no way onto Ceview without an outage or a manual renumber.
+
+The options below were compared by argument. Only the chosen ones were built.
+
+## The path through the old mesh
+
+| option | verdict |
+|---|---|
+| `throw` routes for unmigrated machines, and the policy as nftables rules | A second filter in a second language, with a kernel update for each rule change and each switch. At the switch, Ceview's filter would know no open connection, and would have to read conntrack, which many hubs do not run |
+| redirect the old interface into a second TUN device with `tc` | One filter, but another device, another module, and state that outlives the agent |
+| packet sockets on the old interface | Chosen. A socket for all protocols sees a packet before `tc` ingress and nftables drop it, and sends without a route. So the existing isolation stays whole, and a stopped agent fails closed |
+
+With one filter for both paths, a switch changes one branch in the send path. No flow moves, and the two ends can be on different paths.
+
+The cost is that old traffic crosses the agent, with one system call for each outbound packet, and stops with it.
+
+A hub needs three exceptions, all for packets that enter and leave by the old interface: a routing rule and two firewall rules. They end at the
+retirement.
+
+## Who is at an address
+
+The filter needs the tags of a machine that has no agent.
+
+| option | verdict |
+|---|---|
+| a real peering with the reserved node | Every gate assumes that both ends of a peering have keys, leases and acknowledgements |
+| the whole inventory on every node | It grows with the square of the fleet, and breaks R2 |
+| a record on request, in a table of its own | Chosen. The node asks as it does for a peering, and gets a peer without a key. Retags reach it in their own generation. At the enrollment, a peering replaces it in place |
+
+A machine that enrolls is assumed to be on the old mesh until it forwards without that. Otherwise its peers would leave the working path
+between its enrollment and its first report, and for good if its agent then failed to start.
+
+## The switch
+
+The first plan gated each pair's switch on both ends having acknowledged their peering. That is state for each pair, and still breaks a pair whose
+tunnel cannot be set up. A switched pair now sends on the old mesh whenever its tunnel has no session. The first packet starts the handshake, so
+a switch loses nothing. The receiver reports a peer that keeps falling back, and that holds the retirement, which is the only step that could break it.
+
+The state machine keeps bitmaps of the state that each node has and should have. Advance, revert and abort change only the second, and one
+function moves at most 8,192 nodes in each entry. The model check fails without any one of the four gates.
+
+## Observing
+
+A dry run needs the flows of the old mesh, including those between machines that no rule relates. So an observing node keeps a table by address,
+and asks for records in the background. That table later gives the filter each flow's initiator.
+
+A connection that is older than the first agent has no record anywhere. Resetting it, as everywhere else, would end every connection at the
+start of an adoption. It is the one place where a listener decides a direction, and only on the start that creates the interface. The old mesh
+allowed both directions, so an error opens nothing that was closed, and it shows in the dry run. `TCP_INFO` could tell the two ends apart,
+because only an active open counts its SYN in `bytes_acked`, but that needs a consistent sample of a busy socket, and was not built.
+
+## What remains
+
+- Rule changes count only peerings, so one can be `complete` while an offline node still passes the removed flow to an unenrolled machine.
+- Kernel WireGuard and Tailscale are untested.
