@@ -144,6 +144,9 @@ impl Report {
             Self::OldAddressUses(uses) => 1 + uses.len(),
             Self::Idle(peers) => 1 + 4 * peers.len(),
             Self::Addresses(_) => 2,
+            // The first write to a node copies its neighbors while a reader has a clone of the state.
+            Self::Offline => 8,
+            Self::Online | Self::OnlineSince(_) | Self::RequestLease { .. } => 4,
             // By its size: the leader copies it to every follower, ahead of the next rule change.
             Self::OfferKeys { .. } => 16,
             Self::RequestPeering(_) | Self::Resync(_) => 8,

@@ -102,7 +102,7 @@ impl GenerationLog {
         &self,
         generation: Generation,
     ) -> impl Iterator<Item = (Generation, &PendingGeneration)> {
-        let generations = self.index.wide_generations.range(Generation(generation.0 + 1)..);
+        let generations = self.index.list_wide_after(generation).iter();
         generations.map(|generation| (*generation, &*self.history.pending[generation]))
     }
 
@@ -269,7 +269,7 @@ impl GenerationLog {
             && (class_nodes.len() * WIDE_CLASS_RATIO >= active.len()
                 || nodes.len() >= MIN_WIDE_AUDIENCE_COUNT.max(active.len() / WIDE_AUDIENCE_RATIO));
         if is_wide {
-            self.index.wide_generations.insert(head.generation);
+            self.index.wide_generations.push(head.generation);
         } else {
             for (node_id, index) in publication.iter_delta_indexes() {
                 self.backlogs[node_id].push((head.generation, index));

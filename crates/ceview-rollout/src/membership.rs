@@ -244,6 +244,9 @@ impl Members {
         node.cut_off_at = node.cut_off_at.max(now + duration);
         node.offline_since = now;
         self.nodes.acks[node_id].snapshot_generation = snapshot_generation;
+        if self.is_resyncing(node_id) {
+            self.nodes.resyncing.insert(node_id.0);
+        }
         observer.notify(node_id, Notice::Readmit);
     }
 
@@ -289,9 +292,24 @@ impl Members {
         acked < snapshot_generation
     }
 
+    /// Returns those of `nodes` for which [`Self::is_resyncing`] holds.
+    pub fn select_resyncing(&self, nodes: &RoaringBitmap) -> RoaringBitmap {
+        nodes & &self.nodes.resyncing
+    }
+
+    /// Returns a superset of the nodes that have an earlier or a suspected instance (R28, R33).
+    pub fn get_nodes_with_instances(&self) -> &RoaringBitmap {
+        &self.nodes.with_instances
+    }
+
     pub fn set_acked(&mut self, node_id: NodeId, acked: Generation, stored: Generation) {
         let state = &mut self.nodes.acks[node_id];
+        let has_resynced =
+            state.acked < state.snapshot_generation && state.snapshot_generation <= acked;
         (state.acked, state.stored) = (acked, stored);
+        if has_resynced {
+            self.nodes.resyncing.remove(node_id.0);
+        }
     }
 
     pub fn set_status(&mut self, node_id: NodeId, status: NodeStatus) {
@@ -334,6 +352,11 @@ impl Members {
                     && self.get_untagged().contains(id.0) == node.record.identity.tags.is_empty()
                     && self.get_ack_state(id).snapshot_generation == node.snapshot_generation,
                 "a column is wrong for node_id={id}"
+            );
+            ensure!(
+                self.nodes.resyncing.contains(id.0) == self.is_resyncing(id)
+                    && (self.nodes.with_instances.contains(id.0) || !node.instances.has_others()),
+                "an index lacks node_id={id}"
             );
             let NodeTable { cut_off_timers, lease_timers, connected, .. } = &self.nodes;
             ensure!(

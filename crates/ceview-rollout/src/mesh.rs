@@ -161,7 +161,7 @@ impl Mesh {
         if self.check_timers(observer) {
             self.advance_rule_changes(observer);
         }
-        self.sweep_due_cohort();
+        self.sweep_due_cohort(observer);
         self.advance_renumber(observer);
         self.advance_rotations(observer);
         self.advance_revocations();

@@ -197,7 +197,8 @@ fn measure_rule_changes(cluster: &mut Cluster) {
     }
     cluster.has_reader = false;
     cluster.measure_step("rule change, late acks", |cluster| apply_policy(cluster, 2));
-    cluster.measure_step("  3 s without any", |cluster| cluster.wait_for(SECOND * 3));
+    cluster.measure_step("  1 s without any", |cluster| cluster.wait_for(SECOND));
+    cluster.measure_step("  2 s more", |cluster| cluster.wait_for(SECOND * 2));
     cluster.measure_step("  acks", |cluster| _ = acknowledge_all(cluster));
 }
 

@@ -49,7 +49,7 @@ fn list_overdue_candidates(ids: Range<u32>, common: &Common) -> RoaringBitmap {
     cohort.insert_range(ids);
     cohort &= members.active();
     let emitted_by = common.now() - common.settings.step_timeout.max(MAX_REPORT_INTERVAL);
-    let resyncing = collect_sorted(cohort.iter().filter(|&it| members.is_resyncing(NodeId(it))));
+    let resyncing = members.select_resyncing(&cohort);
     common.generations.list_late_candidates(&cohort, emitted_by)
         | resyncing
         | (cohort - members.connected())
@@ -78,8 +78,15 @@ impl Responsiveness {
                 return None;
             }
             let node = &common.members[node_id];
-            let silence_start = get_silence_start(node, common);
             let is_overdue = |start| now >= start + get_response_timeout(node, common);
+            // This is nearly every candidate, and needs no search of its backlog.
+            if matches!(status, Some(Status::Unresponsive { .. }))
+                && node.replica.is_none()
+                && is_overdue(node.offline_since)
+            {
+                return status;
+            }
+            let silence_start = get_silence_start(node, common);
             match status {
                 Some(Status::Unresponsive { since }) if !silence_start.is_some_and(is_overdue) => {
                     Some(Status::Recovering {

@@ -1,7 +1,6 @@
 //! Takes the nodes that acknowledge or store generations out of their audiences (R4).
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::time::Duration;
 
 use ceview_model::{Generation, NodeId};
@@ -94,8 +93,8 @@ impl GenerationLog {
         mut visit: impl FnMut(&mut Self, Generation, &RoaringBitmap),
     ) {
         let Some(oldest) = nodes.iter().map(|(_, previous)| previous.stored).min() else { return };
-        let range = (Bound::Excluded(oldest.min(acked)), Bound::Included(acked));
-        let generations = Vec::from_iter(self.index.wide_generations.range(range).copied());
+        let generations = self.index.list_wide_after(oldest);
+        let generations = generations[..generations.partition_point(|&it| it <= acked)].to_vec();
         if generations.is_empty() {
             return;
         }
@@ -114,8 +113,10 @@ impl GenerationLog {
     fn release_generation(&mut self, generation: Generation, version: FormatVersion) {
         let pending = self.history.get_pending_mut(generation);
         if pending.count_remaining_nodes() == 0 {
+            if pending.classes.is_some() {
+                self.index.wide_generations.retain(|&it| it != generation);
+            }
             self.history.pending.remove(&generation);
-            self.index.wide_generations.remove(&generation);
             self.index.compactable_generations.remove(&generation);
         } else if pending.is_compactable() {
             self.index.compactable_generations.insert(generation);

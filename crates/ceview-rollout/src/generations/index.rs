@@ -8,8 +8,8 @@ use crate::node_map::NodeMap;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct LogIndex {
-    /// The pending generations that are in no backlog.
-    pub wide_generations: imbl::OrdSet<Generation>,
+    /// The pending generations that are in no backlog, in ascending order.
+    pub wide_generations: Vec<Generation>,
     pub compactable_generations: imbl::OrdSet<Generation>,
     /// The nodes whose backlog is not empty.
     pub unstored_backlogs: RoaringBitmap,
@@ -22,7 +22,7 @@ impl LogIndex {
         let mut index = Self::default();
         for (&generation, pending) in &history.pending {
             if pending.classes.is_some() {
-                index.wide_generations.insert(generation);
+                index.wide_generations.push(generation);
             }
             if pending.is_compactable() {
                 index.compactable_generations.insert(generation);
@@ -36,5 +36,9 @@ impl LogIndex {
             }
         }
         index
+    }
+
+    pub fn list_wide_after(&self, generation: Generation) -> &[Generation] {
+        &self.wide_generations[self.wide_generations.partition_point(|&it| it <= generation)..]
     }
 }

@@ -46,6 +46,11 @@ impl Instances {
         self.lock_id
     }
 
+    /// Returns whether an earlier or a suspected instance is recorded, even if its lease has ended.
+    pub fn has_others(&self) -> bool {
+        !(self.earlier.is_empty() && self.suspected.is_empty())
+    }
+
     pub fn has_stopped(&self) -> bool {
         self.has_stopped
     }

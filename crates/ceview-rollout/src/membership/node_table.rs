@@ -35,6 +35,10 @@ type Nodes = NodeMap<Node, 8>;
 pub(super) struct NodeTable {
     nodes: Nodes,
     pub acks: NodeMap<AckState, 256>,
+    /// The nodes whose `acked` is before their `snapshot_generation`.
+    pub resyncing: RoaringBitmap,
+    /// Each node that has had an earlier or a suspected instance since this table was decoded.
+    pub with_instances: RoaringBitmap,
     /// What network selectors match.
     pub target_addresses: NodeMap<Ipv4Addr, 256>,
     /// The only nodes that selectors of users match.
@@ -58,6 +62,8 @@ impl NodeTable {
         let snapshot_generation = node.snapshot_generation;
         self.acks.insert(node_id, AckState { acked, stored, snapshot_generation });
         self.failover_ends.insert(node_id, std::mem::take(&mut node.encoded_failover_ends_at));
+        self.resyncing.extend((acked < snapshot_generation).then_some(node_id.0));
+        self.with_instances.extend(node.instances.has_others().then_some(node_id.0));
         if node.is_active() {
             self.cut_off_timers.schedule_node(node_id, node.cut_off_at);
         }
@@ -68,6 +74,13 @@ impl NodeTable {
         self.nodes.insert(node_id, node);
         self.set_replica(node_id, replica);
         self.edit_record(node_id, |_| {});
+    }
+
+    /// Call after adding an earlier or a suspected instance to `node_id`.
+    pub fn index_instances(&mut self, node_id: NodeId) {
+        if self.nodes[node_id].instances.has_others() {
+            self.with_instances.insert(node_id.0);
+        }
     }
 
     pub fn set_replica(&mut self, node_id: NodeId, replica: Option<ReplicaId>) {
@@ -104,6 +117,7 @@ impl NodeTable {
 
     pub fn remove(&mut self, node_id: NodeId) {
         self.acks.remove(node_id);
+        self.resyncing.remove(node_id.0);
         self.failover_ends.remove(node_id);
         self.target_addresses.remove(node_id);
         self.untagged.remove(node_id.0);

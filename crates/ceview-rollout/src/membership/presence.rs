@@ -11,7 +11,7 @@ use crate::node_map::iter_ids;
 use crate::{Behavior, ClusterTime, FormatVersion, Gate, Node, Notice, Observer, ReplicaId};
 
 /// The most nodes of dead replicas that one entry marks offline (R23).
-const MAX_EXPIRY_COUNT: usize = 4096;
+const MAX_EXPIRY_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaPresence {

@@ -13,15 +13,24 @@ use crate::{Behavior, CutOffReason, Mesh, Observer};
 const MIN_COHORT_LENGTH: u32 = 16_384;
 
 impl Mesh {
-    /// Judges the responsiveness of the nodes that are due in the elapsed part of this second.
-    pub(super) fn sweep_due_cohort(&mut self) {
+    /// Marks more nodes of a dead replica offline, and judges the responsiveness of the nodes that are
+    /// due in the elapsed part of this second.
+    pub(super) fn sweep_due_cohort(&mut self, observer: &mut dyn Observer) {
+        let (now, version) = (self.now(), self.common.version);
+        if !version.supports(Behavior::CohortTimers) {
+            return;
+        }
+        self.common.members.expire_replicas(
+            now,
+            self.settings().replica_timeout,
+            version,
+            observer,
+        );
         let remaining = self.next_sweep_at.duration_since(self.now());
         let elapsed_ms = SWEEP_INTERVAL.saturating_sub(remaining).as_millis() as u64;
         let id_count = u64::from(self.common.members.get_next_id().0);
         let end = (id_count * elapsed_ms / SWEEP_INTERVAL.as_millis() as u64) as u32;
-        if self.common.version.supports(Behavior::CohortTimers)
-            && end >= self.first_unswept_id + MIN_COHORT_LENGTH
-        {
+        if end >= self.first_unswept_id + MIN_COHORT_LENGTH {
             let start = std::mem::replace(&mut self.first_unswept_id, end);
             self.deadlines.responsiveness.update(start..end, &self.common);
         }

@@ -7,6 +7,7 @@
 //! either again until its [`crate::Report::Return`] is committed.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use ceview_model::{NodeId, RuleSet, Service, subtract_services};
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::service_lookup::ServiceLookup;
 use super::silent_pairs::{Pair, RemovedServices, SilentPairs};
 use crate::common::Common;
-use crate::node_map::iter_ids;
+use crate::node_map::{collect_sorted, iter_ids};
 use crate::{Notice, Observer};
 
 /// Bounds the memory, and the work of one entry (R23). A pair without a barrier counts as having every
@@ -48,16 +49,35 @@ pub(crate) struct Barriers {
     barriers: Vec<Barrier>,
 }
 
+/// One bit for each node ID. A sparse roaring bitmap needs a binary search for each test.
+#[derive(Clone)]
+struct DenseSet(Rc<[u64]>);
+
+impl DenseSet {
+    fn new(nodes: &RoaringBitmap, common: &Common) -> Self {
+        let mut words = vec![0; common.members.get_next_id().0.div_ceil(u64::BITS) as usize];
+        nodes.iter().for_each(|id| words[(id / u64::BITS) as usize] |= 1 << (id % u64::BITS));
+        Self(words.into())
+    }
+
+    fn contains(&self, NodeId(id): NodeId) -> bool {
+        self.0[(id / u64::BITS) as usize] >> (id % u64::BITS) & 1 == 1
+    }
+}
+
 /// Iterates over the peerings of `nodes` whose other end is in `peers`, in both directions.
 pub(super) fn iter_peered_pairs<'a>(
     nodes: &'a RoaringBitmap,
     peers: &'a RoaringBitmap,
     common: &'a Common,
 ) -> impl Iterator<Item = Pair> + 'a {
+    let [is_node, is_peer] = [nodes, peers].map(|set| DenseSet::new(set, common));
     iter_ids(nodes).flat_map(move |node_id| {
-        let peers = common.peerings.get(node_id).keys().filter(|peer| peers.contains(peer.0));
+        let (is_node, is_peer) = (is_node.clone(), is_peer.clone());
+        let peers =
+            common.peerings.get(node_id).keys().filter(move |&&peer| is_peer.contains(peer));
         peers.flat_map(move |&peer| {
-            let reverse = (!nodes.contains(peer.0)).then_some([peer, node_id]);
+            let reverse = (!is_node.contains(peer)).then_some([peer, node_id]);
             reverse.into_iter().chain([[node_id, peer]])
         })
     })
@@ -65,12 +85,8 @@ pub(super) fn iter_peered_pairs<'a>(
 
 /// Returns the active nodes that hold a lease, and that no replica serves.
 pub(super) fn list_offline_nodes(common: &Common) -> RoaringBitmap {
-    let unreachable = common.members.active() - common.members.reachable();
-    let is_offline = |&index: &u32| {
-        let node = &common.members[NodeId(index)];
-        node.replica.is_none() && node.is_leased(common.now())
-    };
-    unreachable.iter().filter(is_offline).collect()
+    let offline = common.members.active() - common.members.connected();
+    collect_sorted(offline.iter().filter(|&it| common.members[NodeId(it)].is_leased(common.now())))
 }
 
 impl Barriers {
@@ -103,7 +119,9 @@ impl Barriers {
         let first_generation = members.recovery().first_generation();
         let may_run_lost_rules =
             |&index: &u32| members.may_enforce_older(NodeId(index), first_generation, common.now());
-        offline -= RoaringBitmap::from_iter(offline.iter().filter(may_run_lost_rules));
+        if first_generation.0 > 0 {
+            offline -= collect_sorted(offline.iter().filter(may_run_lost_rules));
+        }
         let stored = self.barriers.iter().flat_map(|barrier| barrier.limits.iter());
         let capacity = MAX_PAIR_COUNT - stored.map(|limit| limit.pairs.len()).sum::<usize>();
         let new_nodes = &offline - &self.nodes;
@@ -111,7 +129,9 @@ impl Barriers {
         if pairs.is_empty() || self.barriers.len() == MAX_BARRIER_COUNT {
             return;
         }
-        let nodes = RoaringBitmap::from_iter(pairs.iter().flatten().map(|end| end.0));
+        let mut is_end = vec![false; members.get_next_id().0 as usize];
+        pairs.iter().flatten().for_each(|end| is_end[end.0 as usize] = true);
+        let nodes = collect_sorted(offline.iter().filter(|&index| is_end[index as usize]));
         for node_id in iter_ids(&(&nodes - &self.nodes)) {
             observer.notify(node_id, Notice::Readmit);
         }
@@ -170,13 +190,13 @@ fn build_limits(
         group_indexes.extend(group.iter_open(common).map(|(pair, _)| (pair, index)));
     }
     let mut lookup = ServiceLookup::new(rules, &[], common);
-    let mut alike_pairs: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
+    let mut alike_pairs: HashMap<_, Vec<Pair>> = HashMap::default();
     for pair in pairs {
         let key = (lookup.classify(pair), group_indexes.get(&pair).copied());
         alike_pairs.entry(key).or_default().push(pair);
     }
     let mut pairs_by_services: BTreeMap<Arc<[Service]>, Vec<Pair>> = BTreeMap::new();
-    for ((_, group_index), mut pairs) in alike_pairs {
+    for ((_, group_index), mut pairs) in BTreeMap::from_iter(alike_pairs) {
         let removals = group_index.map_or(&[][..], |index| removed.groups()[index].removals());
         if removals.iter().all(|removal| removal.is_complete) {
             let mut services = lookup.list_services(pairs[0]).to_vec();

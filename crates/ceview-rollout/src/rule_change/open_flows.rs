@@ -13,11 +13,14 @@ use super::{Exposure, RuleChange, RuleChanges};
 use crate::classes::{Classifier, MAX_LISTED_COUNT, Relations, ServiceSets, SetIds};
 use crate::common::Common;
 use crate::membership::Members;
-use crate::node_map::iter_ids;
+use crate::node_map::{collect_sorted, iter_ids};
 use crate::{Behavior, Node};
 
 /// How long the search waits for live nodes, whose acks each shorten it.
 const SEARCH_DELAY: Duration = Duration::from_millis(500);
+/// It waits up to `step_timeout` while this many live nodes, and one in `SPREADING_RATIO`, lack the change.
+const MIN_SPREADING_COUNT: u64 = 8192;
+const SPREADING_RATIO: u64 = 8;
 /// Each change that waits for its search holds two rule sets.
 const MAX_UNSEARCHED_COUNT: usize = 4;
 /// If a pair loses more port ranges than this, no later change counts as allowing them again.
@@ -30,11 +33,27 @@ fn is_outside_audience(node: &Node, generation: Generation, common: &Common) -> 
         && !common.generations.get_pending(generation).contains(node.id().0)
 }
 
+/// Returns whether so many live nodes are about to acknowledge `change` that a search would list much of
+/// the mesh's peerings, and delay those acknowledgements (R23).
+fn is_spreading(change: &RuleChange, common: &Common) -> bool {
+    let (pending, members) = (common.generations.get_pending(change.generation), &common.members);
+    common.version.supports(Behavior::CohortTimers)
+        && common.now() < change.started_at + common.settings.step_timeout
+        && pending.intersection_len(members.reachable())
+            > MIN_SPREADING_COUNT.max(members.active().len() / SPREADING_RATIO)
+}
+
 impl RuleChanges {
     /// Searches the changes for which more acknowledgements would not shorten the search much.
     /// `rules` are the current ones.
     pub fn search_due_changes(&mut self, common: &Common, rules: &RuleSet) {
         let mut remaining_count = self.iter().filter(|it| !it.is_searched()).count();
+        let oldest = self.iter().find(|change| !change.is_searched());
+        if remaining_count <= MAX_UNSEARCHED_COUNT
+            && oldest.is_some_and(|it| is_spreading(it, common))
+        {
+            return;
+        }
         self.search_while(common, rules, |change| {
             remaining_count -= 1;
             remaining_count >= MAX_UNSEARCHED_COUNT
@@ -138,6 +157,16 @@ fn find_cover(
     Some(cover)
 }
 
+/// Returns a superset of the nodes that may forward under rules from before `generation`.
+fn list_lagging_candidates(generation: Generation, common: &Common) -> RoaringBitmap {
+    let (members, mut inactive) = (&common.members, RoaringBitmap::new());
+    inactive.insert_range(..members.get_next_id().0);
+    (inactive - members.active())
+        | members.select_resyncing(members.active())
+        | members.get_nodes_with_instances()
+        | common.generations.get_pending(generation)
+}
+
 /// Lists both directions of each peering that has an end in `cover`, and whose ends may both be
 /// before `generation`. The list is sorted.
 fn list_lagging_pairs(
@@ -153,13 +182,15 @@ fn list_lagging_pairs(
             && is_included(node.id())
     };
     let is_lagging = |node_id| common.members.get(node_id).is_some_and(check_node);
-    let cover = cover.unwrap_or_else(|| (0..common.members.get_next_id().0).collect());
-    let cover = RoaringBitmap::from_iter(cover.iter().filter(|&index| is_lagging(NodeId(index))));
+    let candidates = list_lagging_candidates(generation, common);
+    let cover = cover.map_or_else(|| candidates.clone(), |cover| cover & &candidates);
+    let cover = collect_sorted(cover.iter().filter(|&index| is_lagging(NodeId(index))));
     if cover.is_empty() {
         return Vec::new();
     }
     // One pass in ID order costs less than reading the peers of a few hubs.
-    let flags = Vec::from_iter((0..common.members.get_next_id().0).map(NodeId).map(is_lagging));
+    let mut flags = vec![false; common.members.get_next_id().0 as usize];
+    iter_ids(&candidates).for_each(|node_id| flags[node_id.0 as usize] = is_lagging(node_id));
     let mut pairs = Vec::new();
     for node_id in iter_ids(&cover) {
         for (&peer, peering) in common.peerings.get(node_id).iter() {

@@ -7,16 +7,21 @@ use ceview_model::{Identity, NodeId, RuleSet, Service, subtract_services};
 use foldhash::HashMap;
 
 use super::silent_pairs::Pair;
-use crate::classes::Classifier;
+use crate::classes::{Classifier, Partition};
 use crate::common::Common;
 use crate::membership::{Members, Membership};
+
+/// Classifying one node costs about as much as partitioning this many.
+const PARTITION_RATIO: usize = 64;
 
 pub(super) struct ServiceLookup<'a> {
     rules: &'a RuleSet,
     members: &'a Members,
     identities: BTreeMap<NodeId, Arc<Identity>>,
     classifier: Classifier<'a>,
-    classes: HashMap<NodeId, u32>,
+    /// Built once many nodes have been classified. `classes` then has parts for keys, and not nodes.
+    partition: Option<Partition>,
+    classes: HashMap<u32, u32>,
     services_by_classes: HashMap<[u32; 2], Arc<[Service]>>,
 }
 
@@ -31,6 +36,7 @@ impl<'a> ServiceLookup<'a> {
             members: &common.members,
             identities: retags.cloned().collect(),
             classifier: Classifier::new(rules.as_slice()),
+            partition: None,
             classes: HashMap::default(),
             services_by_classes: HashMap::default(),
         }
@@ -38,8 +44,16 @@ impl<'a> ServiceLookup<'a> {
 
     /// Returns a key that pairs share only if the rules allow the same services on them.
     pub fn classify(&mut self, pair: Pair) -> [u32; 2] {
+        if self.partition.is_none()
+            && self.classes.len() * PARTITION_RATIO > self.members.get_next_id().0 as usize
+        {
+            let mut partition = self.classifier.partition_nodes(self.members);
+            self.identities.keys().for_each(|&node_id| partition.split_off([node_id]));
+            (self.partition, self.classes) = (Some(partition), HashMap::default());
+        }
         pair.map(|end| {
-            *self.classes.entry(end).or_insert_with(|| {
+            let key = self.partition.as_ref().map_or(end.0, |partition| partition.get_part(end));
+            *self.classes.entry(key).or_insert_with(|| {
                 self.classifier.classify(self.members[end].to_subject(&self.identities))
             })
         })

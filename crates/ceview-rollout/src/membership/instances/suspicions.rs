@@ -20,6 +20,7 @@ impl Members {
         let previous = std::mem::replace(&mut node.instances.lock_id, lock_id);
         if ![LockId::default(), lock_id].contains(&previous) && node.is_leased(now) {
             suspect_instance(node, acked, now);
+            self.nodes.index_instances(node_id);
         }
     }
 
@@ -38,6 +39,7 @@ impl Members {
             && settings.get_lease_terms(&node.record.identity).allows_offline_start
         {
             suspect_disk(&mut self.nodes[node_id], generation, now);
+            self.nodes.index_instances(node_id);
         }
     }
 

@@ -37,6 +37,7 @@ impl Members {
             // Two instances were admitted while none was known. The second one's acknowledgements
             // may be on their way, and must not count for the first.
             freeze_current_instance(node, acked, now);
+            self.nodes.index_instances(node_id);
             observer.notify(node_id, Notice::Readmit);
         }
     }
@@ -49,6 +50,7 @@ impl Members {
             freeze_current_instance(node, acked, now);
         }
         node.instances.current = instance;
+        self.nodes.index_instances(node_id);
     }
 
     /// Records that the process of the revoked `node_id` that holds `lock_id` says it has stopped.
@@ -75,6 +77,7 @@ impl Members {
             let lease_expires_at = compute_lease_end(now, duration);
             node.instances.earlier =
                 vec![EarlierInstance { acked: Generation(0), lease_expires_at }];
+            self.nodes.index_instances(node_id);
             self.recovery.awaited.insert(node_id.0);
         }
     }
