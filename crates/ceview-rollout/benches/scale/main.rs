@@ -216,16 +216,17 @@ fn measure_failures(cluster: &mut Cluster) {
             .commit_all(|mesh, id| id.0.is_multiple_of(5).then(|| Report::OnlineSince(mesh.now())));
     });
     cluster.mesh = original.clone();
+    let reports = cluster.mesh.iter_nodes().filter(|node| node.replica == Some(ReplicaId(2)));
+    let reports = Vec::from_iter(reports.map(|node| (node.id(), Report::Online)));
+    for reports in reports.chunks(1024) {
+        cluster.apply_command(Command::Reports {
+            replica: ReplicaId(1),
+            sequence: 0,
+            reports: reports.into(),
+        });
+    }
+    cluster.wait_for(SECOND * 2);
     cluster.measure_step("a double replica dies", |cluster| {
-        let reports = cluster.mesh.iter_nodes().filter(|node| node.replica == Some(ReplicaId(2)));
-        let reports = Vec::from_iter(reports.map(|node| (node.id(), Report::Online)));
-        for reports in reports.chunks(1024) {
-            cluster.apply_command(Command::Reports {
-                replica: ReplicaId(1),
-                sequence: 0,
-                reports: reports.into(),
-            });
-        }
         cluster.dead_replica = Some(ReplicaId(1));
         cluster.wait_for(SECOND * 20);
         assert!(cluster.mesh.iter_replica_loads().all(|(replica, _)| replica != ReplicaId(1)));

@@ -9,6 +9,7 @@ mod enrollment;
 mod exclusions;
 mod fleet;
 mod instances;
+mod large_fleet;
 mod late_proposals;
 mod open_flows;
 mod peering;
