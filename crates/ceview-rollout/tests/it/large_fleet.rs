@@ -177,7 +177,9 @@ fn each_node_replays_what_a_backlog_of_its_own_would_have() {
             twins.mesh = Mesh::decode(&twins.mesh.encode()).unwrap();
         }
     }
-    let replay = |mesh: &Mesh, id| build_replay(mesh, id, heads[&mesh.get_stored(id)]);
+    let replay = |mesh: &Mesh, id| {
+        build_replay(mesh, id, *heads.range(mesh.get_stored(id)..).next().unwrap().1)
+    };
     // This node of site 1 has stored nothing: six rule changes and one peering.
     assert_eq!(replay(&twins.mesh, NodeId(901)).deltas.len(), 7);
     twins.assert_equal(|mesh, id| (mesh.get_acked(id), mesh.count_backlog(id), replay(mesh, id)));
