@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use ceview_policy::TextPatch;
+use ceview_policy::{Splice, TextPatch, compute_checksum};
 use serde::{Deserialize, Serialize};
 
-use crate::{PolicyPatchRequest, PolicyRequest, TextSplice};
+use crate::{PolicyEditRequest, PolicyPatchRequest, PolicyRequest, RuleChangeOptions, TextSplice};
 
 /// A shorter text takes few packets, so a patch would save nothing.
 const MIN_PATCHED_BYTES: usize = 4096;
@@ -23,14 +23,9 @@ impl KnownPolicy {
             return None;
         }
         let patch = TextPatch::compute(&self.text, &request.text);
-        let to_splice = |ceview_policy::Splice { offset, removed_length, inserted }| TextSplice {
-            offset,
-            removed_length,
-            inserted: inserted.into(),
-        };
         (patch.count_bytes() < request.text.len() / 2).then(|| PolicyPatchRequest {
             base_sha256: hash_policy_text(&self.text),
-            splices: patch.0.into_iter().map(to_splice).collect(),
+            splices: to_splices(patch),
             inventory: request.inventory.clone(),
             options: request.options,
         })
@@ -45,13 +40,38 @@ impl PolicyPatchRequest {
 
     /// Returns the patched text, or `None` if the splices do not fit `base`.
     pub fn apply_splices(&self, base: &str) -> Option<String> {
-        let splices = self.splices.iter().map(|splice| ceview_policy::Splice {
-            offset: splice.offset,
-            removed_length: splice.removed_length,
-            inserted: splice.inserted.as_str().into(),
-        });
-        TextPatch(splices.collect()).apply(base)
+        to_text_patch(&self.splices).apply(base)
     }
+}
+
+impl PolicyEditRequest {
+    /// Returns the edit that turns `base`, the text of the policy `base_id`, into `edited`.
+    pub fn new(base_id: u64, base: &str, edited: &str, options: RuleChangeOptions) -> Self {
+        let splices = to_splices(TextPatch::compute(base, edited));
+        Self { base_id, base_crc32: compute_checksum(base), splices, options }
+    }
+
+    pub fn to_text_patch(&self) -> TextPatch {
+        to_text_patch(&self.splices)
+    }
+}
+
+fn to_splices(patch: TextPatch) -> Vec<TextSplice> {
+    let to_splice = |Splice { offset, removed_length, inserted }| TextSplice {
+        offset,
+        removed_length,
+        inserted: inserted.into(),
+    };
+    patch.0.into_iter().map(to_splice).collect()
+}
+
+fn to_text_patch(splices: &[TextSplice]) -> TextPatch {
+    let splices = splices.iter().map(|splice| Splice {
+        offset: splice.offset,
+        removed_length: splice.removed_length,
+        inserted: splice.inserted.as_str().into(),
+    });
+    TextPatch(splices.collect())
 }
 
 fn hash_policy_text(text: &str) -> String {

@@ -13,6 +13,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub enum Operation {
     ApplyPolicy(PolicyRequest),
+    EditPolicy(crate::PolicyEditRequest),
     RollBackPolicy(RollbackRequest),
     Renumber(RenumberRequest),
     Adopt(crate::AdoptionRequest),
@@ -45,6 +46,7 @@ impl Operation {
         let to_node_path = |name, verb| format!("/v1/nodes/{}/{verb}", encode_segment(name));
         match self {
             Self::ApplyPolicy(body) => ("/v1/policy".into(), to_json(body)),
+            Self::EditPolicy(body) => ("/v1/policy/edit".into(), to_json(body)),
             Self::RollBackPolicy(body) => ("/v1/policy/rollback".into(), to_json(body)),
             Self::Renumber(body) => ("/v1/renumber".into(), to_json(body)),
             Self::Adopt(body) => ("/v1/adoption".into(), to_json(body)),

@@ -8,6 +8,7 @@ pub mod config;
 mod credentials;
 mod dispatcher;
 mod fan_out;
+mod forwarded_edits;
 mod handshake_limit;
 mod heap;
 mod live_count;

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::dispatcher::Dispatcher;
 use crate::fan_out::SharedFanOut;
+use crate::forwarded_edits::ForwardedEdits;
 use crate::live_count::LiveCount;
 use crate::performance::PerformanceRecorder;
 use crate::precedence::Precedence;
@@ -29,6 +30,7 @@ pub struct SharedState {
     pub(crate) fan_out: Arc<SharedFanOut>,
     pub(crate) performance: Arc<PerformanceRecorder>,
     pub(crate) precedence: Precedence,
+    pub(crate) forwarded_edits: ForwardedEdits,
     /// Signals that a step of a transition waits for the next entry.
     pub(crate) unfinished_step: Notify,
     pub(crate) uplink_count: LiveCount,
@@ -41,6 +43,7 @@ impl Default for SharedState {
         let (fan_out, performance): (Arc<SharedFanOut>, Arc<PerformanceRecorder>) =
             Default::default();
         Self {
+            forwarded_edits: ForwardedEdits::default(),
             mesh: RwLock::default(),
             dispatcher: Dispatcher::new(fan_out.clone(), performance.clone()),
             epoch: RwLock::default(),

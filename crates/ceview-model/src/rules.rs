@@ -321,10 +321,39 @@ impl RuleSet {
 
     /// Returns the delta that turns this set into `new`.
     pub fn diff(&self, new: &Self) -> RuleDelta {
-        RuleDelta {
-            removed: subtract_sorted(&self.rules, &new.rules),
-            added: subtract_sorted(&new.rules, &self.rules),
+        let (mut delta, mut old, mut new) = (RuleDelta::default(), &self.rules[..], &new.rules[..]);
+        while let ([old_first, old_rest @ ..], [new_first, new_rest @ ..]) = (old, new) {
+            // Most rules are equal, and that test is faster than an ordering.
+            if old_first == new_first {
+                (old, new) = (old_rest, new_rest);
+            } else if old_first < new_first {
+                delta.removed.push(old_first.clone());
+                old = old_rest;
+            } else {
+                delta.added.push(new_first.clone());
+                new = new_rest;
+            }
         }
+        delta.removed.extend_from_slice(old);
+        delta.added.extend_from_slice(new);
+        delta
+    }
+
+    /// Returns this set with `delta` applied. It copies each rule once.
+    pub fn with_delta(&self, delta: &RuleDelta) -> Self {
+        let edits = list_last_edits(&[delta]);
+        let mut rules = Vec::with_capacity(self.rules.len() + delta.added.len());
+        let mut remaining = &self.rules[..];
+        for &(rule, is_added) in &edits {
+            let (kept, rest) = remaining.split_at(count_rules_before(remaining, rule));
+            rules.extend_from_slice(kept);
+            rules.extend(is_added.then(|| rule.clone()));
+            remaining = rest.strip_prefix(std::slice::from_ref(rule)).unwrap_or(rest);
+        }
+        rules.extend_from_slice(remaining);
+        let mut edited = Self { rules, prefix_lengths: self.prefix_lengths };
+        edited.refresh_prefix_lengths(edits.iter().map(|&(rule, _)| rule));
+        edited
     }
 
     pub fn apply_delta(&mut self, delta: &RuleDelta) {

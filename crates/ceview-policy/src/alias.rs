@@ -3,6 +3,7 @@
 mod ip_sets;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use ceview_model::Selector;
 use foldhash::{HashMap, HashSet};
@@ -28,26 +29,32 @@ const PREFIXES: [&str; 5] = ["tag", "group", "autogroup", "ipset", "host"];
 pub struct References {
     /// In text order.
     pub literals: Vec<Literal>,
-    /// Each use of a node name, with its offset.
+    /// Each use of a node name, with its offset, in text order.
     pub node_names: Vec<(SmolStr, usize)>,
-    pub hosts: HashMap<SmolStr, Selectors>,
+    pub names: Arc<Names>,
+    /// The selectors produced, which bounds the work for entries that yield no rule.
+    pub selector_count: usize,
     /// The bytes and the name of each entry of `hosts`, `ipsets` and the like.
     pub definitions: Vec<(Range<usize>, SmolStr)>,
 }
 
-#[derive(Default)]
-pub struct Resolver {
-    pub diagnostics: Diagnostics,
+/// What the definitions of a policy stand for.
+#[derive(Clone, Debug, Default)]
+pub struct Names {
     groups: HashMap<SmolStr, Selectors>,
-    hosts: HashMap<SmolStr, Selectors>,
+    pub hosts: HashMap<SmolStr, Selectors>,
     ip_sets: HashMap<SmolStr, Selectors>,
     /// The `ip_sets` that include `autogroup:internet`, which adds nothing to their selectors.
     internet_sets: HashSet<SmolStr>,
     /// `None` without a `tagOwners` section, in which case every tag is valid.
     declared_tags: Option<HashMap<SmolStr, ()>>,
+}
+
+#[derive(Default)]
+pub struct Resolver {
+    pub diagnostics: Diagnostics,
+    names: Arc<Names>,
     references: References,
-    /// The selectors produced so far, which bounds the work for entries that yield no rule.
-    selector_count: usize,
 }
 
 impl Resolver {
@@ -56,17 +63,27 @@ impl Resolver {
         diagnostics: Diagnostics,
     ) -> Self {
         let mut resolver = Self { diagnostics, ..Self::default() };
-        resolver.groups = resolver.read_definitions(groups, Self::read_group);
-        resolver.hosts = resolver.read_definitions(hosts, Self::read_host);
+        resolver.edit_names().groups = resolver.read_definitions(groups, Self::read_group);
+        resolver.edit_names().hosts = resolver.read_definitions(hosts, Self::read_host);
         resolver.read_ip_sets(ip_sets);
-        resolver.declared_tags =
+        resolver.edit_names().declared_tags =
             tag_owners.map(|_| resolver.read_definitions(tag_owners, Self::read_tag_owners));
         resolver
     }
 
+    /// Returns a resolver for further entries of the policy that defines `names`.
+    pub fn from_names(names: Arc<Names>) -> Self {
+        Self { names, ..Self::default() }
+    }
+
+    fn edit_names(&mut self) -> &mut Names {
+        Arc::make_mut(&mut self.names)
+    }
+
     pub fn finish(mut self) -> (References, Diagnostics) {
         self.references.literals.sort_unstable_by_key(|literal| literal.span.start);
-        self.references.hosts = self.hosts;
+        self.references.node_names.sort_by_key(|&(_, offset)| offset);
+        self.references.names = self.names;
         (self.references, self.diagnostics)
     }
 
@@ -92,16 +109,22 @@ impl Resolver {
         let name = normalize_name(alias);
         let selectors = match name.split_once(':') {
             Some(("tag", _)) => smallvec![self.resolve_tag(&name, offset)?],
-            Some(("group", _)) => get_definition(&name, "groups", &self.groups, offset)?.clone(),
-            Some(("ipset", _)) => get_definition(&name, "ipsets", &self.ip_sets, offset)?.clone(),
-            Some(("host", host)) => get_definition(host, "hosts", &self.hosts, offset)?.clone(),
+            Some(("group", _)) => {
+                get_definition(&name, "groups", &self.names.groups, offset)?.clone()
+            }
+            Some(("ipset", _)) => {
+                get_definition(&name, "ipsets", &self.names.ip_sets, offset)?.clone()
+            }
+            Some(("host", host)) => {
+                get_definition(host, "hosts", &self.names.hosts, offset)?.clone()
+            }
             Some(("autogroup", _)) => self.resolve_autogroup(&name, offset)?,
             None if name == "*" => smallvec![Selector::Any],
             None if name.contains('@') => {
                 validate_user(&name).map_err(to_diagnostic)?;
                 smallvec![Selector::User(name.into())]
             }
-            None if self.hosts.contains_key(&*name) => self.hosts[&*name].clone(),
+            None if self.names.hosts.contains_key(&*name) => self.names.hosts[&*name].clone(),
             _ if is_address_like(&name) => {
                 self.resolve_addresses("", alias, &string.value[alias.len()..], string)?
             }
@@ -116,7 +139,7 @@ impl Resolver {
                     .with_suggestion(prefix, PREFIXES));
             }
             None => {
-                let hosts = self.hosts.keys().map(SmolStr::as_str);
+                let hosts = self.names.hosts.keys().map(SmolStr::as_str);
                 validate_name(&name)
                     .map_err(|message| to_diagnostic(message).with_suggestion(&name, hosts))?;
                 let name = SmolStr::from(name);
@@ -142,8 +165,8 @@ impl Resolver {
     }
 
     fn count_selectors(&mut self, added_count: usize, offset: usize) -> Result<()> {
-        self.selector_count += added_count;
-        if self.selector_count <= MAX_SELECTOR_COUNT {
+        self.references.selector_count += added_count;
+        if self.references.selector_count <= MAX_SELECTOR_COUNT {
             return Ok(());
         }
         let message = format!("the policy expands to over {MAX_SELECTOR_COUNT} selectors");
@@ -154,7 +177,7 @@ impl Resolver {
 
     fn resolve_tag(&self, tag: &str, offset: usize) -> Result<Selector> {
         validate_tag(tag).map_err(|message| Diagnostic::new(offset, message))?;
-        if let Some(tags) = &self.declared_tags {
+        if let Some(tags) = &self.names.declared_tags {
             get_definition(tag, "tagOwners", tags, offset)?;
         }
         Ok(Selector::Tag(tag.into()))

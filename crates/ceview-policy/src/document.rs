@@ -1,16 +1,19 @@
 //! Reads the sections of a policy into statements and assertions.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use ceview_model::{Selector, TCP, UDP};
 use jsonc_parser::ast::{StringLit, Value};
 use jsonc_parser::common::Ranged;
 
-use crate::alias::{References, Resolver, Selectors};
+use crate::alias::{Names, References, Resolver, Selectors};
 use crate::error::{Diagnostic, Diagnostics, Result};
 use crate::limits::{MAX_ASSERTION_COUNT, MAX_RULE_COUNT};
 use crate::names::quote;
 use crate::service::{self, Services};
 use crate::statement::Statement;
-use crate::syntax::{Schema, parse_hujson, read_list, read_string};
+use crate::syntax::{Schema, count_separators, parse_hujson, read_list, read_string};
 use crate::test_runner::Assertion;
 
 const POLICY: Schema<16> = Schema {
@@ -60,8 +63,27 @@ const TEST: Schema<4> = Schema {
     unsupported: &["srcPostureAttrs"],
 };
 
+/// A section whose entries do not depend on each other.
+#[derive(Clone, Copy, Debug)]
+pub enum ListKind {
+    Grants,
+    Acls,
+    Tests,
+}
+
+#[derive(Clone, Debug)]
+pub struct List {
+    pub kind: ListKind,
+    /// The bytes between the brackets.
+    pub span: Range<usize>,
+    pub entries: Vec<Range<u32>>,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Document {
+    pub lists: Vec<List>,
+    /// See [`count_separators`].
+    pub separator_count: usize,
     pub statements: Vec<Statement>,
     /// The number of rules that `statements` expand to, duplicates included.
     pub rule_count: usize,
@@ -76,7 +98,25 @@ impl Document {
     /// Reads as much of `text` as is valid, and returns the errors in the rest.
     pub fn parse(text: &str) -> (Self, Diagnostics) {
         let result = parse_hujson(text).and_then(|root| Self::read(&root));
-        result.unwrap_or_else(|error| (Self::default(), error.into()))
+        let (document, diagnostics) =
+            result.unwrap_or_else(|error| (Self::default(), error.into()));
+        (Self { separator_count: count_separators(text), ..document }, diagnostics)
+    }
+
+    /// The offset of `entries` in the text that [`Self::parse_entries`] parses.
+    pub const ENTRIES_OFFSET: usize = 2;
+
+    /// Reads consecutive `entries` of a list. Returns `None` if they cause an error or a warning.
+    pub fn parse_entries(entries: &str, kind: ListKind, names: Arc<Names>) -> Option<Self> {
+        // The outer array stands for the root object, so that the limit on nesting is the same.
+        let text = format!("[[{entries}]]");
+        let root = parse_hujson(&text).ok()?;
+        let list = root.as_array()?.elements.first().filter(|it| it.end() == text.len() - 1)?;
+        let (mut resolver, mut reader) = (Resolver::from_names(names), Reader::default());
+        reader.read_list(&mut resolver, kind, Some(list));
+        let (references, diagnostics) = resolver.finish();
+        let separator_count = count_separators(entries);
+        diagnostics.is_empty().then(|| Self { references, separator_count, ..reader.document })
     }
 
     fn read(root: &Value<'_>) -> Result<(Self, Diagnostics)> {
@@ -91,10 +131,10 @@ impl Document {
         let [grants, acls, groups, hosts, ip_sets, tag_owners, tests, ..] = sections;
         let definitions = [groups, hosts, ip_sets, tag_owners];
         let mut resolver = Resolver::new(definitions, diagnostics);
-        let mut reader = Reader { document: Self::default() };
-        resolver.read_each(grants, |resolver, grant| reader.read_grant(resolver, grant));
-        resolver.read_each(acls, |resolver, acl| reader.read_acl(resolver, acl));
-        resolver.read_each(tests, |resolver, test| reader.read_test(resolver, test));
+        let mut reader = Reader::default();
+        reader.read_list(&mut resolver, ListKind::Grants, grants);
+        reader.read_list(&mut resolver, ListKind::Acls, acls);
+        reader.read_list(&mut resolver, ListKind::Tests, tests);
 
         let (references, mut diagnostics) = resolver.finish();
         if reader.document.rule_count == 0 {
@@ -107,11 +147,26 @@ impl Document {
     }
 }
 
+#[derive(Default)]
 struct Reader {
     document: Document,
 }
 
 impl Reader {
+    fn read_list(&mut self, resolver: &mut Resolver, kind: ListKind, list: Option<&Value<'_>>) {
+        if let Some(Value::Array(array)) = list {
+            let entries = array.elements.iter().map(|it| it.start() as u32..it.end() as u32);
+            let span = array.start() + 1..array.end() - 1;
+            self.document.lists.push(List { kind, span, entries: entries.collect() });
+            self.document.statements.reserve(array.elements.len());
+        }
+        resolver.read_each(list, |resolver, entry| match kind {
+            ListKind::Grants => self.read_grant(resolver, entry),
+            ListKind::Acls => self.read_acl(resolver, entry),
+            ListKind::Tests => self.read_test(resolver, entry),
+        });
+    }
+
     fn read_grant(&mut self, resolver: &mut Resolver, grant: &Value<'_>) -> Result<()> {
         let [sources, destinations, capabilities, application, routers] =
             read_entry(&GRANT, &[&["src"], &["dst"], &["ip", "app"]], grant, resolver)?;

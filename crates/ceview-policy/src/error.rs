@@ -89,6 +89,10 @@ impl Diagnostics {
         self.errors.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.errors.is_empty() && self.warnings.is_empty() && self.widenings.is_empty()
+    }
+
     /// Returns whether the pass has to end, because of an exceeded limit or the number of errors.
     pub fn is_stopped(&self) -> bool {
         self.errors.len() == PolicyErrors::MAX_COUNT
@@ -152,7 +156,7 @@ impl From<Diagnostic> for Diagnostics {
 /// A [`PolicyError`] at a byte offset. Counting lines is deferred until it is reported.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Diagnostic {
-    offset: usize,
+    pub offset: usize,
     message: String,
     help: Option<String>,
     is_fatal: bool,

@@ -12,7 +12,9 @@ mod elements;
 mod error;
 mod inventory;
 mod limits;
+mod merge;
 mod names;
+mod node_classes;
 mod node_sets;
 mod policy;
 mod rewrite;
@@ -35,10 +37,12 @@ pub use inventory::{
 pub use limits::{
     MAX_ASSERTION_COUNT, MAX_CSV_BYTES, MAX_POLICY_BYTES, MAX_RULE_COUNT, MAX_VALUE_COUNT,
 };
+pub use merge::{MergeConflict, merge_policy, merge_texts};
 pub use names::{find_similar, validate_name, validate_tag, validate_user};
-pub use policy::{CheckReport, Explanation, Policy, PolicyEntry, RuleMatch};
+pub use node_classes::NodeTable;
+pub use policy::{CheckReport, Compiler, Explanation, Policy, PolicyEntry, RuleMatch};
 pub use service::parse_probe;
 pub use table::{CsvError, write_table};
 pub use test_runner::TestedNodes;
-pub use text_patch::{Splice, TextPatch};
+pub use text_patch::{Splice, TextPatch, compute_checksum};
 pub use unified_diff::diff_texts;

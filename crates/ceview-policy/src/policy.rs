@@ -1,11 +1,17 @@
 //! A parsed and compiled policy.
 
+mod compiler;
+mod reparse;
+
+use std::sync::{Arc, OnceLock};
+
 use ceview_model::{Rule, RuleSet, Selector, Subject};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+pub use self::compiler::Compiler;
 use crate::address::Literal;
 use crate::document::Document;
 use crate::error::{Diagnostic, Diagnostics, Location, PolicyError, PolicyErrors};
@@ -16,9 +22,14 @@ use crate::test_runner::{TestedNodes, run_assertions};
 
 #[derive(Clone, Debug)]
 pub struct Policy {
-    text: Box<str>,
+    text: Arc<str>,
+    /// Without its statements.
     document: Document,
-    rules: RuleSet,
+    /// A policy that was parsed as an edit of another reads these at their first use.
+    statements: OnceLock<Vec<Statement>>,
+    rules: Arc<RuleSet>,
+    /// For each rule that the statements yield more than once, the number of repetitions.
+    repeat_counts: Arc<HashMap<Rule, usize>>,
 }
 
 /// The result of a successful [`Policy::check`].
@@ -90,10 +101,33 @@ impl Policy {
         Ok(policy)
     }
 
-    fn from_document(text: &str, document: Document) -> Self {
+    fn from_document(text: &str, mut document: Document) -> Self {
         let mut rules = Vec::with_capacity(document.rule_count);
         document.statements.iter().flat_map(Statement::expand).for_each(|rule| rules.push(rule));
-        Self { text: text.into(), document, rules: rules.into() }
+        rules.sort();
+        let repeated = rules.chunk_by(Rule::eq).filter(|run| run.len() > 1);
+        let repeat_counts = Arc::new(repeated.map(|run| (run[0].clone(), run.len() - 1)).collect());
+        let statements = std::mem::take(&mut document.statements).into();
+        Self {
+            text: text.into(),
+            document,
+            statements,
+            rules: Arc::new(rules.into()),
+            repeat_counts,
+        }
+    }
+
+    pub(crate) fn lists(&self) -> &[crate::document::List] {
+        &self.document.lists
+    }
+
+    fn get_statements(&self) -> &[Statement] {
+        self.statements.get_or_init(|| Document::parse(&self.text).0.statements)
+    }
+
+    /// Returns the text and the rules, without copying them.
+    pub fn share_parts(&self) -> (Arc<str>, Arc<RuleSet>) {
+        (self.text.clone(), self.rules.clone())
     }
 
     pub fn text(&self) -> &str {
@@ -105,7 +139,7 @@ impl Policy {
     }
 
     pub fn into_rules(self) -> RuleSet {
-        self.rules
+        Arc::unwrap_or_clone(self.rules)
     }
 
     /// Lists the parts of the policy that are accepted and have no effect.
@@ -131,7 +165,7 @@ impl Policy {
     pub fn find_host(&self, name: &str) -> Option<&[Selector]> {
         let name = normalize_name(name);
         let name = name.strip_prefix("host:").unwrap_or(&name);
-        self.document.references.hosts.get(name).map(|selectors| &selectors[..])
+        self.document.references.names.hosts.get(name).map(|selectors| &selectors[..])
     }
 
     /// Returns whether [`Self::check`] reads its `subjects`. If not, a caller need not list them.
@@ -191,7 +225,7 @@ impl Policy {
     /// Lists the entries that expand to at least one rule, in text order.
     pub fn list_entries(&self) -> Vec<PolicyEntry> {
         const MAX_EXCERPT_BYTES: usize = 160;
-        let mut statements = Vec::from_iter(&self.document.statements);
+        let mut statements = Vec::from_iter(self.get_statements());
         statements.sort_by_key(|statement| statement.offset);
         let (mut line, mut counted_length) = (1, 0);
         let entries =
@@ -229,7 +263,7 @@ impl Policy {
         let is_same_user =
             source.identity.effective_user() == destination.identity.effective_user();
         let mut related = Vec::new();
-        for statement in &self.document.statements {
+        for statement in self.get_statements() {
             let rules = statement.expand().filter(|rule| {
                 rule.source.matches(source)
                     && rule.destination.matches(destination)
@@ -276,7 +310,7 @@ fn validate_node_names(
             diagnostics.add_error(error.with_help(format!("did you mean {tag:?}?")));
             continue;
         }
-        let host_names = references.hosts.keys().map(SmolStr::as_str);
+        let host_names = references.names.hosts.keys().map(SmolStr::as_str);
         let error =
             error.with_help("enroll or import the node first, or define the name in \"hosts\"");
         diagnostics.add_error(error.with_suggestion(name, host_names.chain(known_names.clone())));

@@ -1,8 +1,8 @@
 //! Rewrites the address literals of a policy for a renumber (R10).
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use ipnet::Ipv4Net;
+use smallvec::SmallVec;
 
 use crate::address::Literal;
 use crate::error::{Diagnostic, Diagnostics, PolicyErrors};
@@ -16,7 +16,7 @@ pub fn rewrite_literals(
     let (mut output, mut copied_length) = (String::new(), 0);
     let mut diagnostics = Diagnostics::default();
     // One translation can read every node, and a policy can repeat a literal many times.
-    let mut results = HashMap::new();
+    let mut results = HashMap::default();
     let mut translate =
         |network| results.entry(network).or_insert_with(|| translate(network)).clone();
     for literal in literals {
@@ -43,7 +43,11 @@ fn translate_literal(
     translate: impl FnMut(Ipv4Net) -> Result<Ipv4Net, String>,
 ) -> Result<Option<String>, String> {
     let translated = literal.networks.iter().copied().map(translate);
-    let networks = Ipv4Net::aggregate(&translated.collect::<Result<Vec<_>, _>>()?);
+    let translated = translated.collect::<Result<SmallVec<[_; 1]>, _>>()?;
+    if translated == literal.networks {
+        return Ok(None);
+    }
+    let networks = Ipv4Net::aggregate(&translated.into_vec());
     if networks == literal.networks.as_slice() {
         return Ok(None);
     }

@@ -32,7 +32,7 @@ pub fn parse_hujson(text: &str) -> Result<Value<'_>> {
             text.len()
         ));
     }
-    if text.len() > MAX_VALUE_COUNT && count_values(text) > MAX_VALUE_COUNT {
+    if count_separators(text) >= MAX_VALUE_COUNT && count_values(text) > MAX_VALUE_COUNT {
         return refuse(format!("the policy has over {MAX_VALUE_COUNT} JSON keys and values"));
     }
     let result = jsonc_parser::parse_to_ast(text, &CollectOptions::default(), &HUJSON);
@@ -43,6 +43,16 @@ pub fn parse_hujson(text: &str) -> Result<Value<'_>> {
     parsed.value.ok_or_else(|| {
         Diagnostic::new(0, "the policy is empty").with_help("to deny all traffic, write {}")
     })
+}
+
+/// Counts the characters that can precede a key or value. Only the root follows none.
+pub fn count_separators(text: &str) -> usize {
+    let count_block = |block: &[u8]| {
+        let is_separator = |&byte: &u8| (byte == b',') | (byte == b':') | (byte | 0x20 == b'{');
+        usize::from(block.iter().map(|byte| u8::from(is_separator(byte))).fold(0, u8::wrapping_add))
+    };
+    // A count that fits in a byte lets the compiler use vector instructions.
+    text.as_bytes().chunks(128).map(count_block).sum()
 }
 
 /// Counts the keys and values up to the first invalid token, without building a tree.

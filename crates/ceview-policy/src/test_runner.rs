@@ -31,6 +31,15 @@ pub struct Assertion {
 }
 
 impl Assertion {
+    /// Returns everything but the offset.
+    pub fn get_claim(&self) -> (&Selector, &Selector, &[u8], u16, bool) {
+        (&self.source, &self.destination, &self.protocols, self.port, self.is_allowed)
+    }
+
+    pub fn uses_service(&self, service: Service) -> bool {
+        self.protocols.iter().any(|&protocol| service.contains(protocol, self.port))
+    }
+
     fn list_services(&self) -> SmallVec<[Service; 2]> {
         let to_service =
             |&protocol| Service { protocol, first_port: self.port, last_port: self.port };
@@ -133,9 +142,29 @@ fn report_failures(
     note: &str,
     diagnostics: &mut Diagnostics,
 ) -> Bounded<()> {
+    let find_address = || {
+        let addresses =
+            nodes.subjects.iter().map(|it| it.address).filter(|it| !it.is_unspecified());
+        let range = nodes.range.or_else(|| infer_range(addresses.clone()));
+        let used = || coalesce_addresses(addresses.collect());
+        range.map_or(Ipv4Addr::UNSPECIFIED, |range| find_placeholder_address(range, used(), rules))
+    };
+    report_failures_at(assertions, rules, nodes, find_address, ineffective_parts, note, diagnostics)
+}
+
+/// Like [`report_failures`]. `find_address` returns the address of nodes that have none.
+pub fn report_failures_at(
+    assertions: &[Assertion],
+    rules: &RuleSet,
+    nodes: TestedNodes<'_>,
+    find_address: impl FnOnce() -> Ipv4Addr,
+    ineffective_parts: &[PolicyError],
+    note: &str,
+    diagnostics: &mut Diagnostics,
+) -> Bounded<()> {
     let selectors = assertions.iter().flat_map(|item| [&item.source, &item.destination]);
     let rule_ends = rules.as_slice().iter().flat_map(|rule| [&rule.source, &rule.destination]);
-    let free_address = LazyCell::new(|| find_placeholder_address(nodes, rule_ends.clone()));
+    let free_address = LazyCell::new(find_address);
     // `required_end` gets index 0.
     let subjects = nodes.required_end.iter().chain(nodes.subjects).map(|&subject| {
         // An import allocates the address of an inventory row that has none.
@@ -238,23 +267,25 @@ fn build_placeholder(selector: &Selector, mut address: Ipv4Addr) -> Option<(Iden
     Some((identity, address))
 }
 
+pub fn coalesce_addresses(mut addresses: Vec<Ipv4Addr>) -> RangeInclusiveSet<u32> {
+    addresses.sort_unstable();
+    let runs = addresses.chunk_by(|first, second| second.to_bits() - first.to_bits() <= 1);
+    runs.map(|run| run[0].to_bits()..=run[run.len() - 1].to_bits()).collect()
+}
+
 /// Finds an address that a new node could get: a free one in the range, if possible outside the
-/// parts of it that `rule_ends` name.
-fn find_placeholder_address<'a>(
-    nodes: TestedNodes<'_>,
-    rule_ends: impl Iterator<Item = &'a Selector>,
+/// parts of it that `rules` name. `excluded` has the addresses of the nodes.
+pub fn find_placeholder_address(
+    range: Ipv4Net,
+    mut excluded: RangeInclusiveSet<u32>,
+    rules: &RuleSet,
 ) -> Ipv4Addr {
-    let addresses = nodes.subjects.iter().map(|it| it.address).filter(|it| !it.is_unspecified());
+    let rule_ends = rules.as_slice().iter().flat_map(|rule| [&rule.source, &rule.destination]);
     let networks = Vec::from_iter(rule_ends.filter_map(|selector| match selector {
         Selector::Network(network) => Some(*network),
         _ => None,
     }));
-    let Some(range) = nodes.range.or_else(|| infer_range(addresses.clone())) else {
-        return Ipv4Addr::UNSPECIFIED;
-    };
     let hosts = range.network().to_bits() + 1..=range.broadcast().to_bits() - 1;
-    let mut excluded =
-        RangeInclusiveSet::from_iter(addresses.map(|it| it.to_bits()..=it.to_bits()));
     let find_gap = |set: &RangeInclusiveSet<u32>| set.gaps(&hosts).next().map(|gap| *gap.start());
     let first_free = find_gap(&excluded);
     for network in networks.iter().filter(|network| !network.contains(&range)) {
@@ -320,10 +351,7 @@ fn describe_failure(
     );
     let mut cause = ", but no rule allows it".to_owned();
     rules.any_rule(source, destination, |rule| {
-        let is_match = assertion
-            .protocols
-            .iter()
-            .any(|&protocol| rule.service.contains(protocol, assertion.port));
+        let is_match = assertion.uses_service(rule.service);
         if is_match {
             cause = format!(", but {rule} allows it");
         }

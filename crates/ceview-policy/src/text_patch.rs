@@ -25,7 +25,7 @@ impl Splice {
         })
     }
 
-    fn get_removed_range(&self) -> Range<usize> {
+    pub(crate) fn get_removed_range(&self) -> Range<usize> {
         self.offset as usize..self.offset as usize + self.removed_length as usize
     }
 }
@@ -37,6 +37,18 @@ pub struct TextPatch(pub Box<[Splice]>);
 impl TextPatch {
     /// Returns a short patch from `old` to `new`. Which one depends on a library's heuristics.
     pub fn compute(old: &str, new: &str) -> Self {
+        let whole = [(0, old, new)];
+        let regions = find_changed_regions(old, new);
+        let regions = regions.as_deref().unwrap_or(&whole).iter();
+        Self(
+            regions
+                .flat_map(|&(offset, old, new)| Self::compare_tokens(offset, old, new))
+                .collect(),
+        )
+    }
+
+    /// Returns the splices that turn `old`, which starts at `offset`, into `new`.
+    fn compare_tokens(offset: usize, old: &str, new: &str) -> Vec<Splice> {
         let (prefix_length, old, new) = trim_common_ends(old, new);
         // A closing brace ends a token too, because a generated policy can be one line.
         let [old_tokens, new_tokens] = [old, new].map(|text| text.split_inclusive(['\n', '}']));
@@ -47,12 +59,12 @@ impl TextPatch {
         let splices = diff_tokens(old_tokens, new_tokens).into_iter().filter_map(|hunk| {
             let removed = to_bytes(hunk.removed, &old_offsets);
             Splice::between(
-                prefix_length + removed.start,
+                offset + prefix_length + removed.start,
                 &old[removed],
                 &new[to_bytes(hunk.inserted, &new_offsets)],
             )
         });
-        Self(splices.collect())
+        splices.collect()
     }
 
     /// Returns a patch of at most one splice. Every release computes the same one.
@@ -105,6 +117,46 @@ impl TextPatch {
         const SPLICE_OVERHEAD_BYTES: usize = 32;
         self.0.iter().map(|splice| SPLICE_OVERHEAD_BYTES + splice.inserted.len()).sum()
     }
+}
+
+/// Returns the CRC-32 by which an edit identifies its base among the texts of one version.
+pub fn compute_checksum(text: &str) -> u32 {
+    crc32fast::hash(text.as_bytes())
+}
+
+/// Narrows a few scattered edits of a long text down to short regions, by bisection at blocks that
+/// both texts have. Returns the offset in `old` and both texts of each, or `None` for other edits.
+fn find_changed_regions<'a>(old: &'a str, new: &'a str) -> Option<Vec<(usize, &'a str, &'a str)>> {
+    const MAX_REGION_BYTES: usize = 8 << 10;
+    const MAX_REGION_COUNT: usize = 256;
+    const BLOCK_BYTES: usize = 256;
+    let (mut regions, mut pending) = (Vec::new(), vec![(0, old, new)]);
+    while let Some((offset, old, new)) = pending.pop() {
+        let (prefix_length, old, new) = trim_common_ends(old, new);
+        let offset = offset + prefix_length;
+        if old.len().max(new.len()) <= MAX_REGION_BYTES {
+            regions.extend((old != new).then_some((offset, old, new)));
+            continue;
+        }
+        let slice = |text: &'a str, start: usize, length: usize| {
+            let start = text.floor_char_boundary(start);
+            (start, &text[start..text.floor_char_boundary(start + length)])
+        };
+        // The first block can have an edit.
+        let (old_middle, new_middle) = [4, 3, 5].into_iter().find_map(|eighths| {
+            let (old_middle, block) = slice(old, old.len() / 8 * eighths, BLOCK_BYTES);
+            let (start, nearby) =
+                slice(new, old_middle.saturating_sub(MAX_REGION_BYTES), 2 * MAX_REGION_BYTES);
+            let index = nearby.find(block).filter(|_| old.len() >= 8 * BLOCK_BYTES)?;
+            (nearby.rfind(block) == Some(index)).then_some((old_middle, start + index))
+        })?;
+        pending.push((offset + old_middle, &old[old_middle..], &new[new_middle..]));
+        pending.push((offset, &old[..old_middle], &new[..new_middle]));
+        if regions.len() > MAX_REGION_COUNT {
+            return None;
+        }
+    }
+    Some(regions)
 }
 
 /// Returns the length of the common prefix, and both texts without it and their common suffix.

@@ -40,6 +40,10 @@ pub enum Behavior {
     RepeatedChanges,
     /// Nodes can share an old mesh, which an adoption replaces (R35).
     Adoptions,
+    /// Every controller can merge a policy edit that another one forwards (R23).
+    ForwardedEdits,
+    /// The start of a queued rule change outdates no edit that is being prepared (R23).
+    EditsAcrossStarts,
 }
 
 impl FormatVersion {

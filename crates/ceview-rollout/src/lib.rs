@@ -63,7 +63,7 @@ pub use mesh::{
 pub use node_set::NodeSet;
 pub use observer::{Notice, Observer};
 pub use peering::FormerPeerings;
-pub use policy_store::{PolicyStep, PolicyVersion, VersionEntry, VersionState};
+pub use policy_store::{PolicyStep, PolicyVersion, TextEdit, VersionEntry, VersionState};
 pub use progress::{
     Hold, OldKey, OpenFlow, PendingResponse, Progress, ResponseKind, StepProgress, Wait,
 };

@@ -8,6 +8,7 @@ mod node;
 mod node_table;
 mod presence;
 mod stale_enrollments;
+mod subjects;
 mod tag_index;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,8 @@ pub(crate) use self::node_table::AckState;
 use self::node_table::NodeTable;
 use self::presence::ReplicaPresence;
 pub(crate) use self::stale_enrollments::StalenessCheck;
+use self::subjects::SubjectVersion;
+pub(crate) use self::subjects::Subjects;
 use self::tag_index::TagIndex;
 use crate::invariant::ensure;
 use crate::{ClusterTime, InvariantError, Notice, Observer, Refusal, ReplicaId, Settings};
@@ -54,6 +57,9 @@ pub(crate) struct Members {
     active: RoaringBitmap,
     /// The nodes for which [`Node::is_reachable`] holds.
     reachable: RoaringBitmap,
+    /// Renewed by each change to what rules see: the nodes, their identities and their addresses.
+    #[serde(skip)]
+    subject_version: SubjectVersion,
     recovery: Recovery,
     /// An enrollment that was validated before this generation is stale.
     #[serde(with = "ceview_model::encoding::added")]
@@ -157,6 +163,7 @@ impl Members {
         assert_eq!(node.id(), self.get_next_id(), "node IDs must be dense");
         self.by_name.insert(node.name().clone(), node.id());
         self.by_tag.insert(&node.record);
+        self.subject_version.renew();
         self.nodes.insert(node.id(), node);
     }
 
@@ -184,6 +191,9 @@ impl Members {
             self.by_tag.replace_tags(node_id, &record.identity.tags, &identity.tags);
         }
         self.nodes.edit_record(node_id, |record| operation.edit_record(record));
+        if matches!(operation, Operation::SetIdentity(..) | Operation::SetAddresses(..)) {
+            self.subject_version.renew();
+        }
     }
 
     /// Enrolls the reserved node `node_id`. It has no peer yet, so its record needs no generation.
@@ -198,6 +208,7 @@ impl Members {
         self.nodes.edit_record(node_id, |record| {
             (record.keys, record.addresses) = (Keys::Single(key), addresses)
         });
+        self.subject_version.renew();
         self.activate(node_id);
     }
 
@@ -220,6 +231,7 @@ impl Members {
         (node.membership, node.status) = (membership, NodeStatus::default());
         if membership == Membership::Removed {
             self.by_name.remove(node.name());
+            self.subject_version.renew();
             // An enrollment of its key that is retried, or commits a second time, must find the
             // node and not create another.
             node.cut_off_at = now + settings.offline_deadline;

@@ -1,6 +1,7 @@
 //! The policy in force, the queue behind it, and its history. The queue and the history hold only
 //! differences, and nothing here parses a policy (R23, `journal/policy-store.md`).
 
+mod edits;
 mod history;
 mod holder_index;
 mod texts;
@@ -8,17 +9,19 @@ mod texts;
 use std::sync::{Arc, OnceLock};
 
 use ceview_model::{ChangeId, Identity, NodeId, Rule, RuleDelta, RuleSet, Subject};
-use ceview_policy::TextPatch;
+use ceview_policy::{Compiler, TextPatch};
 use serde::{Deserialize, Serialize};
 
+pub use self::edits::TextEdit;
 use self::history::Retag;
 pub use self::history::{PolicyVersion, VersionEntry, VersionState};
 use self::holder_index::HolderIndex;
 pub(crate) use self::texts::{TextId, TextLog};
+use crate::common::Common;
 use crate::invariant::ensure;
 use crate::membership::Members;
 use crate::rule_change::RuleQueue;
-use crate::{CompiledPolicy, InvariantError, PolicyEdit, Refusal};
+use crate::{Behavior, CompiledPolicy, InvariantError, PolicyEdit, Refusal};
 
 /// The text of a mesh that has no policy yet, which denies everything.
 pub const INITIAL_POLICY_TEXT: &str = "{\n  \"grants\": [],\n}\n";
@@ -61,7 +64,7 @@ pub(crate) struct PolicyStore {
     queue: RuleQueue,
     /// The policy that the queue leaves, if a change in it has rules.
     saved: Option<CompiledPolicy>,
-    /// Increases with each event that outdates a prepared [`PolicyEdit`].
+    /// Increases with each change to the current or the queued policies.
     revision: u64,
     texts: TextLog,
     /// The versions that have left the queue, in that order.
@@ -71,9 +74,15 @@ pub(crate) struct PolicyStore {
     version_bytes: usize,
     /// For each node that replaced another, the first node of that line.
     first_node_ids: imbl::OrdMap<NodeId, NodeId>,
+    /// The increments of `revision` by starts, which keep the saved policy. 0 at state version 5.
+    #[serde(with = "ceview_model::encoding::added")]
+    start_count: u64,
     /// That of the current rules. The first view that needs it builds it, outside `apply`.
     #[serde(skip)]
     holder_index: Arc<OnceLock<HolderIndex>>,
+    /// For the preparation of requests. `apply` never uses it.
+    #[serde(skip)]
+    pub compiler: Arc<Compiler>,
 }
 
 impl Default for PolicyStore {
@@ -100,12 +109,14 @@ impl PolicyStore {
             queue: RuleQueue::default(),
             saved: None,
             revision: 0,
+            start_count: 0,
             texts,
             history: history.into_iter().map(Arc::new).collect(),
             first_position,
             version_bytes: 0,
             first_node_ids: imbl::OrdMap::new(),
             holder_index: Arc::default(),
+            compiler: Arc::default(),
         };
         store.version_bytes = store.count_version_bytes();
         store
@@ -131,6 +142,11 @@ impl PolicyStore {
 
     pub fn revision(&self) -> u64 {
         self.revision
+    }
+
+    /// Returns a number that increases with each event that outdates a prepared [`PolicyEdit`].
+    pub fn get_saved_revision(&self) -> u64 {
+        self.revision - self.start_count
     }
 
     pub fn texts(&self) -> &TextLog {
@@ -249,8 +265,9 @@ impl PolicyStore {
     }
 
     /// Dequeues the `count` oldest changes, and makes the policy that they leave the current one.
-    /// `members` still have the identities that they replace.
-    pub fn start_oldest(&mut self, count: usize, members: &Members) -> Vec<QueuedRuleChange> {
+    /// The nodes still have the identities that they replace.
+    pub fn start_oldest(&mut self, count: usize, common: &Common) -> Vec<QueuedRuleChange> {
+        let members = &common.members;
         let started = Vec::from_iter(self.queue.drain(..count));
         let last = started.last().expect("count is positive");
         (self.current_id, self.current_text) = (last.id, last.version.text);
@@ -263,6 +280,7 @@ impl PolicyStore {
             });
             self.set_current(policy);
             self.revision += 1;
+            self.start_count += u64::from(common.version.supports(Behavior::EditsAcrossStarts));
         }
         for queued in &started {
             let is_skipped = queued.id != last.id;
@@ -367,10 +385,8 @@ fn append_text(texts: &mut TextLog, edit: &PolicyEdit) -> Result<TextId, Refusal
 
 impl CompiledPolicy {
     pub(crate) fn apply_edit(&self, text: Arc<str>, delta: &RuleDelta) -> Self {
-        let mut rules = self.rules.clone();
-        if !delta.is_empty() {
-            Arc::make_mut(&mut rules).apply_delta(delta);
-        }
+        let rules =
+            if delta.is_empty() { self.rules.clone() } else { self.rules.with_delta(delta).into() };
         Self { text, rules, address_version: self.address_version }
     }
 }

@@ -48,6 +48,20 @@ pub struct PolicyPatchRequest {
     pub options: RuleChangeOptions,
 }
 
+/// An edit of one version of the policy, which is merged with the changes that were saved since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PolicyEditRequest {
+    /// The `id` of the policy that was edited.
+    pub base_id: u64,
+    /// The CRC-32 of its text, as zlib computes it. A renumber can change the text of an `id`.
+    pub base_crc32: u32,
+    /// In ascending order.
+    pub splices: Vec<TextSplice>,
+    #[serde(default)]
+    pub options: RuleChangeOptions,
+}
+
 /// Replaces `removed_length` bytes at byte `offset` of the base text.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -28,7 +28,7 @@ pub struct Caller {
 }
 
 impl Caller {
-    fn authenticate(mesh: &Mesh, token_hash: TokenHash) -> Result<Self, ApiError> {
+    pub fn authenticate(mesh: &Mesh, token_hash: TokenHash) -> Result<Self, ApiError> {
         let refuse = |message| {
             ApiError::new(ProblemCode::Unauthenticated, message)
                 .with_help("an admin can create another with `ceview token create --operator NAME`")

@@ -10,7 +10,7 @@ use tokio::task::JoinError;
 use super::final_attempts::AttemptRefusal;
 use crate::raft::{ProposeError, Unavailable};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct ApiError {
     pub problem: Problem,
     /// No attempt of the request can take effect, on any controller and at any time.

@@ -74,6 +74,8 @@ pub async fn serve(
     let api = Api::new(state, replica);
     let _hosts_task =
         AbortOnDropHandle::new(tokio::spawn(controller_hosts::track_hosts(api.clone())));
+    let _edits_task =
+        AbortOnDropHandle::new(tokio::spawn(submission::serve_forwarded_edits(api.clone())));
     listener::accept_connections(listener, tls, build_router(api)).await
 }
 

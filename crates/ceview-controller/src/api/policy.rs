@@ -1,12 +1,14 @@
 //! Submits rule changes: a new policy, an earlier one again, or a node's tags.
 
+use std::sync::Arc;
+
 use ceview_api::{
-    InventoryRow, Outcome, PolicyPatchRequest, PolicyRequest, RollbackRequest, RuleChangeOptions,
-    TagRequest, WriteQuery,
+    InventoryRow, Outcome, PolicyEditRequest, PolicyPatchRequest, PolicyRequest, RollbackRequest,
+    RuleChangeOptions, TagRequest, WriteQuery,
 };
 use ceview_model::{ChangeId, Identity, Selector, Subject};
 use ceview_policy::{Policy, TestedNodes, diff_texts};
-use ceview_rollout::{self as rollout, Action, Mesh, Refusal, format_examples};
+use ceview_rollout::{self as rollout, Action, Mesh, Refusal, TextEdit, format_examples};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
@@ -23,6 +25,7 @@ pub fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(apply_policy))
         .routes(routes!(patch_policy))
+        .routes(routes!(edit_policy))
         .routes(routes!(roll_back_policy))
         .routes(routes!(tag_node))
 }
@@ -58,6 +61,32 @@ async fn patch_policy(submission: BulkSubmission) -> JsonResult<Outcome> {
         prepare_policy(mesh, &writer, &PolicyRequest { text, inventory, options: patch.options })
     };
     submission.submit(prepare).await
+}
+
+/// Submit an edit of one version of the policy
+///
+/// It is merged with the changes that were saved since, and the tests run on the result. It is refused
+/// if one of those changes altered or removed an entry that the edit alters or removes too.
+#[utoipa::path(post, path = "/v1/policy/edit", tag = "policy", params(WriteQuery), request_body = PolicyEditRequest,
+    responses((status = OK, body = Outcome)))]
+async fn edit_policy(submission: BulkSubmission) -> JsonResult<Outcome> {
+    let request = submission.parse_body()?;
+    submission.submit_at_leader(request).await
+}
+
+pub async fn submit_edit(
+    submission: BulkSubmission,
+    request: PolicyEditRequest,
+) -> JsonResult<Outcome> {
+    let PolicyEditRequest { base_id, base_crc32, options, .. } = request;
+    let edit = TextEdit { base_id: ChangeId(base_id), base_crc32, patch: request.to_text_patch() };
+    let writer = Writer { is_merging: true, ..submission.get_writer() };
+    let prepare = move |mesh: &Mesh| {
+        mesh.check_if_match(options.if_match.map(ChangeId))?;
+        let text = mesh.merge_policy_edit(&edit)?;
+        prepare_policy(mesh, &writer, &PolicyRequest { text, inventory: Vec::new(), options })
+    };
+    submission.submit_in_turn(prepare).await
 }
 
 /// Restore the text and tags of an earlier version
@@ -137,7 +166,7 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
         warnings.push("literals were translated to the addresses of the open renumber; `ceview policy get` prints the saved text".into());
     }
     let is_change = policy.text != mesh.get_saved_policy().1.text || !request.retags.is_empty();
-    if is_change && !writer.query.force && options.if_match.is_none() {
+    if is_change && !writer.is_merging && !writer.query.force && options.if_match.is_none() {
         match describe_unseen_changes(mesh, writer, &policy.text, &request.retags) {
             Some(refusal) if writer.query.dry_run => warnings.push(refusal.message),
             Some(refusal) => return Err(refusal),
@@ -264,11 +293,10 @@ fn check_tests_after_retag(
     previous: Subject<'_>,
     identity: &Identity,
 ) -> Result<bool, Refusal> {
-    let is_tested = |policy: &Policy| {
+    let is_tested = |policy: &Arc<Policy>| {
         policy.has_test_for(previous) || policy.has_test_for(Subject { identity, ..previous })
     };
-    let Some(policy) = Policy::parse_saved(&mesh.get_saved_policy().1.text).ok().filter(is_tested)
-    else {
+    let Some(policy) = mesh.parse_saved_policy().ok().filter(is_tested) else {
         return Ok(false);
     };
     let run_tests = |retags, required_end| -> Result<_, Refusal> {

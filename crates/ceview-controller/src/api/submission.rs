@@ -1,6 +1,8 @@
 //! The path that every write takes: authorize, validate on a copy of the state, and propose
 //! (`journal/api-submission.md`).
 
+mod forwarding;
+
 use std::sync::Arc;
 
 use axum::Json;
@@ -20,6 +22,7 @@ use futures::future::OptionFuture;
 use serde::de::DeserializeOwned;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::forwarding::serve_forwarded_edits;
 use super::auth::Caller;
 use super::bodies::RequestBody;
 use super::context::{Api, JsonResult};
@@ -52,6 +55,8 @@ impl From<Action> for Proposal {
 pub struct Writer {
     pub name: String,
     pub query: WriteQuery,
+    /// The text is the result of a merge, so it undoes no change that the writer has not seen.
+    pub is_merging: bool,
 }
 
 /// The parts of the state that an action can be conditional on.
@@ -117,6 +122,8 @@ pub struct Submission<const MAX_BYTES: usize = MAX_BODY_BYTES> {
     body: RequestBody,
     /// A revocation takes no time to prepare, and must not wait for the requests that it is to stop.
     is_revocation: bool,
+    /// Every other edit outdates it, so it is prepared only once it has the policy lock.
+    is_prepared_in_turn: bool,
     stages: RequestStages,
 }
 
@@ -150,6 +157,7 @@ impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
             body,
             stages,
             is_revocation: false,
+            is_prepared_in_turn: false,
         })
     }
 }
@@ -172,7 +180,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
     }
 
     pub fn get_writer(&self) -> Writer {
-        Writer { name: self.caller.name.to_string(), query: self.query.clone() }
+        Writer { name: self.caller.name.to_string(), query: self.query.clone(), is_merging: false }
     }
 
     pub fn parse_body<T: DeserializeOwned>(&self) -> Result<T, ApiError> {
@@ -200,6 +208,14 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         self.is_revocation =
             matches!(action, Action::RevokeToken(_) | Action::Revoke(_) | Action::Remove(_));
         self.submit(move |_| Ok(action.clone().into())).await
+    }
+
+    /// Like [`Self::submit`], for a rule change that builds on the newest saved policy.
+    pub async fn submit_in_turn(
+        self,
+        prepare: impl Fn(&Mesh) -> Result<Proposal, Refusal> + Send + Sync + 'static,
+    ) -> JsonResult<Outcome> {
+        Self { is_prepared_in_turn: true, ..self }.submit(prepare).await
     }
 
     /// Submits or previews the action that `prepare` builds from an up-to-date copy of the state.
@@ -301,12 +317,18 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             AbortOnDropHandle::new(tokio::spawn(
                 async move { replica.ensure_linearizable().await },
             ));
+        let mut turn = None;
+        if self.is_prepared_in_turn {
+            turn = Some(self.api.policy_lock.write().await);
+            self.api.state.precedence.wait_for_turn(self.idempotency_key).await;
+        }
+        let is_linearized = turn.is_some() && linearize.is_finished();
         let mut prepared = self.run_prepare(&prepare).await?;
         let _guard = match &prepared.result {
-            Ok((request, _)) => lock_policy(&self.api, request).await,
-            Err(_) => None,
+            Ok((request, _)) if turn.is_none() => lock_policy(&self.api, request).await,
+            _ => None,
         };
-        if let Some(saved) = self.commit_rule_change_early(&prepared).await? {
+        if !is_linearized && let Some(saved) = self.commit_rule_change_early(&prepared).await? {
             return Ok(saved);
         }
         linearize.await??;
@@ -318,7 +340,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         if let Some(outcome) = outcome {
             return Ok(Committed::new(outcome?, Vec::new()));
         }
-        if event_sequence != prepared.event_sequence {
+        if !is_linearized && event_sequence != prepared.event_sequence {
             prepared = self.run_prepare(&prepare).await?;
         }
         let mut attempt_count = 1;

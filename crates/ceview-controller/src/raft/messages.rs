@@ -114,6 +114,8 @@ pub enum Request {
     ReadHistory,
     /// Asks which controllers the receiver can dial and finds able to vote, itself included.
     ListReachableControllers,
+    /// Has the leader's API merge and submit a policy edit. Needs state version 6.
+    SubmitEdit(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,6 +139,7 @@ pub enum Response {
     /// The history of the applied entries.
     History(LogHistory),
     ReachableControllers(Vec<ControllerId>),
+    EditResult(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]

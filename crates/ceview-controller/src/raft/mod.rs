@@ -24,6 +24,7 @@ mod directory_marker;
 mod disk_fault_tests;
 mod disk_health;
 mod disk_status;
+mod edit_forwarding;
 mod formation;
 mod formation_file;
 mod formation_tasks;

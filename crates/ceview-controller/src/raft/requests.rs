@@ -247,7 +247,7 @@ impl Replica {
         }
     }
 
-    async fn wait_for_loss_of(&self, raft: &Raft, leader: ControllerId) {
+    pub(super) async fn wait_for_loss_of(&self, raft: &Raft, leader: ControllerId) {
         let limit = 2 * self.options.election_timeout;
         while timeout(limit, wait_for_other_leader(raft, leader)).await.is_err()
             && get_leader_silence(raft) < limit

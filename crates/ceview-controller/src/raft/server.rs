@@ -156,6 +156,9 @@ async fn handle_request(
         Request::CollectUsage(request) => {
             Response::Usage(replica.machine.get_shared_state().collect_usage(*request).await)
         }
+        Request::SubmitEdit(edit) => Response::EditResult(
+            replica.machine.get_shared_state().forwarded_edits.submit(edit).await?,
+        ),
         Request::GetFormatVersion => Response::FormatVersion(FormatVersion::LATEST),
         Request::PreVote(request) => {
             Response::Vote(check_candidate(&request, replica).await?.pre_vote(request).await?)

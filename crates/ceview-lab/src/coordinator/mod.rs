@@ -11,6 +11,7 @@ mod expectations;
 mod faults;
 mod impact;
 mod machines;
+mod merged_edits;
 mod observations;
 mod operations;
 mod operators;
@@ -73,6 +74,7 @@ pub struct Coordinator {
     operator_clients: tokio::sync::Mutex<BTreeMap<String, Client>>,
     /// The edits that were refused because another operator was first.
     conflict_count: AtomicU32,
+    edit_log: Mutex<merged_edits::EditLog>,
     changes: Mutex<Vec<changes::SubmittedChange>>,
     revocations: Mutex<observations::Revocations>,
     controller_faults: Mutex<controller_faults::ControllerFaults>,
@@ -107,6 +109,7 @@ impl Coordinator {
             backup: Mutex::default(),
             operator_clients: Default::default(),
             conflict_count: AtomicU32::default(),
+            edit_log: Mutex::default(),
             changes: Mutex::default(),
             revocations: Mutex::default(),
             controller_faults: Mutex::default(),

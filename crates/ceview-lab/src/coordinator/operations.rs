@@ -9,7 +9,9 @@ use ceview_api::{
     Change, Client, ClientError, InventoryRow, NodeSelection, Operation, PolicyRequest,
     RenumberRequest, RotationRequest, RuleChangeOptions,
 };
-use ceview_checker::{Action as RecordedAction, Event, MeshTiming, Outcome, Selector, Timestamp};
+use ceview_checker::{
+    Action as RecordedAction, Event, MeshTiming, Outcome, Policy, Selector, Timestamp,
+};
 use ipnet::Ipv4Net;
 use rand::seq::SliceRandom;
 
@@ -29,7 +31,7 @@ pub struct IntendedMesh {
     declared_tags: BTreeSet<String>,
     /// Each renumber that was not aborted, with its range.
     renumbers: Vec<(u64, Ipv4Net)>,
-    is_overlapping: bool,
+    pub is_overlapping: bool,
 }
 
 /// A request and, if the checker models it, its description.
@@ -63,6 +65,18 @@ impl IntendedMesh {
         *self = Self { policy_id: id, renumbers, is_overlapping: self.is_overlapping, ..draft };
     }
 
+    /// Returns `policy` with the addresses that the renumbers before change `id` give it.
+    pub fn translate_policy(&self, plan: &Plan, mut policy: Policy, id: u64) -> Policy {
+        if let Some(&(_, range)) = self.renumbers.iter().rfind(|it| it.0 < id) {
+            let selectors = policy
+                .grants
+                .iter_mut()
+                .flat_map(|grant| grant.sources.iter_mut().chain(&mut grant.destinations));
+            selectors.for_each(|selector| translate_selector(selector, plan.scenario.range, range));
+        }
+        policy
+    }
+
     pub fn edit_policy(
         &mut self,
         plan: &Plan,
@@ -92,14 +106,9 @@ impl IntendedMesh {
                 });
             }
         }
-        let mut policy = plan.rules.build_policy(&self.grant_flags);
-        if let Some(&(_, range)) = self.renumbers.last() {
-            let selectors = policy
-                .grants
-                .iter_mut()
-                .flat_map(|grant| grant.sources.iter_mut().chain(&mut grant.destinations));
-            selectors.for_each(|selector| translate_selector(selector, plan.scenario.range, range));
-        }
+        let policy =
+            self.translate_policy(plan, plan.rules.build_policy(&self.grant_flags), u64::MAX);
+        let recorded = plan.rules.build_recorded_policy(&self.grant_flags);
         let (is_overlapping, deadline) =
             (edit.overlap.unwrap_or(self.is_overlapping), edit.deadline);
         // An identical text would save no change, and the checker expects one for each request.
@@ -118,7 +127,7 @@ impl IntendedMesh {
         Ok((
             Operation::ApplyPolicy(request),
             Some(RecordedAction::ApplyPolicy {
-                policy: Some(policy),
+                policy: Some(self.translate_policy(plan, recorded, u64::MAX)),
                 retags,
                 is_overlapping,
                 deadline,
@@ -177,6 +186,9 @@ impl Coordinator {
         if let Action::Policy(edit) = action
             && self.plan.scenario.has_operators()
         {
+            if self.plan.scenario.has_merged_edits() && self.mesh.lock().await.policy_id > 0 {
+                return self.submit_merged_edit(edit, repetition).await;
+            }
             return self.submit_concurrent_edit(edit, repetition).await;
         }
         let due_at = Timestamp::now();

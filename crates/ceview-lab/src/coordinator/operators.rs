@@ -63,7 +63,7 @@ impl Coordinator {
         Ok(())
     }
 
-    async fn get_operator_client(&self, name: Option<&str>) -> Result<Client> {
+    pub(super) async fn get_operator_client(&self, name: Option<&str>) -> Result<Client> {
         let Some(name) = name else { return Ok(self.get_client().clone()) };
         let mut clients = self.operator_clients.lock().await;
         if !clients.contains_key(name) {
@@ -79,7 +79,7 @@ impl Coordinator {
     }
 }
 
-fn is_conflict(error: &anyhow::Error) -> bool {
+pub(super) fn is_conflict(error: &anyhow::Error) -> bool {
     matches!(
         error.downcast_ref(),
         Some(ClientError::Refused(Problem { code: ProblemCode::Conflict, .. }))

@@ -25,7 +25,7 @@ pub use flows::Flow;
 pub use lan_address::Scope;
 pub use node::Node;
 pub use placement::{NodeLocations, Placement, partition_nodes};
-pub use rules::{RuleCatalog, render_policy};
+pub use rules::{RuleCatalog, render_grant, render_policy};
 pub use summary::{Summary, count_hub_pairs, list_pairs};
 pub use timeline::{ALL_CHANGES, list_steps};
 pub use uplinks::{Lan, Uplink};

@@ -18,6 +18,7 @@ pub struct RuleCatalog {
     pub grants: Vec<Grant>,
     /// For each grant, whether the first policy contains it.
     pub initial_flags: Vec<bool>,
+    filler_flags: Vec<bool>,
     /// The indexes of each rule's grants, by site for a per-site rule and else by repetition.
     instances: BTreeMap<String, Vec<Vec<usize>>>,
 }
@@ -54,6 +55,12 @@ impl RuleCatalog {
         Policy { grants: enabled.map(|(grant, _)| grant.clone()).collect() }
     }
 
+    /// Like [`Self::build_policy`], without the grants that the checker does not learn of.
+    pub fn build_recorded_policy(&self, flags: &[bool]) -> Policy {
+        let flags = flags.iter().zip(&self.filler_flags).map(|(flag, is_filler)| flag & !is_filler);
+        self.build_policy(&Vec::from_iter(flags))
+    }
+
     fn add_rule(
         &mut self,
         template: &RuleTemplate,
@@ -80,6 +87,7 @@ impl RuleCatalog {
             };
             instances[site.unwrap_or(index)].push(self.grants.len());
             self.initial_flags.push(template.enabled);
+            self.filler_flags.push(template.filler);
             self.grants.push(Grant {
                 sources: parse_selectors(&template.src)?,
                 destinations: parse_selectors(&template.dst)?,
@@ -139,10 +147,7 @@ pub fn render_policy(policy: &Policy, node_tags: &BTreeSet<String>, tests: &[Str
                 tags.insert(tag);
             }
         }
-        let render = |selectors: &[Selector]| Vec::from_iter(selectors.iter().map(render_selector));
-        let services = Vec::from_iter(grant.services.iter().map(render_service));
-        let (sources, destinations) = (render(&grant.sources), render(&grant.destinations));
-        text += &format!("    {},\n", json!({"src": sources, "dst": destinations, "ip": services}));
+        text += &render_grant(grant);
     }
     if !tests.is_empty() {
         text += "  ],\n  \"tests\": [\n";
@@ -151,6 +156,13 @@ pub fn render_policy(policy: &Policy, node_tags: &BTreeSet<String>, tests: &[Str
     text += "  ],\n  \"tagOwners\": {\n";
     text.extend(tags.iter().map(|tag| format!("    {}: [],\n", json!(tag))));
     text + "  },\n}\n"
+}
+
+pub fn render_grant(grant: &Grant) -> String {
+    let render = |selectors: &[Selector]| Vec::from_iter(selectors.iter().map(render_selector));
+    let services = Vec::from_iter(grant.services.iter().map(render_service));
+    let (sources, destinations) = (render(&grant.sources), render(&grant.destinations));
+    format!("    {},\n", json!({"src": sources, "dst": destinations, "ip": services}))
 }
 
 fn render_selector(selector: &Selector) -> String {

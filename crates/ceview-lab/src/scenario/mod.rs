@@ -117,6 +117,12 @@ impl Scenario {
             .any(|change| matches!(&change.action, Action::Policy(edit) if edit.operator.is_some()))
     }
 
+    /// A retag needs the whole text.
+    pub fn has_merged_edits(&self) -> bool {
+        let retags = |action: &Action| matches!(action, Action::Policy(it) if !it.retag.is_empty());
+        self.has_operators() && !self.changes.iter().any(|change| retags(&change.action))
+    }
+
     pub fn has_controller_partitions(&self) -> bool {
         self.faults
             .iter()
@@ -340,6 +346,9 @@ pub struct RuleTemplate {
     /// Whether the first policy contains the rule.
     #[serde(default = "get_true")]
     pub enabled: bool,
+    /// Only makes the policy long. The checker does not learn of it, so no flow may depend on it.
+    #[serde(default)]
+    pub filler: bool,
 }
 
 /// Flows between pairs of nodes. The policy, not the scenario, decides which are forbidden.

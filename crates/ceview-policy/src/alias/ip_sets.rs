@@ -51,9 +51,9 @@ impl Resolver {
         }
     }
 
-    /// Stores the set `name` in `self.ip_sets`, unless it is there already or is not defined.
+    /// Stores the set `name` in `self.names.ip_sets`, unless it is there already or is not defined.
     fn evaluate_ip_set(&mut self, name: &str, evaluation: &mut Evaluation<'_, '_>) {
-        let entry = evaluation.entries.get(name).filter(|_| !self.ip_sets.contains_key(name));
+        let entry = evaluation.entries.get(name).filter(|_| !self.names.ip_sets.contains_key(name));
         let Some(&entry) = entry else { return };
         evaluation.stack.push(name.into());
         let mut addresses = RangeInclusiveSet::new();
@@ -62,10 +62,10 @@ impl Resolver {
             let (prefix, target) = split_operation(&string.value);
             let selectors = resolver.resolve_target(prefix, target, string, evaluation)?;
             let target = normalize_name(target);
-            if target == INTERNET || resolver.internet_sets.contains(&*target) {
+            if target == INTERNET || resolver.names.internet_sets.contains(&*target) {
                 match prefix {
                     "remove " => resolver.check_internet_removal(&addresses, string.start()),
-                    _ => _ = resolver.internet_sets.insert(name.into()),
+                    _ => _ = resolver.edit_names().internet_sets.insert(name.into()),
                 }
             }
             for selector in selectors {
@@ -86,7 +86,7 @@ impl Resolver {
             self.count_selectors(networks.count(), entry.start())
         });
         self.diagnostics.record(result);
-        self.ip_sets.insert(name.into(), selectors);
+        self.edit_names().ip_sets.insert(name.into(), selectors);
     }
 
     /// Tailscale would remove the public addresses. Doing that too would let a renumber between a
@@ -126,13 +126,13 @@ impl Resolver {
             }
             self.evaluate_ip_set(&name, evaluation);
             get_definition(&name, "ipsets", &evaluation.entries, offset)?;
-            self.ip_sets[&*name].clone()
+            self.names.ip_sets[&*name].clone()
         } else if name == INTERNET {
             self.resolve_autogroup(&name, offset)?
         } else if is_address_like(&name) {
             self.resolve_addresses(prefix, target, "", string)?
         } else if let Some(host) = name.strip_prefix("host:") {
-            get_definition(host, "hosts", &self.hosts, offset)?.clone()
+            get_definition(host, "hosts", &self.names.hosts, offset)?.clone()
         } else {
             let message = format!("invalid ipset entry {}", quote(&string.value));
             return Err(Diagnostic::new(offset, message).with_help(

@@ -8,7 +8,10 @@ use ceview_policy::{Policy, PolicyError, PolicyErrors, TestedNodes};
 use ipnet::Ipv4Net;
 
 use super::enrollment::normalize_identity;
-use crate::{Behavior, ChangeState, CompiledPolicy, Mesh, PolicyRequest, PolicyStep, Refusal};
+use crate::membership::Subjects;
+use crate::{
+    Behavior, ChangeState, CompiledPolicy, Mesh, PolicyRequest, PolicyStep, Refusal, TextEdit,
+};
 
 fn to_invalid(error: PolicyErrors) -> Refusal {
     Refusal::invalid(error.to_string())
@@ -134,6 +137,17 @@ impl Mesh {
         Ok(request.policy.expect("the plan has a policy"))
     }
 
+    /// Returns the newest saved text with `edit` merged into it (R23).
+    pub fn merge_policy_edit(&self, edit: &TextEdit) -> Result<String, Refusal> {
+        self.policies.merge_edit(edit)
+    }
+
+    /// Returns the newest saved policy, which is parsed only as far as it has changed.
+    pub fn parse_saved_policy(&self) -> Result<Arc<Policy>, PolicyErrors> {
+        let text = &self.get_saved_policy().1.text;
+        self.policies.compiler.parse(text).or_else(|_| Policy::parse_saved(text).map(Arc::new))
+    }
+
     /// Returns the rule change that applies `text` and `retags`, and the parts of `text` that have
     /// no effect.
     pub fn plan_policy(
@@ -141,7 +155,7 @@ impl Mesh {
         text: &str,
         retags: Vec<Identity>,
     ) -> Result<(PolicyRequest, Vec<String>), Refusal> {
-        match Policy::parse(text) {
+        match self.policies.compiler.parse(&text.into()) {
             Ok(policy) => self.check_policy(self.translate_for_saving(policy)?, retags),
             Err(errors) => {
                 let identities = self.list_future_identities(&retags)?;
@@ -156,16 +170,25 @@ impl Mesh {
     /// rule change.
     pub(super) fn check_policy(
         &self,
-        policy: Policy,
+        policy: Arc<Policy>,
         retags: Vec<Identity>,
     ) -> Result<(PolicyRequest, Vec<String>), Refusal> {
         let identities = self.list_future_identities(&retags)?;
-        if policy.needs_subjects() {
-            let subjects = self.list_subjects(&identities);
-            policy
-                .check_nodes(TestedNodes::new(&subjects, self.get_range()))
-                .map_err(to_invalid)?;
-        }
+        let nodes = Subjects { members: &self.common.members, identities: &identities };
+        self.policies
+            .compiler
+            .check_nodes(&policy, &nodes, self.get_range())
+            .map_err(to_invalid)?;
+        debug_assert!(
+            !policy.needs_subjects()
+                || policy
+                    .check_nodes(TestedNodes::new(
+                        &self.list_subjects(&identities),
+                        self.get_range()
+                    ))
+                    .is_ok(),
+            "a change to the nodes did not renew subject_version"
+        );
         let if_match = policy.needs_subjects().then_some(self.get_saved_policy().0);
         let mut warnings = policy.warnings();
         if self.get_range().is_some() {
@@ -174,13 +197,13 @@ impl Mesh {
         }
         let warnings = warnings.iter().map(PolicyError::to_string).collect();
         let address_version = self.policies.current().address_version;
-        let (text, rules) = (policy.text().into(), Arc::new(policy.into_rules()));
+        let (text, rules) = policy.share_parts();
         let policy = Some(CompiledPolicy { text, rules, address_version });
         Ok((PolicyRequest { policy, retags, if_match, ..PolicyRequest::default() }, warnings))
     }
 
     /// Translates the literals in `text` that an open renumber moves, and refuses retired ones.
-    fn translate_for_saving(&self, policy: Policy) -> Result<Policy, Refusal> {
+    fn translate_for_saving(&self, policy: Arc<Policy>) -> Result<Arc<Policy>, Refusal> {
         let open_plan = self.renumber.as_ref().and_then(|renumber| renumber.get_unretired_plan());
         // A move rewrites the saved policies, so an address that they name is that of a later owner.
         let named = std::cell::LazyCell::new(|| {
@@ -206,7 +229,7 @@ impl Mesh {
             _ => to_invalid(errors),
         };
         match policy.rewrite_networks(translate).map_err(describe_error)? {
-            Some(text) => Policy::parse(&text).map_err(to_invalid),
+            Some(text) => self.policies.compiler.parse(&text.into()).map_err(to_invalid),
             None => Ok(policy),
         }
     }

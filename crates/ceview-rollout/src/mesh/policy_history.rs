@@ -127,7 +127,7 @@ impl Mesh {
             let is_changed = (&then.tags, &then.user) != (&saved.tags, &saved.user);
             is_changed.then(|| Identity { name: node.name().clone(), ..then.clone() })
         });
-        let (request, warnings) = self.check_policy(policy, retags.collect())?;
+        let (request, warnings) = self.check_policy(policy.into(), retags.collect())?;
         let rules = &request.policy.as_ref().expect("the plan has a policy").rules;
 
         // A CIDR whose rule is in force already gives a later node nothing new. A name or a single

@@ -51,7 +51,10 @@ impl Mesh {
 
     /// Returns what a prepared rule change or translation depends on.
     pub fn get_policy_basis(&self) -> PolicyBasis {
-        PolicyBasis { revision: self.policies.revision(), newest_id: self.get_saved_policy().0 }
+        PolicyBasis {
+            revision: self.policies.get_saved_revision(),
+            newest_id: self.get_saved_policy().0,
+        }
     }
 
     /// Returns whether the policy has changed since `request` was prepared on it.
@@ -75,7 +78,8 @@ impl Mesh {
         let retags = self.resolve_retags(&request.retags)?;
         let gained = self.list_new_selectors(&mut self.list_future_identities(&[])?, &retags);
         let is_gained = |rule: &&Rule| list_holders(rule).any(|it| gained.contains(it));
-        let gained_count = rules.as_slice().iter().filter(is_gained).count();
+        let candidates = if gained.is_empty() { &[] } else { rules.as_slice() };
+        let gained_count = candidates.iter().filter(is_gained).count();
         self.check_pending_rules(delta.added.len().max(gained_count))?;
         request.edit = policy.map(|policy| PolicyEdit {
             text: TextPatch::compute(self.policies.texts().newest(), &policy.text),

@@ -17,7 +17,10 @@ impl Mesh {
         new_name: &SmolStr,
         origin: &Request,
     ) -> Result<ChangeId, Refusal> {
-        if origin.policy_basis.is_some_and(|basis| basis.revision != self.policies.revision()) {
+        if origin
+            .policy_basis
+            .is_some_and(|basis| basis.revision != self.policies.get_saved_revision())
+        {
             let message = "the policy changed while the rename was checked";
             return Err(Refusal::conflict(message).with_help("submit it again"));
         }

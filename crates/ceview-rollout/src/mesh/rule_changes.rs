@@ -109,7 +109,9 @@ impl Mesh {
             BTreeSet::from_iter(retags.iter().map(|it| self.policies.get_first_node_id(it.0)));
         let later = self.iter_rule_changes_after(basis.newest_id);
         let mut retagged = later.flat_map(|entry| self.policies.iter_retagged(entry.version));
-        if basis.revision == self.policies.revision() && !retagged.any(|it| origins.contains(&it)) {
+        if basis.revision == self.policies.get_saved_revision()
+            && !retagged.any(|it| origins.contains(&it))
+        {
             return Ok(());
         }
         let message =
@@ -220,7 +222,7 @@ impl Mesh {
 
     fn start_rule_changes(&mut self, count: usize, observer: &mut dyn Observer) {
         let previous_rules = self.policies.current().rules.clone();
-        let started = self.policies.start_oldest(count, &self.common.members);
+        let started = self.policies.start_oldest(count, &self.common);
         // A retag is how an operator corrects an imported row.
         for (node_id, identity) in started.iter().flat_map(|queued| queued.retags.iter()) {
             if self.common.members[*node_id].membership == Membership::Reserved {

@@ -11,6 +11,7 @@ mod fleet;
 mod instances;
 mod large_fleet;
 mod late_proposals;
+mod merged_edits;
 mod open_flows;
 mod peering;
 mod policy_store;

@@ -1,12 +1,14 @@
 //! `ceview policy`.
 
+mod edit;
+
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use ceview_api::{
-    DiffQuery, ExplainQuery, Explanation, FlowDiff, Operation, PolicyRequest, PolicyState,
-    PolicyVersion, RollbackRequest, WriteQuery,
+    DiffQuery, ExplainQuery, Explanation, FlowDiff, KnownPolicy, Operation, PolicyRequest,
+    PolicyState, PolicyVersion, RollbackRequest, WriteQuery,
 };
 use ceview_policy::Policy;
 use serde_json::json;
@@ -36,6 +38,17 @@ pub enum Arguments {
         /// Apply the file even if it undoes what other operators have changed since its base
         #[arg(long)]
         force: bool,
+        /// Submit only what the file changes since its base, and write the merged policy back to it
+        #[arg(long, conflicts_with = "inventory")]
+        merge: bool,
+        /// The version of which the file is an edit [default: the last one that the file held]
+        #[arg(long, value_name = "ID", requires = "merge")]
+        base: Option<u64>,
+        #[command(flatten)]
+        change: RuleChangeArguments,
+    },
+    /// Edit the newest saved policy in $VISUAL or $EDITOR, and merge the edit with later changes
+    Edit {
         #[command(flatten)]
         change: RuleChangeArguments,
     },
@@ -93,7 +106,11 @@ pub enum Arguments {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     match arguments {
-        Arguments::Apply { file, inventory, force, change } => {
+        Arguments::Apply { file, force, merge: true, base, change, .. } => {
+            edit::merge_file(options, file, base, change, force)
+        }
+        Arguments::Edit { change } => edit::edit_interactively(options, change),
+        Arguments::Apply { file, inventory, force, change, .. } => {
             let inventory =
                 inventory.as_deref().map(read_inventory_rows).transpose()?.unwrap_or_default();
             let request = PolicyRequest {
@@ -155,6 +172,7 @@ fn print_policy(options: &GlobalOptions, id: Option<u64>) -> anyhow::Result<()> 
             Some(id) => client.get_policy_version(id).await?,
             None => client.get_policy().await?,
         };
+        client.set_known_policy(KnownPolicy { text: policy.text.as_str().into() });
         // Only the file that receives the text gets it as its base.
         let output_file = Path::new("/dev/stdout");
         let is_saved = cache.is_some_and(|it| it.save(client, output_file, policy.id).is_ok());

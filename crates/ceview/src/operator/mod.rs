@@ -5,6 +5,7 @@ pub mod confirmation;
 pub mod format;
 pub mod input;
 pub mod membership_cache;
+pub mod merged_file;
 pub mod mesh_formats;
 pub mod old_addresses_text;
 pub mod output_file;

@@ -23,6 +23,9 @@ struct CacheFile {
     /// Change IDs mean nothing for another token, which may belong to another cluster.
     token_hash: String,
     policy: KnownPolicy,
+    /// The version of which `policy` is the text.
+    #[serde(default)]
+    policy_id: Option<u64>,
     /// By canonical path.
     #[serde(default)]
     base_ids: BTreeMap<String, u64>,
@@ -34,7 +37,7 @@ pub struct PolicyCache {
 }
 
 /// Returns the canonical path of a regular file. A pipe or a terminal has no base.
-fn to_cache_key(file: &Path) -> Option<String> {
+pub fn to_cache_key(file: &Path) -> Option<String> {
     let path = file.canonicalize().ok().filter(|it| file != Path::new("-") && it.is_file())?;
     Some(path.to_string_lossy().into())
 }
@@ -54,6 +57,7 @@ impl PolicyCache {
             version: FORMAT_VERSION,
             token_hash,
             policy: KnownPolicy::default(),
+            policy_id: None,
             base_ids: BTreeMap::new(),
         });
         client.set_known_policy(content.policy.clone());
@@ -64,9 +68,13 @@ impl PolicyCache {
         self.content.base_ids.get(&to_cache_key(file)?).copied()
     }
 
+    pub fn find_text(&self, id: u64) -> Option<&str> {
+        (self.content.policy_id == Some(id)).then_some(&self.content.policy.text)
+    }
+
     /// Stores the text that `client` knows, and that `file` holds the policy of change `base_id`.
     pub fn save(mut self, client: &Client, file: &Path, base_id: u64) -> std::io::Result<()> {
-        self.content.policy = client.get_known_policy();
+        (self.content.policy, self.content.policy_id) = (client.get_known_policy(), Some(base_id));
         self.content.base_ids.retain(|path, _| Path::new(path).is_file());
         self.content.base_ids.extend(to_cache_key(file).map(|key| (key, base_id)));
         // A partly written file is invalid JSON and counts as absent, so the write needs no fsync.

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::change_text::{join_sections, render_headline, render_stragglers};
 use super::confirmation::{ask_confirmation, is_interactive};
+use super::merged_file::{MergedFile, update_merged_file};
 use super::old_addresses_text::render_old_address_uses;
 use super::policy_cache::PolicyCache;
 use super::preview_text::render_preview;
@@ -38,6 +39,9 @@ pub struct SubmitArguments {
     /// The file that the submitted policy text is from.
     #[arg(skip)]
     pub policy_file: Option<PathBuf>,
+    /// The file that receives the result of a merge.
+    #[arg(skip)]
+    pub merged_file: Option<MergedFile>,
     #[command(flatten)]
     pub preview: DryRunArguments,
     /// Return once the change is in this state or a later one
@@ -162,7 +166,11 @@ pub fn submit_change(
         let outcome = report_warnings(client.submit(operation).await?);
         let (is_unchanged, change) = (outcome.is_unchanged, get_change(outcome)?);
         // The cluster also counts this change as the operator's base, so the write may fail.
-        let _ = cache.map(|(cache, file)| cache.save(client, file, change.id));
+        if !matches!(operation, Operation::EditPolicy(_))
+            || update_merged_file(client, arguments.merged_file.as_ref(), change.id).await
+        {
+            let _ = cache.map(|(cache, file)| cache.save(client, file, change.id));
+        }
         if is_unchanged {
             let (milestone, timeout) = (arguments.wait, arguments.wait_timeout);
             return wait_for_unchanged_and_print(options, client, change, milestone, timeout).await;

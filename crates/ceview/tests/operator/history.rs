@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::cluster::{Cluster, assert_contains, render_policy, run_command};
 
 /// Writes a configuration for a second operator, and returns the option that selects it.
-fn add_operator(cluster: &Cluster, name: &str) -> String {
+pub fn add_operator(cluster: &Cluster, name: &str) -> String {
     let mut config = ceview_api::Config::load(&cluster.get_config_path()).unwrap();
     let token = cluster.get_json(&format!("token create --operator {name}"));
     config.token = token["token"].as_str().unwrap().into();
@@ -16,7 +16,7 @@ fn add_operator(cluster: &Cluster, name: &str) -> String {
 }
 
 /// Runs `policy get > policy.hujson`.
-fn download_policy(cluster: &Cluster, options: &str) {
+pub fn download_policy(cluster: &Cluster, options: &str) {
     let file = fs::File::create(cluster.get_path("policy.hujson")).unwrap();
     let mut command = cluster.build_command(&format!("policy get {options}"));
     assert!(command.stdout(file).status().unwrap().success());

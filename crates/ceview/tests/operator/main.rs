@@ -2,6 +2,7 @@
 
 mod cluster;
 mod credentials;
+mod edits;
 mod failover;
 mod history;
 mod http;

@@ -45,6 +45,7 @@ fn build_body(template: &str) -> Value {
         "nodes/{name}/rename" => json!({ "new_name": "other" }),
         "nodes/{name}/tags" => json!({ "add": ["tag:a"] }),
         "policy" => json!({ "text": "{}", "options": { "if_match": 99 } }),
+        "policy/edit" => json!({ "base_id": 99, "base_crc32": 0, "splices": [] }),
         "policy/patch" => json!({ "base_sha256": "00", "splices": [] }),
         "policy/rollback" => json!({ "id": 99 }),
         "renumber" | "retired-ranges/release" => json!({ "range": "10.0.0.0/8" }),

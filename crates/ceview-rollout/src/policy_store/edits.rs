@@ -1,0 +1,113 @@
+//! Merges an edit of an earlier version into the newest saved text, outside `apply` (R23).
+
+use std::sync::Arc;
+
+use ceview_model::ChangeId;
+use ceview_policy::{Elements, MergeConflict, TextPatch, compute_checksum, merge_policy};
+
+use super::{INITIAL_POLICY_TEXT, PolicyStore, PolicyVersion, VersionState};
+use crate::{ChangeKind, Refusal};
+
+const MAX_EXCERPT_BYTES: usize = 200;
+const REPEAT_HELP: &str = "repeat the edit on the result of `ceview policy get`";
+
+pub struct TextEdit {
+    /// The newest saved rule change when the text was read.
+    pub base_id: ChangeId,
+    /// Tells apart the texts that renumbers have made of that change's.
+    pub base_crc32: u32,
+    pub patch: TextPatch,
+}
+
+impl PolicyStore {
+    /// Returns the newest saved text with `edit`, unless a later change has altered the same entry.
+    pub fn merge_edit(&self, edit: &TextEdit) -> Result<String, Refusal> {
+        let (saved_id, saved) = self.get_saved();
+        let apply_patch = |base: &str| {
+            edit.patch.apply(base).ok_or_else(|| {
+                Refusal::invalid("the splices overlap, split a character or exceed the base text")
+            })
+        };
+        if edit.base_id == saved_id && compute_checksum(&saved.text) == edit.base_crc32 {
+            return apply_patch(&saved.text);
+        }
+        let (base, next_position) = self.find_base(edit)?;
+        let edited: Arc<str> = apply_patch(&base)?.into();
+        // The lines in these errors are those of the writer's own text.
+        let policy =
+            self.compiler.parse(&edited).map_err(|errors| Refusal::invalid(errors.to_string()))?;
+        if let Some(renumber) =
+            self.iter_started_from(next_position).find(|it| it.kind == ChangeKind::Renumber)
+            && let [Some(base), Some(edited)] = [&base, &edited].map(|it| Elements::parse(it))
+            && edited.subtract(&base).may_have_literals()
+        {
+            let message = format!(
+                "the edit has addresses, and change {} has renumbered the mesh since its base",
+                renumber.id
+            );
+            return Err(Refusal::conflict(message).with_help(REPEAT_HELP));
+        }
+        let merged = merge_policy(&base, &policy, &saved.text);
+        merged.map(Into::into).map_err(|it| self.describe_conflict(&it, &base, next_position))
+    }
+
+    /// Returns the text of the base of `edit`, and the position of the first version after it.
+    fn find_base(&self, edit: &TextEdit) -> Result<(Arc<str>, u64), Refusal> {
+        let TextEdit { base_id, base_crc32, .. } = *edit;
+        let entry = self.iter_versions().find(|it| it.version.id == base_id);
+        let (text, position) = match entry {
+            Some(entry) => (self.texts.build_text(entry.version.text), entry.position + 1),
+            None if base_id == ChangeId(0) && self.has_whole_history() => {
+                (INITIAL_POLICY_TEXT.into(), 0)
+            }
+            None => {
+                let message = format!("no policy is retained for base_id={base_id}");
+                return Err(Refusal::not_found(message).with_help(REPEAT_HELP));
+            }
+        };
+        // A read after a renumber returns the rewritten text under the ID of the last rule change.
+        let later = (position - self.first_position) as usize..self.history.len();
+        let later = later.map(|index| &self.history[index]).zip(position + 1..);
+        let renumbers =
+            later.take_while(|(it, _)| it.is_aborted || it.kind == ChangeKind::Renumber);
+        let renumbers = renumbers.filter(|(it, _)| !it.is_aborted && it.edits_text());
+        let rewritten = renumbers.map(|(it, position)| (self.texts.build_text(it.text), position));
+        let mut texts = std::iter::once((text, position)).chain(rewritten);
+        texts.find(|(text, _)| compute_checksum(text) == base_crc32).ok_or_else(|| {
+            let message =
+                format!("base_crc32={base_crc32} is not that of a text of change {base_id}");
+            Refusal::not_found(message).with_help(REPEAT_HELP)
+        })
+    }
+
+    fn describe_conflict(
+        &self,
+        conflict: &MergeConflict<'_>,
+        base: &str,
+        position: u64,
+    ) -> Refusal {
+        let later = self.iter_versions().take_while(|it| it.position >= position);
+        let later = later.filter(|it| it.state != VersionState::Aborted).map(|it| it.version);
+        let later = Vec::from_iter(later);
+        let is_changed = |version: &&PolicyVersion| {
+            let text = self.texts.build_text(version.text);
+            conflict.base.map_or_else(|| text.contains(conflict.name), |part| !text.contains(part))
+        };
+        let author = later[..later.partition_point(is_changed)].last().map_or_else(
+            || "a later change".into(),
+            |version| format!("change {} by {}", version.id, version.actor),
+        );
+        let message = match conflict.base {
+            None => format!("{author} has also added {}, with another value", conflict.name),
+            Some(part) => {
+                let offset = part.as_ptr().addr() - base.as_ptr().addr();
+                let line = base[..offset].matches('\n').count() + 1;
+                let words = conflict.name.split_whitespace().chain(part.split_whitespace());
+                let excerpt = Vec::from_iter(words.take(MAX_EXCERPT_BYTES)).join(" ");
+                let excerpt = &excerpt[..excerpt.floor_char_boundary(MAX_EXCERPT_BYTES)];
+                format!("{author} has also altered or removed line {line} of the base: {excerpt}")
+            }
+        };
+        Refusal::conflict(message).with_help(REPEAT_HELP)
+    }
+}

@@ -1,0 +1,85 @@
+//! `ceview policy edit` and `ceview policy apply --merge`, which submit an edit of one version.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, ensure};
+use ceview_api::{Operation, PolicyEditRequest};
+
+use crate::exit::Failure;
+use crate::operator::input::read_policy;
+use crate::operator::merged_file::MergedFile;
+use crate::operator::policy_cache::{PolicyCache, to_cache_key};
+use crate::operator::submit::{RuleChangeArguments, submit_change};
+use crate::options::GlobalOptions;
+use crate::output::note;
+
+pub fn merge_file(
+    options: &GlobalOptions,
+    file: PathBuf,
+    base_id: Option<u64>,
+    change: RuleChangeArguments,
+    is_forced: bool,
+) -> anyhow::Result<()> {
+    let text = read_policy(&file)?;
+    let request = options.run_with_client(async |client| {
+        let cache = PolicyCache::load(options, client);
+        let base_id = base_id.or_else(|| cache.as_ref()?.find_base_id(&file)).ok_or_else(|| {
+            Failure::usage(format!("{file:?} has no recorded base"))
+                .with_help("give --base ID, or edit the result of `ceview policy get > FILE`")
+        })?;
+        let base = match cache.as_ref().and_then(|cache| cache.find_text(base_id)) {
+            Some(base) => base.into(),
+            None => match client.get_policy().await? {
+                newest if newest.id == base_id => newest.text,
+                _ => client.get_policy_version(base_id).await?.text,
+            },
+        };
+        Ok(PolicyEditRequest::new(base_id, &base, &text, change.to_options()))
+    })?;
+    let mut arguments = change.into_submit(is_forced);
+    arguments.merged_file = to_cache_key(&file).map(|_| MergedFile { path: file.clone(), text });
+    arguments.policy_file = Some(file);
+    submit_change(options, &Operation::EditPolicy(request), arguments)
+}
+
+pub fn edit_interactively(
+    options: &GlobalOptions,
+    change: RuleChangeArguments,
+) -> anyhow::Result<()> {
+    let base = options.run_with_client(async |client| Ok(client.get_policy().await?))?;
+    let file = tempfile::Builder::new().prefix("ceview-policy-").suffix(".hujson").tempfile()?;
+    let path = file.into_temp_path();
+    std::fs::write(&path, &base.text)?;
+    run_editor(&path)?;
+    // The file outlives a refusal, a dry run and an interrupt.
+    let path = path.keep()?;
+    let arguments = change.clone().into_submit(false);
+    let is_dry_run = arguments.preview.dry_run;
+    let result = read_policy(&path).and_then(|text| {
+        let request = PolicyEditRequest::new(base.id, &base.text, &text, change.to_options());
+        submit_change(options, &Operation::EditPolicy(request), arguments)
+    });
+    if result.is_ok() && !is_dry_run {
+        return Ok(std::fs::remove_file(path)?);
+    }
+    let (path, id) = (path.display(), base.id);
+    note(&format!(
+        "your edit is kept: `ceview policy apply {path} --merge --base {id}` submits it"
+    ));
+    result
+}
+
+fn run_editor(path: &Path) -> anyhow::Result<()> {
+    let mut editors = ["VISUAL", "EDITOR"].into_iter().filter_map(|name| std::env::var(name).ok());
+    let editor = editors.find(|it| !it.is_empty()).unwrap_or_else(|| "vi".into());
+    // The variable can have arguments, as for git. The path stays out of the script.
+    let script = format!("{editor} \"$1\"");
+    let status = Command::new("sh").args(["-c", &script, "sh"]).arg(path).status();
+    let status = status.with_context(|| format!("cannot run the editor {editor:?}"))?;
+    ensure!(
+        status.success(),
+        "the editor {editor:?} ended with {status}, so nothing was submitted"
+    );
+    Ok(())
+}
