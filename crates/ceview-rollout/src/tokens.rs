@@ -81,6 +81,10 @@ impl Tokens {
         self.by_hash.iter().map(|(&hash, token)| (hash, token))
     }
 
+    pub fn get(&self, hash: TokenHash) -> Option<&Token> {
+        self.by_hash.get(&hash)
+    }
+
     /// Returns the token with `hash` if it is valid at `unix_ms`, or says why it is not.
     pub fn authenticate(&self, hash: TokenHash, unix_ms: u64) -> Result<&Token, Refusal> {
         let problem = match self.by_hash.get(&hash) {

@@ -77,7 +77,7 @@ async fn create_token(
     let Json(_) = submission.submit_action(Action::CreateToken { hash, token }).await?;
 
     let mesh = api.read_state();
-    let Some((_, token)) = mesh.iter_tokens().find(|&(stored_hash, _)| stored_hash == hash) else {
+    let Some(token) = mesh.get_token(hash) else {
         let message = "an earlier request with this Idempotency-Key created the token, and its secret is not stored";
         return Err(ApiError::new(ProblemCode::OutcomeUnknown, message)
             .with_help("revoke that token; a request with its own `secret` can be repeated"));

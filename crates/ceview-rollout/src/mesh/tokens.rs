@@ -8,6 +8,11 @@ impl Mesh {
         self.tokens.iter()
     }
 
+    /// Also returns a token that is not valid.
+    pub fn get_token(&self, hash: TokenHash) -> Option<&Token> {
+        self.tokens.get(hash)
+    }
+
     /// Returns the token with `hash` if it is valid at `unix_ms`, or says why it is not.
     pub fn authenticate(&self, hash: TokenHash, unix_ms: u64) -> Result<&Token, Refusal> {
         self.tokens.authenticate(hash, unix_ms)
