@@ -5,6 +5,7 @@
 //! reaches the controllers, however long it was away.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::{
@@ -15,7 +16,7 @@ use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 
-use crate::tls;
+use crate::{IdentityKeyPair, tls};
 
 /// A root can certify only these and their subdomains. Operators trust it in their browsers, and
 /// its key is in every backup.
@@ -149,6 +150,10 @@ impl CertificateAuthority {
         let chain = std::iter::once(leaf.der().clone())
             .chain(self.cross_certificates.iter().cloned().map(CertificateDer::from))
             .collect();
+        // AWS-LC signs three times as fast as the provider.
+        if let Some(signer) = IdentityKeyPair::from_pkcs8(key_pair.serialized_der()) {
+            return Ok(CertifiedKey::new(chain, Arc::new(signer)));
+        }
         let private_key = PrivatePkcs8KeyDer::from(key_pair.serialize_der()).into();
         Ok(CertifiedKey::from_der(chain, private_key, &tls::get_crypto_provider())?)
     }

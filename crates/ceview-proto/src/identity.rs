@@ -49,6 +49,11 @@ impl IdentityKeyPair {
         Self(Arc::new(key_pair))
     }
 
+    /// Returns `None` unless `der` is an Ed25519 key in PKCS #8.
+    pub(crate) fn from_pkcs8(der: &[u8]) -> Option<Self> {
+        Ed25519KeyPair::from_pkcs8(der).ok().map(|key_pair| Self(Arc::new(key_pair)))
+    }
+
     pub fn get_public_key(&self) -> IdentityKey {
         let bytes = self.0.public_key().as_ref();
         IdentityKey(bytes.try_into().expect("an Ed25519 public key has 32 bytes"))

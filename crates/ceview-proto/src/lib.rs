@@ -7,6 +7,7 @@ mod address_race;
 mod authority;
 mod bounded_stream;
 mod client_kind;
+mod curve25519;
 mod file_lock;
 mod frame;
 mod identity;

@@ -1,4 +1,4 @@
-//! The TLS settings that every Ceview connection shares: TLS 1.3 on ring, without resumption.
+//! The TLS settings that every Ceview connection shares: TLS 1.3, without resumption.
 
 use std::io;
 use std::sync::{Arc, LazyLock};
@@ -12,6 +12,7 @@ use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 
+use crate::curve25519;
 use crate::server_verifier::ControllerVerifier;
 
 /// A name in every controller certificate. Clients verify it instead of the address that they
@@ -77,14 +78,18 @@ pub fn get_controller_name() -> ServerName<'static> {
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, and neither has WireGuard")]
 pub fn get_crypto_provider() -> Arc<CryptoProvider> {
     static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+        let default = ring::default_provider();
         Arc::new(CryptoProvider {
             cipher_suites: vec![
                 ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
                 ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
             ],
             // The default list starts with P-384, which costs several times as much as X25519.
-            kx_groups: vec![ring::kx_group::X25519, ring::kx_group::SECP256R1],
-            ..ring::default_provider()
+            kx_groups: vec![&curve25519::X25519, ring::kx_group::SECP256R1],
+            signature_verification_algorithms: curve25519::replace_verifier(
+                default.signature_verification_algorithms,
+            ),
+            ..default
         })
     });
     PROVIDER.clone()
