@@ -415,7 +415,12 @@ impl Client {
     }
 
     pub async fn download_backup(&self) -> Result<Bytes, ClientError> {
-        self.download("/v1/backup").await
+        /// A controller encodes its whole state before it answers, and a hedged request would make
+        /// every one of them do so.
+        const ENCODING_TIME: Duration = Duration::from_secs(30);
+        // This selects a controller that answers.
+        self.download("/v1/authority").await?;
+        self.get_bytes("/v1/backup", &[], ENCODING_TIME).await
     }
 
     /// Reads `path`. `query` is a struct of query parameters, or `()`.

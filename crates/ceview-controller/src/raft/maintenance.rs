@@ -157,8 +157,8 @@ impl Replica {
             let snapshot = raft.metrics().borrow_watched().snapshot;
             if let Some(snapshot) =
                 snapshot.filter(|_| std::mem::replace(&mut compacted, snapshot) != snapshot)
-                && let Some(index) =
-                    self.log.find_purge_index(snapshot.index, limits.entries / 4, limits.bytes / 4)
+                && let (entry_count, bytes) = self.machine.get_retention(&limits)
+                && let Some(index) = self.log.find_purge_index(snapshot.index, entry_count, bytes)
             {
                 raft.trigger().purge_log(index).await?;
             }

@@ -33,6 +33,7 @@ use super::types::{ControllerId, LogId, Member, TypeConfig, Vote, get_entry_byte
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The slowest disk that replication tolerates. A link only has to make progress.
 const MIN_BYTES_PER_SECOND: f64 = 250_000.0;
+const MAX_SNAPSHOT_CHUNK_BYTES: usize = 16 << 20;
 const MAX_IN_FLIGHT_REQUESTS: usize = 32;
 const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
 
@@ -87,9 +88,10 @@ impl Client {
         let mut reader = data.into_reader();
         let mut sent_bytes = 0;
         loop {
-            let mut chunk = Vec::with_capacity(SNAPSHOT_CHUNK_BYTES);
-            let length =
-                (&mut reader).take(SNAPSHOT_CHUNK_BYTES as u64).read_to_end(&mut chunk).await?;
+            // Each chunk waits a round trip for its answer, so those of a large snapshot grow.
+            let max_length = sent_bytes.clamp(SNAPSHOT_CHUNK_BYTES, MAX_SNAPSHOT_CHUNK_BYTES);
+            let mut chunk = Vec::with_capacity(max_length);
+            let length = (&mut reader).take(max_length as u64).read_to_end(&mut chunk).await?;
             sent_bytes += length;
             let (request, limit) = match length {
                 0 => (Request::InstallSnapshot(vote), get_transfer_timeout(sent_bytes)),

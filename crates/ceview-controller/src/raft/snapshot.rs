@@ -73,6 +73,43 @@ impl<W: Write> Extend<u8> for HashingSink<'_, W> {
     }
 }
 
+/// Syncs a file as it grows. One sync at the end would hold the disk, and with it the log's next
+/// write, for as long as the whole file takes.
+pub struct SyncingWriter<'a> {
+    file: &'a mut File,
+    unsynced_bytes: usize,
+}
+
+impl<'a> SyncingWriter<'a> {
+    const MAX_UNSYNCED_BYTES: usize = 8 << 20;
+
+    pub fn new(file: &'a mut File) -> Self {
+        Self { file, unsynced_bytes: 0 }
+    }
+}
+
+impl Write for SyncingWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.unsynced_bytes >= Self::MAX_UNSYNCED_BYTES {
+            self.file.sync_data()?;
+            self.unsynced_bytes = 0;
+        }
+        let byte_count = self.file.write(&bytes[..bytes.len().min(Self::MAX_UNSYNCED_BYTES)])?;
+        self.unsynced_bytes += byte_count;
+        Ok(byte_count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+impl Seek for SyncingWriter<'_> {
+    fn seek(&mut self, position: io::SeekFrom) -> io::Result<u64> {
+        self.file.seek(position)
+    }
+}
+
 /// Returns a state to read or restore. See [`StoredMesh::into_current`].
 pub fn decode_snapshot(bytes: &[u8]) -> Result<(ClusterState, Mesh)> {
     decode_stored_snapshot(bytes).map(|(cluster, mesh)| (cluster, mesh.into_current()))
@@ -113,13 +150,15 @@ impl SnapshotData {
 /// The newest durable snapshot. Every method blocks on the disk.
 pub struct SnapshotFile {
     path: PathBuf,
-    /// Describes the file at `path`, and is locked while that is replaced.
+    /// Describes the file at `path`, and is locked while that is renamed.
     current: Mutex<Option<ClusterState>>,
+    /// Locked while a file is written. Entries wait for [`Self::open`], so that must not need it.
+    writer: Mutex<()>,
 }
 
 impl SnapshotFile {
     pub fn new(path: PathBuf, current: Option<ClusterState>) -> Self {
-        Self { path, current: current.into() }
+        Self { path, current: current.into(), writer: Mutex::default() }
     }
 
     /// Stores the snapshot of `cluster` that `write` produces, unless a newer one is stored.
@@ -129,10 +168,15 @@ impl SnapshotFile {
         cluster: &ClusterState,
         write: impl FnOnce(&mut File) -> io::Result<()>,
     ) -> io::Result<u64> {
-        let mut current = self.current.lock();
-        if current.as_ref().is_none_or(|current| current.last_applied < cluster.last_applied) {
-            replace_data_file(&self.path, write)?;
-            *current = Some(cluster.clone());
+        let (_writer, mut current) = (self.writer.lock(), None);
+        if self.current.lock().as_ref().is_none_or(|it| it.last_applied < cluster.last_applied) {
+            replace_data_file(&self.path, |file| {
+                write(file)?;
+                file.sync_all()?;
+                current = Some(self.current.lock());
+                Ok(())
+            })?;
+            current.iter_mut().for_each(|current| **current = Some(cluster.clone()));
         }
         Ok(self.path.metadata()?.len())
     }

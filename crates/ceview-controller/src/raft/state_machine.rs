@@ -19,7 +19,8 @@ use super::cluster_state::ClusterState;
 use super::cluster_state::apply_to_cluster;
 use super::messages::SNAPSHOT_CHUNK_BYTES;
 use super::snapshot::{
-    SnapshotData, SnapshotFile, decode_stored_snapshot, encode_stored_snapshot, write_snapshot,
+    SnapshotData, SnapshotFile, SyncingWriter, decode_stored_snapshot, encode_stored_snapshot,
+    write_snapshot,
 };
 use super::snapshot_migration::{StoredMesh, apply_legacy_entry};
 use super::types::{
@@ -43,6 +44,9 @@ const MIN_LOG_DIVISOR: u64 = 4;
 const SHORT_LOG_FACTOR: u32 = 3;
 /// Below this size, a snapshot costs too little to be postponed.
 const MIN_POSTPONED_BYTES: u64 = 1 << 20;
+
+/// The part of the log that outlasts a snapshot is multiplied by the snapshot's size in these units.
+const RETENTION_STEP_BYTES: u64 = 64 << 20;
 
 /// A snapshot is taken when the entries since the last one reach any of these, unless
 /// [`SnapshotCost`] postpones it. A quarter of
@@ -178,6 +182,14 @@ impl StateMachine {
         last_snapshot.zip(self.0.backlog.try_lock()).is_some_and(|((start, cost), backlog)| {
             backlog.needs_snapshot(limits, cost, start.elapsed())
         })
+    }
+
+    /// Returns how many entries and bytes stay in the log after a snapshot. A controller that is
+    /// receiving a large snapshot falls further behind meanwhile, and would otherwise need the next too.
+    pub fn get_retention(&self, limits: &CompactionLimits) -> (u64, u64) {
+        let snapshot_bytes = self.0.last_snapshot.lock().map_or(0, |(_, cost)| cost.bytes);
+        let factor = (snapshot_bytes / RETENTION_STEP_BYTES).max(1);
+        ((limits.entries / 4).saturating_mul(factor), (limits.bytes / 4).saturating_mul(factor))
     }
 
     /// Returns whether `ceview-migration` applies the entries, so that the shared state is empty.
@@ -402,7 +414,10 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
             bytes = bytes.len(),
             "installing a snapshot"
         );
-        self.store_snapshot(cluster.clone(), move |file| file.write_all(&bytes)).await?;
+        self.store_snapshot(cluster.clone(), move |file| {
+            SyncingWriter::new(file).write_all(&bytes)
+        })
+        .await?;
         self.run_blocking(|machine| {
             let mut backlog = machine.0.backlog.lock();
             machine.set_mesh(mesh);
@@ -433,7 +448,9 @@ impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
         if let Some((cluster, mesh)) = self.state.take() {
             *inner.last_snapshot.lock() = None;
             let header = cluster.clone();
-            let write = move |file: &mut File| write_snapshot(file, &header, &mesh);
+            let write = move |file: &mut File| {
+                write_snapshot(&mut SyncingWriter::new(file), &header, &mesh)
+            };
             let cost = self.machine.store_snapshot(cluster, write).await?;
             *inner.last_snapshot.lock() = Some((start, cost));
             tracing::info!(bytes = cost.bytes, elapsed = ?cost.duration, "stored a snapshot");
