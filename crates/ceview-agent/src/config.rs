@@ -26,6 +26,8 @@ pub struct NodeConfig {
     pub lan_address: Option<SocketAddr>,
     /// The source address of control connections. One address has about 28,000 ephemeral ports.
     pub control_source: Option<IpAddr>,
+    /// The `host:port` of proxies to dial after a start, before any controller.
+    pub control_proxies: Vec<String>,
     /// Sends a heartbeat every 25 s instead of every 2 to 3 s.
     pub is_metered: bool,
     /// Forwards nothing until [`crate::NodeHandle::set_listeners_bound`] is called.
@@ -52,6 +54,7 @@ impl NodeConfig {
             advertise: Vec::new(),
             lan_address: None,
             control_source: None,
+            control_proxies: Vec::new(),
             is_metered: false,
             waits_for_listeners: false,
             awaits_interface: false,

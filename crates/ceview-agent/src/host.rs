@@ -148,6 +148,7 @@ impl Host {
             advertise: config.advertise.clone(),
             lan_address: config.lan_address,
             fallback_controllers,
+            first_proxies: config.control_proxies.clone(),
             seed: rand::random(),
         };
         let mut node = Node::new(client, link, Entropy::System, read_now(), read_clocks().unix_ms);

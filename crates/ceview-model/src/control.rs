@@ -199,6 +199,8 @@ pub enum ControllerMessage {
     /// How many short records precede this message, so that a proxy cannot skip one (R30). The first
     /// lets the node send its own. It needs [`crate::Capability::ShortRecords`].
     ShortRecordCount(u64),
+    /// Repeats while an admission waits for a commit and the controller works, so that the node stays.
+    Queued,
 }
 
 impl ControllerMessage {

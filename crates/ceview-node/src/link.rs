@@ -1,6 +1,7 @@
 //! Keeps a node connected to one of the controllers, directly or through a proxy. The caller owns the sockets.
 
 mod backoff;
+mod first_proxies;
 mod io;
 mod liveness;
 mod proxies;
@@ -16,13 +17,14 @@ use rand::{RngExt, SeedableRng};
 
 use self::backoff::Backoff;
 pub(crate) use self::backoff::FailureKind;
+use self::first_proxies::{FirstProxies, describe_proxy};
 pub use self::io::{
     ConnectionInfo, DialFailure, DialRequest, DialTarget, LinkAction, LinkConfig, LinkExit,
 };
 pub use self::liveness::HeartbeatSettings;
 pub(crate) use self::liveness::MessageKind;
 use self::liveness::{Liveness, PROXY_TIMEOUT};
-use self::proxies::ProxySelector;
+use self::proxies::{ProxySelector, list_staggered_targets};
 use self::selector::ControllerSelector;
 pub use self::transfer::Transfer;
 use crate::ControlClient;
@@ -44,6 +46,7 @@ const PROXY_RETURN_DELAY: Duration = Duration::from_secs(11);
 /// This many late answers in a row from a proxy each cancel a failover. On a link that is always
 /// late, no dial would ever finish otherwise.
 const MAX_LATE_ANSWER_COUNT: u32 = 2;
+const MAX_RACING_PROXY_COUNT: usize = 4;
 const MAX_PROXIED_BACKOFF: Duration = Duration::from_millis(50);
 /// How long suspended flows wait for an answer through a proxy. The rest of the 2 s that P3 allows
 /// is for a direct dial, the request and a tunnel's handshake.
@@ -67,15 +70,29 @@ impl OpenConnection {
     }
 }
 
+/// What the targets of a dial are.
+enum DialKind {
+    Controllers,
+    /// Has the proxy of each target.
+    OfferedProxies(Vec<ProxyCandidate>),
+    FirstProxies,
+}
+
 struct Dial {
     targets: Vec<DialTarget>,
-    proxy: Option<ProxyCandidate>,
+    kind: DialKind,
     tls_key: IdentityKey,
     started_at: Instant,
     /// When a node without a working connection gives up on the proxy.
     deadline: Option<Instant>,
     /// The dial continues although the open connection works.
     is_move: bool,
+}
+
+impl Dial {
+    fn is_proxied(&self) -> bool {
+        !matches!(self.kind, DialKind::Controllers)
+    }
 }
 
 pub(crate) struct ControlLink {
@@ -85,6 +102,7 @@ pub(crate) struct ControlLink {
     random: Xoshiro256PlusPlus,
     controllers: ControllerSelector,
     proxies: ProxySelector,
+    first_proxies: FirstProxies,
     backoff: Backoff,
     open: Option<OpenConnection>,
     dial: Option<Dial>,
@@ -120,6 +138,7 @@ impl ControlLink {
     pub fn new(config: LinkConfig, now: Instant) -> Self {
         Self {
             random: SeedableRng::seed_from_u64(config.seed),
+            first_proxies: FirstProxies::new(config.first_proxies.clone()),
             config,
             actions: VecDeque::new(),
             transfer: Transfer::default(),
@@ -179,8 +198,7 @@ impl ControlLink {
 
     pub fn poll_timeout(&self, client: &ControlClient) -> Option<Instant> {
         let liveness = self.open.as_ref().map(|open| &open.liveness);
-        let is_moving_to_proxy =
-            matches!(self.dial, Some(Dial { proxy: Some(_), is_move: true, .. }));
+        let is_moving_to_proxy = self.dial.as_ref().is_some_and(|it| it.is_proxied() && it.is_move);
         let times = [
             self.get_dial_time(client).filter(|_| client.get_tls_keys().is_some()),
             self.dial.as_ref().and_then(|dial| dial.deadline),
@@ -201,8 +219,8 @@ impl ControlLink {
             self.request_heartbeat(client, now);
         }
         let is_failing = is_due(self.get_failover_time());
-        if let Some(Dial { proxy: Some(_), deadline, .. }) = self.dial
-            && (is_due(deadline) || is_failing)
+        if let Some(dial) = self.dial.as_ref().filter(|dial| dial.is_proxied())
+            && (is_due(dial.deadline) || is_failing)
         {
             self.actions.push_back(LinkAction::CancelDial);
             self.handle_dial_failure(0, DialFailure::Unreachable, "timed out", now);
@@ -223,10 +241,18 @@ impl ControlLink {
             .for_each(|it| self.deprioritize_endpoint(it, true, now));
         self.handshake_timeout = MIN_HANDSHAKE_TIMEOUT;
         let settings = HeartbeatSettings::new(self.config.is_metered);
+        let address = dial.targets.swap_remove(info.target_index).address;
+        let proxy = match &dial.kind {
+            DialKind::Controllers => None,
+            DialKind::OfferedProxies(proxies) => Some(proxies[info.target_index]),
+            DialKind::FirstProxies => Some(describe_proxy(&address, info.remote)),
+        };
         // The controller aligns the heartbeats of a proxy's nodes, which jitter would undo.
-        let jitter = if dial.proxy.is_some() { 0.0 } else { self.random.random() };
+        let jitter = if proxy.is_some() { 0.0 } else { self.random.random() };
         let mut liveness = Liveness::new(settings, info.round_trip_time, jitter, now);
-        if dial.proxy.is_some() {
+        if proxy.is_some() {
+            // Only a node without a view keeps its first proxies after a dial.
+            liveness.is_enrolling = self.first_proxies.is_active();
             let deadline =
                 dial.deadline.or(previous.and_then(|it| it.liveness.get_failover_time()));
             liveness.set_proxy_deadline(deadline.unwrap_or(now + PROXY_TIMEOUT));
@@ -234,10 +260,9 @@ impl ControlLink {
             // The proxy may have held the node until after the check requests for a late acknowledgement (R30).
             liveness.record_check_request(CheckCause::Lateness, now);
         }
-        let address = dial.targets.swap_remove(info.target_index).address;
         self.open = Some(OpenConnection {
-            controller: dial.proxy.is_none().then_some(address),
-            proxy: dial.proxy,
+            controller: proxy.is_none().then_some(address),
+            proxy,
             info,
             liveness,
             opened_at: now,
@@ -267,10 +292,19 @@ impl ControlLink {
                 FailureKind::Refused
             }
         };
-        if let Some(proxy) = dial.proxy {
-            return self.proxies.record_failure(proxy, dial.is_move, self.config.is_metered, now);
-        }
         let address = &dial.targets[target_index].address;
+        match &dial.kind {
+            DialKind::Controllers => {}
+            DialKind::OfferedProxies(proxies) => {
+                let (proxy, is_metered) = (proxies[target_index], self.config.is_metered);
+                return self.proxies.record_failure(proxy, dial.is_move, is_metered, now);
+            }
+            DialKind::FirstProxies if self.first_proxies.is_active() => {
+                let error = format!("proxy={address}: {cause}");
+                return self.record_failure(kind, error, dial.started_at, now);
+            }
+            DialKind::FirstProxies => return,
+        }
         self.controllers.record_failure(address);
         (self.suspension_deadline, self.follows_proxy) = (None, false);
         if !(dial.is_move && self.open.is_some()) {
@@ -282,6 +316,10 @@ impl ControlLink {
                 now,
             );
             self.proxy_deadline = self.dials_at.map(|time| time.max(now) + PROXY_TIMEOUT);
+            // Each attempt costs a metered node bytes.
+            if !self.config.is_metered {
+                self.proxies.excuse_first_proxy();
+            }
         }
     }
 
@@ -309,11 +347,11 @@ impl ControlLink {
         let unanswered_since = open.liveness.get_probe_time().unwrap_or(now);
         let deadline = *self.proxy_deadline.get_or_insert(unanswered_since + PROXY_TIMEOUT);
         self.has_left_proxy = open.proxy.is_some();
-        if self.has_left_proxy {
+        if self.has_left_proxy && !self.first_proxies.is_active() {
             // A proxy must not be able to cause a long backoff.
             self.dials_at = self.dials_at.map(|time| time.min(now + MAX_PROXIED_BACKOFF));
         }
-        if let Some(dial) = self.dial.as_mut().filter(|dial| dial.proxy.is_some()) {
+        if let Some(dial) = self.dial.as_mut().filter(|dial| dial.is_proxied()) {
             dial.deadline = Some(deadline);
         }
     }
@@ -342,6 +380,7 @@ impl ControlLink {
         open.liveness.is_awaiting_view = !client.is_established();
         if client.is_established() {
             self.error = None;
+            self.first_proxies.clear();
             self.transfer.discard_held_chunks();
             if open.is_stable(now) {
                 self.backoff = Backoff::default();
@@ -400,7 +439,7 @@ impl ControlLink {
     /// Reports that flows wait for a peering request, whose answer a proxy must not delay (P3).
     pub fn begin_suspension(&mut self, client: &mut ControlClient, now: Instant) {
         self.suspension_deadline.get_or_insert(now + SUSPENDED_FLOW_PROXY_TIMEOUT);
-        self.cancel_dial(|dial| dial.proxy.is_some());
+        self.cancel_dial(|dial| dial.is_proxied());
         self.check_connection(client, now);
     }
 
@@ -469,6 +508,11 @@ impl ControlLink {
 
     pub fn handle_proxy_offer(&mut self, offer: &ProxyOffer, now: Instant) {
         self.proxies.set_candidates(&offer.candidates);
+        // The node knows a first proxy only by its address.
+        if let Some(proxy) = self.open.as_mut().and_then(|open| open.proxy.as_mut()) {
+            let offered = offer.candidates.iter().find(|it| it.address == proxy.address);
+            *proxy = offered.copied().unwrap_or(*proxy);
+        }
         self.postpone_proxy_move(now);
         self.set_proxy_enabled(offer.is_proxy);
     }
@@ -518,26 +562,38 @@ impl ControlLink {
         let can_use_proxy = self.move_target.is_none()
             && self.suspension_deadline.is_none()
             && (is_working || deadline.is_some());
-        let proxy = self.proxies.select_proxy(self.get_proxy(), now).filter(|_| can_use_proxy);
-        let targets = match self.move_target.take().or(proxy.map(|it| it.address.to_string())) {
-            Some(address) => vec![DialTarget { address, delay: Duration::ZERO }],
-            None => {
+        let mut proxies = self.proxies.list_usable(self.get_proxy(), now);
+        // A move has no hurry, and a failed race would make the node avoid only one of its proxies.
+        proxies.truncate(if is_working { 1 } else { MAX_RACING_PROXY_COUNT });
+        let first_dial = (self.open.is_none())
+            .then(|| self.first_proxies.poll_dial(client.view().is_some(), &mut self.random, now));
+        let (targets, kind, deadline) = match (self.move_target.take(), first_dial.flatten()) {
+            (Some(address), _) => {
+                (vec![DialTarget { address, delay: Duration::ZERO }], DialKind::Controllers, None)
+            }
+            (None, Some((targets, deadline))) => (targets, DialKind::FirstProxies, Some(deadline)),
+            (None, None) if can_use_proxy && !proxies.is_empty() => {
+                let targets =
+                    list_staggered_targets(proxies.iter().map(|it| it.address.to_string()));
+                (targets, DialKind::OfferedProxies(proxies), deadline)
+            }
+            (None, None) => {
                 let fallback = (self.config.fallback_controllers.iter())
                     .filter(|it| self.backoff.has_failures() && !cluster.controllers.contains(it));
                 let direct = self.open.as_ref().filter(|open| open.proxy.is_none());
                 let current = direct.and_then(|open| open.controller.as_ref());
                 let controllers = cluster.controllers.iter().chain(fallback);
-                self.controllers.list_targets(controllers, current, &mut self.random)
+                let targets = self.controllers.list_targets(controllers, current, &mut self.random);
+                (targets, DialKind::Controllers, None)
             }
         };
         if targets.is_empty() {
             return self.stop_dialing();
         }
-        let deadline = deadline.filter(|_| proxy.is_some());
         let tls_key = keys.identity_key;
         self.dial = Some(Dial {
             targets: targets.clone(),
-            proxy,
+            kind,
             tls_key,
             started_at: now,
             deadline,

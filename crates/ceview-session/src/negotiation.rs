@@ -40,8 +40,10 @@ pub struct Negotiation {
 impl Negotiation {
     /// Limits the TLS handshake and the `Hello` of a client that has proven nothing.
     pub const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
-    /// Limits the steps after the `Hello`.
+    /// Limits the steps after the `Hello`, or after the last `Queued`.
     pub const TIMEOUT: Duration = Duration::from_secs(15);
+    /// The interval of `Queued`. A node dials again after 4.5 s without a message.
+    pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
     /// Takes the first message of a client that has proven `tls_key`. `verify` checks a proof
     /// against the channel binding of the connection.

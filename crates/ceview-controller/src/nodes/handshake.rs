@@ -1,20 +1,25 @@
 //! Takes a connection from its first byte to an admitted session: TLS, and then each [`NegotiationStep`].
 
+use std::pin::pin;
 use std::sync::{Arc, Once};
 use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use ceview_model::control::{ControllerMessage, NodeMessage, Rejection};
 use ceview_proto::{AcceptedNode, MAX_NODE_FRAME_BYTES};
-use ceview_session::{Mailbox, Negotiation, NegotiationStep, Route, UsageSupport};
+use ceview_rollout::Refusal;
+use ceview_session::{
+    BatchItem, Health, Mailbox, Negotiation, NegotiationStep, Route, UsageSupport,
+};
+use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use super::Server;
 use super::connection::ConnectionTask;
 use super::socket::SessionSocket;
 
-/// `handshake_permit` is held until the first decision and its commit, and `connection_permit` until the end.
+/// `handshake_permit` is held until the first decision, and `connection_permit` until the end.
 pub async fn serve_node<S: SessionSocket>(
     server: &Server,
     socket: S,
@@ -39,8 +44,41 @@ async fn admit_node<S: SessionSocket>(
 ) -> anyhow::Result<ConnectionTask<S>> {
     let hello = timeout(Negotiation::HELLO_TIMEOUT, receive_hello(server, socket, route));
     let (node, negotiation) = hello.await.context("no Hello")??;
-    let steps = run_negotiation(server, node, negotiation, Arc::new(Mailbox::new(route)), permit);
-    timeout(Negotiation::TIMEOUT, steps).await.context("admission timed out")?
+    let deadline = Mutex::new(Instant::now() + Negotiation::TIMEOUT);
+    let mailbox = Arc::new(Mailbox::new(route));
+    let mut steps = pin!(run_negotiation(server, node, negotiation, mailbox, permit, &deadline));
+    loop {
+        let time = *deadline.lock();
+        ensure!(Instant::now() < time, "admission timed out");
+        if let Ok(result) = timeout_at(time.into(), &mut steps).await {
+            return result;
+        }
+    }
+}
+
+/// Commits `item` in its turn. As long as this replica commits, it extends `deadline` and keeps the
+/// node from dialing again, so that overload costs no handshake twice (R31).
+async fn commit_in_turn<S: SessionSocket>(
+    server: &Server,
+    node: &mut AcceptedNode<S>,
+    item: BatchItem,
+    deadline: &Mutex<Instant>,
+) -> anyhow::Result<Result<(), Refusal>> {
+    let mut commit = pin!(async {
+        // A flood of enrollments must not delay the return of an enrolled node.
+        let permits = &server.commit_permits[usize::from(matches!(item, BatchItem::Enrollment(_)))];
+        let _permit = permits.acquire().await;
+        server.committer.commit_item(item).await
+    });
+    loop {
+        if let Ok(outcome) = timeout(Negotiation::PROGRESS_INTERVAL, &mut commit).await {
+            return Ok(outcome);
+        }
+        if server.committer.get_health() != Health::Stalled && !server.replica.is_detached() {
+            node.stream.send(&ControllerMessage::Queued).await?;
+            *deadline.lock() = Instant::now() + Negotiation::TIMEOUT;
+        }
+    }
 }
 
 async fn receive_hello<S: SessionSocket>(
@@ -67,6 +105,7 @@ async fn run_negotiation<S: SessionSocket>(
     mut negotiation: Negotiation,
     mailbox: Arc<Mailbox>,
     permit: impl Send,
+    deadline: &Mutex<Instant>,
 ) -> anyhow::Result<ConnectionTask<S>> {
     let mut permit = Some(permit);
     let membership = negotiation.request().get_membership();
@@ -92,10 +131,9 @@ async fn run_negotiation<S: SessionSocket>(
             }
             NegotiationStep::Admit => {
                 let admission = server.admitter.admit(negotiation.request(), &mailbox).await?;
-                let step = negotiation.handle_admission(admission, Instant::now());
-                // Handshakes then start no faster than nodes are admitted, or enrolled.
-                drop(permit.take_if(|_| !matches!(step, NegotiationStep::Commit(_))));
-                step
+                // Handshakes then start no faster than admissions are decided.
+                drop(permit.take());
+                negotiation.handle_admission(admission, Instant::now())
             }
             // The node should try another controller, and not wait for this one's next leader.
             NegotiationStep::CatchUp if server.replica.is_detached() => {
@@ -106,7 +144,7 @@ async fn run_negotiation<S: SessionSocket>(
                 NegotiationStep::Admit
             }
             NegotiationStep::Commit(item) => {
-                negotiation.handle_commit(server.committer.commit_item(item).await)
+                negotiation.handle_commit(commit_in_turn(server, &mut node, item, deadline).await?)
             }
             NegotiationStep::Request(message) => {
                 node.stream.send(&message).await?;

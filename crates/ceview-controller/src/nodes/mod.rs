@@ -40,6 +40,8 @@ use uplink_threads::UplinkThreads;
 const MAX_HANDSHAKE_COUNT: usize = 512;
 /// These cost fewer packets, and wait longer for each other's round trips.
 const MAX_PROXIED_HANDSHAKE_COUNT: usize = 2048;
+/// The admissions that wait in the committer's queue, where they delay the reports of connected nodes.
+const MAX_PENDING_COMMIT_COUNT: usize = 2048;
 /// A node gives a handshake 2 s. One that has waited half of that is closed without the computation.
 const MAX_CLIENT_HELLO_AGE: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -65,6 +67,8 @@ struct Server {
     uplink_threads: UplinkThreads,
     /// Apart from those of direct connections, so that proxies cannot block the fallback.
     proxied_handshakes: Arc<Semaphore>,
+    /// For the admissions that need a commit: those of enrolled nodes, and enrollments.
+    commit_permits: [Semaphore; 2],
     /// The proxies whose nodes have yet to get a check request.
     silent_proxies: Mutex<Vec<NodeId>>,
     /// Runs the sessions.
@@ -102,6 +106,7 @@ pub(crate) async fn serve(
         uplinks: Mutex::default(),
         uplink_threads: UplinkThreads::default(),
         proxied_handshakes: Arc::new(Semaphore::new(MAX_PROXIED_HANDSHAKE_COUNT)),
+        commit_permits: [MAX_PENDING_COMMIT_COUNT; 2].map(Semaphore::new),
         silent_proxies: Mutex::default(),
         runtime: Handle::current(),
     });

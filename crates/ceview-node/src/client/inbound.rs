@@ -205,6 +205,7 @@ impl ControlClient {
                 | Message::QueryUsage(_)
                 | Message::Redirect { .. }
                 | Message::Detached
+                | Message::Queued
                 | Message::Proxies(_)
                 | Message::GatewayAssignment(_)
                 | Message::Current { .. },

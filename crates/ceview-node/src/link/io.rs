@@ -21,6 +21,8 @@ pub struct LinkConfig {
     pub lan_address: Option<SocketAddr>,
     /// The token's controllers, for a node that was away while every known one moved.
     pub fallback_controllers: Vec<String>,
+    /// The `host:port` of proxies that the node dials after its start, before any controller.
+    pub first_proxies: Vec<String>,
     /// Random, and different for each run. Jitter and the choice of a controller derive from it.
     pub seed: u64,
 }

@@ -86,6 +86,8 @@ pub(super) struct Liveness {
     is_welcomed: bool,
     /// The backlog or snapshot that follows the `Welcome` is outstanding.
     pub is_awaiting_view: bool,
+    /// The node enrolls through a proxy. No change waits for it, so any message shows progress.
+    pub is_enrolling: bool,
     /// A part of a message has arrived.
     is_receiving: bool,
     /// Since when a transfer or a write has kept the node from acknowledging an update.
@@ -119,6 +121,7 @@ impl Liveness {
             last_served: None,
             is_welcomed: false,
             is_awaiting_view: true,
+            is_enrolling: false,
             is_receiving: false,
             ack_pending_since: None,
         }
@@ -181,6 +184,11 @@ impl Liveness {
         }
         let is_answer = matches!(kind, MessageKind::Current { .. } | MessageKind::Detached);
         if self.is_proxied() && !is_answer {
+            if self.is_enrolling && !self.is_welcomed {
+                (self.probe_sent_at, self.check_request_deadline) = (Some(now), None);
+            } else if self.is_enrolling && !was_welcomed {
+                self.probe_sent_at = Some(now);
+            }
             return;
         }
         // The answer to a `Hello` can wait for a commit, so it is no measure of the link.
@@ -290,6 +298,7 @@ impl Liveness {
         // A redial costs a metered node as much as ten heartbeats, so its timeout is longer.
         let metered_timeout = self.settings.interval / 5;
         let timeout = match (self.is_proxied(), self.is_welcomed) {
+            (true, false) if self.is_enrolling => ADMISSION_REPLY_TIMEOUT,
             (true, _) => PROXY_TIMEOUT,
             (false, true) => BASE_REPLY_TIMEOUT.max(metered_timeout) + 4 * self.round_trip_time,
             (false, false) => ADMISSION_REPLY_TIMEOUT + 4 * self.round_trip_time,

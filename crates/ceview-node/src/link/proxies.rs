@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use ceview_model::ProxyCandidate;
 
+use super::DialTarget;
+
 /// How long a proxy is avoided after a failure that may have been the controllers'.
 const MIN_AVOIDANCE: Duration = Duration::from_secs(5);
 /// Each attempt on a metered link costs a dial.
@@ -14,6 +16,14 @@ const MAX_METERED_AVOIDANCE: Duration = Duration::from_secs(6 * 3600);
 const MAX_EXCUSED_CLOSE_COUNT: u32 = 5;
 /// A proxy that leaves the offer and returns keeps its failures, for this many proxies.
 const MAX_WITHDRAWN_COUNT: usize = 8;
+
+/// Each further proxy joins the race of a dial this much later.
+const FALLBACK_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) fn list_staggered_targets(addresses: impl Iterator<Item = String>) -> Vec<DialTarget> {
+    let build_target = |(index, address)| DialTarget { address, delay: FALLBACK_DELAY * index };
+    (0..).zip(addresses).map(build_target).collect()
+}
 
 struct Entry {
     candidate: ProxyCandidate,
@@ -48,14 +58,21 @@ impl ProxySelector {
         self.moves_at = self.moves_at.max(Some(time));
     }
 
-    /// Returns the first proxy that is not avoided, and that is better than `current`.
-    pub fn select_proxy(
+    /// Lists the proxies that are not avoided, and that are better than `current`.
+    pub fn list_usable(
         &self,
         current: Option<ProxyCandidate>,
         now: Instant,
-    ) -> Option<ProxyCandidate> {
-        let mut entries = self.iter_better(current);
-        entries.find(|entry| entry.avoided_until <= Some(now)).map(|entry| entry.candidate)
+    ) -> Vec<ProxyCandidate> {
+        let entries = self.iter_better(current).filter(|entry| entry.avoided_until <= Some(now));
+        entries.map(|entry| entry.candidate).collect()
+    }
+
+    /// Ends the avoidance of the first proxy that has never been at fault, because the controllers
+    /// have failed too. When they return, the node then needs no direct connection.
+    pub fn excuse_first_proxy(&mut self) {
+        let entry = self.entries.iter_mut().find(|entry| entry.failure_count == 0);
+        entry.into_iter().for_each(|entry| entry.avoided_until = None);
     }
 
     /// Returns when a node with a working connection through `current` moves to a better proxy.

@@ -406,6 +406,7 @@ impl Machine {
             listen: self.attachment.get_listen_address(),
             advertise: Vec::new(),
             fallback_controllers: Vec::new(),
+            first_proxies: Vec::new(),
             seed: environment.random.random(),
         };
         let node = Node::new(

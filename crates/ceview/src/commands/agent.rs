@@ -36,6 +36,10 @@ pub struct Arguments {
     /// The source address of connections to the controllers
     #[arg(long, value_name = "IP")]
     control_source: Option<IpAddr>,
+    /// The --listen address of a node in proxy_tags, through which to enroll and to connect after
+    /// each start; repeatable
+    #[arg(long = "control-proxy", value_name = "HOST:PORT", value_parser = parse_proxy_address)]
+    control_proxies: Vec<String>,
     /// Send a heartbeat every 25 s instead of every 2 to 3 s, for links that charge by the byte
     #[arg(long = "metered")]
     is_metered: bool,
@@ -112,10 +116,21 @@ fn build_configs(arguments: &Arguments) -> anyhow::Result<Vec<NodeConfig>> {
         listen: arguments.listen,
         advertise: arguments.advertise.clone(),
         control_source: arguments.control_source,
+        control_proxies: arguments.control_proxies.clone(),
         is_metered: arguments.is_metered,
         waits_for_listeners,
         platform: platform.clone(),
         ..NodeConfig::new(name.to_ascii_lowercase(), token.clone())
     };
     Ok(names.into_iter().map(build_config).collect())
+}
+
+fn parse_proxy_address(text: &str) -> Result<String, String> {
+    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        let is_host = text.parse::<SocketAddr>().is_ok() || !host.contains([':', '/', ' ']);
+        !host.is_empty() && is_host && port.parse::<std::num::NonZeroU16>().is_ok()
+    });
+    is_valid
+        .then(|| text.into())
+        .ok_or_else(|| "expected HOST:PORT, such as 192.168.1.10:41641".into())
 }
