@@ -52,7 +52,7 @@ impl Coordinator {
         let end = self.read_counters().await;
         if let Some(cost) = self.compute_cost(name, start, &end) {
             // Such a run takes minutes, and has no report if its set-up fails.
-            if self.plan.control_only.is_some() {
+            if self.plan.control_only.is_some() || self.plan.placement.machine_count > 1 {
                 self.print(&format!("cost of {name}: {}", cost.summarize()));
             }
             self.history

@@ -6,6 +6,7 @@ mod clocks;
 mod controller_faults;
 mod controller_load;
 mod costs;
+mod diagnosis;
 mod events;
 mod expectations;
 mod faults;
@@ -47,6 +48,9 @@ use crate::run_options::RunOptions;
 
 /// Lets the last probes arrive before the histories are closed.
 const DRAIN_DURATION: Duration = Duration::from_millis(200);
+
+/// A run of this size prints the warnings of its processes even if it passes.
+const MIN_DIAGNOSED_NODE_COUNT: usize = 10_000;
 
 pub struct Coordinator {
     plan: Arc<Plan>,
@@ -124,6 +128,9 @@ impl Coordinator {
             network,
         });
         let result = coordinator.run_phases().await;
+        if result.is_err() {
+            coordinator.print_diagnosis().await;
+        }
         coordinator.background_tasks.lock().abort_all();
         result
     }
@@ -156,6 +163,9 @@ impl Coordinator {
         self.start_load_sampling().await;
         let idle = (self.count_control_bytes().await?, steady_at.elapsed());
         self.play_timeline().await;
+        if !self.failures.lock().is_empty() {
+            self.print_diagnosis().await;
+        }
         let pending = self.limit_phase("waiting for recovery", self.wait_for_recovery()).await?;
         tokio::time::sleep(self.plan.scenario.cooldown).await;
         self.finish_load_sampling().await;
@@ -172,6 +182,9 @@ impl Coordinator {
             .download_histories(&history_directory)
             .await
             .context("cannot collect the histories")?;
+        if self.plan.count_nodes() >= MIN_DIAGNOSED_NODE_COUNT {
+            self.print_machine_findings().await;
+        }
         self.dismiss_machines().await;
         self.history.close()?;
         self.print("checking the history");
@@ -243,7 +256,16 @@ impl Coordinator {
         phase: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let timeout = self.plan.scenario.timeout;
-        let result = tokio::time::timeout(timeout, phase).await;
+        let diagnose_periodically = async {
+            loop {
+                tokio::time::sleep(diagnosis::DIAGNOSIS_INTERVAL).await;
+                self.print_diagnosis().await;
+            }
+        };
+        let result = tokio::select! {
+            result = tokio::time::timeout(timeout, phase) => result,
+            result = diagnose_periodically => result,
+        };
         result
             .unwrap_or_else(|_| Err(anyhow::anyhow!("it took over timeout={timeout:?}")))
             .with_context(|| format!("failed while {name}"))

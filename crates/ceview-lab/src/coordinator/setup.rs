@@ -21,7 +21,7 @@ use crate::scenario::{Action, PolicyEdit};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_CONCURRENT_TOKEN_COUNT: usize = 64;
+const MAX_CONCURRENT_TOKEN_COUNT: usize = 192;
 
 /// By the tags that each gives.
 type Tokens = BTreeMap<Vec<String>, String>;
@@ -84,7 +84,10 @@ impl Coordinator {
         }
         self.observe_settings(&mut *self.mesh.lock().await).await?;
         self.create_operator_clients().await?;
-        self.create_tokens().await
+        let started_at = Instant::now();
+        let tokens = self.create_tokens().await?;
+        self.record_time_since("token_creation_ms", started_at);
+        Ok(tokens)
     }
 
     /// Enrolls the nodes, and returns the addresses of the full agents.

@@ -23,6 +23,9 @@ pub enum HostRequest {
     StartTraffic(Vec<OutgoingFlow>),
     /// Counts the awaited flows that have had no reply, and lists the open measurements.
     CountPending,
+    /// Returns what the nodes wait for.
+    DiagnoseNodes,
+    DescribeNodes(Vec<u32>),
     /// Returns the control bytes since the previous such request.
     CountControlBytes,
     /// Returns the nodes of each controller, and the moves since the previous such request.
@@ -78,6 +81,10 @@ pub struct Tally {
     pub proxy_by_node: Vec<(u32, Option<u32>)>,
     /// The nodes that can reach a proxy, and have never used one.
     pub unmoved_nodes: Vec<u32>,
+    /// A cause of a stall and how often it occurs. Each can be listed more than once.
+    pub findings: Vec<(String, u64)>,
+    /// The unanswered flows to a node, which can be listed more than once.
+    pub flow_counts: Vec<(u32, u64)>,
     pub connection_count: u64,
     pub packet_counts: PacketCounts,
     pub usage: Usage,
@@ -148,6 +155,8 @@ impl std::iter::Sum for Tally {
             sum.move_count += tally.move_count;
             sum.proxy_by_node.extend(tally.proxy_by_node);
             sum.unmoved_nodes.extend(tally.unmoved_nodes);
+            sum.findings.extend(tally.findings);
+            sum.flow_counts.extend(tally.flow_counts);
             sum.connection_count += tally.connection_count;
             sum.packet_counts.tcp += tally.packet_counts.tcp;
             sum.packet_counts.udp += tally.packet_counts.udp;
@@ -221,6 +230,8 @@ pub struct NodeSetup {
     /// The link of `uplink` or its LAN, or what a fault degrades it to.
     pub worst_link: Link,
     pub is_metered: bool,
+    /// The LAN addresses for `--control-proxy`.
+    pub first_proxies: Vec<SocketAddr>,
     /// The TCP ports on which the node echoes.
     pub stream_ports: Vec<u16>,
 }

@@ -4,6 +4,7 @@
 mod control_only;
 mod datagram_flow;
 mod datagrams;
+mod diagnosis;
 mod emulation;
 mod faults;
 pub mod messages;
@@ -51,7 +52,11 @@ pub async fn serve_host() -> Result<()> {
                 state.control_only.get_or_init(|| host).wait_until_enrolled().await
             }
             (request, Some(host)) => host.handle_request(request),
-            (HostRequest::ReadUsage, None) if state.agents.get().is_none() => Ok(Tally::default()),
+            (HostRequest::ReadUsage | HostRequest::DiagnoseNodes, None)
+                if state.agents.get().is_none() =>
+            {
+                Ok(Tally::default())
+            }
             (request, None) => {
                 let process = state.agents.get().context("the host has not been started")?;
                 process.handle_request(request).await
@@ -104,7 +109,8 @@ impl HostProcess {
             HostRequest::Start(_) | HostRequest::StartControlOnly(_) => {}
             HostRequest::StartTraffic(flows) => self.start_traffic(flows)?,
             HostRequest::CountPending => {
-                let counts = self.nodes.values().map(|node| node.count_unanswered_flows() as u64);
+                let counts =
+                    self.nodes.values().map(|node| node.list_unanswered_flows().len() as u64);
                 tally.unanswered_flow_count = counts.sum();
                 let names =
                     self.nodes.values().flat_map(|node| node.recorder.list_open_measurements());
@@ -112,6 +118,8 @@ impl HostProcess {
                 let stopped = self.nodes.values().filter(|node| !node.is_forwarding());
                 tally.stopped_nodes = stopped.map(|node| node.setup.index).collect();
             }
+            HostRequest::DiagnoseNodes => tally = self.diagnose_waiting_nodes().await,
+            HostRequest::DescribeNodes(nodes) => tally = self.describe_nodes(&nodes).await,
             HostRequest::CountControlBytes => {
                 tally.control_byte_counts = self.count_control_bytes()
             }

@@ -63,6 +63,7 @@ impl LabNode {
         let mut config = NodeConfig::new(setup.name.as_str(), Some(self.token.lock().clone()));
         config.listen = setup.listen;
         config.lan_address = Some(setup.uplink.scope.encode_address(setup.index));
+        config.control_proxies = setup.first_proxies.iter().map(SocketAddr::to_string).collect();
         config.is_metered = setup.is_metered;
         config.control_source = Some(setup.listen.ip()).filter(|address| address.is_loopback());
         if setup.advertise != setup.listen && setup.uplink.nat.is_none() {
@@ -150,12 +151,12 @@ impl LabNode {
         self.start_streams()
     }
 
-    /// Counts the awaited flows that have had no reply.
-    pub fn count_unanswered_flows(&self) -> usize {
+    /// Lists the awaited flows that have had no reply.
+    pub fn list_unanswered_flows(&self) -> Vec<&OutgoingFlow> {
         let datagrams = self.datagram_flows.get().into_iter().flatten();
         let streams = self.stream_flows.get().into_iter().flatten();
-        datagrams.filter(|flow| flow.is_unanswered()).count()
-            + streams.filter(|flow| flow.is_unanswered()).count()
+        let datagrams = datagrams.filter(|flow| flow.is_unanswered()).map(|flow| &flow.outgoing);
+        datagrams.chain(streams.filter(|it| it.is_unanswered()).map(|it| &it.outgoing)).collect()
     }
 
     /// Starts the listeners and connections of this run of the agent, once the flows are known.

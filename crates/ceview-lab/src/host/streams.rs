@@ -35,7 +35,7 @@ pub struct StreamNode {
 }
 
 pub struct StreamFlow {
-    outgoing: OutgoingFlow,
+    pub outgoing: OutgoingFlow,
     is_answered: AtomicBool,
 }
 

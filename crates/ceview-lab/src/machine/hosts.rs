@@ -21,7 +21,7 @@ use crate::host::messages::{
     Effect, HostRequest, HostSetup, Impairment, NodeSetup, OutgoingFlow, Tally, UnderlaySetup,
 };
 use crate::network::Network;
-use crate::plan::{Plan, partition_nodes};
+use crate::plan::{FirstProxies, Plan, partition_nodes};
 use crate::scenario::{FaultKind, Protocol};
 use crate::{process, rpc};
 
@@ -112,6 +112,7 @@ impl Hosts {
         let (plan, options) = (&self.plan, &machine.options);
         let streams = plan.flows.iter().filter(|flow| flow.protocol == Protocol::Tcp);
         let listeners: BTreeSet<_> = streams.map(|flow| (flow.destination, flow.port)).collect();
+        let first_proxies = FirstProxies::new(plan);
         let build_setup = |index| {
             let (node, group, advertise) = (
                 plan.fleet.get_node(index),
@@ -132,6 +133,7 @@ impl Hosts {
                     .fold(uplink.link, |link, lan| link.combine_worst(lan.link)),
                 uplink,
                 is_metered: group.metered,
+                first_proxies: first_proxies.list_addresses(index),
                 stream_ports: listeners
                     .range((index, 0)..=(index, u16::MAX))
                     .map(|entry| entry.1)

@@ -27,6 +27,9 @@ pub enum MachineRequest {
     /// Has an entry for each flow whose source is on this machine.
     StartTraffic(Vec<FlowStart>),
     CountPending,
+    DiagnoseMachine,
+    DiagnoseNodes,
+    DescribeNodes(Vec<u32>),
     CountControlBytes,
     CountSessions,
     ListProxies,

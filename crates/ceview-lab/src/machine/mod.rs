@@ -4,6 +4,7 @@
 mod control_only;
 mod controllers;
 mod cores;
+mod diagnosis;
 mod hosts;
 mod kernel_counters;
 pub mod messages;
@@ -147,6 +148,11 @@ impl Machine {
                 MachineReply::Tally(Tally { connection_count, ..Tally::default() })
             }
             MachineRequest::CountSentPackets => MachineReply::Tally(self.count_sent_packets()?),
+            MachineRequest::DiagnoseMachine => {
+                let diagnose = move || diagnosis::diagnose_machine(&self.options);
+                let findings = tokio::task::spawn_blocking(diagnose).await??;
+                MachineReply::Tally(Tally { findings, ..Tally::default() })
+            }
             MachineRequest::Dismiss => {
                 self.is_dismissed.store(true, Ordering::Relaxed);
                 MachineReply::Done
@@ -194,6 +200,8 @@ impl Machine {
                 HostRequest::BlockControllers(blocked)
             }
             MachineRequest::CountPending => HostRequest::CountPending,
+            MachineRequest::DiagnoseNodes => HostRequest::DiagnoseNodes,
+            MachineRequest::DescribeNodes(nodes) => HostRequest::DescribeNodes(nodes),
             MachineRequest::CountControlBytes => HostRequest::CountControlBytes,
             MachineRequest::CountSessions => HostRequest::CountSessions,
             MachineRequest::ListProxies => HostRequest::ListProxies,

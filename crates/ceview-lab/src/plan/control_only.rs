@@ -13,7 +13,7 @@ use crate::scenario::{Action, Direction, Fault, FaultKind, Links, Scenario};
 /// Precedes the name that a node has in [`ControlOnlyFleet::fleet`].
 pub const CONTROL_ONLY_PREFIX: &str = "control-only-";
 /// The nodes of a site use this many of its proxies, as controllers advise them to.
-const ACTIVE_PROXY_COUNT: usize = 2;
+pub(super) const ACTIVE_PROXY_COUNT: usize = 2;
 /// Leaves streams for sessions that are being replaced.
 const MAX_CONNECTION_GROUP_SIZE: usize = MAX_STREAM_COUNT * 7 / 8;
 /// A process has one thread, which takes 0.1 s to pass a rule change to this many. It also has a

@@ -2,6 +2,7 @@
 //! seed, the scale and the machine count, so every machine of a run derives the same plan.
 
 mod control_only;
+mod first_proxies;
 mod fleet;
 mod flows;
 mod lan_address;
@@ -20,6 +21,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 
 pub use control_only::{CONTROL_ONLY_PREFIX, ControlOnlyFleet};
+pub use first_proxies::FirstProxies;
 pub use fleet::Fleet;
 pub use flows::Flow;
 pub use lan_address::Scope;

@@ -56,6 +56,8 @@ pub struct Scenario {
     pub recovery_timeout: Duration,
     /// Precedes each rule change with a dry run, which must name the flows that the change ends.
     pub check_impact: bool,
+    /// Gives each full agent that can reach proxies two of them as `--control-proxy`.
+    pub enroll_through_proxies: bool,
     pub sites: Sites,
     pub settings: Settings,
     pub groups: Vec<Group>,
@@ -89,6 +91,7 @@ impl Default for Scenario {
             timeout: Duration::from_secs(120),
             recovery_timeout: Duration::from_secs(10),
             check_impact: false,
+            enroll_through_proxies: false,
             sites: Sites::default(),
             settings: Settings::new(),
             groups: Vec::new(),

@@ -122,6 +122,13 @@ impl ControlOnlyHost {
                 let counts = self.nodes.values().map(|node| node.lock_status().open_peering_count);
                 tally.unanswered_flow_count = counts.sum();
             }
+            HostRequest::DiagnoseNodes => {
+                let mut counts = BTreeMap::<_, u64>::new();
+                let causes = self.nodes.values().filter_map(|it| it.lock_status().describe_wait());
+                causes.for_each(|cause| *counts.entry(cause).or_default() += 1);
+                let describe = |(cause, count)| (format!("a control-only node {cause}"), count);
+                tally.findings = counts.into_iter().map(describe).collect();
+            }
             HostRequest::CountSessions => {
                 let mut node_counts = BTreeMap::<_, u64>::new();
                 let controllers = self.nodes.values().filter_map(|it| it.lock_status().controller);

@@ -33,6 +33,16 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// Returns what the node lacks, unless it is under a fault.
+    pub fn describe_wait(&self) -> Option<&'static str> {
+        let causes = [
+            (self.controller.is_none(), "has no controller"),
+            (!self.is_enrolled, "has a controller, and no lease"),
+            (self.open_peering_count > 0, "lacks a peering"),
+        ];
+        causes.into_iter().find(|it| it.0 && self.fault_count == 0).map(|it| it.1)
+    }
+
     /// Checks, apart from the client's own validation, that an update continues the previous one.
     pub fn record_update(&mut self, from: (u64, u64), to: (u64, u64)) {
         self.disorder_count += u32::from(self.head != Some(from) || to < from);
