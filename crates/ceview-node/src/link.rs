@@ -300,8 +300,9 @@ impl ControlLink {
                 return self.proxies.record_failure(proxy, dial.is_move, is_metered, now);
             }
             DialKind::FirstProxies if self.first_proxies.is_active() => {
-                let error = format!("proxy={address}: {cause}");
-                return self.record_failure(kind, error, dial.started_at, now);
+                // The proxies may still be starting, so only the last failure is logged.
+                self.error = Some(format!("proxy={address}: {cause}"));
+                return self.schedule_dial(kind, dial.started_at, now);
             }
             DialKind::FirstProxies => return,
         }
@@ -565,9 +566,8 @@ impl ControlLink {
         let mut proxies = self.proxies.list_usable(self.get_proxy(), now);
         // A move has no hurry, and a failed race would make the node avoid only one of its proxies.
         proxies.truncate(if is_working { 1 } else { MAX_RACING_PROXY_COUNT });
-        let first_dial = (self.open.is_none())
-            .then(|| self.first_proxies.poll_dial(client.view().is_some(), &mut self.random, now));
-        let (targets, kind, deadline) = match (self.move_target.take(), first_dial.flatten()) {
+        let first_dial = self.poll_first_dial(client, now);
+        let (targets, kind, deadline) = match (self.move_target.take(), first_dial) {
             (Some(address), _) => {
                 (vec![DialTarget { address, delay: Duration::ZERO }], DialKind::Controllers, None)
             }
@@ -654,6 +654,29 @@ impl ControlLink {
         }
     }
 
+    fn schedule_dial(&mut self, kind: FailureKind, delay_start: Instant, now: Instant) {
+        let max_delay = self.backoff.record_failure(kind, self.config.is_metered, now);
+        let delay = max_delay.mul_f64(self.random.random_range(0.25..1.0));
+        let delay = if self.is_revoked { REVOKED_DIAL_INTERVAL } else { delay };
+        self.dials_at = self.dials_at.map(|_| delay_start + delay);
+    }
+
+    /// Returns the targets and the deadline of a dial to the first proxies, while the node uses them.
+    fn poll_first_dial(
+        &mut self,
+        client: &ControlClient,
+        now: Instant,
+    ) -> Option<(Vec<DialTarget>, Instant)> {
+        if self.open.is_some() || !self.first_proxies.is_active() {
+            return None;
+        }
+        let dial = self.first_proxies.poll_dial(client.view().is_some(), &mut self.random, now);
+        if let (None, Some(error)) = (&dial, &self.error) {
+            self.actions.push_back(LinkAction::LogWarning(format!("{error}; enrolling directly")));
+        }
+        dial
+    }
+
     fn record_failure(
         &mut self,
         kind: FailureKind,
@@ -661,10 +684,7 @@ impl ControlLink {
         delay_start: Instant,
         now: Instant,
     ) {
-        let max_delay = self.backoff.record_failure(kind, self.config.is_metered, now);
-        let delay = max_delay.mul_f64(self.random.random_range(0.25..1.0));
-        let delay = if self.is_revoked { REVOKED_DIAL_INTERVAL } else { delay };
-        self.dials_at = self.dials_at.map(|_| delay_start + delay);
+        self.schedule_dial(kind, delay_start, now);
         if self.backoff.poll_warning(kind, now) {
             self.actions.push_back(LinkAction::LogWarning(error.clone()));
         }

@@ -98,3 +98,16 @@ fn a_node_leaves_a_paused_proxy_and_a_rule_change_reaches_it() {
     wait_until(|| cluster.get_node("server"), |node| node["controller"].is_null());
     assert_eq!(cluster.get_node("server")["proxy_service"]["session_count"], 0);
 }
+
+#[test]
+fn a_node_enrolls_through_its_control_proxy_without_a_direct_connection() {
+    let (cluster, address) = (start_cluster(), allocate_address().to_string());
+    let unused_address = allocate_address().to_string();
+    cluster.start_agent("server", &["--listen", &address]);
+    cluster.wait_for_proxy(&["server"], Some("server"));
+    let arguments = ["--control-proxy", &unused_address, "--control-proxy", &address];
+    let scanner = cluster.start_agent("scanner", &arguments);
+    let status = scanner.wait_for_status(|status| status["proxy_name"] == "server");
+    assert_eq!(status["control"]["connection_count"], 1);
+    assert_eq!(status["proxy"], address);
+}

@@ -210,9 +210,10 @@ impl NodeTask {
     }
 
     fn handle_welcome(&mut self, incarnation: u32) {
-        let Some(controller) = self.node.get_controller_address() else { return };
         self.is_connected = true;
         self.has_cut_off_notice = false;
+        // A first connection through a proxy can precede the lookup of the controller's name.
+        let Some(controller) = self.node.get_controller_address() else { return };
         let proxy = self.node.get_proxy().map(|proxy| proxy.address);
         self.notify_observer(NodeEvent::Connected { controller, proxy, incarnation });
     }

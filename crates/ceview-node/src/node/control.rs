@@ -89,6 +89,8 @@ impl Node {
         self.deferral = None;
         if self.link.get_proxy().is_none() {
             self.is_uplink_ipv4 = info.remote.is_ipv4();
+        } else if self.controller_addresses.is_empty() {
+            self.resolve_controllers();
         }
         self.data_plane.iter_mut().for_each(DataPlane::cancel_usage_queries);
         let mut message = self.client.handle_connect(info.tls_key, prove);
