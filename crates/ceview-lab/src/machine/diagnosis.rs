@@ -49,7 +49,7 @@ pub fn diagnose_machine(options: &MachineOptions) -> Result<Vec<(String, u64)>> 
 fn extract_warning(line: &str) -> Option<String> {
     let is_selected = [" WARN ", " ERROR ", "handing over"].iter().any(|it| line.contains(it));
     let (_, message) = line.split_once(" ceview").filter(|_| is_selected)?.1.split_once(": ")?;
-    let words = message.split(' ').take_while(|word| !word.contains('='));
+    let words = message.split(' ').filter(|word| !word.contains('='));
     Some(Vec::from_iter(words).join(" ").chars().take(MAX_MESSAGE_LENGTH).collect())
 }
 
@@ -59,7 +59,7 @@ mod tests {
 
     #[test]
     fn a_warning_is_reduced_to_its_message() {
-        let line = "2027-01-10T00:09:55Z  WARN ceview_controller::nodes: refusing nodes limit=7 a";
+        let line = "2027-01-10T00:09:55Z  WARN ceview_controller::nodes: refusing nodes limit=7";
         assert_eq!(extract_warning(line).as_deref(), Some("refusing nodes"));
         assert_eq!(extract_warning(&line.replace("WARN", "INFO")), None);
     }

@@ -294,6 +294,7 @@ impl ControlOnlyNode {
         }
         let mut status = self.handle.lock_status();
         if status.peerings_due_at.take_if(|due_at| *due_at <= now).is_some() {
+            status.has_requested_peerings = true;
             self.open_peerings.iter().for_each(|it| self.client.request_peering(it.clone()));
         }
         if session.probe_sent_at.is_none() && session.heartbeat_at <= now {

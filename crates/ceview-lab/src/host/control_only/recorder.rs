@@ -11,6 +11,7 @@ use tokio::time::Instant;
 pub struct NodeStatus {
     /// The node has had a view and a lease.
     pub is_enrolled: bool,
+    pub has_requested_peerings: bool,
     /// That of the established session.
     pub controller: Option<SocketAddr>,
     /// The epoch and the generation that the node has applied.
@@ -38,7 +39,7 @@ impl NodeStatus {
         let causes = [
             (self.controller.is_none(), "has no controller"),
             (!self.is_enrolled, "has a controller, and no lease"),
-            (self.open_peering_count > 0, "lacks a peering"),
+            (self.has_requested_peerings && self.open_peering_count > 0, "lacks a peering"),
         ];
         causes.into_iter().find(|it| it.0 && self.fault_count == 0).map(|it| it.1)
     }
