@@ -72,6 +72,15 @@ groups:
           summary: "{{ $value }} nodes cannot apply generations, reach their peers or listen as a proxy"
           description: "`ceview node list` shows their errors. Check the disk, and run `ceview doctor` on the node."
 
+      - alert: CeviewFailoverCapacity
+        expr: max by (job) (ceview_failover_excess_connections) > 0
+        for: 30m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "After a failure that leaves a majority, the controllers would refuse {{ $value }} connections"
+          description: "Raise the controllers' open-file limit, set `proxy_tags`, or add controllers."
+
       - alert: CeviewProxiesBypassed
         expr: sum by (job) (ceview_proxy_bypassing_sessions) > 0.1 * max by (job) (ceview_sessions{path="proxied"} and on (instance) ceview_has_leader == 1)
         for: 30m

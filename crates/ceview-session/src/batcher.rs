@@ -19,6 +19,7 @@ use ceview_rollout::{
 
 use self::ack_lane::AckLane;
 use self::item_queue::{ItemQueue, NodeCounts};
+use crate::work_limit::{ApplyDelay, WorkLimit, is_cluster_overloaded};
 
 /// Caps the rate of batches of each kind, which would otherwise take CPU from fan-out.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
@@ -93,6 +94,7 @@ pub struct Batcher<Waiter> {
     /// The earliest start of the next batch, and the latest.
     next_batch_times: (Instant, Instant),
     health: Health,
+    work_limit: WorkLimit,
 }
 
 impl<Waiter> Batcher<Waiter> {
@@ -111,6 +113,7 @@ impl<Waiter> Batcher<Waiter> {
             in_flight: None,
             next_batch_times: (now, now),
             health: Health::Stalled,
+            work_limit: WorkLimit::new(now),
         }
     }
 
@@ -208,6 +211,14 @@ impl<Waiter> Batcher<Waiter> {
         Some(command)
     }
 
+    /// Takes the delays of the controllers that answer, every [`WorkLimit::INTERVAL`].
+    pub fn handle_apply_delays(&mut self, delays: &[ApplyDelay], now: Instant) {
+        self.work_limit.handle_delays(delays, now);
+        if is_cluster_overloaded(delays) {
+            self.record_cluster_delay(now);
+        }
+    }
+
     /// Restarts the timeout, because the whole cluster waits for a commit. A node would gain nothing
     /// by moving.
     pub fn record_cluster_delay(&mut self, now: Instant) {
@@ -239,7 +250,8 @@ impl<Waiter> Batcher<Waiter> {
         let (mut reports, mut report_waiters) = (Vec::new(), Vec::new());
         let (mut enrollments, mut enrollment_waiters) = (Vec::new(), Vec::new());
         let (mut ordered_nodes, mut cost) = (Vec::new(), 0);
-        while cost < Self::MAX_ITEM_COUNT
+        let max_cost = self.work_limit.get_allowance(now).min(Self::MAX_ITEM_COUNT);
+        while cost < max_cost
             && let Some((item, waiter)) = self.items.pop_item()
         {
             cost += item.estimate_cost();
@@ -255,6 +267,7 @@ impl<Waiter> Batcher<Waiter> {
                 }
             }
         }
+        self.work_limit.record_batch(cost, now);
         let (replica, sequence) = (self.replica, self.next_sequence);
         let command = if self.version.supports(Behavior::ReportSets) {
             let acks = self.acks.take_leading_sets(&ordered_nodes.iter().copied().collect(), now);

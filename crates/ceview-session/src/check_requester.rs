@@ -12,6 +12,8 @@ use crate::batcher::MAX_BATCH_INTERVAL;
 
 /// A replica is silent if this replica commits a batch this long after the other's last one.
 const SILENCE_TIMEOUT: Duration = MAX_BATCH_INTERVAL.saturating_add(Duration::from_millis(400));
+/// A replica is silent after twice this at the latest, when it sends its nodes away itself.
+const MAX_EXCUSED_DELAY: Duration = Duration::from_millis(1500);
 /// The delay before each round of check requests. The first lets the batches that waited for an election
 /// commit. The later rounds repair lost datagrams.
 const ROUND_DELAYS_MS: [u64; 6] = [40, 300, 400, 800, 2000, 4000];
@@ -102,6 +104,8 @@ pub struct CheckRequester {
     ack_checks: [VecDeque<ScheduledCheck>; ACK_CHECKS.len()],
     /// The proxies that this replica has stopped hearing since the last poll.
     silent_proxies: Vec<NodeId>,
+    /// The longest recent delay with which a controller has applied an entry.
+    apply_delay: Duration,
 }
 
 impl CheckRequester {
@@ -116,7 +120,14 @@ impl CheckRequester {
             checked: (Generation(0), None),
             ack_checks: Default::default(),
             silent_proxies: Vec::new(),
+            apply_delay: Duration::ZERO,
         }
+    }
+
+    /// Takes the longest delay of a controller that answers, before each poll. A batch that is late by
+    /// that shows load and no failure, and check requests would add moves to the load.
+    pub fn record_apply_delay(&mut self, delay: Duration) {
+        self.apply_delay = delay.max(self.apply_delay.saturating_sub(Self::INTERVAL / 2));
     }
 
     /// Requests a check from the nodes whose sessions `proxy_id` carries to this replica.
@@ -256,12 +267,13 @@ impl CheckRequester {
             self.last_batches.insert(replica, unchanged.copied().unwrap_or((sequence, now)));
         }
         let Some(&(_, committed_at)) = self.last_batches.get(&self.replica) else { return };
+        let timeout = SILENCE_TIMEOUT + 2 * self.apply_delay.min(MAX_EXCUSED_DELAY);
         let is_silent = |replica: ReplicaId| {
             failed_addresses.iter().any(|address| replica.has_address(address))
                 || self
                     .last_batches
                     .get(&replica)
-                    .is_some_and(|last| committed_at >= last.1 + SILENCE_TIMEOUT)
+                    .is_some_and(|last| committed_at >= last.1 + timeout)
         };
         self.rounds
             .retain(|&target, _| target.is_none_or(|it| it == self.replica || is_silent(it)));

@@ -6,6 +6,7 @@
 //! The controller and the simulation drive the same types.
 
 mod batcher;
+mod capacity;
 mod check_requester;
 mod chunks;
 mod connection;
@@ -18,8 +19,10 @@ mod proxy_directory;
 mod proxy_watch;
 mod redirects;
 mod route;
+mod work_limit;
 
 pub use batcher::{BatchId, BatchItem, Batcher, Health};
+pub use capacity::{ConnectionLoad, count_excess_connections};
 pub use check_requester::{AddressedCheckRequest, CheckRequester};
 pub use chunks::ChunkStore;
 pub use connection::{CloseReason, Connection, OfflineTimer, ReplicaStatus, SendProgress};
@@ -31,3 +34,4 @@ pub use proxy_directory::ProxyDirectory;
 pub use proxy_watch::{ProxyWatch, UplinkEnd};
 pub use redirects::Redirects;
 pub use route::{ProxyRoute, Route};
+pub use work_limit::{ApplyDelay, WorkLimit};

@@ -63,6 +63,18 @@ async fn get_metrics(_: Caller, State(api): State<Api>) -> Result<impl IntoRespo
     ] {
         add_gauge(&mut registry, name, help, counter.get_count());
     }
+    add_gauge(
+        &mut registry,
+        "failover_excess_connections",
+        "Connections that no controller could take after a failure that leaves a majority",
+        api.replica.count_excess_connections(),
+    );
+    let own_delay = api.replica.list_apply_delays().into_iter().find(|it| it.is_own);
+    registry.register(
+        "apply_delay_seconds",
+        "For how long the oldest entry that this controller has not applied has been committed",
+        ConstGauge::new(own_delay.map_or(0.0, |it| it.delay.as_secs_f64())),
+    );
     let performance = api.state.performance.read_performance();
     for (name, help, value) in [
         ("applied_bytes", "Bytes of the applied log entries", performance.log_byte_count as f64),

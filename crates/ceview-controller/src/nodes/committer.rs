@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
 use ceview_rollout::{Command, Refusal, ReplicaId, Reply, Report};
-use ceview_session::{BatchItem, Batcher, Health};
+use ceview_session::{BatchItem, Batcher, Health, WorkLimit};
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until};
 
 use crate::raft::{MAX_COMMAND_BYTES, Replica};
 use crate::state::SharedState;
@@ -123,6 +123,8 @@ async fn commit_batches(
 ) {
     let (mut proposals, mut was_full) = (FuturesUnordered::new(), false);
     let mut slow_commits = Box::pin(replica.watch_slow_commits().fuse());
+    let mut delay_timer = interval(WorkLimit::INTERVAL);
+    delay_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let (is_full, current, timeout) = {
             let mut batcher = queue.batcher.lock();
@@ -151,6 +153,10 @@ async fn commit_batches(
                 }
             }
             Some(()) = slow_commits.next() => queue.batcher.lock().record_cluster_delay(Instant::now()),
+            _ = delay_timer.tick() => {
+                let delays = replica.list_apply_delays();
+                queue.batcher.lock().handle_apply_delays(&delays, Instant::now());
+            }
             () = queue.timeout_change.notified() => {}
             () = state.unfinished_step.notified() => queue.batcher.lock().request_batch(),
             Some(()) = OptionFuture::from(timeout.map(|time| sleep_until(time.into()))) => {}

@@ -35,6 +35,10 @@ impl ConnectionLimit {
         (self.max_connection_count / 2).min(MAX_SILENT_COUNT)
     }
 
+    pub fn get_max_count(&self) -> u64 {
+        self.max_connection_count as u64
+    }
+
     pub fn acquire_permit(&self) -> Option<OwnedSemaphorePermit> {
         self.permits.clone().try_acquire_owned().inspect_err(|_| self.log_refusal()).ok()
     }

@@ -28,6 +28,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::handshake_limit::HandshakeLimit;
+use crate::live_count::LiveCount;
 use crate::raft::Replica;
 use crate::relay::RelayListener;
 use crate::state::SharedState;
@@ -58,6 +59,8 @@ struct Server {
     committer: Committer,
     admitter: Admitter,
     connections: ConnectionLimit,
+    /// The connections of nodes without a proxy, until they count as offline.
+    direct_count: LiveCount,
     handshakes: HandshakeLimit,
     redirects: Mutex<Redirects>,
     chunks: ChunkStore,
@@ -100,6 +103,7 @@ pub(crate) async fn serve(
         admitter,
         handshakes: HandshakeLimit::new(MAX_HANDSHAKE_COUNT, connections.get_max_silent_count()),
         connections,
+        direct_count: LiveCount::default(),
         redirects: Mutex::default(),
         chunks: ChunkStore::default(),
         proxies: RwLock::default(),
@@ -121,9 +125,12 @@ pub(crate) async fn serve(
     tasks.join_all().await;
 }
 
-/// Keeps the redirects and the directory of proxies up to date.
+/// Keeps the connection count, the redirects and the directory of proxies up to date.
 async fn survey_nodes(server: Arc<Server>) {
     loop {
+        let connection_count =
+            server.direct_count.get_count() + server.state.uplink_count.get_count();
+        server.replica.set_connection_counts(connection_count, server.connections.get_max_count());
         let server = server.clone();
         let survey = crate::heap::spawn_blocking(move || {
             let mesh = server.state.read().clone_nodes();
@@ -148,6 +155,8 @@ async fn send_check_requests(server: Arc<Server>, relay: mpsc::Sender<AddressedC
             .lock()
             .drain(..)
             .for_each(|id| check_requester.record_silent_proxy(id));
+        let delays = server.replica.list_apply_delays().into_iter().map(|it| it.delay);
+        check_requester.record_apply_delay(delays.max().unwrap_or_default());
         let failed = server.replica.list_failed_controllers();
         let check_requests = server
             .state
@@ -201,6 +210,7 @@ async fn serve_client(
         ClientKind::Node if is_stale() => {}
         ClientKind::Node if !server.connections.admit_direct_session() => {}
         ClientKind::Node => {
+            let _guard = server.direct_count.create_guard();
             let route = Route { remote_address: address.ip().to_canonical(), proxy: None };
             handshake::serve_node(&server, socket, route, handshake_permit, Some(connection_permit))
                 .await

@@ -58,6 +58,7 @@ impl Replica {
     pub(super) async fn maintain_leadership(&self, raft: &Raft) -> Result<()> {
         tokio::try_join!(
             self.track_lag(raft),
+            self.track_apply_delay(raft),
             self.transfer_leadership_while_unhealthy(raft),
             self.transfer_leadership_while_unreachable(raft)
         )
@@ -131,7 +132,7 @@ impl Replica {
         loop {
             sleep(POLL_INTERVAL).await;
             let has_disk_error = self.describe_disk_problem().is_some();
-            if !has_disk_error && !self.is_lagging() {
+            if !has_disk_error && !(self.is_lagging() && self.is_slower_than_peers(raft)) {
                 fit_at = Instant::now();
                 may_skip_delay = true;
             } else if raft.is_leader()

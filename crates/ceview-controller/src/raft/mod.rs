@@ -32,6 +32,7 @@ mod forwarded_requests;
 mod leader;
 mod leadership;
 mod lifecycle;
+mod load;
 pub(crate) mod log_file;
 mod log_history;
 mod log_store;

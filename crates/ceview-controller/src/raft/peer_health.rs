@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use super::load::Load;
 use super::types::{ControllerId, LogId, Vote};
 
 /// The interval at which the caller calls [`PeerHealth::record_tick`].
@@ -30,6 +31,8 @@ pub struct Pong {
     pub round_trip_times: BTreeMap<ControllerId, Duration>,
     /// From [`PeerHealth::estimate_commit_delay`].
     pub commit_delay: Option<Duration>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub load: Load,
 }
 
 struct Peer {

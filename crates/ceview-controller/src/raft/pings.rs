@@ -145,6 +145,7 @@ impl Replica {
             responsive_ids: health.iter_responsive().map(|(id, _)| id).chain([self.id]).collect(),
             round_trip_times: health.iter_settled_round_trips().collect(),
             commit_delay: health.estimate_commit_delay(&voter_ids),
+            load: *self.load.lock(),
         }
     }
 

@@ -24,6 +24,7 @@ use super::disk_health::HANG_TIMEOUT;
 use super::disk_status::read_disk_status;
 use super::formation::DiskStatus;
 use super::forwarded_requests::ForwardedRequests;
+use super::load::Load;
 use super::log_store::LogStore;
 use super::membership_reporter::MembershipReporter;
 use super::messages::AdminError;
@@ -117,6 +118,7 @@ pub struct ReplicaState {
     pub(super) leader: LeaderState,
     pub(super) working_leader: watch::Sender<Option<ControllerId>>,
     pub(super) is_detached: AtomicBool,
+    pub(super) load: Mutex<Load>,
     pub(super) peer_health: Mutex<PeerHealth>,
     pub(super) has_lost_majority: AtomicBool,
     /// A controller that has not applied this index lags.
@@ -171,6 +173,7 @@ impl Replica {
             directory: storage.directory,
             peer_health: PeerHealth::new(id, options.election_timeout, Instant::now().into())
                 .into(),
+            load: Mutex::default(),
             has_lost_majority: false.into(),
             options,
             log,

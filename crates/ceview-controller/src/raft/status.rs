@@ -117,6 +117,7 @@ impl Replica {
                 },
             );
         warnings.extend(self.get_expiry_warning());
+        warnings.extend(self.get_capacity_warning());
         warnings.extend(self.get_upgrade_warning().await);
         ClusterStatus {
             leader,

@@ -80,6 +80,7 @@ mod tests {
             responsive_ids: (1..=5).map(ControllerId).collect(),
             round_trip_times: BTreeMap::new(),
             commit_delay: Some(Duration::from_millis(delay_ms)),
+            load: Default::default(),
         };
         let delays = (1..).map(ControllerId).zip(delays_ms);
         delays.filter_map(|(id, delay_ms)| Some((id, build_pong((*delay_ms)?)))).collect()

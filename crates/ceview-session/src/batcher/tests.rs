@@ -137,3 +137,30 @@ fn only_bulk_reports_and_acks_of_one_node_overtake_each_other() {
         assert_eq!(uncommitted.len(), 0, "seed={seed}");
     }
 }
+
+/// Returns the health after 10 s without a commit, while this replica and the leader have `delays`.
+fn get_health_after_delays(own_delay_s: u64, leader_delay_s: u64) -> Health {
+    let mut now = Instant::now();
+    let mut batcher = Batcher::<()>::new(ReplicaId(1), now);
+    let (id, _) = batcher.poll_command(now).unwrap();
+    batcher.handle_commit(id, Reply::Applied, now);
+    let delays =
+        [(0, own_delay_s), (1, leader_delay_s)].map(|(controller_id, delay_s)| ApplyDelay {
+            controller_id,
+            delay: Duration::from_secs(delay_s),
+            is_own: controller_id == 0,
+            is_leader: controller_id == 1,
+        });
+    for _ in 0..40 {
+        now += WorkLimit::INTERVAL;
+        batcher.handle_apply_delays(&delays, now);
+        batcher.poll_command(now);
+    }
+    batcher.health()
+}
+
+#[test]
+fn a_replica_keeps_its_nodes_in_an_overload_unless_it_lags_alone() {
+    assert_ne!(get_health_after_delays(4, 4), Health::Stalled);
+    assert_eq!(get_health_after_delays(4, 0), Health::Stalled);
+}
