@@ -35,6 +35,8 @@ pub type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
 
 /// After a snapshot, this many times its duration pass before the next one starts.
 const SNAPSHOT_PAUSE_FACTOR: u32 = 9;
+/// The pause ends early once a restart would replay the log for this many times that duration.
+const MAX_REPLAY_FACTOR: u32 = 2;
 /// The duration can include a stall of the disk or the process, and the log is kept in memory.
 const MAX_SNAPSHOT_PAUSE: Duration = Duration::from_secs(300);
 /// While the log is below this fraction of the last snapshot's size, a snapshot writes much more
@@ -100,7 +102,8 @@ impl Backlog {
             return exceeds_limits(1);
         }
         let is_log_short = self.bytes < cost.bytes / MIN_LOG_DIVISOR;
-        age >= cost.duration + (cost.duration * SNAPSHOT_PAUSE_FACTOR).min(MAX_SNAPSHOT_PAUSE)
+        let pause = (cost.duration * SNAPSHOT_PAUSE_FACTOR).min(MAX_SNAPSHOT_PAUSE);
+        (age >= cost.duration + pause || self.apply_time >= cost.duration * MAX_REPLAY_FACTOR)
             && exceeds_limits(if is_log_short { SHORT_LOG_FACTOR } else { 1 })
     }
 }
@@ -472,7 +475,8 @@ mod tests {
             // The cost, the age in seconds, the entries, the log in MiB, the apply time in seconds.
             (SnapshotCost::default(), 0, 20_000, 2, 0, true),
             (SnapshotCost::default(), 0, 19_999, 2, 2, false),
-            (large, 49, 100_000, 100, 30, false),
+            (large, 49, 100_000, 100, 9, false),
+            (large, 15, 100_000, 100, 10, true),
             (large, 50, 0, 32, 0, true),
             (large, 5000, 59_999, 8, 8, false),
             (large, 5000, 60_000, 8, 0, true),
