@@ -26,6 +26,23 @@ pub(crate) const CREDIT_UNIT_BYTES: usize = 1 << 10;
 
 pub type StreamId = u32;
 
+/// How a controller's proxied sessions compare with those of the others (R31).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Balance {
+    /// It has at most the mean, or is of release 0.4.0.
+    #[default]
+    Light = 0,
+    Heavy = 1,
+    /// It asks this proxy to move its sessions to a `Light` controller.
+    Move = 2,
+}
+
+impl Balance {
+    fn decode(value: u32) -> Self {
+        [Self::Heavy, Self::Move].into_iter().find(|&it| it as u32 == value).unwrap_or_default()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {
     /// Only a proxy opens streams. The value is 1 if it knows the frames from `EnableRecords` on.
@@ -39,8 +56,9 @@ pub(crate) enum Frame<'a> {
     Close(StreamId),
     /// The value is the time until the next ping, in milliseconds.
     Ping { interval: Duration },
-    /// The value is 1 if the controller has a leader and can write its log.
-    Pong { is_serving: bool },
+    /// The value is 1 if the controller has a leader and can write its log. `balance` takes the place
+    /// of the stream ID.
+    Pong { is_serving: bool, balance: Balance },
     /// The node on this stream may send short records.
     EnableRecords(StreamId),
     /// A short record for each of several nodes. The value is the length of the body.
@@ -64,7 +82,7 @@ impl<'a> Frame<'a> {
             Self::Credit(id, unit_count) => (2, id, unit_count),
             Self::Close(id) => (3, id, 0),
             Self::Ping { interval } => (4, 0, interval.as_millis().try_into().unwrap_or(u16::MAX)),
-            Self::Pong { is_serving } => (5, 0, is_serving.into()),
+            Self::Pong { is_serving, balance } => (5, balance as u32, is_serving.into()),
             Self::EnableRecords(id) => (6, id, 0),
             Self::Shared(_) => (7, 0, length),
             Self::Report(id, _) => (8, id, length),
@@ -92,7 +110,7 @@ impl<'a> Frame<'a> {
             2 => Self::Credit(id, value),
             3 => Self::Close(id),
             4 => Self::Ping { interval: Duration::from_millis(value.into()) },
-            5 => Self::Pong { is_serving: value == 1 },
+            5 => Self::Pong { is_serving: value == 1, balance: Balance::decode(id) },
             6 => Self::EnableRecords(id),
             7 => Self::Shared(body),
             8 => Self::Report(id, body),
@@ -115,7 +133,7 @@ mod tests {
             (Frame::Credit(9, 258), &[2, 0, 0, 0, 9, 1, 2]),
             (Frame::Close(9), &[3, 0, 0, 0, 9, 0, 0]),
             (Frame::Ping { interval: Duration::from_millis(150) }, &[4, 0, 0, 0, 0, 0, 150]),
-            (Frame::Pong { is_serving: true }, &[5, 0, 0, 0, 0, 0, 1]),
+            (Frame::Pong { is_serving: true, balance: Balance::Light }, &[5, 0, 0, 0, 0, 0, 1]),
         ];
         for (frame, expected_bytes) in test_cases {
             let mut bytes = Vec::new();

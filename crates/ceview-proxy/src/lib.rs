@@ -20,7 +20,7 @@ mod shared_frames;
 mod uplink;
 
 pub use codec::{CodecError, ControllerCodec, MAX_REPORT_BYTES, NodeCodec, ShortReport};
-pub use frame::{ProtocolError, StreamId};
+pub use frame::{Balance, ProtocolError, StreamId};
 pub use merger::{MergedReport, ReportMerger, Verdict};
 pub use monitor::{MonitorAction, UplinkMonitor};
 pub use multiplexer::{MAX_STREAM_COUNT, Multiplexer, RemoteStatus, Role};

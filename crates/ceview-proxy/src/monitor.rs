@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crate::RemoteStatus;
+use crate::{Balance, RemoteStatus};
 
 const PING_INTERVAL: Duration = Duration::from_millis(150);
 /// The interval on a standby uplink, and on every uplink of a metered proxy.
@@ -45,6 +45,13 @@ struct UplinkState {
     remote: RemoteStatus,
 }
 
+impl UplinkState {
+    fn can_take_sessions(&self) -> bool {
+        let has_answered = self.pinged_at.is_some() && self.unanswered_since.is_none();
+        has_answered && self.remote.is_serving && self.remote.balance == Balance::Light
+    }
+}
+
 struct Selection<Id> {
     id: Id,
     selected_at: Instant,
@@ -76,7 +83,7 @@ impl<Id: Copy + Ord> UplinkMonitor<Id> {
 
     /// Among equally near controllers the lowest `rank` is preferred, so random ranks share the load.
     pub fn add_uplink(&mut self, id: Id, rank: u64, round_trip_time: Duration, now: Instant) {
-        let remote = RemoteStatus { last_received_at: now, is_serving: true, ping_interval: None };
+        let remote = RemoteStatus::new(now);
         let (pinged_at, unanswered_since) = (None, None);
         let uplink = UplinkState {
             rank,
@@ -147,11 +154,14 @@ impl<Id: Copy + Ord> UplinkMonitor<Id> {
         let is_silent = active.unanswered_since.is_some_and(|time| now >= time + timeout);
         if !is_silent && active.remote.is_serving {
             (selection.suspected_at, selection.outperformed_at) = (None, None);
+            if active.remote.balance == Balance::Move {
+                return find_preferred(&self.uplinks, |_, it| it.can_take_sessions());
+            }
             let preferred_id = find_preferred(&self.uplinks, |_, it| it.remote.is_serving)?;
             let preferred = &self.uplinks[&preferred_id];
             let has_returned = preferred.connected_at >= selection.selected_at + RETURN_DELAY
                 && now >= preferred.connected_at + RETURN_DELAY;
-            return (has_returned && preferred.unanswered_since.is_none()).then_some(preferred_id);
+            return (has_returned && preferred.can_take_sessions()).then_some(preferred_id);
         }
         let suspected_at = *selection.suspected_at.get_or_insert(now);
         let has_answered =

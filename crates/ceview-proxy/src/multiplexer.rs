@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, BufMut, BytesMut};
 use foldhash::HashMap;
 
-use crate::frame::{CREDIT_UNIT_BYTES, Frame, HEADER_BYTES, ProtocolError, StreamId};
+use crate::frame::{Balance, CREDIT_UNIT_BYTES, Frame, HEADER_BYTES, ProtocolError, StreamId};
 use crate::shared_frames::SharedFrames;
 use crate::{MergedReport, RecordScanner, ReportMerger, Segment};
 
@@ -57,8 +57,21 @@ pub struct RemoteStatus {
     pub last_received_at: Instant,
     /// That of a controller's last pong.
     pub is_serving: bool,
+    pub balance: Balance,
     /// That of a proxy's last ping.
     pub ping_interval: Option<Duration>,
+}
+
+impl RemoteStatus {
+    /// The status of an uplink that has just opened.
+    pub fn new(now: Instant) -> Self {
+        Self {
+            last_received_at: now,
+            is_serving: true,
+            balance: Balance::default(),
+            ping_interval: None,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -109,6 +122,8 @@ pub struct Multiplexer {
     /// The output gains nothing from waiting for more.
     is_output_urgent: bool,
     remote: RemoteStatus,
+    /// For the next pongs.
+    pub(crate) balance: Balance,
     is_ping_unanswered: bool,
     is_closed: bool,
 }
@@ -127,7 +142,8 @@ impl Multiplexer {
             reports: Default::default(),
             blocked_writers: Vec::new(),
             is_output_urgent: false,
-            remote: RemoteStatus { last_received_at: now, is_serving: true, ping_interval: None },
+            remote: RemoteStatus::new(now),
+            balance: Balance::default(),
             is_ping_unanswered: false,
             is_closed: false,
         }
@@ -193,7 +209,9 @@ impl Multiplexer {
             Frame::Ping { interval } => {
                 (self.remote.ping_interval, self.is_ping_unanswered) = (Some(interval), true);
             }
-            Frame::Pong { is_serving } => self.remote.is_serving = is_serving,
+            Frame::Pong { is_serving, balance } => {
+                (self.remote.is_serving, self.remote.balance) = (is_serving, balance)
+            }
             Frame::EnableRecords(stream_id) => {
                 self.streams.get_mut(&stream_id).into_iter().for_each(|it| it.has_records = true);
             }
@@ -334,7 +352,8 @@ impl Multiplexer {
     /// Answers the pings that have arrived, if any.
     pub fn answer_pings(&mut self, is_serving: impl FnOnce() -> bool) {
         if std::mem::take(&mut self.is_ping_unanswered) {
-            Frame::Pong { is_serving: is_serving() }.encode(&mut self.control);
+            Frame::Pong { is_serving: is_serving(), balance: self.balance }
+                .encode(&mut self.control);
             self.is_output_urgent |= self.shared_frames.is_empty();
         }
     }

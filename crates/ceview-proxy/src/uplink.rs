@@ -13,7 +13,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use crate::frame::StreamId;
 use crate::{
-    MergedReport, Multiplexer, ProtocolError, RemoteStatus, ReportMerger, Role, SealedPayload, Tag,
+    Balance, MergedReport, Multiplexer, ProtocolError, RemoteStatus, ReportMerger, Role,
+    SealedPayload, Tag,
 };
 
 /// The first bytes after a pause wait this long for those of other streams, which fills packets.
@@ -109,6 +110,10 @@ impl Uplink {
 
     pub fn send_ping(&self, interval: Duration) {
         self.edit_multiplexer(|multiplexer| multiplexer.send_ping(interval));
+    }
+
+    pub fn set_balance(&self, balance: Balance) {
+        self.0.lock().multiplexer.balance = balance;
     }
 
     pub fn get_remote_status(&self) -> RemoteStatus {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use ceview_proxy::{MonitorAction, RemoteStatus, UplinkMonitor};
+use ceview_proxy::{Balance, MonitorAction, RemoteStatus, UplinkMonitor};
 
 const STEP: Duration = UplinkMonitor::<usize>::INTERVAL;
 /// Controller 0 is far. Controllers 1 and 2 are near, and 1 has the lower rank.
@@ -13,8 +13,10 @@ enum Condition {
     Serving,
     Detached,
     Silent,
+    Heavy,
+    Overloaded,
 }
-use Condition::{Detached, Serving, Silent};
+use Condition::{Detached, Heavy, Overloaded, Serving, Silent};
 
 struct Fixture {
     monitor: UplinkMonitor<usize>,
@@ -46,10 +48,17 @@ impl Fixture {
                     MonitorAction::Ping { id, .. } if conditions[id] == Silent => {}
                     MonitorAction::Ping { id, .. } => {
                         self.ping_counts[id] += 1;
-                        let (last_received_at, is_serving) =
-                            (self.now + STEP / 2, conditions[id] == Serving);
-                        let status =
-                            RemoteStatus { last_received_at, is_serving, ping_interval: None };
+                        let balance = match conditions[id] {
+                            Heavy => Balance::Heavy,
+                            Overloaded => Balance::Move,
+                            _ => Balance::Light,
+                        };
+                        let is_serving = conditions[id] != Detached;
+                        let status = RemoteStatus {
+                            is_serving,
+                            balance,
+                            ..RemoteStatus::new(self.now + STEP / 2)
+                        };
                         self.monitor.update_status(id, status);
                     }
                 }
@@ -101,4 +110,20 @@ fn a_controller_that_returns_gets_its_sessions_back() {
     fixture.connect_uplink(1);
     assert_eq!(fixture.run_for(Duration::from_secs(20), [Serving; 3]).map(|it| it.0), Some(0));
     assert_eq!(fixture.monitor.get_active_id(), Some(1));
+}
+
+#[test]
+fn an_overloaded_controller_is_left_only_for_the_nearest_light_one() {
+    let test_cases = [
+        ([Serving, Serving], 2),
+        ([Serving, Heavy], 0),
+        ([Heavy, Heavy], 1),
+        ([Detached, Silent], 1),
+    ];
+    for ([far, near], expected_id) in test_cases {
+        let mut fixture = Fixture::start();
+        assert_eq!(fixture.run_for(Duration::from_secs(6), [far, Heavy, near]), None);
+        fixture.run_for(Duration::from_secs(1), [far, Overloaded, near]);
+        assert_eq!(fixture.monitor.get_active_id(), Some(expected_id));
+    }
 }

@@ -19,6 +19,7 @@ mod proxy_directory;
 mod proxy_watch;
 mod redirects;
 mod route;
+mod uplink_moves;
 mod work_limit;
 
 pub use batcher::{BatchId, BatchItem, Batcher, Health};
@@ -34,4 +35,5 @@ pub use proxy_directory::ProxyDirectory;
 pub use proxy_watch::{ProxyWatch, UplinkEnd};
 pub use redirects::Redirects;
 pub use route::{ProxyRoute, Route};
+pub use uplink_moves::UplinkBalancer;
 pub use work_limit::{ApplyDelay, WorkLimit};

@@ -1,10 +1,12 @@
-//! Moves direct connections off a replica that has more than its share (R31).
+//! Moves direct connections and uplinks off a replica that has more than its share (R31).
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use ceview_model::control::ControllerMessage;
 use ceview_rollout::{Mesh, ReplicaId};
+
+use crate::uplink_moves::UplinkMoves;
 
 /// Each move costs a TLS handshake, which competes with fan-out.
 const MAX_MOVES_PER_INTERVAL: u32 = 250;
@@ -27,11 +29,11 @@ impl RedirectBackoff {
     }
 
     /// Calls `take_redirect` only if the connection may get another redirect.
-    pub fn poll_redirect(
+    pub fn poll_redirect<Redirect>(
         &mut self,
-        take_redirect: impl FnOnce() -> Option<ControllerMessage>,
+        take_redirect: impl FnOnce() -> Option<Redirect>,
         now: Instant,
-    ) -> Option<ControllerMessage> {
+    ) -> Option<Redirect> {
         let redirect = (self.next_at <= now).then(take_redirect)??;
         self.next_at = now + self.delay;
         self.delay = MAX_RETRY_DELAY.min(2 * self.delay);
@@ -43,6 +45,7 @@ impl RedirectBackoff {
 #[derive(Debug, Default)]
 pub struct Redirects {
     addresses: Vec<String>,
+    pub(crate) uplink_moves: UplinkMoves,
 }
 
 impl Redirects {
@@ -51,14 +54,16 @@ impl Redirects {
 
     pub fn new(replica: ReplicaId, mesh: &Mesh) -> Self {
         // A replica that has failed stays in the state, without nodes, until `replica_timeout`.
-        let mut loads = BTreeMap::from_iter(mesh.iter_reporting_replicas().map(|id| (id, 0)));
-        for node in mesh.iter_nodes().filter(|node| node.path.proxy_id.is_none()) {
-            node.replica
-                .and_then(|id| loads.get_mut(&id))
-                .into_iter()
-                .for_each(|count| *count += 1);
+        let mut loads = BTreeMap::from_iter(mesh.iter_reporting_replicas().map(|id| (id, [0; 2])));
+        for node in mesh.iter_nodes() {
+            if let Some(counts) = node.replica.and_then(|id| loads.get_mut(&id)) {
+                counts[usize::from(node.path.proxy_id.is_some())] += 1;
+            }
         }
-        Self::from_loads(replica, &Vec::from_iter(loads), &mesh.cluster().controllers)
+        let [direct, proxied] =
+            [0, 1].map(|index| Vec::from_iter(loads.iter().map(|(&id, it)| (id, it[index]))));
+        let uplink_moves = UplinkMoves::new(replica, &proxied);
+        Self { uplink_moves, ..Self::from_loads(replica, &direct, &mesh.cluster().controllers) }
     }
 
     pub fn take_message(&mut self) -> Option<ControllerMessage> {
@@ -94,7 +99,7 @@ impl Redirects {
             *deficit = deficit.checked_sub(1)?;
             Some(address.clone())
         });
-        Self { addresses: moves.collect() }
+        Self { addresses: moves.collect(), ..Self::default() }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::Context;
 use ceview_model::NodeId;
 use ceview_proxy::{Role, Uplink};
-use ceview_session::{Health, Negotiation, ProxyRoute, ProxyWatch, Route};
+use ceview_session::{Health, Negotiation, ProxyRoute, ProxyWatch, Route, UplinkBalancer};
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -95,12 +95,19 @@ async fn watch_proxy(
     uplink: &Uplink,
     route: ProxyRoute,
 ) -> anyhow::Result<Infallible> {
-    let mut watch = ProxyWatch::new(route);
+    let (mut watch, mut balancer) = (ProxyWatch::new(route), UplinkBalancer::new(route.opened_at));
     loop {
         sleep_until(watch.poll_timeout().into()).await;
-        let (remote, has_sessions) = (uplink.get_remote_status(), uplink.count_streams() > 0);
-        let silent_id =
-            watch.handle_timeout(remote, has_sessions, &server.proxies.read(), Instant::now())?;
+        let (remote, session_count) = (uplink.get_remote_status(), uplink.count_streams());
+        let balance =
+            balancer.poll_balance(&mut server.redirects.lock(), session_count, Instant::now());
+        uplink.set_balance(balance);
+        let silent_id = watch.handle_timeout(
+            remote,
+            session_count > 0,
+            &server.proxies.read(),
+            Instant::now(),
+        )?;
         silent_id.into_iter().for_each(|node_id| server.silent_proxies.lock().push(node_id));
     }
 }

@@ -112,6 +112,7 @@ impl Uplinks {
                     (uplink.remote.last_received_at, uplink.remote.ping_interval) =
                         (now, Some(interval));
                     let status = RemoteStatus {
+                        balance: Default::default(),
                         last_received_at: now,
                         is_serving: replica.is_serving(),
                         ping_interval: None,
@@ -165,7 +166,7 @@ impl Uplinks {
             replica_id: replica.id,
             route,
             ping: None,
-            remote: RemoteStatus { last_received_at: now, is_serving: true, ping_interval: None },
+            remote: RemoteStatus::new(now),
             watch: ProxyWatch::new(route),
             is_closed: false,
         });
