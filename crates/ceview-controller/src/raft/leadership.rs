@@ -132,7 +132,8 @@ impl Replica {
         loop {
             sleep(POLL_INTERVAL).await;
             let has_disk_error = self.describe_disk_problem().is_some();
-            if !has_disk_error && !(self.is_lagging() && self.is_slower_than_peers(raft)) {
+            let is_lagging_alone = self.is_lagging() && self.is_slower_than_peers(raft);
+            if !has_disk_error && !is_lagging_alone {
                 fit_at = Instant::now();
                 may_skip_delay = true;
             } else if raft.is_leader()

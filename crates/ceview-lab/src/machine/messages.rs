@@ -108,6 +108,7 @@ pub struct FlowStart {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "most replies are a `Tally`")]
 pub enum MachineReply {
     Done,
     Identity(Identity),
