@@ -103,7 +103,7 @@ fn a_node_leaves_a_paused_proxy_and_a_rule_change_reaches_it() {
 fn a_node_enrolls_through_its_control_proxy_without_a_direct_connection() {
     let (cluster, address) = (start_cluster(), allocate_address().to_string());
     let unused_address = allocate_address().to_string();
-    cluster.start_agent("server", &["--listen", &address]);
+    let _server = cluster.start_agent("server", &["--listen", &address]);
     cluster.wait_for_proxy(&["server"], Some("server"));
     let arguments = ["--control-proxy", &unused_address, "--control-proxy", &address];
     let scanner = cluster.start_agent("scanner", &arguments);
