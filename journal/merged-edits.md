@@ -41,7 +41,7 @@ before the writer downloads the policy until its edit is saved. No run had a con
 | build | median | p99 |
 |---|---|---|
 | first version, one run | 836 ms | 1,648 ms |
-| with the two changes below | 176, 168 ms | 314, 302 ms |
+| with the two changes below | 176, 168, 184 ms | 314, 302, 369 ms |
 
 The first version saved only 7 edits a second. The lab measured the two changes together, and with other work on the control plane that landed between:
 
