@@ -48,7 +48,7 @@ What is left of the 3 ms is about ten passes over the text or the rules. A rope 
 ## Missed
 
 - The entry of a one-grant edit takes 21 to 28 ms of `apply`, and that of the first policy 200 to 300 ms. An edit that changes no rule takes 1 ms, so the
-  text is not the cause. The start of the change classifies every active node in `draft_rule_edits`.
+  text is not the cause. The suspect is `draft_rule_edits`, which classifies every active node.
 - In a fleet that enrolls a node between any two edits, the cache for tests gains a third at most.
 - Once a renumber has rewritten a literal, `check_rewritten_literals` parses both whole texts for each edit of a policy with addresses.
 - A retag that a test concerns still runs every test on every node.

@@ -2,20 +2,29 @@
 
 use foldhash::HashSet;
 
+use super::Context;
 use crate::report::{Findings, Promise, to_millis};
 use crate::{ChangeKind, Cost, Event, History, Report};
 
-pub(super) fn check_load(history: &History, findings: &mut Findings, report: &mut Report) {
+pub(super) fn check_load(context: &Context, findings: &mut Findings, report: &mut Report) {
+    let history = context.history;
     count_load(history, report);
     let run = &history.run;
     let reported_node_count = history.nodes.iter().filter(|node| !node.reports.is_empty()).count();
     let changes = report.changes.iter().filter(|change| change.kind != ChangeKind::Revocation);
+    // A queued change that a later one has skipped was saved too, and has no row in the report.
+    let skipped = context.changes.iter_kind(ChangeKind::Policy).filter(|change| {
+        change.requested_at >= history.steady
+            && change.is_aborted()
+            && change.generation.is_none()
+            && change.abort.is_none()
+    });
     let minimums = [
         ("node_count", report.node_count, run.min_node_count),
         ("tunnel_count", report.tunnel_count, run.min_tunnel_count.max(1)),
         ("sent_count", report.sent_count, run.min_sent_count),
         ("forbidden_sent_count", report.forbidden_sent_count, 1),
-        ("change_count", changes.count() as u64, run.min_change_count),
+        ("change_count", (changes.count() + skipped.count()) as u64, run.min_change_count),
         ("fault_count", report.fault_count, run.min_fault_count),
         ("reported_node_count", reported_node_count as u64, 1),
     ];

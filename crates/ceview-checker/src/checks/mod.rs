@@ -91,7 +91,7 @@ pub fn check_history(history: &History) -> Report {
     completion::check_completion(&context, &mut findings, &mut report);
     control_only::check_control_only(&context, &mut findings, &mut report);
     progress::check_progress(&context, &mut findings);
-    load::check_load(history, &mut findings, &mut report);
+    load::check_load(&context, &mut findings, &mut report);
 
     findings.examples.sort_by_key(|violation| violation.promise);
     report.violation_count = findings.counts.values().sum();
