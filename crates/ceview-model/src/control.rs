@@ -89,6 +89,18 @@ pub enum NodeMessage {
     KeyChain(KeyChain),
     /// From a node with `--gateway`, on each connection and after each change.
     Gateway(Box<crate::GatewayReport>),
+    /// A watermark: `ConfirmKeys` for every key that was switched up to `generation`, except those of
+    /// `exceptions`. It needs a controller with [`crate::Capability::KeyWatermarks`].
+    ConfirmKeysThrough {
+        epoch: u64,
+        generation: Generation,
+        exceptions: Vec<NodeId>,
+    },
+}
+
+impl NodeMessage {
+    /// The most `exceptions` in a [`Self::ConfirmKeysThrough`].
+    pub const MAX_KEY_EXCEPTION_COUNT: usize = 256;
 }
 
 /// A local application opened a flow to the old address of `peer`, which is already switched.

@@ -27,6 +27,8 @@ pub enum Capability {
     OptionalKeys = 29,
     /// Since 0.4.0: applies `Operation::RemoveIdlePeer`.
     IdleDrops = 33,
+    /// Since 0.5.0: a controller takes `ConfirmKeysThrough`. State version 5 withholds it.
+    KeyWatermarks = 36,
     /// Since 0.4.0: reads `ResyncReason::Revoked`.
     StopConfirmations = 41,
     /// Since 0.5.0: a kernel interface follows [`crate::Exclusions`].
@@ -65,6 +67,7 @@ impl Capabilities {
         .with(Capability::KeySteps)
         .with(Capability::FencingTokens)
         .with(Capability::IdleDrops)
+        .with(Capability::KeyWatermarks)
         .with(Capability::StopConfirmations)
         .with(Capability::MembershipRefusals)
         .with(Capability::InitiatorQueries)

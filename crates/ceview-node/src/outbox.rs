@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ceview_model::control::{OldAddressUse, PeerTarget};
+use ceview_model::control::{NodeMessage, OldAddressUse, PeerTarget};
 use ceview_model::{Addresses, Generation, Keys, NodeId, NodeView, ViewChange};
 
 use crate::Millis;
@@ -17,6 +17,8 @@ pub(crate) struct Confirmations {
     confirmed: BTreeMap<NodeId, Generation>,
     /// Sorted by generation. An entry that differs from `confirmed` is obsolete.
     unsent: VecDeque<(Generation, NodeId)>,
+    /// The controller of the current connection takes watermarks.
+    pub uses_watermarks: bool,
 }
 
 impl Confirmations {
@@ -51,8 +53,29 @@ impl Confirmations {
         self.unsent.make_contiguous().sort_unstable();
     }
 
-    /// Dequeues owners that were confirmed at or before `acked`.
-    pub fn take_owners(&mut self, acked: Generation) -> Vec<NodeId> {
+    /// Dequeues what was confirmed at or before `acked`, as a watermark unless a list is shorter.
+    pub fn take_message(&mut self, acked: Generation, view: &NodeView) -> Option<NodeMessage> {
+        let (epoch, generation) = (view.head.epoch, acked);
+        let due_count = self.unsent.partition_point(|&(at, _)| at <= acked);
+        if self.uses_watermarks && due_count > 0 {
+            let max_count = due_count.min(NodeMessage::MAX_KEY_EXCEPTION_COUNT);
+            let exceptions = Vec::from_iter(self.iter_unconfirmed(view).take(max_count + 1));
+            if exceptions.len() <= max_count {
+                self.unsent.drain(..due_count);
+                return Some(NodeMessage::ConfirmKeysThrough { epoch, generation, exceptions });
+            }
+        }
+        let owners = self.take_owners(acked);
+        (!owners.is_empty()).then_some(NodeMessage::ConfirmKeys { epoch, generation, owners })
+    }
+
+    fn iter_unconfirmed(&self, view: &NodeView) -> impl Iterator<Item = NodeId> {
+        let records = view.peers.values().map(|peer| &peer.record).chain([&view.local]);
+        let switched = records.filter(|record| matches!(record.keys, Keys::Switched { .. }));
+        switched.map(|record| record.id).filter(|owner| !self.confirmed.contains_key(owner))
+    }
+
+    fn take_owners(&mut self, acked: Generation) -> Vec<NodeId> {
         let mut owners = Vec::new();
         while owners.len() < MAX_IDS_PER_MESSAGE
             && let Some((at, owner)) = self.unsent.pop_front_if(|&mut (at, _)| at <= acked)

@@ -28,6 +28,8 @@ struct Harness {
     clock: ClockReading,
     generated_key_count: u8,
     lease_terms: Option<LeaseTerms>,
+    /// That of the controller.
+    release: Release,
 }
 
 fn build_head(generation: u64) -> Head {
@@ -98,6 +100,7 @@ impl Harness {
             clock,
             generated_key_count: 0,
             lease_terms: None,
+            release: Release::CURRENT,
         };
         harness.persist();
         assert!(harness.connect().enrollment.is_some());
@@ -131,7 +134,7 @@ impl Harness {
             node_id: LOCAL,
             incarnation: 1,
             peering_idle_timeout: Duration::MAX,
-            release: Release::CURRENT,
+            release: self.release.clone(),
             lease_terms: self.lease_terms,
             address: None,
         });
@@ -218,6 +221,14 @@ impl Harness {
 
     fn take_messages(&mut self) -> Vec<NodeMessage> {
         std::iter::from_fn(|| self.client.poll_message(self.clock.boot_ms, create_proof)).collect()
+    }
+
+    fn take_confirmations(&mut self) -> Vec<NodeMessage> {
+        let mut messages = self.take_messages();
+        messages.retain(|it| {
+            matches!(it, NodeMessage::ConfirmKeys { .. } | NodeMessage::ConfirmKeysThrough { .. })
+        });
+        messages
     }
 
     fn check_forwarding(&self) -> Result<(), StopReason> {
@@ -406,7 +417,7 @@ fn keys_are_generated_once_offered_from_disk_and_erased_on_retirement() {
     harness.send_keys(Keys::Switched { old: FIRST_KEY, new: SECOND_KEY });
     harness.client.confirm_keys(LOCAL);
     let confirmation =
-        NodeMessage::ConfirmKeys { epoch: 0, generation: Generation(3), owners: vec![LOCAL] };
+        NodeMessage::ConfirmKeysThrough { epoch: 0, generation: Generation(3), exceptions: vec![] };
     assert_eq!(harness.take_messages(), [build_early_ack(3, 2), confirmation.clone()]);
     harness.reconnect();
     assert!(harness.take_messages().contains(&confirmation));
@@ -417,9 +428,40 @@ fn keys_are_generated_once_offered_from_disk_and_erased_on_retirement() {
     assert_eq!(harness.take_messages(), [build_ack(4)]);
     assert_eq!((harness.list_stored_keys(), harness.generated_key_count), (vec![SECOND_KEY], 2));
     harness.reconnect();
-    assert!(
-        !harness.take_messages().iter().any(|it| matches!(it, NodeMessage::ConfirmKeys { .. }))
-    );
+    assert_eq!(harness.take_confirmations(), []);
+}
+
+#[test]
+fn a_confirmation_is_a_watermark_if_that_is_no_longer_than_a_list_and_the_controller_takes_it() {
+    let (epoch, generation) = (0, Generation(2));
+    let to_ids = |ids: &[u32]| Vec::from_iter(ids.iter().copied().map(NodeId));
+    let list = |ids| NodeMessage::ConfirmKeys { epoch, generation, owners: to_ids(ids) };
+    let watermark =
+        |ids| NodeMessage::ConfirmKeysThrough { epoch, generation, exceptions: to_ids(ids) };
+    let test_cases = [
+        (true, [list(&[1]), watermark(&[4]), watermark(&[])]),
+        (false, [list(&[1]), list(&[2, 3]), list(&[4])]),
+    ];
+    for (takes_watermarks, expected_messages) in test_cases {
+        let mut harness = Harness::start(false);
+        if !takes_watermarks {
+            harness.release.capabilities = ceview_model::Capabilities::REQUIRED;
+        }
+        harness.reconnect();
+        let mut view = harness.client.view().unwrap().clone();
+        view.head = build_head(generation.0);
+        for id in to_ids(&[1, 2, 3, 4]) {
+            let keys = Keys::Switched { old: FIRST_KEY, new: SECOND_KEY };
+            let record = NodeRecord { id, keys, ..view.local.clone() };
+            view.peers.insert(id, ceview_model::Peer { record, endpoints: Arc::default() });
+        }
+        harness.receive(ControllerMessage::Snapshot(Box::new(view)));
+        harness.persist();
+        for (owners, expected) in [&[1][..], &[2, 3], &[4]].into_iter().zip(expected_messages) {
+            to_ids(owners).into_iter().for_each(|owner| harness.client.confirm_keys(owner));
+            assert_eq!(harness.take_confirmations(), [expected]);
+        }
+    }
 }
 
 #[test]

@@ -44,6 +44,8 @@ pub enum Behavior {
     ForwardedEdits,
     /// The start of a queued rule change outdates no edit that is being prepared (R23).
     EditsAcrossStarts,
+    /// A node confirms all keys up to a generation at once, and a switch lists no confirmers (R12).
+    KeyWatermarks,
 }
 
 impl FormatVersion {

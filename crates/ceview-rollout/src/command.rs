@@ -129,6 +129,11 @@ pub enum Report {
         token_hash: Box<TokenHash>,
         status: Box<ceview_model::GatewayStatus>,
     },
+    /// `ConfirmKeys` for every key that was switched up to `generation`, except those of `exceptions`.
+    ConfirmKeysThrough {
+        generation: Generation,
+        exceptions: Vec<NodeId>,
+    },
 }
 
 impl Report {
@@ -141,6 +146,7 @@ impl Report {
     pub fn estimate_cost(&self) -> usize {
         match self {
             Self::ConfirmKeys { owners, .. } => 1 + owners.len() / 2,
+            Self::ConfirmKeysThrough { exceptions, .. } => 1 + exceptions.len() / 4,
             Self::OldAddressUses(uses) => 1 + uses.len(),
             Self::Idle(peers) => 1 + 4 * peers.len(),
             Self::Addresses(_) => 2,

@@ -49,6 +49,10 @@ pub enum Gate {
     OwnerConfirmed,
     /// An old key is retired after every peer has confirmed (R12).
     PeersConfirmed,
+    /// A watermark confirms no key that was switched after its generation (R12).
+    WatermarkGeneration,
+    /// A watermark confirms no key that it lists as an exception (R12).
+    WatermarkExceptions,
     /// A cut-off leaves a granted lease in force (R17).
     LeaseOutlivesCutOff,
     /// A lease is usable only from the generation of its grant (R19).
@@ -102,6 +106,8 @@ impl Gate {
         Self::LegacyWavesAcked,
         Self::OwnerConfirmed,
         Self::PeersConfirmed,
+        Self::WatermarkGeneration,
+        Self::WatermarkExceptions,
         Self::LeaseOutlivesCutOff,
         Self::LeaseGeneration,
         Self::ControllerFailover,

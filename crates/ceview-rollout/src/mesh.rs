@@ -300,7 +300,7 @@ impl Mesh {
         NodeView {
             head: self.head(),
             local: self.rotations.to_local_record(record),
-            key_request: self.rotations.keys().get_phase(node_id).get_request(),
+            key_request: self.get_key_request(node_id),
             rules: self.policies.select_rules(record.as_subject()),
             peers: (peerings.map(|(&id, end)| (id, self.build_peer(id, end.created))))
                 .chain(self.iter_legacy_peers(node_id))

@@ -2,6 +2,7 @@
 //!
 //! Each node moves through the steps by itself. Nodes that are ready at the same time share a wave.
 
+mod confirmations;
 mod keys;
 mod old_keys;
 mod progress;
@@ -17,6 +18,7 @@ use ceview_model::{ChangeId, Generation, IdentityKey, NodeId, Operation};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use self::confirmations::Watermarks;
 pub(crate) use self::keys::{KeyPhase, KeySwitch, KeyTable, MissedRotation, NodeKeys};
 use self::old_keys::OldKeyOwners;
 pub(crate) use self::resync::Readmission;
@@ -86,9 +88,7 @@ impl Rotation {
             KeyPhase::Accepting { .. } => {
                 &mut self.accepting.last_mut().expect("a wave is open").nodes
             }
-            KeyPhase::Switched { switch, .. } if switch.unconfirmed.is_empty() => {
-                &mut self.confirmed
-            }
+            KeyPhase::Switched { switch, .. } if switch.is_confirmed() => &mut self.confirmed,
             KeyPhase::Switched { .. } => &mut self.switched,
         };
         set.insert(node_id.0);
@@ -100,7 +100,7 @@ impl Rotation {
             KeyPhase::Generating { .. } => self.generating.contains(id),
             KeyPhase::Offered { .. } => self.offered.contains(id),
             KeyPhase::Accepting { .. } => self.accepting.iter().any(|wave| wave.nodes.contains(id)),
-            KeyPhase::Switched { switch, .. } if switch.unconfirmed.is_empty() => {
+            KeyPhase::Switched { switch, .. } if switch.is_confirmed() => {
                 self.confirmed.contains(id)
             }
             KeyPhase::Switched { .. } => self.switched.contains(id),
@@ -128,6 +128,8 @@ pub(crate) struct Rotations {
     /// The identity keys of the instances that takeovers have displaced, oldest first (R28).
     #[serde(with = "ceview_model::encoding::added")]
     displaced_keys: imbl::OrdMap<NodeId, Vec<IdentityKey>>,
+    #[serde(with = "ceview_model::encoding::added")]
+    watermarks: Watermarks,
 }
 
 impl Rotations {
@@ -248,53 +250,6 @@ impl Rotations {
             self.set_phase(node_id, KeyPhase::Offered { rotation, request, new_keys });
         }
         is_accepted
-    }
-
-    /// Counts the statement of `confirmer`, made at `generation`, that it has no session on the
-    /// old key of `owner`.
-    pub fn confirm_key(&mut self, owner: NodeId, confirmer: NodeId, generation: Generation) {
-        let switch = self.keys.get_phase(owner).get_switch();
-        if switch.is_some_and(|switch| generation >= switch.generation) {
-            self.remove_pending_confirmation(owner, confirmer);
-        }
-    }
-
-    /// Stops waiting for one end of a tunnel whose other end has confirmed. No session on the old
-    /// key can carry traffic then, but an end keeps its half for long while its peer is silent.
-    pub fn accept_one_sided_confirmations(
-        &mut self,
-        id: ChangeId,
-        common: &Common,
-        is_included: impl Fn(&NodeId) -> bool,
-    ) {
-        for owner in
-            iter_ids(&(&self.open[&id].switched | &self.open[&id].queued)).filter(is_included)
-        {
-            let Some(KeySwitch { generation, unconfirmed, .. }) =
-                self.keys.get_phase(owner).get_switch()
-            else {
-                continue;
-            };
-            if unconfirmed.len() > 1 && unconfirmed.contains(owner.0) {
-                continue;
-            }
-            let has_switched = |&node_id: &NodeId| {
-                common.members.get_acked(node_id) >= *generation
-                    && !common.members.has_lagging_instance(node_id, *generation, common.now())
-            };
-            for node_id in Vec::from_iter(iter_ids(unconfirmed).filter(has_switched)) {
-                self.remove_pending_confirmation(owner, node_id);
-            }
-        }
-    }
-
-    /// Stops waiting for `confirmer` before retiring the old key of `owner`.
-    pub fn remove_pending_confirmation(&mut self, owner: NodeId, confirmer: NodeId) {
-        if let Some(id) = self.keys.remove_unconfirmed(owner, confirmer) {
-            let rotation = self.get_rotation_mut(id);
-            rotation.switched.remove(owner.0);
-            rotation.confirmed.insert(owner.0);
-        }
     }
 
     /// Takes a node that is no longer active out of its own rotation and those of its peers.

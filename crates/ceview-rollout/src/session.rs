@@ -210,6 +210,15 @@ impl Session {
                 }
                 None
             }
+            NodeMessage::ConfirmKeysThrough { exceptions, .. }
+                if exceptions.len() > NodeMessage::MAX_KEY_EXCEPTION_COUNT =>
+            {
+                let message = format!("a watermark has {} exceptions", exceptions.len());
+                return Err(SessionEnd::ProtocolViolation(message));
+            }
+            NodeMessage::ConfirmKeysThrough { epoch, generation, exceptions } => self
+                .is_current(epoch, generation)?
+                .then_some(Report::ConfirmKeysThrough { generation, exceptions }),
             NodeMessage::RequestLease { request_id } => {
                 self.lease_request = Some((request_id, self.required_ack));
                 None

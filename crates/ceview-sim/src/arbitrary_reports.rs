@@ -56,6 +56,9 @@ impl Generator {
             2 => Report::RequestLease { request_id: 0 },
             3 => Report::ReleaseLease { epoch },
             4 | 5 => Report::OfferKeys { request, keys: keys.into() },
+            6 if self.sample_range(2) == 0 => {
+                Report::ConfirmKeysThrough { generation, exceptions: vec![self.draw_node_id()] }
+            }
             6 => Report::ConfirmKeys {
                 generation,
                 owners: vec![node_id, other, self.draw_node_id()],

@@ -50,6 +50,8 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::RevertListeners => ("addresses-listener-abort", "R25"),
             Gate::RevertedNodes => ("addresses-revert-abort", "share no addresses"),
             Gate::OwnerConfirmed | Gate::PeersConfirmed => ("keys", "share no keys"),
+            Gate::WatermarkGeneration => ("keys", "share no keys"),
+            Gate::WatermarkExceptions => ("keys-watermarks", "a session uses the retired key"),
             Gate::ResyncAcked => ("keys-resync", "share no keys"),
             Gate::QueuedRotation => ("keys-superseded", "a key from before"),
             Gate::SuspendedDeadline => ("addresses-approval-deadline", "waits for the operator"),

@@ -108,6 +108,8 @@ impl ControlClient {
                 }
                 self.validate_node_id(node_id)?;
                 self.phase = Phase::AwaitingView;
+                self.confirmations.uses_watermarks =
+                    release.capabilities.contains(ceview_model::Capability::KeyWatermarks);
                 if let Some(terms) = lease_terms {
                     self.lease.handle_terms(terms);
                 }

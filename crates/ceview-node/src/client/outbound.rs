@@ -190,9 +190,8 @@ impl ControlClient {
 
     /// Confirms at the acknowledged generation, so that a restart cannot bring an old key back.
     fn poll_confirmations(&mut self) -> Option<NodeMessage> {
-        let Ack { epoch, generation, .. } = self.get_ack()?;
-        let owners = self.confirmations.take_owners(generation);
-        (!owners.is_empty()).then_some(NodeMessage::ConfirmKeys { epoch, generation, owners })
+        let Ack { generation, .. } = self.get_ack()?;
+        self.confirmations.take_message(generation, &self.state.as_ref()?.view)
     }
 
     fn poll_old_address_uses(&mut self) -> Option<NodeMessage> {

@@ -111,14 +111,23 @@ impl<'a> Cluster<'a> {
         self.replica.replica_count
     }
 
-    fn is_online(&self, node_id: NodeId) -> bool {
+    pub fn get_replica_index(&self, node_id: NodeId) -> usize {
+        self.replica.find_replica(node_id).0 as usize
+    }
+
+    pub fn commit_empty_batch(&mut self, replica_index: usize) {
+        let replica = ReplicaId(replica_index as u64);
+        self.apply_command(Command::Reports { replica, sequence: 0, reports: Vec::new() });
+    }
+
+    pub fn is_online(&self, node_id: NodeId) -> bool {
         !(self.has_outage && self.fleet.get_member(node_id).is_away)
     }
 
     pub fn apply_command(&mut self, command: Command) {
         self.now_ms += 2;
         self.costs.log_bytes += Encoding::V2.encode(&command).len();
-        let stamp = Stamp { clock_id: 1, monotonic_ms: self.now_ms, unix_ms: 0 };
+        let stamp = Stamp { clock_id: 1, monotonic_ms: self.now_ms, unix_ms: self.now_ms };
         let entry = Entry { stamp, command };
         let _clone = self.has_reader.then(|| self.mesh.clone());
         let (reply, time) = measure_cpu_time(|| self.mesh.apply(&entry, &mut self.replica));

@@ -1,5 +1,6 @@
 //! Times the state machine alone on the freight workload:
-//! `cargo bench -p ceview-rollout --bench scale -- [NODES] [rules]`. With `rules`, it skips the transitions.
+//! `cargo bench -p ceview-rollout --bench scale -- [NODES] [rules] [--key-lists]`. With `rules`, it skips
+//! the transitions. With `--key-lists`, the nodes confirm keys as agents of 0.4.0 do.
 //!
 //! Each step prints its longest entry, the time of all its entries, the time in which one replica builds
 //! its notices, the number of entries, their bytes for each node,
@@ -7,21 +8,23 @@
 
 mod cluster;
 mod fleet;
+mod transitions;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, Hello, NodeStatus, PeerTarget};
 use ceview_model::{
-    AddressReport, ControlPath, Endpoints, FencingToken, Identity, IdentityKey, Keys, LeaseNumber,
+    AddressReport, ControlPath, Endpoints, FencingToken, Identity, IdentityKey, LeaseNumber,
     LockId, NodeId, Release, WireguardKey,
 };
 use ceview_rollout::*;
 
 use self::cluster::{Cluster, GROUP_LENGTH, measure_cpu_time};
 use self::fleet::Fleet;
+use self::transitions::Responder;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -118,37 +121,10 @@ fn reconcile_peerings(cluster: &mut Cluster) {
     }
 }
 
-/// Answers every step of a transition, until the online nodes have nothing more to report.
-fn answer_steps(cluster: &mut Cluster, confirmed: &mut BTreeSet<(NodeId, NodeId)>) {
-    loop {
-        let has_offers = cluster.commit_all(|mesh, node_id| {
-            let is_asked = mesh.get_rotation(node_id).is_some()
-                && mesh.iter_identity_keys(node_id).count() == 1;
-            let request =
-                mesh.get_rotation(node_id).and_then(|id| mesh.get_change(id).ok()?.generation);
-            let keys = || Box::new(make_keys(node_id, 1));
-            request.filter(|_| is_asked).map(|request| Report::OfferKeys { request, keys: keys() })
-        });
-        while cluster.mesh.has_unfinished_step() {
-            cluster.wait_for(SECOND / 100);
-        }
-        let has_acks = acknowledge_all(cluster);
-        let has_confirmations = cluster.commit_all(|mesh, node_id| {
-            let is_new = |&owner: &NodeId| {
-                matches!(mesh.get_node(owner).unwrap().record.keys, Keys::Switched { .. })
-                    && confirmed.insert((node_id, owner))
-            };
-            let owners = Vec::from_iter(mesh.iter_peers(node_id).chain([node_id]).filter(is_new));
-            let generation = mesh.head().generation;
-            let chunks = owners.chunks(Report::MAX_LIST_LENGTH).map(Vec::from);
-            Vec::from_iter(chunks.map(|owners| Report::ConfirmKeys { generation, owners }))
-        });
-        let head = cluster.mesh.head();
-        cluster.wait_for(SECOND * 3);
-        if !(has_offers || has_acks || has_confirmations) && cluster.mesh.head() == head {
-            return;
-        }
-    }
+/// Prints when the newest change was enforced, on the benchmark's clock.
+fn print_enforcement_time(mesh: &Mesh, kind: ChangeKind) {
+    let change = mesh.iter_changes().filter(|change| change.kind == kind).last().unwrap();
+    println!("  enforced after {} ms", change.enforced_unix_ms.unwrap() - change.saved_unix_ms);
 }
 
 fn measure_setup(cluster: &mut Cluster) {
@@ -235,10 +211,12 @@ fn measure_failures(cluster: &mut Cluster) {
 }
 
 fn measure_changes(cluster: &mut Cluster) {
-    let (fleet, mut confirmed) = (cluster.fleet, BTreeSet::new());
+    let (fleet, mut responder) = (cluster.fleet, Responder::new(cluster));
     let rotation = Action::RotateKeys { selection: NodeSelection::All, deadline: None };
     cluster.measure_step("rotation: start", |cluster| cluster.submit_action(rotation));
-    cluster.measure_step("  other steps", |cluster| answer_steps(cluster, &mut confirmed));
+    cluster.measure_step("  other steps", |cluster| responder.answer_steps(cluster));
+    print_enforcement_time(&cluster.mesh, ChangeKind::KeyRotation);
+    measure_snapshot(&cluster.mesh);
     let renumber = Action::Renumber(RenumberRequest {
         range: NEW_RANGE.parse().unwrap(),
         explicit_addresses: BTreeMap::new(),
@@ -250,7 +228,8 @@ fn measure_changes(cluster: &mut Cluster) {
     cluster.measure_step("  a rule change", |cluster| apply_policy(cluster, 4));
     cluster.measure_step("  check the peerings", reconcile_peerings);
     measure_snapshot(&cluster.mesh);
-    cluster.measure_step("  other steps", |cluster| answer_steps(cluster, &mut confirmed));
+    cluster.measure_step("  other steps", |cluster| responder.answer_steps(cluster));
+    print_enforcement_time(&cluster.mesh, ChangeKind::Renumber);
     cluster.measure_step("  address reports", |cluster| {
         cluster.commit_all(|mesh, _| {
             let report = AddressReport { generation: mesh.head().generation, ..Default::default() };
@@ -261,7 +240,7 @@ fn measure_changes(cluster: &mut Cluster) {
     cluster.has_outage = false;
     cluster.measure_step("end of the outage", |cluster| {
         cluster.commit_all(|_, id| fleet.get_member(id).is_away.then_some(Report::Online));
-        answer_steps(cluster, &mut confirmed);
+        responder.answer_steps(cluster);
     });
     assert_eq!(cluster.mesh.iter_open_changes().count(), 0);
 

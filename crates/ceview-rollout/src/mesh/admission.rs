@@ -252,7 +252,7 @@ impl AdmissionRequest {
             node_id: node.id(),
             incarnation: node.incarnation,
             peering_idle_timeout: mesh.common.settings.peering_idle_timeout,
-            release: Release::CURRENT,
+            release: mesh.get_announced_release(),
             lease_terms: Some(mesh.settings().get_lease_terms(&node.record.identity)),
             address: mesh.cluster.controllers.iter().find(|it| replica.has_address(it)).cloned(),
             lease_epoch: if Gate::LatestLease.is_removed() { 0 } else { node.lease.epoch },

@@ -149,10 +149,11 @@ impl Mesh {
                     }
                 }
                 Report::ConfirmKeys { generation, owners } => {
-                    for &owner in owners {
-                        self.rotations.confirm_key(owner, node_id, *generation);
-                    }
+                    self.rotations.confirm_keys(node_id, *generation, owners, &self.common)
                 }
+                Report::ConfirmKeysThrough { generation, exceptions } => self
+                    .rotations
+                    .confirm_keys_through(node_id, *generation, exceptions, &self.common),
                 Report::RequestPeering(target) => match self.resolve_peer_target(node_id, target) {
                     Ok(peer) => self.add_peering(&mut peerings, node_id, peer),
                     Err(ceview_model::control::PeeringRefusal::NotEnrolled)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ceview_model::{ChangeId, NodeId};
+use ceview_model::{ChangeId, Generation, NodeId};
 use roaring::RoaringBitmap;
 use smol_str::SmolStr;
 
@@ -16,6 +16,11 @@ impl Mesh {
     /// Returns the open rotation that has yet to retire the keys of `node_id`.
     pub fn get_rotation(&self, node_id: NodeId) -> Option<ChangeId> {
         self.rotations.keys().get(node_id)?.phase.get_rotation()
+    }
+
+    /// Returns the request for new keys in the view of `node_id`.
+    pub fn get_key_request(&self, node_id: NodeId) -> Option<Generation> {
+        self.rotations.keys().get_phase(node_id).get_request()
     }
 
     /// Returns `None` for a node that never enrolled.
@@ -110,6 +115,7 @@ impl Mesh {
     }
 
     pub(super) fn advance_rotations(&mut self, observer: &mut dyn Observer) {
+        self.rotations.apply_watermarks(&self.common);
         for id in self.rotations.iter_ids().collect::<Vec<_>>() {
             if let Some(draft) = self.rotations.draft_request_wave(id, &self.common) {
                 self.common.publish(draft, observer);

@@ -26,6 +26,7 @@ impl Mesh {
     pub fn has_unfinished_step(&self) -> bool {
         self.rotations.has_due_wave(&self.common)
             || self.has_due_adoption_step()
+            || self.rotations.has_unfinished_scan()
             || self.renumber.as_ref().is_some_and(|renumber| renumber.has_due_wave())
     }
 

@@ -1,8 +1,19 @@
 //! The upgrade from state version 5, that of release 0.4.0, to version 6.
 
-use crate::{FormatVersion, Mesh, Notice, Observer};
+use ceview_model::{Capability, Release};
+
+use crate::{Behavior, FormatVersion, Mesh, Notice, Observer};
 
 impl Mesh {
+    /// Returns this program's release, without the capabilities that the state's version lacks.
+    pub(super) fn get_announced_release(&self) -> Release {
+        let mut release = Release::CURRENT;
+        if !self.common.version.supports(Behavior::KeyWatermarks) {
+            release.capabilities = release.capabilities.without(Capability::KeyWatermarks);
+        }
+        release
+    }
+
     /// Describes what the upgrade would take from users, one line for each finding. An operator has
     /// to accept the findings before the upgrade is proposed.
     pub fn list_upgrade_warnings(&self) -> Vec<String> {

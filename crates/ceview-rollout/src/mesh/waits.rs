@@ -163,7 +163,7 @@ impl Mesh {
                     KeyPhase::Generating { .. }
                     | KeyPhase::Offered { .. }
                     | KeyPhase::Accepting { .. } => true,
-                    _ => phase.get_switch().is_some_and(|it| it.unconfirmed.contains(node_id.0)),
+                    _ => self.rotations.awaits_confirmation(owner, node_id, &self.common),
                 }
         };
         change.kind == ChangeKind::KeyRotation

@@ -63,8 +63,18 @@ pub(crate) struct MissedRotation {
 pub(crate) struct KeySwitch {
     pub generation: Generation,
     pub switched_at: ClusterTime,
-    /// The owner and the peers that have not confirmed (R12).
+    /// The owner and the peers that have not confirmed, unless by a recent watermark (R12).
     pub unconfirmed: RoaringBitmap,
+    /// Set in place of `unconfirmed` until that is listed: the nodes that count as confirmed
+    /// without a watermark.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub confirmed: Option<RoaringBitmap>,
+}
+
+impl KeySwitch {
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmed.is_none() && self.unconfirmed.is_empty()
+    }
 }
 
 impl KeyPhase {
@@ -215,18 +225,13 @@ impl KeyTable {
         }
     }
 
-    /// Returns the rotation of `owner` if `confirmer` was the last node that it waited for.
-    pub(super) fn remove_unconfirmed(
-        &mut self,
-        owner: NodeId,
-        confirmer: NodeId,
-    ) -> Option<ChangeId> {
+    /// Returns the switch of `owner`, with its rotation.
+    pub(super) fn get_switch_mut(&mut self, owner: NodeId) -> Option<(ChangeId, &mut KeySwitch)> {
         self.get_phase(owner).get_switch()?;
-        let KeyPhase::Switched { rotation, switch, .. } = &mut self.nodes[owner].phase else {
-            return None;
-        };
-        (switch.unconfirmed.remove(confirmer.0) && switch.unconfirmed.is_empty())
-            .then_some(*rotation)
+        match &mut self.nodes[owner].phase {
+            KeyPhase::Switched { rotation, switch, .. } => Some((*rotation, switch)),
+            _ => None,
+        }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (NodeId, &NodeKeys)> {

@@ -70,14 +70,14 @@ impl Rotations {
                 responses.push(build_response(owner, ResponseKind::NewKeys, request, since));
             }
             KeyPhase::Switched { switch, .. } => {
-                for id in iter_ids(&(&switch.unconfirmed - &*confirmers)) {
+                let unconfirmed = self.list_unconfirmed(owner, switch, common);
+                for id in iter_ids(&(&unconfirmed - &*confirmers)) {
                     let (generation, since) = (switch.generation, switch.switched_at);
                     let response =
                         build_response(id, ResponseKind::Confirmation, generation, since);
                     // The owner cannot confirm before its peers have, so it is listed only after
                     // them, unless it is late itself.
-                    if id != owner || switch.unconfirmed.len() == 1 || response.late_since.is_some()
-                    {
+                    if id != owner || unconfirmed.len() == 1 || response.late_since.is_some() {
                         confirmers.insert(id.0);
                         responses.push(response);
                     }
@@ -109,7 +109,7 @@ impl Rotations {
             if let Some(switch) = self.keys.get_phase(owner).get_switch()
                 && common.now() >= switch.switched_at + min_age
             {
-                ends.extend(switch.unconfirmed.iter().chain([owner.0]));
+                ends.extend(self.list_unconfirmed(owner, switch, common).iter().chain([owner.0]));
             }
         }
         ends & common.members.reachable()

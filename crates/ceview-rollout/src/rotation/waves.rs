@@ -9,7 +9,7 @@ use crate::common::Common;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
 use crate::waves::{MAX_WAVE_NODE_COUNT, take_wave};
-use crate::{ClusterTime, Gate, PublicKeys};
+use crate::{ClusterTime, PublicKeys};
 
 impl AcceptWave {
     fn is_ready(&self, common: &Common) -> bool {
@@ -98,7 +98,7 @@ impl Rotations {
         id: ChangeId,
         common: &Common,
     ) -> Option<(Draft, RoaringBitmap)> {
-        let (now, generation) = (common.now(), common.generations.get_next_generation());
+        let generation = common.generations.get_next_generation();
         let mut capacity = MAX_WAVE_NODE_COUNT as u64;
         let is_taken = |wave: &mut AcceptWave| {
             let is_taken = capacity > 0 && wave.is_ready(common);
@@ -111,16 +111,8 @@ impl Rotations {
             return None;
         }
         self.get_rotation_mut(id).switch_waves.push(generation);
-        let is_active = |&id: &u32| common.members.active().contains(id);
         let draft = Draft::from_step(&common.peerings, &nodes, |node_id| {
-            let peers = common.peerings.get(node_id).keys();
-            let peers = peers.filter(|_| !Gate::PeersConfirmed.is_removed());
-            let peers = RoaringBitmap::from_sorted_iter(peers.map(|id| id.0).filter(is_active));
-            let mut unconfirmed = peers.expect("peers are sorted");
-            if !Gate::OwnerConfirmed.is_removed() && is_active(&node_id.0) {
-                unconfirmed.insert(node_id.0);
-            }
-            let switch = KeySwitch { generation, switched_at: now, unconfirmed };
+            let switch = KeySwitch::new(node_id, generation, common);
             let new_keys = self.get_new_keys(node_id);
             self.set_phase(node_id, KeyPhase::Switched { rotation: id, new_keys, switch });
             [self.build_key_edit(node_id)]

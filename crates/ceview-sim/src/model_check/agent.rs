@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use ceview_model::control::ControllerMessage;
-use ceview_model::{Endpoints, Head, InstanceId, LockId, WireguardKey};
+use ceview_model::{Endpoints, Head, InstanceId, LockId, NodeId, WireguardKey};
 use ceview_node::{
     ClientConfig, ClientError, ClockReading, ControlClient, KeyPair, SecretKeys, StoredNode,
 };
@@ -30,6 +30,8 @@ pub(super) struct Agent {
     pub session: Option<Session>,
     /// What the session has sent and the client has not received.
     pub inbox: VecDeque<ControllerMessage>,
+    /// The owner and the key of a tunnel session that outlasts the switch of that key.
+    pub lasting_session: Option<(NodeId, WireguardKey)>,
 }
 
 fn read_clock(now_ms: u64) -> ClockReading {
@@ -65,6 +67,7 @@ impl Agent {
             is_disk_full: false,
             session: None,
             inbox: VecDeque::new(),
+            lasting_session: None,
         })
     }
 
@@ -123,7 +126,6 @@ impl Agent {
         Ok(self.disk.replay_log()?)
     }
 
-    /// Confirms each switched key at once, which is the earliest that a data plane could.
     pub fn receive(&mut self, message: ControllerMessage) -> Result<()> {
         match self.client.handle_message(message) {
             Ok(_) if !self.client.needs_reconnect() => {}
@@ -133,12 +135,20 @@ impl Agent {
         if self.publishes_fence && self.client.get_fencing_token().is_some_and(|it| it.is_fence) {
             self.client.set_endpoints(Endpoints::default());
         }
+        self.confirm_keys();
+        Ok(())
+    }
+
+    /// Confirms each switched key at once, which is the earliest that a data plane could, unless it
+    /// is that of `lasting_session`.
+    pub fn confirm_keys(&mut self) {
         let owners =
             self.client.view().map(|view| view.peers.keys().copied().chain([view.local.id]));
         for owner in Vec::from_iter(owners.into_iter().flatten()) {
-            self.client.confirm_keys(owner);
+            if self.lasting_session.is_none_or(|(node_id, _)| node_id != owner) {
+                self.client.confirm_keys(owner);
+            }
         }
-        Ok(())
     }
 
     /// Passes everything that the client has to say through its session, and returns the reports.

@@ -33,6 +33,7 @@ pub struct Budget {
     pub restores: u8,
     pub early_reports: u8,
     pub full_disks: u8,
+    pub lasting_sessions: u8,
 }
 
 #[derive(Clone, Debug)]
@@ -277,6 +278,7 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             &[Rotate(Some(0)), allow_ports(&[1])],
             budget!(ticks: 1, bulk_delays: 1),
         ),
+        new("keys-watermarks", &[Rotate(None)], budget!(ticks: 2, lasting_sessions: 1)),
         new("keys-rollback", &[Rotate(Some(0))], budget!(ticks: 1, rollbacks: 1)),
         new(
             "keys-peering",

@@ -232,6 +232,12 @@ impl State {
                 check_projection(node.view, &mesh.build_view(node.view.local.id))?;
             }
         }
+        for (owner, key) in self.agents.iter().filter_map(|agent| agent.lasting_session) {
+            ensure!(
+                mesh.get_node(owner).is_some_and(|node| node.record.keys.contains(key)),
+                "R12: a session uses the retired key of node_id={owner}"
+            );
+        }
         // After a restore, a node may have retired the key that the backup gives its peers.
         if !self.has_lost_keys && mesh.head().epoch == 0 {
             oracle.check_keys_after_resyncs(&nodes)?;

@@ -60,6 +60,9 @@ pub enum Step {
     CloneDisk(Slot),
     /// As `CloneDisk`, but the copy has the instance ID of the original.
     CloneMachine(Slot),
+    /// The node's tunnel session on the first key of the second slot outlasts that key's switch.
+    KeepSession(Slot, Slot),
+    EndSession(Slot),
     BackUp,
     /// The controllers start again from the backup, in a new recovery epoch.
     Restore,
@@ -104,7 +107,11 @@ impl State {
                         && (budget.displacements > 0 || self.find_exact_copy(slot).is_none()),
                 ),
             ]);
+            steps.push((Step::EndSession(slot), agent.lasting_session.is_some()));
             if slot < configuration.faulty_node_count {
+                let can_keep = budget.lasting_sessions > 0 && self.operation_count == 0;
+                let owners = 0..configuration.node_count;
+                steps.extend(owners.map(|owner| (Step::KeepSession(slot, owner), can_keep)));
                 steps.extend([
                     (Step::Disconnect(slot), budget.disconnects > 0 && is_connected),
                     (
@@ -156,6 +163,16 @@ impl State {
             Step::CloneMachine(slot) => {
                 let lock_id = LockId(self.agents.len() as u64);
                 self.add_clone(self.agents[slot].start_exact_clone(lock_id, self.now_ms)?);
+            }
+            Step::KeepSession(slot, owner) => {
+                let (agent, owner) = (self.agents[slot].get_mut(), to_id(owner));
+                let record = agent.client.view().and_then(|view| view.get_record(owner));
+                agent.lasting_session = record.map(|record| (owner, record.keys.active()));
+            }
+            Step::EndSession(slot) => {
+                let agent = self.agents[slot].get_mut();
+                agent.lasting_session = None;
+                agent.confirm_keys();
             }
             Step::BackUp => self.controller_backup = Some(self.controller.clone()),
             Step::Restore => self.restore_backup(configuration)?,
@@ -342,6 +359,7 @@ impl State {
             Step::CloneMachine(_) => &mut budget.exact_clones,
             Step::ReportEarly(_) => &mut budget.early_reports,
             Step::FillDisk(_) => &mut budget.full_disks,
+            Step::KeepSession(..) => &mut budget.lasting_sessions,
             Step::Restore => &mut budget.restores,
             Step::Crash(_) => &mut budget.crashes,
             Step::RollBackDisk(_) => &mut budget.rollbacks,

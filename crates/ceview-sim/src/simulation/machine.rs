@@ -551,7 +551,8 @@ impl Machine {
                 NodeMessage::EarlyAck { epoch, generation, stored } => {
                     Some((epoch, get_required(generation, stored)))
                 }
-                NodeMessage::ConfirmKeys { epoch, generation, .. } => {
+                NodeMessage::ConfirmKeys { epoch, generation, .. }
+                | NodeMessage::ConfirmKeysThrough { epoch, generation, .. } => {
                     Some((epoch, get_required(generation, Generation(0))))
                 }
                 _ => None,
