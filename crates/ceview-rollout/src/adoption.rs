@@ -153,7 +153,7 @@ impl Adoption {
     pub fn take_next_wave(&mut self, common: &Common) -> Option<(LegacyState, RoaringBitmap)> {
         self.waves.retain(|&wave| !common.generations.get_pending(wave).is_empty());
         let (state, mut ready) = self.find_next_step(common)?;
-        let wave = take_wave(&mut ready, common);
+        let wave = take_wave(&mut ready, common, |_| true).nodes;
         for (nodes, other) in self.published.iter_mut().zip(STATES) {
             if other == state { *nodes |= &wave } else { *nodes -= &wave }
         }

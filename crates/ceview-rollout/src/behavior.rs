@@ -46,6 +46,8 @@ pub enum Behavior {
     EditsAcrossStarts,
     /// A node confirms all keys up to a generation at once, and a switch lists no confirmers (R12).
     KeyWatermarks,
+    /// Waves are small, keep a site together, and wait for the answers to earlier ones (R32).
+    PacedWaves,
 }
 
 impl FormatVersion {

@@ -23,6 +23,7 @@ mod generations;
 mod invariant;
 mod membership;
 mod mesh;
+mod node_bits;
 mod node_map;
 mod node_set;
 mod observer;
@@ -74,3 +75,5 @@ pub use retired_ranges::RetiredRange;
 pub use session::{Session, SessionEnd, SessionOutput, sanitize_error};
 pub use settings::{Settings, format_duration};
 pub use tokens::{Token, TokenHash, TokenScope, WriteScope};
+#[cfg(feature = "gate-mutation")]
+pub use waves::set_single_node_waves;

@@ -41,6 +41,7 @@ mod sweep;
 mod tokens;
 mod upgrade;
 mod waits;
+mod waves;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -126,6 +127,8 @@ pub struct Mesh {
     oldest_node: Option<NodeId>,
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) adoption: Arc<crate::adoption::Adoption>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) wave_credit: crate::waves::WaveCredit,
 }
 
 impl Mesh {
@@ -162,8 +165,7 @@ impl Mesh {
             self.advance_rule_changes(observer);
         }
         self.sweep_due_cohort(observer);
-        self.advance_renumber(observer);
-        self.advance_rotations(observer);
+        self.advance_transitions(observer);
         self.advance_revocations();
         reply
     }

@@ -343,16 +343,17 @@ impl Renumber {
         ready -= &self.unstored;
         if !Gate::AddressAccepted.is_removed() {
             ready -= common.generations.get_pending(self.accept);
-            // An acknowledgement from before a restore says nothing about a node's addresses (R21).
-            let required_ack = self.accept.max(common.members.recovery().first_generation());
-            // These have enrolled or resynced since, and have yet to acknowledge their snapshots.
-            let is_behind = |&index: &u32| common.members.get_acked(NodeId(index)) < required_ack;
-            ready -= RoaringBitmap::from_iter(ready.iter().filter(is_behind));
         }
-        if ready.is_empty() {
+        // An acknowledgement from before a restore says nothing about a node's addresses (R21).
+        let required_ack = self.accept.max(common.members.recovery().first_generation());
+        // Those that have enrolled or resynced since have to acknowledge their snapshots.
+        let has_accepted = |node_id| {
+            Gate::AddressAccepted.is_open(common.members.get_acked(node_id) >= required_ack)
+        };
+        let nodes = take_wave(&mut ready, common, has_accepted).nodes;
+        if nodes.is_empty() {
             return None;
         }
-        let nodes = take_wave(&mut ready, common);
         self.has_due_wave = !ready.is_empty();
         self.waves.push(common.generations.get_next_generation());
         self.unswitched -= &nodes;

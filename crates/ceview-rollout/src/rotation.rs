@@ -27,7 +27,8 @@ use crate::common::Common;
 use crate::generations::Draft;
 use crate::invariant::ensure;
 use crate::node_map::iter_ids;
-use crate::{ClusterTime, Gate, InvariantError, PublicKeys, Refusal};
+use crate::waves::take_request_wave;
+use crate::{Behavior, ClusterTime, Gate, InvariantError, PublicKeys, Refusal};
 
 /// The sets index the rotation's nodes by their [`KeyPhase`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,7 +45,8 @@ pub(crate) struct Rotation {
     retire_timer: WaveTimer,
     switch_waves: Vec<Generation>,
     retire_waves: Vec<Generation>,
-    /// The nodes that have to finish an earlier rotation or a resync before they generate keys.
+    /// The nodes that have yet to be asked for keys. They wait for a request wave, and before that
+    /// for the end of an earlier rotation or a resync.
     #[serde(with = "ceview_model::encoding::added")]
     queued: RoaringBitmap,
     /// The nodes owe this rotation to an earlier one, which did not wait for them.
@@ -64,6 +66,8 @@ struct AcceptWave {
     generation: Generation,
     timeout_at: ClusterTime,
     nodes: RoaringBitmap,
+    #[serde(with = "ceview_model::encoding::added")]
+    fill_percent: u32,
 }
 
 impl Rotation {
@@ -107,12 +111,14 @@ impl Rotation {
         }
     }
 
-    fn remove(&mut self, node_id: NodeId) {
-        let sets =
-            [&mut self.generating, &mut self.offered, &mut self.switched, &mut self.confirmed];
-        for set in self.accepting.iter_mut().map(|wave| &mut wave.nodes).chain(sets) {
-            set.remove(node_id.0);
-        }
+    fn remove(&mut self, NodeId(id): NodeId, phase: &KeyPhase) {
+        match phase {
+            KeyPhase::Stable | KeyPhase::Missed(_) | KeyPhase::Resynced { .. } => false,
+            KeyPhase::Generating { .. } => self.generating.remove(id),
+            KeyPhase::Offered { .. } => self.offered.remove(id),
+            KeyPhase::Accepting { .. } => self.accepting.iter_mut().any(|it| it.nodes.remove(id)),
+            KeyPhase::Switched { .. } => self.switched.remove(id) || self.confirmed.remove(id),
+        };
     }
 }
 
@@ -161,13 +167,26 @@ impl Rotations {
         self.keys.replace(node_id, None);
     }
 
-    /// Opens rotation `id`, and returns the generation that asks `node_ids` for new keys.
+    /// Opens rotation `id`, and returns the generation that asks the first of `owners` for new keys.
+    /// `node_ids` gives their order, unless it is empty.
     pub fn draft_start(
         &mut self,
         id: ChangeId,
+        owners: &RoaringBitmap,
         mut node_ids: Vec<NodeId>,
         common: &Common,
     ) -> Draft {
+        let mut queued = owners & common.members.active();
+        let mut unasked = RoaringBitmap::new();
+        if common.version.supports(Behavior::PacedWaves) {
+            unasked = self.list_queued_nodes() & &queued;
+        }
+        take_request_wave(&mut queued, common);
+        queued |= unasked;
+        match node_ids.is_empty() {
+            true => node_ids.extend(iter_ids(&(owners - &queued))),
+            false => node_ids.retain(|node_id| !queued.contains(node_id.0)),
+        }
         let (request, now) = (common.generations.get_next_generation(), common.now());
         let rotation = Rotation {
             request,
@@ -182,7 +201,7 @@ impl Rotations {
             retire_timer: WaveTimer::new(now),
             switch_waves: Vec::new(),
             retire_waves: Vec::new(),
-            queued: RoaringBitmap::new(),
+            queued,
             is_deferred: false,
             covered: RoaringBitmap::new(),
             taken_over: RoaringBitmap::new(),
@@ -281,13 +300,20 @@ impl Rotations {
         Operation::SetKeys(node_id, Arc::new(self.get_node_keys(node_id).to_record_keys()))
     }
 
+    /// Moves an owner of a wave to `phase`, which has the same keys. The caller updates the sets.
+    fn advance_phase(&mut self, node_id: NodeId, phase: KeyPhase) -> Operation {
+        self.keys.replace(node_id, Some(NodeKeys { phase, ..*self.get_node_keys(node_id) }));
+        self.build_key_edit(node_id)
+    }
+
     fn set_phase(&mut self, node_id: NodeId, phase: KeyPhase) {
         self.set_keys(node_id, NodeKeys { phase, ..*self.get_node_keys(node_id) });
     }
 
     fn set_keys(&mut self, node_id: NodeId, keys: NodeKeys) {
-        if let Some(id) = self.keys.get_phase(node_id).get_rotation() {
-            self.get_rotation_mut(id).remove(node_id);
+        let previous = self.keys.get_phase(node_id);
+        if let Some(rotation) = previous.get_rotation().and_then(|id| self.open.get_mut(&id)) {
+            rotation.remove(node_id, previous);
         }
         if let Some(id) = keys.phase.get_rotation() {
             self.get_rotation_mut(id).insert(node_id, &keys.phase);
@@ -327,7 +353,9 @@ impl Rotations {
         for (id, Rotation { queued, .. }) in &self.open {
             let is_busy = |node_id| !matches!(self.keys.get_phase(node_id), KeyPhase::Stable);
             ensure!(
-                queued.is_subset(common.members.active()) && iter_ids(queued).all(is_busy),
+                queued.is_subset(common.members.active())
+                    && (common.version.supports(Behavior::PacedWaves)
+                        || iter_ids(queued).all(is_busy)),
                 "a queued node of rotation {id} waits for nothing"
             );
             rotating_count += queued.len();

@@ -138,9 +138,7 @@ impl<'a> Cluster<'a> {
         self.costs.dispatch_time +=
             measure_cpu_time(|| publications.drain(..).for_each(build_notices)).1;
         assert!(!matches!(reply, Reply::Operated(Err(_))), "{reply:?}");
-        if !self.mesh.has_unfinished_step() {
-            self.send_notices();
-        }
+        self.send_notices();
     }
 
     fn send_notices(&mut self) {

@@ -9,6 +9,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::step::Step;
+use crate::node_bits::NodeBits;
 use crate::node_map::iter_ids;
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -41,23 +42,18 @@ impl DeltaTable {
         iter_deliveries: impl Fn() -> I,
         is_recipient: &[bool],
     ) -> Self {
-        let mut cursors = vec![0_u32; is_recipient.len()];
-        iter_deliveries().for_each(|(NodeId(id), _)| {
-            if cursors.len() <= id as usize {
-                cursors.resize(id as usize + 1, 0);
-            }
-            cursors[id as usize] += 1;
-        });
-        let (mut recipients, mut end) = (Vec::new(), 0);
-        for (cursor, id) in cursors.iter_mut().zip(0..) {
-            if *cursor > 0 || is_recipient.get(id as usize) == Some(&true) {
-                end += std::mem::replace(cursor, end);
-                recipients.push((NodeId(id), end));
-            }
-        }
+        let flagged = (0..).zip(is_recipient).filter(|it| *it.1).map(|(id, _)| NodeId(id));
+        let nodes = NodeBits::from_iter(iter_deliveries().map(|it| it.0).chain(flagged));
+        // Each end is first the count of the recipient's deliveries, and then its cursor.
+        let mut recipients = Vec::from_iter(nodes.iter().map(|node_id| (node_id, 0_u32)));
+        let ranks = nodes.into_ranks();
+        let get_rank = |node_id| ranks.find_rank(node_id).expect("it is a recipient") as usize;
+        iter_deliveries().for_each(|(node_id, _)| recipients[get_rank(node_id)].1 += 1);
+        let mut end = 0;
+        recipients.iter_mut().for_each(|(_, cursor)| end += std::mem::replace(cursor, end));
         let mut operation_indexes = vec![0; end as usize];
         iter_deliveries().for_each(|(node_id, index)| {
-            let cursor = &mut cursors[node_id.0 as usize];
+            let (_, cursor) = &mut recipients[get_rank(node_id)];
             operation_indexes[*cursor as usize] = index;
             *cursor += 1;
         });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ceview_model::encoding::Encoding;
-use ceview_model::{Delta, NodeId, Operation};
+use ceview_model::{Delta, Keys, NodeId, Operation};
 use foldhash::HashMap;
 use roaring::RoaringBitmap;
 use serde::Serialize;
@@ -48,6 +48,16 @@ impl Draft {
             draft.operations.extend(operations);
         }
         draft
+    }
+
+    /// Estimates what the record edits of a step take on the wire, for all recipients together.
+    pub fn estimate_step_bytes(&self) -> u64 {
+        let edit_bytes = match self.operations.first() {
+            Some(Operation::SetKeys(_, keys)) if matches!(**keys, Keys::Accepting { .. }) => 37,
+            Some(Operation::SetAddresses(..)) => 14,
+            _ => 5,
+        };
+        edit_bytes * self.step.as_ref().map_or(0, Step::count_deliveries) as u64
     }
 
     pub fn is_empty(&self) -> bool {

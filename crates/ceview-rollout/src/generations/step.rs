@@ -6,6 +6,7 @@
 use ceview_model::NodeId;
 use roaring::RoaringBitmap;
 
+use crate::node_bits::{NodeBits, NodeRanks};
 use crate::node_map::iter_ids;
 use crate::peering::Peerings;
 
@@ -19,21 +20,18 @@ pub(super) struct Step {
     /// A copy-on-write clone from the step's generation.
     peerings: Peerings,
     owners: RoaringBitmap,
-    /// For each 64 node IDs, the bits of the owners and the number of earlier owners.
-    ranks: Vec<(u64, u32)>,
+    ranks: NodeRanks,
     stride: u32,
 }
 
 impl Step {
     pub fn new(peerings: &Peerings, owners: &RoaringBitmap, stride: u32) -> Self {
-        let mut ranks = vec![(0_u64, 0); peerings.get_id_limit().div_ceil(64) as usize];
-        owners.iter().for_each(|id| ranks[id as usize / 64].0 |= 1 << (id % 64));
-        let mut owner_count = 0;
-        for (bits, rank) in &mut ranks {
-            *rank = owner_count;
-            owner_count += bits.count_ones();
-        }
+        let ranks = NodeBits::from_iter(iter_ids(owners)).into_ranks();
         Self { peerings: peerings.clone(), owners: owners.clone(), ranks, stride }
+    }
+
+    pub fn count_deliveries(&self) -> usize {
+        iter_ids(&self.owners).map(|owner| self.peerings.get(owner).len() + 1).sum()
     }
 
     pub fn is_small(&self) -> bool {
@@ -43,9 +41,8 @@ impl Step {
     }
 
     /// Returns the index of the operation that edits the record of `node_id`, if there is one.
-    fn find_edit(&self, NodeId(id): NodeId) -> Option<u32> {
-        let (&(bits, rank), bit) = (self.ranks.get(id as usize / 64)?, 1 << (id % 64));
-        (bits & bit != 0).then(|| (rank + (bits & (bit - 1)).count_ones()) * self.stride)
+    fn find_edit(&self, node_id: NodeId) -> Option<u32> {
+        self.ranks.find_rank(node_id).map(|rank| rank * self.stride)
     }
 
     /// Returns for each node ID whether it receives an operation.

@@ -13,7 +13,7 @@ use crate::events::format_examples;
 use crate::generations::Draft;
 use crate::membership::Membership;
 use crate::node_map::iter_ids;
-use crate::waves::MAX_WAVE_NODE_COUNT;
+use crate::waves::MAX_UNPACED_NODE_COUNT;
 use crate::{
     Behavior, ChangeKind, Gate, Hold, Mesh, Node, NodeSelection, Observer, Progress, Refusal,
     StepProgress,
@@ -227,7 +227,7 @@ impl Mesh {
     /// Replaces the records of machines that have enrolled by peerings, and removes those of revoked ones.
     fn convert_legacy_peers(&mut self, observer: &mut dyn Observer) {
         let mut peerings = PeeringDraft::default();
-        for _ in 0..MAX_WAVE_NODE_COUNT {
+        for _ in 0..MAX_UNPACED_NODE_COUNT {
             let members = &self.common.members;
             let pair = self.common.legacy_peers.take_changed_pair(|id| members.is_member(id));
             let Some((machine, holder)) = pair else { break };
@@ -287,7 +287,7 @@ impl Mesh {
             return;
         };
         let (first_id, end_id) = (change.next_unenrolled_id.0, self.common.members.get_next_id().0);
-        let last_id = end_id.min(first_id.saturating_add(MAX_WAVE_NODE_COUNT as u32));
+        let last_id = end_id.min(first_id.saturating_add(MAX_UNPACED_NODE_COUNT as u32));
         let is_unenrolled =
             |&id: &u32| self.get_node(NodeId(id)).is_some_and(|it| self.is_unenrolled_machine(it));
         let next_id = (first_id..last_id).find(is_unenrolled).unwrap_or(last_id);

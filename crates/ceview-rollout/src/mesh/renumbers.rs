@@ -290,8 +290,10 @@ impl Mesh {
         let Some(renumber) = &mut self.renumber else { return };
         let (id, mut is_enforced, mut has_retired) = (renumber.id(), false, false);
         if renumber.get_unretired_plan().is_some() {
-            if let Some((draft, switched)) = renumber.draft_switch_wave(&self.common) {
-                let wave = self.common.publish(draft, observer);
+            if self.wave_credit.is_available(&self.common)
+                && let Some((draft, switched)) = renumber.draft_switch_wave(&self.common)
+            {
+                let wave = self.common.publish_wave(draft, &mut self.wave_credit, observer);
                 self.enforcements.record_switch_wave(id, wave, &switched);
                 renumber.observe_wave(wave, &self.common);
             }

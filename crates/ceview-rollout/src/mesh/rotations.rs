@@ -6,7 +6,10 @@ use ceview_model::{ChangeId, Generation, NodeId};
 use roaring::RoaringBitmap;
 use smol_str::SmolStr;
 
+use crate::common::Common;
 use crate::events::format_quantity;
+use crate::generations::Draft;
+use crate::rotation::Rotations;
 use crate::{ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Observer, Refusal};
 
 /// The actor of a rotation that no operator submitted.
@@ -35,15 +38,36 @@ impl Mesh {
         actor: &SmolStr,
         observer: &mut dyn Observer,
     ) -> Result<ChangeId, Refusal> {
-        let (mut node_ids, subject) = self.select_nodes(selection)?;
-        node_ids.retain(|&node_id| self.common.members.is_member(node_id));
-        if node_ids.is_empty() {
+        let (owners, subject) = self.select_members(selection)?;
+        if owners.is_empty() {
             return Err(Refusal::not_found(format!("no enrolled node matches {subject:?}")));
         }
         let description = format!("rotate the keys of {subject}");
         let id = self.save_change(ChangeKind::KeyRotation, actor, description, deadline);
-        self.start_rotation(id, node_ids, observer);
+        self.start_rotation(id, owners, Vec::new(), observer);
         Ok(id)
+    }
+
+    /// Like [`Self::select_nodes`], but returns only members, and reads no active node.
+    fn select_members<'a>(
+        &self,
+        selection: &'a NodeSelection,
+    ) -> Result<(RoaringBitmap, &'a str), Refusal> {
+        let members = &self.common.members;
+        let (selected, subject) = match selection {
+            NodeSelection::All => {
+                let mut nodes = RoaringBitmap::new();
+                nodes.insert_range(..members.get_next_id().0);
+                nodes.remove_run_compression();
+                (nodes, "all nodes")
+            }
+            NodeSelection::Tag(tag) => (members.get_tagged(tag).clone(), &**tag),
+            NodeSelection::Node(name) => ([self.find_node(name)?.id().0].into(), &**name),
+        };
+        let inactive = (&selected - members.active()).into_iter();
+        let others =
+            RoaringBitmap::from_iter(inactive.filter(|&id| !members.is_member(NodeId(id))));
+        Ok((selected - others, subject))
     }
 
     pub(super) fn rotate_expired_keys(&mut self, observer: &mut dyn Observer) {
@@ -65,7 +89,7 @@ impl Mesh {
             let description =
                 format!("rotate the keys of {} nodes at key_lifetime", node_ids.len());
             let id = self.save_automatic_rotation(description);
-            self.start_rotation(id, node_ids, observer);
+            self.start_rotation(id, node_ids.iter().map(|id| id.0).collect(), Vec::new(), observer);
         }
     }
 
@@ -81,7 +105,7 @@ impl Mesh {
                 format_quantity(node_ids.len(), "node")
             );
             let id = self.save_automatic_rotation(description);
-            self.start_rotation(id, node_ids, observer);
+            self.start_rotation(id, node_ids.iter().map(|id| id.0).collect(), node_ids, observer);
             self.rotations.mark_deferred(id);
         }
     }
@@ -92,10 +116,16 @@ impl Mesh {
         self.save_change(ChangeKind::KeyRotation, &AUTOMATIC_ACTOR.into(), description, deadline)
     }
 
-    fn start_rotation(&mut self, id: ChangeId, node_ids: Vec<NodeId>, observer: &mut dyn Observer) {
-        let owners: RoaringBitmap = node_ids.iter().map(|node_id| node_id.0).collect();
-        let draft = self.rotations.draft_start(id, node_ids, &self.common);
-        let request = self.common.publish(draft, observer);
+    /// `ordered_ids` has the `owners` in the order that the history hash covers, or is empty for ID order.
+    fn start_rotation(
+        &mut self,
+        id: ChangeId,
+        owners: RoaringBitmap,
+        ordered_ids: Vec<NodeId>,
+        observer: &mut dyn Observer,
+    ) {
+        let draft = self.rotations.draft_start(id, &owners, ordered_ids, &self.common);
+        let request = self.common.publish_wave(draft, &mut self.wave_credit, observer);
         self.mark_started(id, request);
         // The request omits the nodes that are cut off, or busy with an earlier rotation.
         self.changes.set_audience_count(id, owners.len());
@@ -114,22 +144,31 @@ impl Mesh {
         Ok(())
     }
 
+    fn publish_next_wave(
+        &mut self,
+        id: ChangeId,
+        draft_wave: fn(&mut Rotations, ChangeId, &Common) -> Option<Draft>,
+        observer: &mut dyn Observer,
+    ) {
+        if self.has_wave_credit()
+            && let Some(draft) = draft_wave(&mut self.rotations, id, &self.common)
+        {
+            self.common.publish_wave(draft, &mut self.wave_credit, observer);
+        }
+    }
+
     pub(super) fn advance_rotations(&mut self, observer: &mut dyn Observer) {
         self.rotations.apply_watermarks(&self.common);
         for id in self.rotations.iter_ids().collect::<Vec<_>>() {
-            if let Some(draft) = self.rotations.draft_request_wave(id, &self.common) {
-                self.common.publish(draft, observer);
-            }
-            if let Some(draft) = self.rotations.draft_accept_wave(id, &self.common) {
-                self.common.publish(draft, observer);
-            }
-            if let Some((draft, switched)) = self.rotations.draft_switch_wave(id, &self.common) {
-                let wave = self.common.publish(draft, observer);
+            self.publish_next_wave(id, Rotations::draft_request_wave, observer);
+            self.publish_next_wave(id, Rotations::draft_accept_wave, observer);
+            if self.has_wave_credit()
+                && let Some((draft, switched)) = self.rotations.draft_switch_wave(id, &self.common)
+            {
+                let wave = self.common.publish_wave(draft, &mut self.wave_credit, observer);
                 self.enforcements.record_switch_wave(id, wave, &switched);
             }
-            if let Some(draft) = self.rotations.draft_retire_wave(id, &self.common) {
-                self.common.publish(draft, observer);
-            }
+            self.publish_next_wave(id, Rotations::draft_retire_wave, observer);
             self.rotations.forget_acked_waves(id, self.changes.get(id).deadline, &self.common);
             if self.rotations.is_enforced(id, &self.enforcements, &self.common) {
                 self.mark_enforced(id);

@@ -22,14 +22,6 @@ impl Mesh {
         self.are_peered(first, second) || is_dropped_as_idle() == Some(true)
     }
 
-    /// Returns whether the next entry continues a step of a transition (R23).
-    pub fn has_unfinished_step(&self) -> bool {
-        self.rotations.has_due_wave(&self.common)
-            || self.has_due_adoption_step()
-            || self.rotations.has_unfinished_scan()
-            || self.renumber.as_ref().is_some_and(|renumber| renumber.has_due_wave())
-    }
-
     /// Returns a clone with only the nodes, the settings and the cluster. While a whole clone exists,
     /// the next enrollment or key offer copies the key index, which has 74 MB at 400,000 nodes.
     pub fn clone_nodes(&self) -> Self {

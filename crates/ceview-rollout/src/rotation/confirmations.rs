@@ -259,9 +259,9 @@ impl Rotations {
         common: &Common,
         is_included: impl Fn(&NodeId) -> bool,
     ) {
-        for owner in
-            iter_ids(&(&self.open[&id].switched | &self.open[&id].queued)).filter(is_included)
-        {
+        let mut owners = self.open.values().map(|rotation| &rotation.switched).union();
+        owners &= &self.open[&id].switched | &self.open[&id].queued;
+        for owner in iter_ids(&owners).filter(is_included) {
             let Some(switch) = self.keys.get_phase(owner).get_switch() else { continue };
             let unconfirmed = self.list_unconfirmed(owner, switch, common);
             if unconfirmed.len() > 1 && unconfirmed.contains(owner.0) {

@@ -5,10 +5,11 @@ use roaring::RoaringBitmap;
 
 use super::{AcceptWave, KeyPhase, KeySwitch, NodeKeys, Rotation, Rotations};
 use crate::change::Enforcements;
+use crate::clock::WaveTimer;
 use crate::common::Common;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
-use crate::waves::{MAX_WAVE_NODE_COUNT, take_wave};
+use crate::waves::{Wave, WaveMerger, take_request_wave, take_wave};
 use crate::{ClusterTime, PublicKeys};
 
 impl AcceptWave {
@@ -32,13 +33,18 @@ impl Rotation {
 }
 
 impl Rotations {
-    /// Asks the queued nodes that have finished their earlier rotation for new keys.
-    pub fn draft_request_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
+    /// Returns the queued nodes of rotation `id` that have finished their earlier rotation or resync.
+    fn list_unasked_nodes(&self, id: ChangeId) -> RoaringBitmap {
         let mut ready = &self.open[&id].queued - &self.resynced;
         self.open
             .range(..id)
             .flat_map(|(_, earlier)| earlier.iter_sets())
             .for_each(|set| ready -= set);
+        ready
+    }
+
+    pub fn draft_request_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
+        let mut ready = self.list_unasked_nodes(id);
         let rotation = self.get_rotation_mut(id);
         let finished = &ready & &rotation.taken_over;
         rotation.retired_count += finished.len();
@@ -47,24 +53,30 @@ impl Rotations {
         if ready.is_empty() {
             return None;
         }
-        self.get_rotation_mut(id).covered -= &ready;
+        let nodes = take_request_wave(&mut ready, common);
+        if !ready.is_empty() {
+            // An accept wave that starts after the last offer keeps each site together.
+            rotation.accept_timer = WaveTimer::new(common.now());
+        }
+        rotation.covered -= &nodes;
+        rotation.queued -= &nodes;
         for (_, later) in self.open.range_mut(id..).skip(1) {
-            later.covered |= &later.queued & &ready;
+            later.covered |= &later.queued & &nodes;
         }
         let request = common.generations.get_next_generation();
-        for node_id in iter_ids(&ready) {
-            self.get_rotation_mut(id).queued.remove(node_id.0);
+        for node_id in iter_ids(&nodes) {
             self.set_phase(node_id, KeyPhase::Generating { rotation: id, request });
         }
         let mut draft = Draft::default();
-        draft.send_shared(iter_ids(&ready).collect(), Operation::SetKeyRequest(Some(request)));
+        draft.send_shared(iter_ids(&nodes).collect(), Operation::SetKeyRequest(Some(request)));
         Some(draft)
     }
 
     /// Returns whether a step has been cut into waves, of which the next entry drafts another.
     pub fn has_due_wave(&self, common: &Common) -> bool {
-        self.open.values().any(|rotation| {
-            rotation.is_accept_due(common)
+        self.open.iter().any(|(&id, rotation)| {
+            !self.list_unasked_nodes(id).is_empty()
+                || rotation.is_accept_due(common)
                 || rotation.accepting.iter().any(|wave| wave.is_ready(common))
                 || rotation.is_retire_due(common)
         })
@@ -76,19 +88,20 @@ impl Rotations {
         if !rotation.is_accept_due(common) {
             return None;
         }
-        let nodes = take_wave(&mut rotation.offered, common);
+        let Wave { nodes, fill_percent } = take_wave(&mut rotation.offered, common, |_| true);
         if rotation.offered.is_empty() {
             rotation.accept_timer.record_wave(now);
         }
         rotation.accepting.push(AcceptWave {
             generation: common.generations.get_next_generation(),
             timeout_at: now + step_timeout,
-            nodes: RoaringBitmap::new(),
+            nodes: nodes.clone(),
+            fill_percent,
         });
         Some(Draft::from_step(&common.peerings, &nodes, |node_id| {
             let new_keys = self.get_new_keys(node_id);
-            self.set_phase(node_id, KeyPhase::Accepting { rotation: id, new_keys });
-            [self.build_key_edit(node_id), Operation::SetKeyRequest(None)]
+            let edit = self.advance_phase(node_id, KeyPhase::Accepting { rotation: id, new_keys });
+            [edit, Operation::SetKeyRequest(None)]
         }))
     }
 
@@ -99,10 +112,12 @@ impl Rotations {
         common: &Common,
     ) -> Option<(Draft, RoaringBitmap)> {
         let generation = common.generations.get_next_generation();
-        let mut capacity = MAX_WAVE_NODE_COUNT as u64;
+        let mut merger = WaveMerger::default();
         let is_taken = |wave: &mut AcceptWave| {
-            let is_taken = capacity > 0 && wave.is_ready(common);
-            capacity = capacity.saturating_sub(if is_taken { wave.nodes.len() } else { 0 });
+            let is_taken = merger.has_room(wave.fill_percent) && wave.is_ready(common);
+            if is_taken {
+                merger.add_wave(&wave.nodes, wave.fill_percent);
+            }
             is_taken
         };
         let ready = self.get_rotation_mut(id).accepting.extract_if(.., is_taken);
@@ -111,12 +126,16 @@ impl Rotations {
             return None;
         }
         self.get_rotation_mut(id).switch_waves.push(generation);
+        let mut confirmed = RoaringBitmap::new();
         let draft = Draft::from_step(&common.peerings, &nodes, |node_id| {
             let switch = KeySwitch::new(node_id, generation, common);
+            confirmed.extend(switch.is_confirmed().then_some(node_id.0));
             let new_keys = self.get_new_keys(node_id);
-            self.set_phase(node_id, KeyPhase::Switched { rotation: id, new_keys, switch });
-            [self.build_key_edit(node_id)]
+            [self.advance_phase(node_id, KeyPhase::Switched { rotation: id, new_keys, switch })]
         });
+        let rotation = self.get_rotation_mut(id);
+        rotation.switched |= &nodes - &confirmed;
+        rotation.confirmed |= confirmed;
         Some((draft, nodes))
     }
 
@@ -125,7 +144,7 @@ impl Rotations {
         if !rotation.is_retire_due(common) {
             return None;
         }
-        let nodes = take_wave(&mut rotation.confirmed, common);
+        let nodes = take_wave(&mut rotation.confirmed, common, |_| true).nodes;
         if rotation.confirmed.is_empty() {
             rotation.retire_timer.record_wave(now);
         }

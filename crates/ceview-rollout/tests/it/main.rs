@@ -28,3 +28,4 @@ mod stored_entries;
 mod stored_format;
 mod unseen_changes;
 mod waits;
+mod waves;

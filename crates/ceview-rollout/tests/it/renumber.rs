@@ -177,23 +177,6 @@ fn old_address_uses_are_recorded_only_between_peers_until_the_retirement() {
 }
 
 #[test]
-fn a_large_switch_continues_in_the_next_entry() {
-    let mut fleet = Fleet::with_unconnected_nodes(8200);
-
-    fleet.submit(renumber("100.64.0.0/10"));
-    let ack = Report::Ack { epoch: 0, generation: fleet.mesh.head().generation };
-    let reports = fleet.mesh.iter_nodes().map(|node| (node.id(), ack.clone())).collect();
-    fleet.apply(Command::Reports { replica: crate::fleet::REPLICA, sequence: 0, reports });
-    for expected_count in [8192, 8200] {
-        let is_switched =
-            |node: &&Node| matches!(node.record.addresses, Addresses::Switched { .. });
-        assert_eq!(fleet.mesh.iter_nodes().filter(is_switched).count(), expected_count);
-        assert_eq!(fleet.mesh.has_unfinished_step(), expected_count < 8200);
-        fleet.apply(Command::Tick);
-    }
-}
-
-#[test]
 fn a_client_of_an_old_address_stays_listed_after_its_cut_off_and_its_replacement() {
     let mut fleet = Fleet::new_site();
     let request = RenumberRequest { is_retire_manual: true, ..make_request("100.64.0.0/10", &[]) };

@@ -58,6 +58,8 @@ pub struct Configuration {
     pub reorders_grants: bool,
     /// The backup is from before the script, and not from any point of it.
     pub has_initial_backup: bool,
+    /// Each wave has one owner, so a step takes several entries, as in a large fleet.
+    pub has_single_node_waves: bool,
     pub budget: Budget,
 }
 
@@ -88,6 +90,7 @@ impl Configuration {
             deadline: None,
             reorders_grants: false,
             has_initial_backup: false,
+            has_single_node_waves: false,
             budget,
         }
     }
@@ -98,6 +101,10 @@ impl Configuration {
         self.grants.push(Grant::between(2, 1, 1));
         self.peerings.push((2, 1));
         self
+    }
+
+    fn with_single_node_waves(self) -> Self {
+        Self { has_single_node_waves: true, ..self }
     }
 
     fn with_one_port(self) -> Self {
@@ -279,6 +286,10 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             budget!(ticks: 1, bulk_delays: 1),
         ),
         new("keys-watermarks", &[Rotate(None)], budget!(ticks: 2, lasting_sessions: 1)),
+        new("keys-waves", &[Rotate(None), Rotate(Some(1))], budget!(ticks: 1))
+            .with_single_node_waves(),
+        new("addresses-waves", &renumber, budget!(ticks: 2, peering_drops: 1, peering_requests: 1))
+            .with_single_node_waves(),
         new("keys-rollback", &[Rotate(Some(0))], budget!(ticks: 1, rollbacks: 1)),
         new(
             "keys-peering",
@@ -393,6 +404,14 @@ pub fn list_full_configurations() -> Vec<Configuration> {
         .with_two_faulty_nodes(),
         new("keys-three-nodes", &[Rotate(Some(1))], budget!(ticks: 2, disconnects: 1))
             .with_third_node(),
+        new("keys-waves-peering", &[Rotate(None)], peering).with_single_node_waves(),
+        new("keys-waves-deadline", &[Rotate(None)], budget!(ticks: 3, disconnects: 1))
+            .with_deadline()
+            .with_single_node_waves(),
+        new("keys-waves-abort", &[Rotate(None), Abort(ChangeKind::KeyRotation)], budget!(ticks: 2))
+            .with_single_node_waves(),
+        new("addresses-waves-abort", &[renumber.clone(), Abort(ChangeKind::Renumber)], peering)
+            .with_single_node_waves(),
         new("keys-twice", &[rotate.clone(), rotate.clone()], budget!(ticks: 2, failovers: 1))
             .with_two_faulty_nodes(),
         new(

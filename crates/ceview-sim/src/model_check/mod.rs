@@ -12,7 +12,7 @@ mod steps;
 use std::collections::VecDeque;
 use std::fmt;
 
-use ceview_rollout::Gate;
+use ceview_rollout::{Gate, set_single_node_waves};
 use foldhash::HashSet;
 
 pub use self::configurations::{
@@ -48,7 +48,9 @@ pub fn check_configuration(
     removed_gate: Option<Gate>,
 ) -> Result<Statistics, Counterexample> {
     Gate::set_removed(removed_gate);
+    set_single_node_waves(configuration.has_single_node_waves);
     let result = search_states(configuration);
+    set_single_node_waves(false);
     Gate::set_removed(None);
     result
 }

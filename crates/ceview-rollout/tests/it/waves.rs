@@ -1,0 +1,127 @@
+//! Steps that are too large for one wave (R32).
+
+use std::time::Duration;
+
+use ceview_model::{Addresses, Generation, NodeId};
+use ceview_rollout::*;
+
+use crate::fleet::{Fleet, REPLICA, make_keys};
+
+/// The most recipients of a wave with up to two replicas, and the most nodes that it asks for keys.
+const WAVE_NODE_COUNT: usize = 4096;
+const REQUEST_NODE_COUNT: usize = 1024;
+
+fn report_for_all<const COUNT: usize>(
+    fleet: &mut Fleet,
+    build_reports: impl Fn(&Mesh, NodeId) -> Option<[Report; COUNT]>,
+) {
+    let mut reports = Vec::new();
+    for node_id in fleet.mesh.iter_nodes().map(Node::id) {
+        let own_reports = build_reports(&fleet.mesh, node_id).into_iter().flatten();
+        reports.extend(own_reports.map(|report| (node_id, report)));
+    }
+    fleet.apply(Command::Reports { replica: REPLICA, sequence: 0, reports });
+}
+
+fn acknowledge_head(fleet: &mut Fleet) {
+    let generation = fleet.mesh.head().generation;
+    report_for_all(fleet, |_, _| Some([Report::Ack { epoch: 0, generation }]));
+}
+
+fn build_connected_fleet(node_count: usize) -> Fleet {
+    let mut fleet = Fleet::with_unconnected_nodes(node_count as u32);
+    acknowledge_head(&mut fleet);
+    report_for_all(&mut fleet, |_, _| {
+        Some([Report::Online, Report::RequestLease { request_id: 0 }])
+    });
+    fleet
+}
+
+fn count_switched_nodes(fleet: &Fleet) -> usize {
+    let addresses = fleet.mesh.iter_nodes().map(|node| node.record.addresses);
+    addresses.filter(|addresses| matches!(addresses, Addresses::Switched { .. })).count()
+}
+
+fn count_asked_nodes(fleet: &Fleet) -> usize {
+    fleet.mesh.iter_nodes().filter_map(|node| fleet.mesh.get_key_request(node.id())).count()
+}
+
+fn start_renumber(fleet: &mut Fleet) {
+    fleet.submit(Action::Renumber(RenumberRequest {
+        range: "100.64.0.0/10".parse().unwrap(),
+        explicit_addresses: Default::default(),
+        is_retire_manual: false,
+        is_staged: false,
+        deadline: None,
+    }));
+    acknowledge_head(fleet);
+}
+
+/// Applies entries for as long as the state asks for them.
+fn continue_step(fleet: &mut Fleet) {
+    while fleet.mesh.has_unfinished_step() {
+        fleet.apply(Command::Tick);
+    }
+}
+
+#[test]
+fn a_switch_takes_one_wave_in_each_entry_and_waits_for_their_answers() {
+    let mut fleet = build_connected_fleet(3 * WAVE_NODE_COUNT + 8);
+    start_renumber(&mut fleet);
+    assert_eq!(count_switched_nodes(&fleet), WAVE_NODE_COUNT);
+    continue_step(&mut fleet);
+    fleet.apply(Command::Tick);
+    assert_eq!(count_switched_nodes(&fleet), 2 * WAVE_NODE_COUNT);
+    acknowledge_head(&mut fleet);
+    continue_step(&mut fleet);
+    assert_eq!(count_switched_nodes(&fleet), 3 * WAVE_NODE_COUNT + 8);
+}
+
+#[test]
+fn connected_nodes_that_do_not_answer_delay_the_next_wave_by_one_second() {
+    let mut fleet = build_connected_fleet(2 * WAVE_NODE_COUNT + 8);
+    start_renumber(&mut fleet);
+    continue_step(&mut fleet);
+    for (elapsed_ms, expected_count) in [(999, 0), (1, 8)] {
+        fleet.now_ms += elapsed_ms;
+        fleet.apply(Command::Tick);
+        assert_eq!(count_switched_nodes(&fleet), 2 * WAVE_NODE_COUNT + expected_count);
+    }
+}
+
+#[test]
+fn waves_for_offline_nodes_take_no_credit() {
+    let mut fleet = Fleet::with_unconnected_nodes(3 * WAVE_NODE_COUNT as u32);
+    start_renumber(&mut fleet);
+    continue_step(&mut fleet);
+    assert_eq!(count_switched_nodes(&fleet), 3 * WAVE_NODE_COUNT);
+}
+
+#[test]
+fn requests_for_keys_wait_for_offers_and_not_for_acknowledgements() {
+    let mut fleet = build_connected_fleet(3 * REQUEST_NODE_COUNT);
+    let deadline = Some(Duration::from_hours(1));
+    let id = fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline });
+    continue_step(&mut fleet);
+    acknowledge_head(&mut fleet);
+    assert_eq!(count_asked_nodes(&fleet), 2 * REQUEST_NODE_COUNT);
+    report_for_all(&mut fleet, |mesh, node_id| {
+        let keys = Box::new(make_keys(1 << 64 | u128::from(node_id.0)));
+        Some([Report::OfferKeys { request: mesh.get_key_request(node_id)?, keys }])
+    });
+    assert_eq!(count_asked_nodes(&fleet), 3 * REQUEST_NODE_COUNT);
+    assert_eq!(fleet.get_state(id), ChangeState::Running);
+}
+
+#[test]
+fn a_second_rotation_leaves_the_unasked_nodes_to_the_first() {
+    let mut fleet = build_connected_fleet(3 * REQUEST_NODE_COUNT);
+    let first = fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: None });
+    let last = NodeId(3 * REQUEST_NODE_COUNT as u32 - 1);
+    let selection = NodeSelection::Node(format!("scanner-{last}").into());
+    fleet.submit(Action::RotateKeys { selection, deadline: None });
+    assert_eq!(fleet.mesh.get_key_request(last), None::<Generation>);
+    fleet.now_ms += 1000;
+    fleet.apply(Command::Tick);
+    assert_eq!(fleet.mesh.get_rotation(last), Some(first));
+}
