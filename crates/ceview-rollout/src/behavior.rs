@@ -48,6 +48,8 @@ pub enum Behavior {
     KeyWatermarks,
     /// Waves are small, keep a site together, and wait for the answers to earlier ones (R32).
     PacedWaves,
+    /// A pass over the peerings takes many entries, and a generation stores a new peer once (R23).
+    SlicedPeeringPasses,
 }
 
 impl FormatVersion {

@@ -1,6 +1,7 @@
 //! Which pairs of nodes can exchange packets (R2).
 
 mod former;
+mod pass;
 mod prepeering;
 
 use std::collections::BTreeMap;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
 pub use self::former::FormerPeerings;
-pub(crate) use self::prepeering::Prepeering;
+pub(crate) use self::prepeering::{PeeringPlan, Prepeering};
 use crate::generations::Draft;
 use crate::invariant::ensure;
 use crate::membership::Members;
@@ -36,12 +37,17 @@ pub(crate) type NodePeerings = Arc<LiteMap<NodeId, Peering>>;
 /// The generation that dropped each peering that still counts in gates, lower ID first.
 pub(crate) type DroppedPeerings = Arc<BTreeMap<(NodeId, NodeId), Generation>>;
 
+type DroppedPeering = ((NodeId, NodeId), Generation);
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Peerings {
     by_node: NodeMap<NodePeerings>,
     dropped: DroppedPeerings,
     #[serde(with = "ceview_model::encoding::added")]
     pub former: FormerPeerings,
+    /// Where the next search for unused dropped peerings starts, unless that is the first.
+    #[serde(with = "ceview_model::encoding::added")]
+    next_dropped_pair: Option<(NodeId, NodeId)>,
 }
 
 fn sort_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
@@ -197,11 +203,27 @@ impl Peerings {
         self.get_end_mut(node_id, peer).is_idle = true;
     }
 
-    /// Forgets the dropped peerings that neither end can be using, and returns them. It keeps those
+    /// Returns the next `max_count` dropped peerings, each with the generation that dropped it.
+    /// Successive calls go round all of them.
+    pub fn take_dropped_slice(&mut self, max_count: usize) -> Vec<DroppedPeering> {
+        let first = self.next_dropped_pair.unwrap_or((NodeId(0), NodeId(0)));
+        let mut dropped =
+            self.dropped.range(first..).map(|(&pair, &generation)| (pair, generation));
+        let slice = Vec::from_iter(dropped.by_ref().take(max_count));
+        self.next_dropped_pair = dropped.next().map(|(pair, _)| pair);
+        slice
+    }
+
+    /// Forgets those of `dropped` that neither end can be using, and returns them. It keeps those
     /// between two nodes that can run a lost history (R9).
-    pub fn forget_unused(&mut self, members: &Members, now: ClusterTime) -> Vec<(NodeId, NodeId)> {
-        let is_unused = |pair: &(NodeId, NodeId)| {
-            let (ends, generation) = ([pair.0, pair.1], self.dropped[pair]);
+    pub fn forget_unused(
+        &mut self,
+        dropped: &[DroppedPeering],
+        members: &Members,
+        now: ClusterTime,
+    ) -> Vec<(NodeId, NodeId)> {
+        let is_unused = |&&(pair, generation): &&DroppedPeering| {
+            let ends = [pair.0, pair.1];
             let is_lagging = |ends: &[NodeId]| members.may_all_enforce_older(ends, generation, now);
             let is_counted =
                 ends.iter().any(|&end| members[end].is_member()) || !Gate::RevokedEnds.is_removed();
@@ -209,12 +231,19 @@ impl Peerings {
                 || ends.iter().all(|end| members.recovery().awaited().contains(end.0));
             Gate::DroppedPeering.is_open(!is_used)
         };
-        let unused: Vec<_> = self.dropped.keys().copied().filter(is_unused).collect();
+        let unused = Vec::from_iter(dropped.iter().filter(is_unused).map(|&(pair, _)| pair));
+        // One pass over a hub's peerings removes all of its ends.
+        let mut ends = Vec::from_iter(unused.iter().flat_map(|&pair| [pair, (pair.1, pair.0)]));
+        ends.sort_unstable();
+        for own_ends in ends.chunk_by(|first, second| first.0 == second.0) {
+            let peerings = &mut self.by_node[own_ends[0].0];
+            let mut removed = own_ends.iter().map(|&(_, peer)| peer).peekable();
+            let mut kept = std::mem::take(Arc::make_mut(peerings)).into_tuple_vec();
+            kept.retain(|(peer, _)| removed.next_if_eq(peer).is_none());
+            *Arc::make_mut(peerings) = LiteMap::from_sorted_store_unchecked(kept);
+        }
         for &(first, second) in &unused {
             Arc::make_mut(&mut self.dropped).remove(&(first, second));
-            for (node_id, peer) in [(first, second), (second, first)] {
-                Arc::make_mut(&mut self.by_node[node_id]).remove(&peer);
-            }
             if [first, second].iter().all(|&it| members.is_member(it)) {
                 self.former.insert_pair((first, second), now);
             }
@@ -223,13 +252,13 @@ impl Peerings {
         unused
     }
 
-    /// Iterates over the dropped peerings that at most an earlier instance of an end can be using.
+    /// Iterates over those of `dropped` that at most an earlier instance of an end can be using.
     pub fn iter_abandoned(
-        &self,
+        dropped: &[DroppedPeering],
         members: &Members,
         now: ClusterTime,
     ) -> impl Iterator<Item = (NodeId, NodeId)> {
-        self.dropped.iter().filter_map(move |(&(first, second), &generation)| {
+        dropped.iter().filter_map(move |&((first, second), generation)| {
             let ends = [&members[first], &members[second]];
             let is_used = ends.iter().any(|it| {
                 it.is_member() && members.get_acked(it.id()) < generation && it.is_leased(now)

@@ -8,6 +8,7 @@ mod old_keys;
 mod progress;
 mod replacement;
 mod resync;
+mod sharded_map;
 mod takeover;
 mod waves;
 
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::confirmations::Watermarks;
 pub(crate) use self::keys::{KeyPhase, KeySwitch, KeyTable, MissedRotation, NodeKeys};
 use self::old_keys::OldKeyOwners;
+pub(crate) use self::old_keys::get_swept_range;
 pub(crate) use self::resync::Readmission;
 use crate::clock::WaveTimer;
 use crate::common::Common;

@@ -70,6 +70,18 @@ impl Draft {
         self.deliveries.push((node_id, index));
     }
 
+    /// Stores `operation` for [`Self::send_stored`], and returns its index.
+    pub fn store_hashed(&mut self, operation: Operation) -> u32 {
+        self.add_to_hash(&operation);
+        self.store_operation(operation)
+    }
+
+    /// Like [`Self::send`], but many nodes can get the operation at `index` for four bytes each.
+    pub fn send_stored(&mut self, node_id: NodeId, index: u32) {
+        self.content.extend_from_slice([node_id.0, index].map(u32::to_le_bytes).as_flattened());
+        self.deliveries.push((node_id, index));
+    }
+
     /// Sends one allocation to all of `node_ids`. A node may be in only one such group.
     pub fn send_shared(&mut self, node_ids: Vec<NodeId>, operation: Operation) {
         self.add_to_hash(&(&node_ids, &operation));

@@ -8,14 +8,19 @@ use foldhash::HashMap;
 
 use crate::generations::Draft;
 use crate::membership::Membership;
-use crate::{FormerPeerings, Mesh, Observer};
+use crate::peering::{PeeringPlan, Peerings};
+use crate::{Behavior, FormerPeerings, Mesh, Observer};
+
+/// The dropped peerings that one run of the timers checks (R23).
+const MAX_DROPPED_CHECK_COUNT: usize = 4096;
 
 /// A generation that adds and drops peerings.
 #[derive(Default)]
 pub(super) struct PeeringDraft {
     pub draft: Draft,
-    /// The records sent so far, by node and by whether they hide its old key.
-    records: HashMap<(NodeId, bool), Arc<Peer>>,
+    /// The records sent so far, by node and by whether they hide its old key. From state version 6
+    /// on, each has the index under which `draft` stores it.
+    records: HashMap<(NodeId, bool), (Arc<Peer>, Option<u32>)>,
 }
 
 impl PeeringDraft {
@@ -119,8 +124,16 @@ impl Mesh {
         for (node_id, peer) in [(first, second), (second, first)] {
             let record =
                 peerings.records.entry((peer, self.rotations.hides_old_key(peer, created)));
-            let record = record.or_insert_with(|| Arc::new(self.build_peer(peer, created)));
-            peerings.draft.send(node_id, Operation::AddPeer(record.clone()));
+            let (record, index) = record.or_insert_with(|| {
+                let record = Arc::new(self.build_peer(peer, created));
+                let is_stored = self.common.version.supports(Behavior::SlicedPeeringPasses);
+                let store = || peerings.draft.store_hashed(Operation::AddPeer(record.clone()));
+                (record.clone(), is_stored.then(store))
+            });
+            match *index {
+                Some(index) => peerings.draft.send_stored(node_id, index),
+                None => peerings.draft.send(node_id, Operation::AddPeer(record.clone())),
+            }
             if let Some(renumber) = &mut self.renumber {
                 renumber.observe_peering(node_id, &record.record);
             }
@@ -167,10 +180,13 @@ impl Mesh {
 
     pub(super) fn forget_dropped_peerings(&mut self) {
         let now = self.now();
-        let mut pairs = self.common.peerings.forget_unused(&self.common.members, now);
+        let is_sliced = self.common.version.supports(Behavior::SlicedPeeringPasses);
+        let max_count = if is_sliced { MAX_DROPPED_CHECK_COUNT } else { usize::MAX };
+        let dropped = self.common.peerings.take_dropped_slice(max_count);
+        let mut pairs = self.common.peerings.forget_unused(&dropped, &self.common.members, now);
         // An earlier instance never confirms a key, and is promised no traffic (R28).
         if !self.rotations.open().is_empty() {
-            pairs.extend(self.common.peerings.iter_abandoned(&self.common.members, now));
+            pairs.extend(Peerings::iter_abandoned(&dropped, &self.common.members, now));
         }
         for (first, second) in pairs {
             self.rotations.remove_pending_confirmation(first, second);
@@ -180,7 +196,22 @@ impl Mesh {
 
     pub(super) fn reconcile_peerings(&mut self, observer: &mut dyn Observer) {
         let rules = &self.policies.current().rules;
-        let Some(plan) = self.prepeering.take_edits(&self.common, rules) else { return };
+        if let Some(plan) = self.prepeering.take_edits(&self.common, rules) {
+            self.edit_peerings(plan, observer);
+        }
+    }
+
+    pub(super) fn advance_peering_pass(&mut self, observer: &mut dyn Observer) {
+        let rules = &self.policies.current().rules;
+        if self.has_wave_credit()
+            && let Some(plan) = self.prepeering.take_slice(&self.common, &self.addresses, rules)
+        {
+            self.edit_peerings(plan, observer);
+        }
+    }
+
+    fn edit_peerings(&mut self, plan: PeeringPlan, observer: &mut dyn Observer) {
+        let byte_count = 2 * (5 * plan.unrelated.len() + 120 * plan.missing.len()) as u64;
         let mut peerings = PeeringDraft::default();
         for (first, second) in plan.unrelated {
             if self.are_peered(first, second) {
@@ -192,6 +223,9 @@ impl Mesh {
                 self.add_peering(&mut peerings, first, second);
             }
         }
-        self.common.publish_unless_empty(peerings.draft, observer);
+        if !peerings.draft.is_empty() {
+            let generation = self.common.publish(peerings.draft, observer);
+            self.wave_credit.record_wave(generation, byte_count, &self.common);
+        }
     }
 }

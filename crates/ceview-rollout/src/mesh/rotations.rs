@@ -9,8 +9,8 @@ use smol_str::SmolStr;
 use crate::common::Common;
 use crate::events::format_quantity;
 use crate::generations::Draft;
-use crate::rotation::Rotations;
-use crate::{ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Observer, Refusal};
+use crate::rotation::{Rotations, get_swept_range};
+use crate::{Behavior, ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Observer, Refusal};
 
 /// The actor of a rotation that no operator submitted.
 pub(crate) const AUTOMATIC_ACTOR: &str = "ceview";
@@ -82,7 +82,12 @@ impl Mesh {
                     .get_keys_created_at(node.id())
                     .is_some_and(|created_at| now >= created_at + age)
         };
-        if self.common.members.iter().any(|node| is_older(node, lifetime)) {
+        let swept_ids = match self.common.version.supports(Behavior::PacedWaves) {
+            true => get_swept_range(32_768, &self.common),
+            false => 0..self.common.members.get_next_id().0,
+        };
+        if swept_ids.filter_map(|id| self.get_node(NodeId(id))).any(|node| is_older(node, lifetime))
+        {
             // Taking keys that are nearly due as well merges them into a few rotations.
             let node_ids =
                 self.common.members.list_ids(|node| is_older(node, lifetime - lifetime / 4));

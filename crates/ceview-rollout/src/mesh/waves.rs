@@ -1,4 +1,4 @@
-//! Publishes the waves of rotations and renumbers as credit allows (R32).
+//! Publishes the waves of rotations, renumbers and peerings as credit allows (R32).
 
 use ceview_model::Generation;
 
@@ -12,6 +12,7 @@ impl Mesh {
         self.wave_credit.count_answers(&self.rotations, &self.common);
         self.advance_renumber(observer);
         self.advance_rotations(observer);
+        self.advance_peering_pass(observer);
         self.wave_credit.finish_entry();
     }
 

@@ -8,9 +8,11 @@ use ceview_model::{NodeId, NodeRecord, Rule, RuleSet, Selector};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterTime;
+use super::pass::{Pass, Slice};
+use crate::address_pool::AddressPool;
 use crate::classes::{Classifier, Relations};
 use crate::common::Common;
+use crate::{Behavior, ClusterTime};
 
 /// A pass reads every peering, so it waits for a pause in enrollments and rule changes...
 const QUIET_PERIOD: Duration = Duration::from_millis(700);
@@ -34,12 +36,17 @@ pub(crate) struct Prepeering {
     requested_at: Option<(ClusterTime, ClusterTime)>,
     /// One rule for each pair of groups that is peered ahead of use.
     rules: Arc<RuleSet>,
-    /// The edits of the last pass, and how many of them are made.
+    /// The edits of the last pass at state version 5, and how many of them are made.
     #[serde(with = "ceview_model::encoding::added")]
     plan: Option<(Arc<PeeringPlan>, usize)>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pass: Option<Pass>,
+    /// No tag and no relation has changed since the last pass started.
+    #[serde(with = "ceview_model::encoding::added")]
+    is_pruned: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PeeringPlan {
     /// The peerings to drop.
     pub unrelated: Vec<(NodeId, NodeId)>,
@@ -70,7 +77,7 @@ impl Prepeering {
     /// Discards the edits that are not made yet, and schedules a pass. Call when tags or the groups
     /// that rules relate have changed.
     pub fn invalidate(&mut self, now: ClusterTime) {
-        self.plan = None;
+        (self.plan, self.is_pruned) = (None, false);
         self.request(now);
     }
 
@@ -90,13 +97,20 @@ impl Prepeering {
     }
 
     pub fn is_requested(&self) -> bool {
-        self.requested_at.is_some() || self.plan.is_some()
+        self.requested_at.is_some() || self.plan.is_some() || self.pass.is_some()
     }
 
     /// Returns the next edits of the peerings under `rules`. Nodes may have been revoked, and
     /// peerings made or dropped, since they were planned.
     pub fn take_edits(&mut self, common: &Common, rules: &RuleSet) -> Option<PeeringPlan> {
         let Some((plan, start)) = self.plan.take() else {
+            if common.version.supports(Behavior::SlicedPeeringPasses) {
+                if self.pass.is_none() && self.take_request(common.now()) {
+                    let needs_pruning = !std::mem::replace(&mut self.is_pruned, true);
+                    self.pass = Some(Pass::new(needs_pruning, common.now()));
+                }
+                return None;
+            }
             let plan = self.plan_pass(common, rules)?;
             if plan.count_edits() <= MAX_IMMEDIATE_EDITS {
                 return Some(plan);
@@ -109,13 +123,31 @@ impl Prepeering {
         Some(edits)
     }
 
-    /// Plans a pass over the peerings under `rules`, if one is due.
-    fn plan_pass(&mut self, common: &Common, rules: &RuleSet) -> Option<PeeringPlan> {
-        let now = common.now();
+    /// Returns the edits of the next slice of a pass, if that is due.
+    pub fn take_slice(
+        &mut self,
+        common: &Common,
+        addresses: &AddressPool,
+        rules: &RuleSet,
+    ) -> Option<PeeringPlan> {
+        let pass = self.pass.take_if(|pass| pass.is_due(common.now()))?;
+        let mut slice = Slice::new(common, addresses, rules);
+        self.pass = pass.advance(&mut slice, &mut self.rules);
+        Some(slice.edits)
+    }
+
+    /// Returns whether a pass is due.
+    fn take_request(&mut self, now: ClusterTime) -> bool {
         let is_due = |&mut (first, latest): &mut (ClusterTime, ClusterTime)| {
             now >= (latest + QUIET_PERIOD).min(first + MAX_DELAY)
         };
-        self.requested_at.take_if(is_due)?;
+        self.requested_at.take_if(is_due).is_some()
+    }
+
+    /// Plans a whole pass under `rules` if one is due, as state version 5 does.
+    fn plan_pass(&mut self, common: &Common, rules: &RuleSet) -> Option<PeeringPlan> {
+        let now = common.now();
+        self.take_request(now).then_some(())?;
         let mut classifier = Classifier::new(rules.as_slice());
         let mut classes = vec![0; common.members.get_next_id().0 as usize];
         let members = {
@@ -125,8 +157,11 @@ impl Prepeering {
         };
         members.iter().for_each(|&(node_id, class)| classes[node_id.0 as usize] = class);
         let groups = classifier.group_by_selector(&members);
-        self.rules = Arc::new(select_small_rules(common, rules, &groups, members.len()));
-        let mut unrelated = list_unrelated_peerings(common, rules, &classifier, &classes);
+        let count_members = |selector: &Selector| groups.get(selector).map_or(0, Vec::len);
+        self.rules = Arc::new(select_small_rules(common, rules, count_members, members.len()));
+        let (pairs, get_class) =
+            (common.peerings.iter_pairs(), |id: NodeId| classes[id.0 as usize]);
+        let mut unrelated = list_unrelated_peerings(pairs, rules, &classifier, get_class);
         unrelated.truncate(MAX_EDITS_PER_PASS);
         let max_added_count = MAX_EDITS_PER_PASS - unrelated.len();
         let missing = self.list_missing_peerings(common, &groups, max_added_count);
@@ -167,11 +202,11 @@ impl Prepeering {
     }
 }
 
-fn list_unrelated_peerings(
-    common: &Common,
+pub(super) fn list_unrelated_peerings(
+    pairs: impl IntoIterator<Item = (NodeId, NodeId)>,
     rules: &RuleSet,
     classifier: &Classifier<'_>,
-    classes: &[u32],
+    get_class: impl Fn(NodeId) -> u32,
 ) -> Vec<(NodeId, NodeId)> {
     let relations = Relations::new(classifier, rules, |_| ());
     let leads_to = |from, to| relations.iter_between(classifier, from, to).next().is_some();
@@ -190,8 +225,8 @@ fn list_unrelated_peerings(
     // For each class, the last one that was found related. This saves most lookups.
     let mut last_related = vec![None; is_hub.len()];
     let mut unrelated = Vec::new();
-    common.peerings.iter_pairs().for_each(|(node_id, peer)| {
-        let [class, peer_class] = [node_id, peer].map(|id| classes[id.0 as usize]);
+    pairs.into_iter().for_each(|(node_id, peer)| {
+        let [class, peer_class] = [node_id, peer].map(&get_class);
         let last_related = &mut last_related[peer_class as usize];
         if *last_related == Some(class) || is_hub[class as usize] || is_hub[peer_class as usize] {
             return;
@@ -208,13 +243,12 @@ fn list_unrelated_peerings(
 }
 
 /// Selects the pairs of groups to peer ahead of use, the smallest first.
-fn select_small_rules(
+pub(super) fn select_small_rules(
     common: &Common,
     rules: &RuleSet,
-    groups: &Groups<'_>,
+    count_members: impl Fn(&Selector) -> usize,
     member_count: usize,
 ) -> RuleSet {
-    let count_members = |selector| groups.get(selector).map_or(0, Vec::len);
     let same_groups = |first: &Rule, second: &Rule| {
         (&first.source, &first.destination) == (&second.source, &second.destination)
     };

@@ -1,13 +1,10 @@
 //! The public keys of each enrolled node, and where the node is in replacing them.
 
-use std::collections::BTreeSet;
-
 use ceview_model::{ChangeId, Generation, IdentityKey, Keys, NodeId, WireguardKey};
-use foldhash::{HashMap, HashSet};
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize, Serializer};
-use triomphe::Arc;
+use serde::{Deserialize, Serialize};
 
+use super::sharded_map::ShardedMap;
 use crate::invariant::ensure;
 use crate::node_map::NodeMap;
 use crate::{ClusterTime, InvariantError, PublicKeys};
@@ -150,25 +147,11 @@ impl NodeKeys {
     }
 }
 
-/// The first write after a clone copies a whole table, which takes under a millisecond.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct KeyIndex {
     /// Keeps the keys of revoked nodes, so that those can be told.
-    #[serde(serialize_with = "serialize_sorted")]
-    by_identity_key: Arc<HashMap<IdentityKey, NodeId>>,
-    #[serde(serialize_with = "serialize_sorted")]
-    wireguard_keys: Arc<HashSet<WireguardKey>>,
-}
-
-/// Equal states must give equal bytes. A map is encoded like the sequence of its entries.
-fn serialize_sorted<'a, T, S: Serializer>(
-    table: &'a Arc<T>,
-    serializer: S,
-) -> Result<S::Ok, S::Error>
-where
-    &'a T: IntoIterator<Item: Ord + Serialize>,
-{
-    BTreeSet::from_iter(&**table).serialize(serializer)
+    by_identity_key: ShardedMap<IdentityKey, NodeId>,
+    wireguard_keys: ShardedMap<WireguardKey, ()>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -199,7 +182,7 @@ impl KeyTable {
     /// so a node that claimed another's could have that node's packets attributed to it.
     pub fn are_unused(&self, keys: &PublicKeys) -> bool {
         self.find_owner(&keys.identity).is_none()
-            && !self.index.wireguard_keys.contains(&keys.wireguard)
+            && self.index.wireguard_keys.get(&keys.wireguard).is_none()
     }
 
     /// Sets or deletes the keys of `node_id`. Those that it no longer has stop authenticating.
@@ -213,12 +196,12 @@ impl KeyTable {
         let previous = self.nodes.remove(node_id);
         let [previous, current] = [&previous, &keys].map(|it| it.iter().flat_map(NodeKeys::iter));
         for removed in previous.clone().filter(|&old| !current.clone().any(|new| new == old)) {
-            Arc::make_mut(&mut self.index.by_identity_key).remove(&removed.identity);
-            Arc::make_mut(&mut self.index.wireguard_keys).remove(&removed.wireguard);
+            self.index.by_identity_key.remove(&removed.identity);
+            self.index.wireguard_keys.remove(&removed.wireguard);
         }
         for added in current.filter(|&new| !previous.clone().any(|old| old == new)) {
-            Arc::make_mut(&mut self.index.by_identity_key).insert(added.identity, node_id);
-            Arc::make_mut(&mut self.index.wireguard_keys).insert(added.wireguard);
+            self.index.by_identity_key.insert(added.identity, node_id);
+            self.index.wireguard_keys.insert(added.wireguard, ());
         }
         if let Some(keys) = keys {
             self.nodes.insert(node_id, keys);
@@ -244,7 +227,7 @@ impl KeyTable {
         for (id, keys) in self.iter().flat_map(|(id, it)| it.iter().map(move |keys| (id, keys))) {
             ensure!(
                 self.find_owner(&keys.identity) == Some(id)
-                    && wireguard_keys.contains(&keys.wireguard),
+                    && wireguard_keys.get(&keys.wireguard).is_some(),
                 "a key of node_id={id} is not in the index"
             );
             key_count += 1;

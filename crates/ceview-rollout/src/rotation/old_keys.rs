@@ -4,6 +4,7 @@
 //! the retire step, so this outlasts the rotation.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use ceview_model::{ChangeId, NodeId};
 use roaring::RoaringBitmap;
@@ -12,10 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{KeyPhase, Rotations};
 use crate::common::Common;
 use crate::node_map::iter_ids;
-use crate::{Gate, Hold, OldKey};
-
-/// Bounds the time of one sweep (R23).
-const SWEPT_NODE_COUNT: u32 = 8192;
+use crate::{Behavior, Gate, Hold, OldKey};
 
 /// The nodes that each rotation selected. Once it has ended, only those that may have an old key.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,10 +59,8 @@ impl Rotations {
     /// Forgets the nodes of ended rotations whose old keys nobody accepts any more. Each second
     /// covers another range of node IDs.
     pub fn forget_refused_keys(&mut self, common: &Common) {
-        let range_count = common.members.get_next_id().0 / SWEPT_NODE_COUNT + 1;
-        let first = (common.now().0 / 1000 % u64::from(range_count)) as u32 * SWEPT_NODE_COUNT;
-        let mut range = RoaringBitmap::new();
-        range.insert_range(first..first + SWEPT_NODE_COUNT);
+        let length = if common.version.supports(Behavior::PacedWaves) { 1024 } else { 8192 };
+        let range = RoaringBitmap::from_iter(get_swept_range(length, common));
         let ended = self.old_key_owners.0.keys().filter(|id| !self.open.contains_key(id));
         for id in Vec::from_iter(ended.copied()) {
             let owners = &self.old_key_owners.0[&id];
@@ -77,6 +73,13 @@ impl Rotations {
             }
         }
     }
+}
+
+/// Returns the node IDs that the sweep of this second covers, which bounds its time (R23).
+pub(crate) fn get_swept_range(length: u32, common: &Common) -> Range<u32> {
+    let id_limit = common.members.get_next_id().0;
+    let first = (common.now().0 / 1000 % u64::from(id_limit / length + 1)) as u32 * length;
+    first..id_limit.min(first + length)
 }
 
 /// Returns a peer that may be forwarding with a view in which `owner` has a key that it has dropped.

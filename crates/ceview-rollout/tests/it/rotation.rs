@@ -267,27 +267,3 @@ fn one_new_key_satisfies_every_rotation_that_was_queued_before_it() {
     // Three steps of the first rotation, and four of the second.
     assert_eq!(fleet.mesh.head().generation.0 - first_generation, 7);
 }
-
-#[test]
-fn a_large_step_continues_in_the_next_entry() {
-    let mut fleet = Fleet::with_unconnected_nodes(8200);
-    let id = fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: None });
-    let request = fleet.mesh.head().generation;
-    let offer = |id: u32| {
-        (
-            ceview_model::NodeId(id),
-            Report::OfferKeys { request, keys: Box::new(make_keys(u128::from(id) + 10_000)) },
-        )
-    };
-    fleet.apply(Command::Reports {
-        replica: crate::fleet::REPLICA,
-        sequence: 0,
-        reports: (0..8200)
-            .flat_map(|id| [(ceview_model::NodeId(id), Report::Online), offer(id)])
-            .collect(),
-    });
-    for expected_count in [8192, 8200] {
-        assert_eq!(fleet.mesh.get_progress(id).steps[1].done_count, expected_count);
-        fleet.apply(Command::Tick);
-    }
-}

@@ -7,8 +7,9 @@ use ceview_rollout::*;
 
 use crate::fleet::{Fleet, REPLICA, make_keys};
 
-/// The most recipients of a wave with up to two replicas, and the most nodes that it asks for keys.
-const WAVE_NODE_COUNT: usize = 4096;
+/// The size of a wave of nodes without peers. The least credit covers four.
+const WAVE_NODE_COUNT: usize = 2476;
+/// The nodes that a wave asks for keys, with up to two replicas. The least credit covers two.
 const REQUEST_NODE_COUNT: usize = 1024;
 
 fn report_for_all<const COUNT: usize>(
@@ -26,6 +27,13 @@ fn report_for_all<const COUNT: usize>(
 fn acknowledge_head(fleet: &mut Fleet) {
     let generation = fleet.mesh.head().generation;
     report_for_all(fleet, |_, _| Some([Report::Ack { epoch: 0, generation }]));
+}
+
+fn offer_keys(fleet: &mut Fleet) {
+    report_for_all(fleet, |mesh, node_id| {
+        let keys = Box::new(make_keys(1 << 64 | u128::from(node_id.0)));
+        Some([Report::OfferKeys { request: mesh.get_key_request(node_id)?, keys }])
+    });
 }
 
 fn build_connected_fleet(node_count: usize) -> Fleet {
@@ -66,35 +74,35 @@ fn continue_step(fleet: &mut Fleet) {
 
 #[test]
 fn a_switch_takes_one_wave_in_each_entry_and_waits_for_their_answers() {
-    let mut fleet = build_connected_fleet(3 * WAVE_NODE_COUNT + 8);
+    let mut fleet = build_connected_fleet(5 * WAVE_NODE_COUNT + 8);
     start_renumber(&mut fleet);
     assert_eq!(count_switched_nodes(&fleet), WAVE_NODE_COUNT);
     continue_step(&mut fleet);
     fleet.apply(Command::Tick);
-    assert_eq!(count_switched_nodes(&fleet), 2 * WAVE_NODE_COUNT);
+    assert_eq!(count_switched_nodes(&fleet), 4 * WAVE_NODE_COUNT);
     acknowledge_head(&mut fleet);
     continue_step(&mut fleet);
-    assert_eq!(count_switched_nodes(&fleet), 3 * WAVE_NODE_COUNT + 8);
+    assert_eq!(count_switched_nodes(&fleet), 5 * WAVE_NODE_COUNT + 8);
 }
 
 #[test]
 fn connected_nodes_that_do_not_answer_delay_the_next_wave_by_one_second() {
-    let mut fleet = build_connected_fleet(2 * WAVE_NODE_COUNT + 8);
+    let mut fleet = build_connected_fleet(4 * WAVE_NODE_COUNT + 8);
     start_renumber(&mut fleet);
     continue_step(&mut fleet);
     for (elapsed_ms, expected_count) in [(999, 0), (1, 8)] {
         fleet.now_ms += elapsed_ms;
         fleet.apply(Command::Tick);
-        assert_eq!(count_switched_nodes(&fleet), 2 * WAVE_NODE_COUNT + expected_count);
+        assert_eq!(count_switched_nodes(&fleet), 4 * WAVE_NODE_COUNT + expected_count);
     }
 }
 
 #[test]
 fn waves_for_offline_nodes_take_no_credit() {
-    let mut fleet = Fleet::with_unconnected_nodes(3 * WAVE_NODE_COUNT as u32);
+    let mut fleet = Fleet::with_unconnected_nodes(5 * WAVE_NODE_COUNT as u32);
     start_renumber(&mut fleet);
     continue_step(&mut fleet);
-    assert_eq!(count_switched_nodes(&fleet), 3 * WAVE_NODE_COUNT);
+    assert_eq!(count_switched_nodes(&fleet), 5 * WAVE_NODE_COUNT);
 }
 
 #[test]
@@ -105,12 +113,13 @@ fn requests_for_keys_wait_for_offers_and_not_for_acknowledgements() {
     continue_step(&mut fleet);
     acknowledge_head(&mut fleet);
     assert_eq!(count_asked_nodes(&fleet), 2 * REQUEST_NODE_COUNT);
-    report_for_all(&mut fleet, |mesh, node_id| {
-        let keys = Box::new(make_keys(1 << 64 | u128::from(node_id.0)));
-        Some([Report::OfferKeys { request: mesh.get_key_request(node_id)?, keys }])
-    });
+    offer_keys(&mut fleet);
     assert_eq!(count_asked_nodes(&fleet), 3 * REQUEST_NODE_COUNT);
-    assert_eq!(fleet.get_state(id), ChangeState::Running);
+    offer_keys(&mut fleet);
+    let count_accepted = |fleet: &Fleet| fleet.mesh.get_progress(id).steps[1].done_count as usize;
+    assert_eq!(count_accepted(&fleet), WAVE_NODE_COUNT);
+    continue_step(&mut fleet);
+    assert_eq!(count_accepted(&fleet), 3 * REQUEST_NODE_COUNT);
 }
 
 #[test]

@@ -1,0 +1,266 @@
+//! A pass over the peerings, in slices that each take one entry (R23).
+//!
+//! A slice reads the current rules and nodes and makes its edits at once, so no change outdates a
+//! pass. A change only requests the next one (`journal/peering-slices.md`).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ceview_model::{NodeId, Rule, RuleSet, Selector};
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use super::prepeering::{PeeringPlan, list_unrelated_peerings, select_small_rules};
+use crate::ClusterTime;
+use crate::address_pool::AddressPool;
+use crate::classes::Classifier;
+use crate::common::Common;
+use crate::node_map::iter_ids;
+
+/// Leaves most of the time of `apply` to other work.
+const SLICE_INTERVAL: Duration = Duration::from_millis(20);
+/// The cost at which a slice ends, in the time to read one end of a peering.
+const MAX_SLICE_COST: usize = 400_000;
+const PAIR_COST: usize = 6;
+const RECORD_COST: usize = 80;
+const EDIT_COST: usize = 80;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Pass {
+    stage: Stage,
+    /// The nodes of the selectors that no index has. A list ends once it is too long for a group.
+    scanned_groups: Arc<BTreeMap<Selector, Vec<NodeId>>>,
+    next_slice_at: ClusterTime,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Stage {
+    /// Drops the unrelated peerings from this pair on.
+    Prune(NodeId, NodeId),
+    /// Fills `scanned_groups` from this node on.
+    Scan(NodeId),
+    /// Selects the pairs of groups to peer ahead of use.
+    Select,
+    /// Adds the missing peerings of the selected rules, from this rule and this source on.
+    Add(usize, NodeId),
+}
+
+/// What a slice reads, and what it has found.
+pub(super) struct Slice<'a> {
+    common: &'a Common,
+    addresses: &'a AddressPool,
+    rules: &'a RuleSet,
+    pub edits: PeeringPlan,
+    cost: usize,
+}
+
+impl<'a> Slice<'a> {
+    pub fn new(common: &'a Common, addresses: &'a AddressPool, rules: &'a RuleSet) -> Self {
+        Self { common, addresses, rules, edits: PeeringPlan::default(), cost: 0 }
+    }
+
+    fn is_full(&self) -> bool {
+        self.cost >= MAX_SLICE_COST
+    }
+
+    /// Returns one more than the size of the largest group that is peered ahead of use.
+    fn get_group_limit(&self) -> usize {
+        self.common.settings.prepeer_large_group_size as usize + 1
+    }
+
+    /// Iterates over one rule for each pair of selectors.
+    fn iter_relations(&self) -> impl Iterator<Item = &'a Rule> + use<'a> {
+        self.rules.as_slice().chunk_by(have_same_ends).map(|rules| &rules[0])
+    }
+}
+
+fn have_same_ends(first: &Rule, second: &Rule) -> bool {
+    (&first.source, &first.destination) == (&second.source, &second.destination)
+}
+
+fn needs_scan(selector: &Selector) -> bool {
+    matches!(selector, Selector::Member | Selector::SameUser | Selector::Tagged | Selector::User(_))
+}
+
+impl Pass {
+    pub fn new(needs_pruning: bool, now: ClusterTime) -> Self {
+        let first = NodeId(0);
+        let stage = if needs_pruning { Stage::Prune(first, first) } else { Stage::Scan(first) };
+        Self { stage, scanned_groups: Arc::default(), next_slice_at: now }
+    }
+
+    pub fn is_due(&self, now: ClusterTime) -> bool {
+        now >= self.next_slice_at
+    }
+
+    /// Fills `slice`, and returns the pass unless it has ended. It replaces `selected_rules` once.
+    pub fn advance(
+        mut self,
+        slice: &mut Slice<'_>,
+        selected_rules: &mut Arc<RuleSet>,
+    ) -> Option<Self> {
+        while !slice.is_full() {
+            self.stage = match self.stage {
+                Stage::Prune(node_id, peer) => prune_peerings(slice, (node_id, peer)),
+                Stage::Scan(first) => self.scan_groups(slice, first),
+                // It cannot be cut, so it shares an entry only with a few other reads.
+                Stage::Select if slice.cost > MAX_SLICE_COST / 4 => break,
+                Stage::Select => {
+                    *selected_rules = Arc::new(self.select_rules(slice));
+                    Stage::Add(0, NodeId(0))
+                }
+                Stage::Add(index, first) => {
+                    self.add_peerings(slice, selected_rules, index, first)?
+                }
+            };
+        }
+        self.next_slice_at = slice.common.now() + SLICE_INTERVAL;
+        Some(self)
+    }
+
+    fn scan_groups(&mut self, slice: &mut Slice<'_>, first: NodeId) -> Stage {
+        let mut selectors = slice.iter_relations().flat_map(|it| [&it.source, &it.destination]);
+        if first == NodeId(0) && !selectors.any(needs_scan) {
+            return Stage::Select;
+        }
+        let (members, groups) = (&slice.common.members, Arc::make_mut(&mut self.scanned_groups));
+        for node_id in (first.0..members.get_next_id().0).map(NodeId) {
+            if slice.is_full() {
+                return Stage::Scan(node_id);
+            }
+            slice.cost += RECORD_COST;
+            let Some(node) = members.get(node_id).filter(|node| node.is_member()) else { continue };
+            let selectors = node.record.as_subject().list_selectors(0);
+            for selector in selectors.into_iter().filter(needs_scan) {
+                let group = groups.entry(selector).or_default();
+                group.extend((group.len() < slice.get_group_limit()).then_some(node_id));
+            }
+        }
+        Stage::Select
+    }
+
+    /// Lists the members that `selector` matches in ID order, up to [`Slice::get_group_limit`].
+    fn list_group(&self, slice: &Slice<'_>, selector: &Selector) -> Vec<NodeId> {
+        let members = &slice.common.members;
+        let is_match = |&node_id: &NodeId| {
+            members.get(node_id).is_some_and(|node| selector.matches(node.record.as_subject()))
+        };
+        let node_ids: Box<dyn Iterator<Item = NodeId>> = match selector {
+            Selector::Any => Box::new(members.iter_ids()),
+            Selector::Tag(tag) => Box::new(iter_ids(members.get_tagged(tag))),
+            Selector::Node(name) => Box::new(members.by_name().get(name).copied().into_iter()),
+            // In a renumber a node also owns an address that rules do not match.
+            Selector::Network(network) => {
+                Box::new(slice.addresses.iter_owners(*network).filter_map(|(address, owner)| {
+                    (members[owner].record.addresses.target() == address).then_some(owner)
+                }))
+            }
+            Selector::Member | Selector::SameUser | Selector::Tagged | Selector::User(_) => {
+                let scanned = self.scanned_groups.get(selector).into_iter().flatten();
+                Box::new(scanned.copied().filter(is_match))
+            }
+        };
+        let node_ids = node_ids.filter(|&node_id| members.is_member(node_id));
+        let mut node_ids = Vec::from_iter(node_ids.take(slice.get_group_limit()));
+        node_ids.sort_unstable();
+        node_ids
+    }
+
+    fn select_rules(&self, slice: &mut Slice<'_>) -> RuleSet {
+        let mut sizes = HashMap::default();
+        let selectors = slice.iter_relations().flat_map(|it| [&it.source, &it.destination]);
+        for selector in selectors.chain([&Selector::Any]) {
+            sizes.entry(selector).or_insert_with(|| match self.scanned_groups.get(selector) {
+                Some(group) => group.len(),
+                None => self.list_group(slice, selector).len(),
+            });
+        }
+        slice.cost += RECORD_COST * sizes.len();
+        select_small_rules(slice.common, slice.rules, |it| sizes[it], sizes[&Selector::Any])
+    }
+
+    /// Returns `None` after the last of `selected_rules`.
+    fn add_peerings(
+        &self,
+        slice: &mut Slice<'_>,
+        selected_rules: &RuleSet,
+        index: usize,
+        first: NodeId,
+    ) -> Option<Stage> {
+        let (rule, common) = (selected_rules.as_slice().get(index)?, slice.common);
+        let next_stage = Some(Stage::Add(index + 1, NodeId(0)));
+        let [sources, destinations] =
+            [&rule.source, &rule.destination].map(|selector| self.list_group(slice, selector));
+        slice.cost += RECORD_COST + sources.len() + destinations.len();
+        // The rules and the groups may have changed since the selection.
+        let order =
+            |it: &Rule| (&it.source, &it.destination).cmp(&(&rule.source, &rule.destination));
+        let [min_size, max_size] =
+            [usize::min, usize::max].map(|select| select(sources.len(), destinations.len()));
+        if slice.rules.as_slice().binary_search_by(order).is_err()
+            || min_size > common.settings.prepeer_small_group_size as usize
+            || max_size >= slice.get_group_limit()
+        {
+            return next_stage;
+        }
+        // Most pairs of groups are peered already, which the peerings of the smaller one show.
+        let [smaller, larger] = match sources.len() <= destinations.len() {
+            true => [&sources, &destinations],
+            false => [&destinations, &sources],
+        };
+        for &node_id in smaller.iter().filter(|&&node_id| node_id >= first) {
+            if slice.is_full() {
+                return Some(Stage::Add(index, node_id));
+            }
+            let get_user = |id: NodeId| common.members[id].record.identity.effective_user();
+            let peers = common.peerings.iter_unpeered(node_id, larger).filter(|&peer| {
+                rule.destination != Selector::SameUser || get_user(node_id) == get_user(peer)
+            });
+            let previous_count = slice.edits.missing.len();
+            slice.edits.missing.extend(peers.map(|peer| (node_id, peer)));
+            let edit_count = slice.edits.missing.len() - previous_count;
+            slice.cost += RECORD_COST + larger.len() + EDIT_COST * edit_count;
+        }
+        next_stage
+    }
+}
+
+/// Checks the peerings from the pair `first` on, in order and with the lower ID first.
+fn prune_peerings(slice: &mut Slice<'_>, first: (NodeId, NodeId)) -> Stage {
+    let (common, mut classifier) = (slice.common, Classifier::new(slice.iter_relations()));
+    let (mut classes, mut pairs) = (HashMap::default(), Vec::new());
+    let mut stage = Stage::Scan(NodeId(0));
+    let node_ids = (first.0.0..common.peerings.get_id_limit()).map(NodeId);
+    'nodes: for node_id in node_ids.filter(|&node_id| common.peerings.contains_node(node_id)) {
+        let min_peer = if node_id == first.0 { first.1.max(node_id) } else { node_id };
+        let ends = common.peerings.get(node_id).as_slice();
+        let ends = ends[ends.partition_point(|it| it.0 < min_peer)..].iter();
+        let peers = ends.filter(|(_, end)| !end.is_dropped).map(|&(peer, _)| Some(peer));
+        // The first item lets a slice end among nodes that have no peer.
+        for peer in [None].into_iter().chain(peers) {
+            if slice.is_full() {
+                stage = Stage::Prune(node_id, peer.unwrap_or(min_peer));
+                break 'nodes;
+            }
+            slice.cost += PAIR_COST;
+            let Some(peer) = peer else { continue };
+            pairs.push((node_id, peer));
+            for end in [node_id, peer] {
+                classes.entry(end).or_insert_with(|| {
+                    slice.cost += RECORD_COST;
+                    classifier.classify(common.members[end].record.as_subject())
+                });
+            }
+        }
+    }
+    let get_class = |node_id| classes[&node_id];
+    let mut unrelated = list_unrelated_peerings(pairs, slice.rules, &classifier, get_class);
+    if let Some(&(node_id, peer)) = unrelated.get(MAX_SLICE_COST / EDIT_COST) {
+        unrelated.truncate(MAX_SLICE_COST / EDIT_COST);
+        stage = Stage::Prune(node_id, peer);
+    }
+    slice.cost += EDIT_COST * unrelated.len();
+    slice.edits.unrelated = unrelated;
+    stage
+}
