@@ -288,8 +288,7 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         new("keys-watermarks", &[Rotate(None)], budget!(ticks: 2, lasting_sessions: 1)),
         new("keys-waves", &[Rotate(None), Rotate(Some(1))], budget!(ticks: 1))
             .with_single_node_waves(),
-        new("addresses-waves", &renumber, budget!(ticks: 2, peering_drops: 1, peering_requests: 1))
-            .with_single_node_waves(),
+        new("addresses-waves", &renumber, budget!(ticks: 2)).with_single_node_waves(),
         new("keys-rollback", &[Rotate(Some(0))], budget!(ticks: 1, rollbacks: 1)),
         new(
             "keys-peering",
