@@ -5,6 +5,7 @@ mod partition;
 mod relations;
 mod set_partition;
 
+use ceview_model::encoding::Encoding;
 use ceview_model::{NodeId, Rule, Selector, Subject};
 use foldhash::HashMap;
 use roaring::RoaringBitmap;
@@ -112,6 +113,14 @@ impl<'a> Classifier<'a> {
             }
         }
         self.selectors.iter().copied().zip(groups).collect()
+    }
+
+    /// Returns a number other than 0 that identifies `class` in every classifier of the same rules.
+    pub fn compute_digest(&self, class: u32) -> u64 {
+        let selectors = Vec::from_iter(self.iter_selectors(class));
+        let bytes = Encoding::V1.encode(&(selectors, &self.signatures[class as usize].1));
+        let digest = *blake3::hash(&bytes).as_bytes().first_chunk().expect("a digest has 32 bytes");
+        u64::from_le_bytes(digest) | 1
     }
 
     /// Iterates over the selectors that match the nodes of `class`.

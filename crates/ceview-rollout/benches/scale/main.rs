@@ -121,10 +121,13 @@ fn reconcile_peerings(cluster: &mut Cluster) {
     }
 }
 
-/// Prints when the newest change was enforced, on the benchmark's clock.
-fn print_enforcement_time(mesh: &Mesh, kind: ChangeKind) {
-    let change = mesh.iter_changes().filter(|change| change.kind == kind).last().unwrap();
-    println!("  enforced after {} ms", change.enforced_unix_ms.unwrap() - change.saved_unix_ms);
+/// Answers the steps of the newest change of `kind`, and prints how long it took to be enforced on
+/// the benchmark's clock.
+fn measure_transition(cluster: &mut Cluster, responder: &mut Responder, kind: ChangeKind) {
+    let started_unix_ms = cluster.mesh.to_unix_ms(cluster.mesh.now());
+    cluster.measure_step("  other steps", |cluster| responder.answer_steps(cluster));
+    let change = cluster.mesh.iter_changes().rfind(|change| change.kind == kind).unwrap();
+    println!("  enforced after {} ms", change.enforced_unix_ms.unwrap() - started_unix_ms);
 }
 
 fn measure_setup(cluster: &mut Cluster) {
@@ -214,8 +217,7 @@ fn measure_changes(cluster: &mut Cluster) {
     let (fleet, mut responder) = (cluster.fleet, Responder::new(cluster));
     let rotation = Action::RotateKeys { selection: NodeSelection::All, deadline: None };
     cluster.measure_step("rotation: start", |cluster| cluster.submit_action(rotation));
-    cluster.measure_step("  other steps", |cluster| responder.answer_steps(cluster));
-    print_enforcement_time(&cluster.mesh, ChangeKind::KeyRotation);
+    measure_transition(cluster, &mut responder, ChangeKind::KeyRotation);
     measure_snapshot(&cluster.mesh);
     let renumber = Action::Renumber(RenumberRequest {
         range: NEW_RANGE.parse().unwrap(),
@@ -228,8 +230,7 @@ fn measure_changes(cluster: &mut Cluster) {
     cluster.measure_step("  a rule change", |cluster| apply_policy(cluster, 4));
     cluster.measure_step("  check the peerings", reconcile_peerings);
     measure_snapshot(&cluster.mesh);
-    cluster.measure_step("  other steps", |cluster| responder.answer_steps(cluster));
-    print_enforcement_time(&cluster.mesh, ChangeKind::Renumber);
+    measure_transition(cluster, &mut responder, ChangeKind::Renumber);
     cluster.measure_step("  address reports", |cluster| {
         cluster.commit_all(|mesh, _| {
             let report = AddressReport { generation: mesh.head().generation, ..Default::default() };

@@ -22,24 +22,27 @@ use crate::node_map::iter_ids;
 const SLICE_INTERVAL: Duration = Duration::from_millis(20);
 /// The cost at which a slice ends, in the time to read one end of a peering.
 const MAX_SLICE_COST: usize = 400_000;
-const PAIR_COST: usize = 6;
-const RECORD_COST: usize = 80;
-const EDIT_COST: usize = 80;
+const PAIR_COST: usize = 3;
+const RECORD_COST: usize = 50;
+const ADD_COST: usize = 80;
+const DROP_COST: usize = 200;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Pass {
     stage: Stage,
     /// The nodes of the selectors that no index has. A list ends once it is too long for a group.
     scanned_groups: Arc<BTreeMap<Selector, Vec<NodeId>>>,
+    /// For a pass that drops peerings: by node ID, a digest of the selectors that matched the node.
+    class_digests: Option<Arc<Vec<u64>>>,
     next_slice_at: ClusterTime,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Stage {
+    /// Fills `scanned_groups` and `class_digests` from this node on.
+    Scan(NodeId),
     /// Drops the unrelated peerings from this pair on.
     Prune(NodeId, NodeId),
-    /// Fills `scanned_groups` from this node on.
-    Scan(NodeId),
     /// Selects the pairs of groups to peer ahead of use.
     Select,
     /// Adds the missing peerings of the selected rules, from this rule and this source on.
@@ -85,9 +88,12 @@ fn needs_scan(selector: &Selector) -> bool {
 
 impl Pass {
     pub fn new(needs_pruning: bool, now: ClusterTime) -> Self {
-        let first = NodeId(0);
-        let stage = if needs_pruning { Stage::Prune(first, first) } else { Stage::Scan(first) };
-        Self { stage, scanned_groups: Arc::default(), next_slice_at: now }
+        Self {
+            stage: Stage::Scan(NodeId(0)),
+            scanned_groups: Arc::default(),
+            class_digests: needs_pruning.then(Arc::default),
+            next_slice_at: now,
+        }
     }
 
     pub fn is_due(&self, now: ClusterTime) -> bool {
@@ -102,12 +108,16 @@ impl Pass {
     ) -> Option<Self> {
         while !slice.is_full() {
             self.stage = match self.stage {
-                Stage::Prune(node_id, peer) => prune_peerings(slice, (node_id, peer)),
-                Stage::Scan(first) => self.scan_groups(slice, first),
+                Stage::Scan(first) => self.scan_nodes(slice, first),
+                Stage::Prune(node_id, peer) => match &self.class_digests {
+                    Some(digests) => prune_peerings(slice, digests, (node_id, peer)),
+                    None => Stage::Select,
+                },
                 // It cannot be cut, so it shares an entry only with a few other reads.
                 Stage::Select if slice.cost > MAX_SLICE_COST / 4 => break,
                 Stage::Select => {
                     *selected_rules = Arc::new(self.select_rules(slice));
+                    self.class_digests = None;
                     Stage::Add(0, NodeId(0))
                 }
                 Stage::Add(index, first) => {
@@ -119,25 +129,35 @@ impl Pass {
         Some(self)
     }
 
-    fn scan_groups(&mut self, slice: &mut Slice<'_>, first: NodeId) -> Stage {
+    fn scan_nodes(&mut self, slice: &mut Slice<'_>, first: NodeId) -> Stage {
         let mut selectors = slice.iter_relations().flat_map(|it| [&it.source, &it.destination]);
-        if first == NodeId(0) && !selectors.any(needs_scan) {
+        if first == NodeId(0) && self.class_digests.is_none() && !selectors.any(needs_scan) {
             return Stage::Select;
         }
         let (members, groups) = (&slice.common.members, Arc::make_mut(&mut self.scanned_groups));
+        let mut digests = self.class_digests.as_mut().map(Arc::make_mut);
+        let (mut classifier, mut by_class) = (Classifier::new(slice.iter_relations()), Vec::new());
         for node_id in (first.0..members.get_next_id().0).map(NodeId) {
             if slice.is_full() {
                 return Stage::Scan(node_id);
             }
             slice.cost += RECORD_COST;
             let Some(node) = members.get(node_id).filter(|node| node.is_member()) else { continue };
-            let selectors = node.record.as_subject().list_selectors(0);
-            for selector in selectors.into_iter().filter(needs_scan) {
+            let subject = node.record.as_subject();
+            for selector in subject.list_selectors(0).into_iter().filter(needs_scan) {
                 let group = groups.entry(selector).or_default();
                 group.extend((group.len() < slice.get_group_limit()).then_some(node_id));
             }
+            let Some(digests) = &mut digests else { continue };
+            let class = classifier.classify(subject);
+            if class as usize == by_class.len() {
+                slice.cost += RECORD_COST;
+                by_class.push(classifier.compute_digest(class));
+            }
+            digests.resize(node_id.0 as usize, 0);
+            digests.push(by_class[class as usize]);
         }
-        Stage::Select
+        Stage::Prune(NodeId(0), NodeId(0))
     }
 
     /// Lists the members that `selector` matches in ID order, up to [`Slice::get_group_limit`].
@@ -220,47 +240,58 @@ impl Pass {
             let previous_count = slice.edits.missing.len();
             slice.edits.missing.extend(peers.map(|peer| (node_id, peer)));
             let edit_count = slice.edits.missing.len() - previous_count;
-            slice.cost += RECORD_COST + larger.len() + EDIT_COST * edit_count;
+            slice.cost += RECORD_COST + larger.len() + ADD_COST * edit_count;
         }
         next_stage
     }
 }
 
 /// Checks the peerings from the pair `first` on, in order and with the lower ID first.
-fn prune_peerings(slice: &mut Slice<'_>, first: (NodeId, NodeId)) -> Stage {
+///
+/// One node stands for all with its digest. An outdated digest can only hide an unrelated peering, and
+/// the change that outdated it has requested another pass.
+fn prune_peerings(slice: &mut Slice<'_>, digests: &[u64], first: (NodeId, NodeId)) -> Stage {
     let (common, mut classifier) = (slice.common, Classifier::new(slice.iter_relations()));
+    let get_subject = |node_id: NodeId| common.members[node_id].record.as_subject();
     let (mut classes, mut pairs) = (HashMap::default(), Vec::new());
-    let mut stage = Stage::Scan(NodeId(0));
-    let node_ids = (first.0.0..common.peerings.get_id_limit()).map(NodeId);
+    let mut get_class = |node_id: NodeId, cost: &mut usize| {
+        // A later node has made its peerings under rules that are no older than the pass.
+        let &digest = digests.get(node_id.0 as usize).filter(|&&digest| digest != 0)?;
+        Some(*classes.entry(digest).or_insert_with(|| {
+            *cost += RECORD_COST;
+            classifier.classify(get_subject(node_id))
+        }))
+    };
+    let mut stage = Stage::Select;
+    let node_ids = (first.0.0..digests.len() as u32).map(NodeId);
     'nodes: for node_id in node_ids.filter(|&node_id| common.peerings.contains_node(node_id)) {
         let min_peer = if node_id == first.0 { first.1.max(node_id) } else { node_id };
+        if slice.is_full() {
+            stage = Stage::Prune(node_id, min_peer);
+            break;
+        }
+        slice.cost += 4 * PAIR_COST;
+        let Some(class) = get_class(node_id, &mut slice.cost) else { continue };
         let ends = common.peerings.get(node_id).as_slice();
         let ends = ends[ends.partition_point(|it| it.0 < min_peer)..].iter();
-        let peers = ends.filter(|(_, end)| !end.is_dropped).map(|&(peer, _)| Some(peer));
-        // The first item lets a slice end among nodes that have no peer.
-        for peer in [None].into_iter().chain(peers) {
+        for &(peer, _) in ends.filter(|(_, end)| !end.is_dropped) {
             if slice.is_full() {
-                stage = Stage::Prune(node_id, peer.unwrap_or(min_peer));
+                stage = Stage::Prune(node_id, peer);
                 break 'nodes;
             }
             slice.cost += PAIR_COST;
-            let Some(peer) = peer else { continue };
-            pairs.push((node_id, peer));
-            for end in [node_id, peer] {
-                classes.entry(end).or_insert_with(|| {
-                    slice.cost += RECORD_COST;
-                    classifier.classify(common.members[end].record.as_subject())
-                });
-            }
+            let peer_class = get_class(peer, &mut slice.cost);
+            pairs.extend(peer_class.map(|peer_class| ((node_id, peer), [class, peer_class])));
         }
     }
-    let get_class = |node_id| classes[&node_id];
-    let mut unrelated = list_unrelated_peerings(pairs, slice.rules, &classifier, get_class);
-    if let Some(&(node_id, peer)) = unrelated.get(MAX_SLICE_COST / EDIT_COST) {
-        unrelated.truncate(MAX_SLICE_COST / EDIT_COST);
+    let mut unrelated = list_unrelated_peerings(pairs, slice.rules, &classifier);
+    if let Some(&(node_id, peer)) = unrelated.get(MAX_SLICE_COST / DROP_COST) {
+        unrelated.truncate(MAX_SLICE_COST / DROP_COST);
         stage = Stage::Prune(node_id, peer);
     }
-    slice.cost += EDIT_COST * unrelated.len();
+    slice.cost += DROP_COST * unrelated.len();
+    unrelated
+        .retain(|&(node_id, peer)| !slice.rules.relates(get_subject(node_id), get_subject(peer)));
     slice.edits.unrelated = unrelated;
     stage
 }

@@ -159,9 +159,10 @@ impl Prepeering {
         let groups = classifier.group_by_selector(&members);
         let count_members = |selector: &Selector| groups.get(selector).map_or(0, Vec::len);
         self.rules = Arc::new(select_small_rules(common, rules, count_members, members.len()));
-        let (pairs, get_class) =
-            (common.peerings.iter_pairs(), |id: NodeId| classes[id.0 as usize]);
-        let mut unrelated = list_unrelated_peerings(pairs, rules, &classifier, get_class);
+        let add_classes =
+            |pair: (NodeId, NodeId)| (pair, [pair.0, pair.1].map(|id| classes[id.0 as usize]));
+        let pairs = common.peerings.iter_pairs().map(add_classes);
+        let mut unrelated = list_unrelated_peerings(pairs, rules, &classifier);
         unrelated.truncate(MAX_EDITS_PER_PASS);
         let max_added_count = MAX_EDITS_PER_PASS - unrelated.len();
         let missing = self.list_missing_peerings(common, &groups, max_added_count);
@@ -202,11 +203,11 @@ impl Prepeering {
     }
 }
 
+/// Each of `pairs` has the classes of its ends.
 pub(super) fn list_unrelated_peerings(
-    pairs: impl IntoIterator<Item = (NodeId, NodeId)>,
+    pairs: impl IntoIterator<Item = ((NodeId, NodeId), [u32; 2])>,
     rules: &RuleSet,
     classifier: &Classifier<'_>,
-    get_class: impl Fn(NodeId) -> u32,
 ) -> Vec<(NodeId, NodeId)> {
     let relations = Relations::new(classifier, rules, |_| ());
     let leads_to = |from, to| relations.iter_between(classifier, from, to).next().is_some();
@@ -225,8 +226,7 @@ pub(super) fn list_unrelated_peerings(
     // For each class, the last one that was found related. This saves most lookups.
     let mut last_related = vec![None; is_hub.len()];
     let mut unrelated = Vec::new();
-    pairs.into_iter().for_each(|(node_id, peer)| {
-        let [class, peer_class] = [node_id, peer].map(&get_class);
+    pairs.into_iter().for_each(|(pair, [class, peer_class])| {
         let last_related = &mut last_related[peer_class as usize];
         if *last_related == Some(class) || is_hub[class as usize] || is_hub[peer_class as usize] {
             return;
@@ -236,7 +236,7 @@ pub(super) fn list_unrelated_peerings(
             .or_insert_with(|| leads_to(class, peer_class) || leads_to(peer_class, class));
         match is_related {
             true => *last_related = Some(class),
-            false => unrelated.push((node_id, peer)),
+            false => unrelated.push(pair),
         }
     });
     unrelated

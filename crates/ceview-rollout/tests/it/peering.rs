@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use ceview_model::Identity;
 use ceview_model::control::{PeerTarget, PeeringRefusal};
 use ceview_rollout::*;
 
@@ -147,4 +148,59 @@ fn a_large_pass_continues_in_later_entries_and_follows_changes_between_them() {
     assert_eq!(count_peerings(&fleet), count, "the rest of the plan is obsolete");
     fleet.run_for(Duration::from_secs(2));
     assert_eq!(count_peerings(&fleet), 0);
+}
+
+/// Returns a fleet in which 40 servers and 500 scanners are related, and which has 10,000 other nodes.
+fn build_large_site() -> Fleet {
+    let mut fleet = Fleet::with_unconnected_nodes(10_540);
+    let retag = |(node, index): (&Node, usize)| {
+        let tag = if index < 40 { "tag:server" } else { "tag:site" };
+        Identity { tags: vec![tag.into()], ..Identity::clone(&node.record.identity) }
+    };
+    let retags = fleet.mesh.iter_nodes().step_by(19).zip(0..540).map(retag).collect();
+    fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..PolicyRequest::default() }));
+    fleet.apply_grants(&[("tag:site", "tag:server", "tcp:22")]);
+    fleet
+}
+
+fn count_peerings(fleet: &Fleet) -> usize {
+    fleet.mesh.iter_nodes().map(|node| fleet.mesh.iter_peers(node.id()).count()).sum::<usize>() / 2
+}
+
+/// Applies an entry every 100 ms, and returns the number of peerings after each, until `is_done`.
+fn run_passes(fleet: &mut Fleet, is_done: impl Fn(&Fleet) -> bool) -> Vec<usize> {
+    let mut counts = vec![count_peerings(fleet)];
+    while !is_done(fleet) {
+        assert!(fleet.mesh.is_reconciling_peerings(), "counts={counts:?}");
+        fleet.now_ms += 100;
+        fleet.apply(Command::Tick);
+        // A replica can have the state of any entry from a snapshot.
+        fleet.mesh = Mesh::decode(&fleet.mesh.encode()).unwrap();
+        counts.push(count_peerings(fleet));
+    }
+    counts
+}
+
+#[test]
+fn a_large_pass_adds_and_drops_its_peerings_in_bounded_slices() {
+    let mut fleet = build_large_site();
+    let is_finished = |fleet: &Fleet| !fleet.mesh.is_reconciling_peerings();
+    let mut counts = run_passes(&mut fleet, is_finished);
+    assert_eq!(counts.last(), Some(&20_000));
+    fleet.apply_grants(&[]);
+    counts.extend(run_passes(&mut fleet, is_finished));
+    assert_eq!(counts.last(), Some(&0));
+    assert!(counts.windows(2).all(|it| it[0].abs_diff(it[1]) <= 5500), "counts={counts:?}");
+}
+
+#[test]
+fn a_pass_follows_a_rule_change_between_two_of_its_slices() {
+    let mut fleet = build_large_site();
+    run_passes(&mut fleet, |fleet| count_peerings(fleet) > 0);
+    fleet.apply_grants(&[]);
+    let counts = run_passes(&mut fleet, |fleet| count_peerings(fleet) < 4000);
+    assert!(counts.is_sorted_by(|first, second| first >= second), "counts={counts:?}");
+    fleet.apply_grants(&[("tag:site", "tag:server", "tcp:22")]);
+    let counts = run_passes(&mut fleet, |fleet| !fleet.mesh.is_reconciling_peerings());
+    assert!(counts.is_sorted() && counts.last() == Some(&20_000), "counts={counts:?}");
 }
