@@ -24,7 +24,7 @@ const MIN_PRUNE_INTERVAL: usize = 1024;
 enum Event {
     Notices(Vec<(NodeId, Notice)>),
     Publication(Publication),
-    EntryEnd { head: Head, has_unfinished_step: bool },
+    EntryEnd(Head),
     Admission(NodeId, Weak<Mailbox>),
     Replacement(Head),
 }
@@ -82,8 +82,7 @@ impl Shared {
                     self.deliver_notices(notices.collect());
                     self.fan_out.finish_publication();
                 }
-                Event::EntryEnd { head, has_unfinished_step } => {
-                    self.fan_out.edit(|fan_out| fan_out.finish_entry(has_unfinished_step));
+                Event::EntryEnd(head) => {
                     self.fan_out.record_release(&self.performance);
                     *self.head.write() = head;
                 }
@@ -178,9 +177,9 @@ impl EntryObserver<'_> {
         }
     }
 
-    pub fn finish_entry(mut self, head: Head, has_unfinished_step: bool) {
+    pub fn finish_entry(mut self, head: Head) {
         self.queue_notices();
-        self.dispatcher.queue_event(Event::EntryEnd { head, has_unfinished_step });
+        self.dispatcher.queue_event(Event::EntryEnd(head));
     }
 }
 
@@ -228,7 +227,7 @@ mod tests {
         let apply_entry = |generation, notice| {
             let mut observer = dispatcher.start_entry();
             observer.notify(NodeId(3), notice);
-            observer.finish_entry(Head { generation, ..Head::default() }, false);
+            observer.finish_entry(Head { generation, ..Head::default() });
         };
         let blocker = dispatcher.mailboxes().lock();
         apply_entry(Generation(1), Notice::Readmit);

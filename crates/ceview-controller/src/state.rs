@@ -72,10 +72,9 @@ impl SharedState {
             let is_outdated = outcome.is_err() && mesh.is_outdated(request);
             self.precedence.record_outcome(request.idempotency_key, is_outdated);
         }
-        let has_unfinished_step = mesh.has_unfinished_step();
         self.performance.record_changes(committed_at, &entry.command, &reply, &mesh);
-        observer.finish_entry(mesh.head(), has_unfinished_step);
-        if has_unfinished_step {
+        observer.finish_entry(mesh.head());
+        if mesh.has_unfinished_step() {
             self.unfinished_step.notify_one();
         }
         self.publish_summary(&mesh);

@@ -134,6 +134,8 @@ pub enum Report {
         generation: Generation,
         exceptions: Vec<NodeId>,
     },
+    /// The `OfferKeys` of several nodes. Only [`crate::group_reports`] produces it.
+    KeyOffers(Box<crate::KeyOffers>),
 }
 
 impl Report {

@@ -82,7 +82,7 @@ pub enum Gate {
 }
 
 impl Gate {
-    pub const ALL: [Self; 36] = [
+    pub const ALL: [Self; 38] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::SkippedRuleChanges,

@@ -70,7 +70,7 @@ pub use progress::{
 };
 pub use refusal::{Refusal, RefusalKind};
 pub use renumber::{OldAddressEntry, OldAddressKind, UnreportedReason};
-pub use report_sets::{Ack, AckSets, group_reports};
+pub use report_sets::{Ack, AckSets, KeyOffers, group_reports};
 pub use retired_ranges::RetiredRange;
 pub use session::{Session, SessionEnd, SessionOutput, sanitize_error};
 pub use settings::{Settings, format_duration};

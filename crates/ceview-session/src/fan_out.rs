@@ -18,8 +18,6 @@ use crate::{Mailbox, Receipt};
 const WINDOW: f64 = 600.0;
 /// The part of the window that a transition may fill, which is what a rule change waits behind.
 const TRANSITION_WINDOW: f64 = 450.0;
-/// Bounds the time for which the first waves of a step wait for its last one.
-const MAX_HOLD_TIME: Duration = Duration::from_millis(500);
 
 enum Entry {
     Direct(Arc<Mailbox>),
@@ -68,9 +66,6 @@ pub struct FanOut {
     pacer: Pacer,
     /// One for each [`Priority`].
     queues: [Queue; 3],
-    /// More waves of a step follow. Transitions wait for them, so that a node gets one update.
-    is_step_unfinished: bool,
-    holds_until: Option<Instant>,
     has_report_backlog: bool,
     paces_loopback: bool,
 }
@@ -80,14 +75,7 @@ impl FanOut {
 
     pub fn new(now: Instant) -> Self {
         let (pacer, queues) = (Pacer::new(now), Default::default());
-        Self {
-            pacer,
-            queues,
-            is_step_unfinished: false,
-            holds_until: None,
-            has_report_backlog: false,
-            paces_loopback: false,
-        }
+        Self { pacer, queues, has_report_backlog: false, paces_loopback: false }
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -107,15 +95,9 @@ impl FanOut {
     /// Never waits for a node, so a stuck one delays no other.
     pub fn deliver_notice(&mut self, mailbox: &Arc<Mailbox>, notice: Notice) {
         let priority = Priority::from(&notice);
-        self.is_step_unfinished |= priority == Priority::Transition;
         if mailbox.push_notice(notice, priority) {
             self.queues[priority as usize].push_mailbox(mailbox.clone());
         }
-    }
-
-    /// Call after each entry, with [`ceview_rollout::Mesh::has_unfinished_step`].
-    pub fn finish_entry(&mut self, has_unfinished_step: bool) {
-        self.is_step_unfinished = has_unfinished_step;
     }
 
     /// Says whether more reports wait than the replica's next batch takes. Transitions then wait,
@@ -130,10 +112,8 @@ impl FanOut {
 
     /// Wakes the connections that may send now.
     pub fn release_mailboxes(&mut self, now: Instant) {
-        let holds_until = self.holds_until.unwrap_or(now + MAX_HOLD_TIME);
-        self.holds_until = self.is_step_unfinished.then_some(holds_until);
-        let is_holding = self.has_report_backlog || self.holds_until.is_some_and(|time| now < time);
-        let windows = [WINDOW, WINDOW, if is_holding { 0.0 } else { TRANSITION_WINDOW }];
+        let windows =
+            [WINDOW, WINDOW, if self.has_report_backlog { 0.0 } else { TRANSITION_WINDOW }];
         let mut queue_length = self.pacer.estimate_queue_length(now);
         let mut counter = PacketCounter::default();
         for (queue, window) in self.queues.iter_mut().zip(windows) {

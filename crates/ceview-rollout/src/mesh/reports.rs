@@ -63,6 +63,11 @@ impl Mesh {
                 // Resyncs have their own pass, since they change who receives a generation.
                 Report::Offline | Report::Resync(_) => {}
                 Report::Return => self.rule_changes.barriers.remove_node(node_id),
+                Report::KeyOffers(offers) => {
+                    for offer in offers.iter_offers() {
+                        self.accept_offer(replica, offers.request, offer, observer);
+                    }
+                }
                 _ if !node.is_active() => {}
                 // These overwrite, so a replica that the node has left must not deliver them late.
                 Report::Status(_)
@@ -139,14 +144,8 @@ impl Mesh {
                 Report::ReleaseLease { epoch } => {
                     self.common.members.release_lease(node_id, *epoch, observer)
                 }
-                // Another instance may have the node by now, and would lack these keys.
-                Report::OfferKeys { .. }
-                    if node.replica != Some(replica)
-                        && self.common.version.supports(Behavior::ReplacedSessions) => {}
                 Report::OfferKeys { request, keys } => {
-                    if self.rotations.accept_offer(node_id, *request, **keys) {
-                        observer.notify(node_id, Notice::IdentityRequired(keys.identity));
-                    }
+                    self.accept_offer(replica, *request, (node_id, **keys), observer)
                 }
                 Report::ConfirmKeys { generation, owners } => {
                     self.rotations.confirm_keys(node_id, *generation, owners, &self.common)

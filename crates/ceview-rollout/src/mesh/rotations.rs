@@ -10,7 +10,10 @@ use crate::common::Common;
 use crate::events::format_quantity;
 use crate::generations::Draft;
 use crate::rotation::{Rotations, get_swept_range};
-use crate::{Behavior, ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Observer, Refusal};
+use crate::{
+    Behavior, ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Notice, Observer, PublicKeys,
+    Refusal, ReplicaId,
+};
 
 /// The actor of a rotation that no operator submitted.
 pub(crate) const AUTOMATIC_ACTOR: &str = "ceview";
@@ -135,6 +138,21 @@ impl Mesh {
         // The request omits the nodes that are cut off, or busy with an earlier rotation.
         self.changes.set_audience_count(id, owners.len());
         self.rotations.track_old_keys(id, owners);
+    }
+
+    pub(super) fn accept_offer(
+        &mut self,
+        replica: ReplicaId,
+        request: Generation,
+        (node_id, keys): (NodeId, PublicKeys),
+        observer: &mut dyn Observer,
+    ) {
+        // Another instance may have the node by now, and would lack these keys.
+        let is_current = !self.common.version.supports(Behavior::ReplacedSessions)
+            || self.get_node(node_id).is_some_and(|node| node.replica == Some(replica));
+        if is_current && self.rotations.accept_offer(node_id, request, keys) {
+            observer.notify(node_id, Notice::IdentityRequired(keys.identity));
+        }
     }
 
     pub(super) fn abort_rotation(

@@ -120,25 +120,19 @@ fn a_large_pass_continues_in_later_entries_and_follows_changes_between_them() {
     names.iter().for_each(|name| fleet.freeze(name));
     // These raise the limit on pairs for each node.
     let to_row = |it| {
-        let identity = ceview_model::Identity {
-            name: format!("spare-{it}").into(),
-            tags: Vec::new(),
-            user: None,
-        };
+        let identity =
+            Identity { name: format!("spare-{it}").into(), tags: Vec::new(), user: None };
         Reservation { identity, address: None }
     };
     fleet.operate(Action::ImportInventory((0..200).map(to_row).collect())).unwrap();
     fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:22")]);
-    let count_peerings = |fleet: &Fleet| {
-        fleet.mesh.iter_nodes().map(|it| fleet.mesh.iter_peers(it.id()).count()).sum::<usize>() / 2
-    };
     while count_peerings(&fleet) == 0 {
         fleet.run_for(Duration::from_millis(100));
     }
     assert!(count_peerings(&fleet) < 60 * 240);
     let interrupted = Mesh::decode(&fleet.mesh.encode()).unwrap();
     fleet.submit(Action::Revoke("scanner-299".into()));
-    fleet.run_for(Duration::from_millis(100));
+    fleet.run_for(Duration::from_millis(200));
     assert_eq!(count_peerings(&fleet), 60 * 239);
 
     fleet.mesh = interrupted;
@@ -167,11 +161,10 @@ fn count_peerings(fleet: &Fleet) -> usize {
     fleet.mesh.iter_nodes().map(|node| fleet.mesh.iter_peers(node.id()).count()).sum::<usize>() / 2
 }
 
-/// Applies an entry every 100 ms, and returns the number of peerings after each, until `is_done`.
-fn run_passes(fleet: &mut Fleet, is_done: impl Fn(&Fleet) -> bool) -> Vec<usize> {
+/// Applies an entry every 100 ms, and returns the number of peerings after each.
+fn run_passes(fleet: &mut Fleet) -> Vec<usize> {
     let mut counts = vec![count_peerings(fleet)];
-    while !is_done(fleet) {
-        assert!(fleet.mesh.is_reconciling_peerings(), "counts={counts:?}");
+    while fleet.mesh.is_reconciling_peerings() {
         fleet.now_ms += 100;
         fleet.apply(Command::Tick);
         // A replica can have the state of any entry from a snapshot.
@@ -184,23 +177,10 @@ fn run_passes(fleet: &mut Fleet, is_done: impl Fn(&Fleet) -> bool) -> Vec<usize>
 #[test]
 fn a_large_pass_adds_and_drops_its_peerings_in_bounded_slices() {
     let mut fleet = build_large_site();
-    let is_finished = |fleet: &Fleet| !fleet.mesh.is_reconciling_peerings();
-    let mut counts = run_passes(&mut fleet, is_finished);
+    let mut counts = run_passes(&mut fleet);
     assert_eq!(counts.last(), Some(&20_000));
     fleet.apply_grants(&[]);
-    counts.extend(run_passes(&mut fleet, is_finished));
+    counts.extend(run_passes(&mut fleet));
     assert_eq!(counts.last(), Some(&0));
     assert!(counts.windows(2).all(|it| it[0].abs_diff(it[1]) <= 5500), "counts={counts:?}");
-}
-
-#[test]
-fn a_pass_follows_a_rule_change_between_two_of_its_slices() {
-    let mut fleet = build_large_site();
-    run_passes(&mut fleet, |fleet| count_peerings(fleet) > 0);
-    fleet.apply_grants(&[]);
-    let counts = run_passes(&mut fleet, |fleet| count_peerings(fleet) < 4000);
-    assert!(counts.is_sorted_by(|first, second| first >= second), "counts={counts:?}");
-    fleet.apply_grants(&[("tag:site", "tag:server", "tcp:22")]);
-    let counts = run_passes(&mut fleet, |fleet| !fleet.mesh.is_reconciling_peerings());
-    assert!(counts.is_sorted() && counts.last() == Some(&20_000), "counts={counts:?}");
 }

@@ -100,30 +100,12 @@ fn a_rule_change_does_not_wait_behind_a_transition() {
     let mut fan_out = FanOut::new(now);
     let mailboxes = Vec::from_iter((0..5000).map(|_| create_mailbox(None)));
     mailboxes.iter().for_each(|it| fan_out.deliver_notice(it, create_notice(Priority::Transition)));
-    fan_out.finish_entry(false);
     fan_out.release_mailboxes(now);
     assert!(mailboxes[0].is_ready() && !mailboxes[4999].is_ready());
     assert!(!mailboxes[0].is_held() && mailboxes[4999].is_held());
     fan_out.deliver_notice(&mailboxes[4999], create_notice(Priority::RuleChange));
     fan_out.release_mailboxes(now);
     assert_eq!(take_released(&mailboxes[4999]).map(|it| it.0), Some(2));
-}
-
-#[test]
-fn the_waves_of_a_step_leave_as_one_update_unless_they_take_too_long() {
-    for (is_finished, delay) in [(true, Duration::ZERO), (false, MAX_HOLD_TIME)] {
-        let (now, mailbox) = (Instant::now(), create_mailbox(None));
-        let mut fan_out = FanOut::new(now);
-        for _ in 0..3 {
-            fan_out.deliver_notice(&mailbox, create_notice(Priority::Transition));
-            fan_out.finish_entry(true);
-            fan_out.release_mailboxes(now);
-            assert!(!mailbox.is_ready());
-        }
-        fan_out.finish_entry(!is_finished);
-        fan_out.release_mailboxes(now + delay);
-        assert_eq!(take_released(&mailbox).map(|it| it.0), Some(3));
-    }
 }
 
 #[test]
@@ -148,7 +130,6 @@ fn a_request_for_keys_counts_as_a_whole_packet_also_through_a_proxy() {
         let notice = Notice::Delta { head: Head::default(), delta, has_key_steps: false };
         let mailboxes = Vec::from_iter((0..5000).map(|_| create_mailbox(Some(1))));
         mailboxes.iter().for_each(|it| fan_out.deliver_notice(it, notice.clone()));
-        fan_out.finish_entry(false);
         fan_out.release_mailboxes(now);
         mailboxes.iter().filter(|it| it.is_ready()).count()
     };
@@ -164,10 +145,9 @@ fn only_transitions_wait_for_a_backlog_of_reports() {
     fan_out.set_report_backlog(true);
     fan_out.deliver_notice(&first, create_notice(Priority::Transition));
     fan_out.deliver_notice(&second, create_notice(Priority::RuleChange));
-    fan_out.finish_entry(false);
-    fan_out.release_mailboxes(now + MAX_HOLD_TIME);
+    fan_out.release_mailboxes(now);
     assert!(first.is_held() && second.is_ready());
     fan_out.set_report_backlog(false);
-    fan_out.release_mailboxes(now + MAX_HOLD_TIME);
+    fan_out.release_mailboxes(now);
     assert!(first.is_ready());
 }

@@ -222,9 +222,7 @@ impl Replica {
             );
             self.applied_count += 1;
             self.deliver_notices();
-            let has_unfinished_step = self.mesh.has_unfinished_step();
-            self.fan_out.finish_entry(has_unfinished_step);
-            if has_unfinished_step {
+            if self.mesh.has_unfinished_step() {
                 self.batcher.request_batch();
             }
             self.send_raft_packets(entry, now_ms);
