@@ -4,7 +4,7 @@ use ceview_model::{Endpoints, NodeId};
 
 use super::peerings::PeeringDraft;
 use crate::generations::Draft;
-use crate::{Ack, Behavior, Mesh, NodeSet, Notice, Observer, ReplicaId, Report};
+use crate::{Ack, Mesh, NodeSet, Notice, Observer, ReplicaId, Report};
 
 impl Mesh {
     /// Applies the batch `sequence` of `replica`, unless a later one has been applied.

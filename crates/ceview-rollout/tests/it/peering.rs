@@ -132,7 +132,8 @@ fn a_large_pass_continues_in_later_entries_and_follows_changes_between_them() {
     assert!(count_peerings(&fleet) < 60 * 240);
     let interrupted = Mesh::decode(&fleet.mesh.encode()).unwrap();
     fleet.submit(Action::Revoke("scanner-299".into()));
-    fleet.run_for(Duration::from_millis(200));
+    // The frozen nodes hold the credit of the first slices for a second.
+    fleet.run_for(Duration::from_millis(1100));
     assert_eq!(count_peerings(&fleet), 60 * 239);
 
     fleet.mesh = interrupted;
