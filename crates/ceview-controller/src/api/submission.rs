@@ -63,12 +63,17 @@ pub struct Writer {
 #[derive(PartialEq)]
 struct Basis {
     policy: PolicyBasis,
+    revision: u64,
     settings: Settings,
 }
 
 impl Basis {
     fn from_mesh(mesh: &Mesh) -> Self {
-        Self { policy: mesh.get_policy_basis(), settings: mesh.settings().clone() }
+        Self {
+            policy: mesh.get_policy_basis(),
+            revision: mesh.get_policy_revision(),
+            settings: mesh.settings().clone(),
+        }
     }
 }
 

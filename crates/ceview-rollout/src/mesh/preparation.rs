@@ -57,6 +57,11 @@ impl Mesh {
         }
     }
 
+    /// Returns what a prepared translation depends on. Unlike the basis, a start changes it.
+    pub fn get_policy_revision(&self) -> u64 {
+        self.policies.revision()
+    }
+
     /// Returns whether the policy has changed since `request` was prepared on it.
     pub fn is_outdated(&self, request: &Request) -> bool {
         match (&request.action, &request.translation) {

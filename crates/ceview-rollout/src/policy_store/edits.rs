@@ -5,10 +5,12 @@ use std::sync::Arc;
 use ceview_model::ChangeId;
 use ceview_policy::{Elements, MergeConflict, TextPatch, compute_checksum, merge_policy};
 
-use super::{INITIAL_POLICY_TEXT, PolicyStore, PolicyVersion, VersionState};
+use super::{INITIAL_POLICY_TEXT, PolicyStore, PolicyVersion, TextLog, VersionState};
 use crate::{ChangeKind, Refusal};
 
 const MAX_EXCERPT_BYTES: usize = 200;
+/// Bounds the search for the text that a queued change had before a renumber.
+const MAX_SEARCHED_TEXT_COUNT: usize = 64;
 const REPEAT_HELP: &str = "repeat the edit on the result of `ceview policy get`";
 
 pub struct TextEdit {
@@ -72,7 +74,18 @@ impl PolicyStore {
             later.take_while(|(it, _)| it.is_aborted || it.kind == ChangeKind::Renumber);
         let renumbers = renumbers.filter(|(it, _)| !it.is_aborted && it.edits_text());
         let rewritten = renumbers.map(|(it, position)| (self.texts.build_text(it.text), position));
-        let mut texts = std::iter::once((text, position)).chain(rewritten);
+        // A renumber replaces the text of a queued change. The log has the earlier one just before it.
+        let earlier = (0..self.history.len().min((position - self.first_position) as usize)).rev();
+        let earlier =
+            earlier.map(|index| (&self.history[index], self.first_position + index as u64));
+        let replaced = earlier
+            .filter(|(it, _)| it.kind == ChangeKind::Renumber && it.id > base_id)
+            .flat_map(|(it, position)| {
+                TextLog::iter_ids_back(it.text, it.previous_text).map(move |id| (id, position))
+            })
+            .take(MAX_SEARCHED_TEXT_COUNT)
+            .map(|(id, position)| (self.texts.build_text(id), position));
+        let mut texts = std::iter::once((text, position)).chain(rewritten).chain(replaced);
         texts.find(|(text, _)| compute_checksum(text) == base_crc32).ok_or_else(|| {
             let message =
                 format!("base_crc32={base_crc32} is not that of a text of change {base_id}");

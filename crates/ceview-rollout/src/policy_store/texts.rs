@@ -61,6 +61,11 @@ impl TextLog {
         }
     }
 
+    /// Iterates over the IDs from `last` back to `first`.
+    pub fn iter_ids_back(last: TextId, first: TextId) -> impl Iterator<Item = TextId> {
+        (first.0..=last.0).rev().map(TextId)
+    }
+
     pub fn forget_oldest(&mut self) {
         let patch = self.patches.pop_front().expect("the newest text is never forgotten");
         self.patch_bytes -= patch.count_bytes();

@@ -115,3 +115,21 @@ fn the_start_of_a_queued_change_outdates_no_prepared_edit() {
     fleet.propose(request).unwrap();
     assert_eq!(*read_policy(&fleet).1, base.1.replace("tcp:1", "tcp:2"));
 }
+
+#[test]
+fn a_base_that_was_queued_during_a_renumber_is_still_found() {
+    let mut fleet = crate::policy_store::build_blocked_site();
+    let id = fleet.apply_grants(&[("*", "tag:server", "tcp:1"), ("*", "10.10.0.0/16", "tcp:2")]);
+    assert_eq!(fleet.get_state(id), ChangeState::Queued);
+    let base = read_policy(&fleet);
+    fleet.submit(Action::Renumber(RenumberRequest {
+        range: "100.64.0.0/16".parse().unwrap(),
+        explicit_addresses: Default::default(),
+        is_retire_manual: true,
+        is_staged: false,
+        deadline: None,
+    }));
+    submit_edit(&mut fleet, &base, "tcp:1", "tcp:3").unwrap();
+    let expected = base.1.replace("tcp:1", "tcp:3").replace("10.10.0.0", "100.64.0.0");
+    assert_eq!(*read_policy(&fleet).1, expected);
+}
