@@ -54,6 +54,24 @@ start of an adoption. It is the one place where a listener decides a direction, 
 allowed both directions, so an error opens nothing that was closed, and it shows in the dry run. `TCP_INFO` could tell the two ends apart,
 because only an active open counts its SYN in `bytes_acked`, but that needs a consistent sample of a busy socket, and was not built.
 
+## Results
+
+A hub and two spokes behind NAT, on wireguard-go, moved to Ceview under four TCP streams with an echo every 2 ms. In nine runs of a test build on an
+overloaded machine, eight of them at once, the longest gap was 0.3 to 0.8 s. The rule change, rotation and renumber that followed had at most 0.07 s.
+
+One TCP stream between the spokes, in one run of each step on that machine (`iperf3`, each direction):
+
+| step | Mbit/s |
+|---|---|
+| before any agent | 573, 581 |
+| one spoke observes | 440, 534 |
+| that spoke filters | 447, 537 |
+| the hub has an agent too | 383, 416 |
+| both spokes have switched, and no longer use the hub | 3,730, 3,440 |
+
+The first dry run listed an `icmp` flow from the hub that no program had opened. A hub sends redirects for what it forwards on the same interface, so
+the report now has only echo requests.
+
 ## What remains
 
 - Rule changes count only peerings, so one can be `complete` while an offline node still passes the removed flow to an unenrolled machine.

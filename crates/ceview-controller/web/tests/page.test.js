@@ -223,6 +223,29 @@ test("a staged renumber shows its next command, and each node's two addresses", 
   await cluster.runCommand("change", "abort", id, "--wait", "aborted");
 });
 
+test("the changes show an old mesh only while machines use one", async () => {
+  await openScreen("Changes");
+  await findCard("Changes").waitFor();
+  assert.equal(await findCard("Old mesh").count(), 0);
+  // A node on an old mesh needs root, so this edits the controller's answer.
+  const isAdoption = (address) => address.pathname === "/v1/adoption";
+  const status = JSON.parse(await cluster.runCommand("adopt", "--dry-run", "--json"));
+  const json = {
+    ...status,
+    observing: { names: ["server-1"], count: 3 },
+    unenforced_pair_count: 3,
+    denied_flows: [{ source: "server-1", destination: MARKUP, service: "tcp:9100" }],
+    denied_flow_count: 1,
+  };
+  await page.route(isAdoption, (route) => route.fulfill({ json }));
+  await openScreen("Overview");
+  await openScreen("Changes");
+  for (const text of ["and 2 more", "Nothing enforces the policy on 3 pairs", MARKUP, "tcp:9100"])
+    await waitForText(text, findCard("Old mesh"));
+  await saveScreenshot("adoption");
+  await page.unroute(isAdoption);
+});
+
 test("a dry run names every connection that a policy would end, and usage the unused rule", async () => {
   const service = createServer((socket) => socket.on("error", () => {}).unref());
   await once(service.listen(0, "127.0.0.1").unref(), "listening");

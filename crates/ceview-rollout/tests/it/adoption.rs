@@ -147,3 +147,16 @@ fn an_agent_of_the_previous_release_gets_no_state_of_its_peers() {
         assert_eq!(updates.flat_map(Update::iter_operations).count(), expected_count);
     }
 }
+
+/// A known issue: see `journal/adoption.md`.
+#[test]
+#[should_panic(expected = "the removed flow can still pass")]
+fn a_removal_waits_for_the_offline_peer_of_an_unenrolled_machine() {
+    let mut fleet = create_fleet();
+    fleet.submit(Action::Adopt { is_staged: true });
+    fleet.request_peering("server-1", "scanner-3");
+    fleet.take_offline("server-1");
+    let id = fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:443")]);
+    fleet.run_for(Duration::from_secs(5));
+    assert_ne!(fleet.get_state(id), ChangeState::Complete, "the removed flow can still pass");
+}
