@@ -37,7 +37,6 @@ async fn get_adoption(
     responses((status = OK, body = Outcome)))]
 async fn start_adoption(submission: Submission) -> JsonResult<Outcome> {
     let AdoptionRequest { staged } = submission.parse_body()?;
-    let max_ended = submission.get_writer().query.max_ended;
     let prepare = move |mesh: &Mesh| {
         mesh.format_version().require(Behavior::Adoptions, "adopting a mesh")?;
         let flows = list_denied_flows(mesh);
@@ -48,10 +47,6 @@ async fn start_adoption(submission: Submission) -> JsonResult<Outcome> {
             flows.len(),
             format_examples(examples, ", ")
         );
-        if max_ended.is_some_and(|limit| flows.len() as u64 > limit) {
-            let refusal = ceview_rollout::Refusal::conflict(warning);
-            return Err(refusal.with_help("`ceview adopt --dry-run` lists them"));
-        }
         let warnings = Vec::from_iter((!flows.is_empty()).then_some(warning));
         Ok(Proposal { warnings, ..Action::Adopt { is_staged: staged }.into() })
     };

@@ -256,7 +256,7 @@ fn an_abort_and_a_restart_keep_the_old_mesh_and_a_stop_closes_it() {
 
 #[test]
 #[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
-fn an_agent_whose_address_differs_leaves_the_old_mesh_alone() {
+fn an_agent_that_cannot_use_its_legacy_interface_leaves_the_old_mesh_alone() {
     let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
     north.run("ip address add 10.10.0.77/24 dev $WG && ip address delete 10.10.0.2/16 dev $WG");
     let mut agent = north.spawn_agent(testbed, &[]);
@@ -264,6 +264,10 @@ fn an_agent_whose_address_differs_leaves_the_old_mesh_alone() {
     assert!(
         agent.read_log().contains("has address=10.10.0.77, and node=north has address=10.10.0.2")
     );
+    let options = ["--tun", "--legacy-interface", "eth0"];
+    let mut agent = north.namespace.run(|| testbed.cluster.spawn_agent("north", &options));
+    assert_eq!(agent.wait_for_exit().code(), Some(1));
+    assert!(agent.read_log().contains("eth0 is neither a WireGuard nor a TUN interface"));
     north.run("ip address flush dev $WG && ip address add 10.10.0.2/16 dev $WG");
     assert!(north.can_connect(south, DENIED_PORT));
 }

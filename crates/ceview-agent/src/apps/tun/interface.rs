@@ -254,11 +254,7 @@ impl Interface {
         let all_links = list_links().context("cannot list the interfaces")?;
         if let Some(LegacyLink { name, .. }) = self.legacy_link.as_deref() {
             let link = all_links.iter().find(|link| link.name == name.as_bytes());
-            anyhow::ensure!(
-                link.is_none_or(|link| link.is_ip_tunnel),
-                "--legacy-interface {name} is neither a WireGuard nor a TUN interface"
-            );
-            self.routing.legacy_index = link.map(|link| link.index);
+            self.routing.legacy_index = link.filter(|it| it.is_ip_tunnel).map(|link| link.index);
         }
         let state = self.routing.read_state().context("cannot read routes")?;
         let endpoints = state.dependencies.iter().filter(|it| it.kind == DependencyKind::Endpoint);

@@ -54,6 +54,13 @@ pub(super) async fn start_interface(
     legacy_name: Option<&str>,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     anyhow::ensure!(legacy_name != Some(name), "--tun and --legacy-interface both name {name:?}");
+    if let Some(legacy_name) = legacy_name {
+        let mut all_links = links::list_links().context("cannot list the interfaces")?.into_iter();
+        anyhow::ensure!(
+            all_links.all(|link| link.is_ip_tunnel || link.name != legacy_name.as_bytes()),
+            "--legacy-interface {legacy_name} is neither a WireGuard nor a TUN interface"
+        );
+    }
     let legacy_link = (legacy_name.map(LegacyLink::open).transpose())
         .context("--legacy-interface needs CAP_NET_RAW")?
         .map(Arc::new);
