@@ -44,6 +44,10 @@ a switch loses nothing. The receiver reports a peer that keeps falling back, and
 The state machine keeps bitmaps of the state that each node has and should have. Advance, revert and abort change only the second, and one
 function moves at most 8,192 nodes in each entry. The model check fails without any one of the four gates.
 
+The first version missed a peer that had not acknowledged the drop of an idle peering. It got no switch, and kept sending on the old mesh after the
+retirement. A wave now also waits for those drops. With the nodes' first reports inside the search, the staged configuration had 843,000 states and took
+195 s, so they are part of the set-up.
+
 ## Observing
 
 A dry run needs the flows of the old mesh, including those between machines that no rule relates. So an observing node keeps a table by address,

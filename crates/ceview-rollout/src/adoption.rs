@@ -27,7 +27,7 @@ pub(crate) struct Adoption {
     published: [RoaringBitmap; 4],
     /// The nodes that have reported a switched peer without a tunnel.
     falling_back: RoaringBitmap,
-    /// The waves that some node has not acknowledged.
+    /// The waves, and the earlier drops of their nodes' peerings, that some node has not acknowledged.
     waves: Vec<Generation>,
     pub change: Option<AdoptionChange>,
     /// An adoption has retired the old mesh.
@@ -157,7 +157,12 @@ impl Adoption {
         for (nodes, other) in self.published.iter_mut().zip(STATES) {
             if other == state { *nodes |= &wave } else { *nodes -= &wave }
         }
+        // A peer that lacks the drop of their peering keeps the node's previous state, and gets no step.
+        let drops = iter_ids(&wave).flat_map(|node_id| common.peerings.iter_dropped_peers(node_id));
+        self.waves.extend(drops.map(|it| it.1).filter(|_| !Gate::DroppedPeering.is_removed()));
         self.waves.push(common.generations.get_next_generation());
+        self.waves.sort_unstable();
+        self.waves.dedup();
         Some((state, wave))
     }
 

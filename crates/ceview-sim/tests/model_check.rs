@@ -69,3 +69,12 @@ fn removing_any_gate_breaks_a_promise() {
         );
     }
 }
+
+#[test]
+fn an_adoption_needs_the_gate_of_dropped_peerings() {
+    let configurations = list_quick_configurations();
+    let configuration = configurations.iter().find(|it| it.name == "adoption-peering").unwrap();
+    let counterexample =
+        check_configuration(configuration, Some(Gate::DroppedPeering)).unwrap_err();
+    assert!(counterexample.violation.to_string().contains("share no path"), "{counterexample}");
+}

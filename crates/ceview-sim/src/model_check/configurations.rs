@@ -49,6 +49,8 @@ pub struct Configuration {
     pub peerings: Vec<(Slot, Slot)>,
     /// Whether they exist from the start.
     pub is_peered: bool,
+    /// Submitted before the search, which starts once every node has followed them.
+    pub prelude: Vec<Operation>,
     /// Submitted in this order, at any time.
     pub script: Vec<Operation>,
     /// The deadline of each change.
@@ -86,6 +88,7 @@ impl Configuration {
             grants: vec![Grant::between(0, 1, 1), Grant::between(0, 1, 2)],
             peerings: vec![(0, 1)],
             is_peered: true,
+            prelude: Vec::new(),
             script: script.into(),
             deadline: None,
             reorders_grants: false,

@@ -45,6 +45,9 @@ impl State {
                 .client
                 .request_peering(PeerTarget::Name(format_name(peer)));
         }
+        for (operation, key) in configuration.prelude.iter().zip(3000..) {
+            state.operate(configuration, operation, key)?;
+        }
         let is_routine = |step: &Step| matches!(step, Step::Receive(_) | Step::Report(_));
         while let Some(step) = state.list_steps(configuration).into_iter().find(is_routine) {
             state.take_step(configuration, step)?;

@@ -18,7 +18,7 @@ pub(crate) fn check_legacy_paths(mesh: &Mesh, nodes: &[RunningNode<'_>]) -> Resu
         let [sent, received] = [(sender, receiver), (receiver, sender)].map(|(node, peer)| {
             (node.view.local.legacy, node.view.peers[&peer.view.local.id].record.legacy)
         });
-        // A script reports the interfaces after the peering, which an agent does before it forwards.
+        // The set-up reports the interfaces after the peering. An agent does so before it forwards.
         if [sent.1, received.1].contains(&LegacyState::Absent) {
             continue;
         }
