@@ -16,13 +16,13 @@ that share one LAN prefix, with failover in 2 s, 1,000 devices on a gateway, and
 | D. One active gateway runs an ordinary node for each device. A standby enrolls it again with new keys, as a new instance (R28) | Unchanged. The old gateway is an earlier instance, which the gates already count | Needs a controller. Peers of 0.4.0 see only a `SetKeys` | One node: 500,000 devices cost what 500,000 agents do |
 
 D was built. A to C were rejected on paper and have no measurements. D touches no gate, filter or handshake, and "the generation is the lowest of
-the leased gateways" is the existing rule for earlier instances. Its price is that an isolated site cannot fail over. B is the way to remove that,
-once no agent of 0.4.0 is left.
+the leased gateways" is the existing rule for earlier instances. Its price was that an isolated site could not fail over, which
+[a copy on the standby](gateway-failover.md) has since removed.
 
 A first version of D used `token create --replace` for the takeover. That gives the device a new node ID, drops its peerings, and saves one
 revocation for each device: 1,000 changes for one failover. `take_over_device` keeps the ID and the peerings, so open connections also survive.
 
-A stock WireGuard client fits as a second `DeviceLink`: the node and the takeover stay, and only the last hop in `gateway/device.rs` differs.
+[A stock WireGuard client](wireguard-clients.md) is a second `DeviceLink`: the node and the takeover stay, and only the last hop differs.
 
 ## Who is active
 
@@ -40,6 +40,7 @@ A failed uplink first stopped the devices for 18 s, or 53 s with `--metered`. Th
 and the standby then counted 10 s more. The beacon now changes when a heartbeat is 1.5 s overdue, and the standby counts 5 s, which covers a redial.
 It sends a heartbeat of its own meanwhile, because both gateways can be behind the failed link, and its claim would arrive after that link's return.
 A takeover within 2 s would need several heartbeats a second, and would follow each failure of a controller, so it was not built.
+[UDP probes of all controllers](gateway-failover.md) later did it.
 
 ## The last hop
 
@@ -74,5 +75,5 @@ A takeover of one device takes 0.52 to 0.69 s, nearly all of it the 0.6 s withou
 
 ## Not covered
 
-The model check and the packet-level simulation have no gateway. `arbitrary_reports/devices.rs` mixes takeovers into random entries and checks the
-state's invariants, and `tests/it/devices.rs` fails a gateway at each tick of three concurrent transitions.
+The model check has no gateway. The simulation has two, whose claims a script decides (`simulation/devices.rs`), and `tools/promise_check/devices.py`
+kills real ones. Neither has a handover of copies, which only `system_tun/devices.rs` and the unit test in `gateway/handover.rs` cover.

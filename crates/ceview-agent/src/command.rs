@@ -31,6 +31,7 @@ pub(crate) enum Command {
     CaptureSyn(doctor::SynCapture),
     SetListenersBound,
     SetGatewayReport(Box<ceview_model::GatewayReport>),
+    SetControlPaused(bool),
     HandleRouteChange,
     RequestHeartbeat,
     ShutDown,

@@ -40,6 +40,8 @@ pub struct NodeConfig {
     pub has_legacy_interface: bool,
     /// The node stands for a device behind this gateway, whose connections outlive the gateway.
     pub is_device: bool,
+    /// Dials no controller, because the node is a copy of one that another gateway may still run.
+    pub is_control_paused: bool,
     pub hooks: Hooks,
     pub platform: Arc<dyn Platform>,
 }
@@ -61,6 +63,7 @@ impl NodeConfig {
             former_exclusions: Default::default(),
             has_legacy_interface: false,
             is_device: false,
+            is_control_paused: false,
             hooks: Hooks::default(),
             platform: Arc::new(OperatingSystem),
         }

@@ -1,46 +1,110 @@
-//! `--gateway`: puts LAN hosts without an agent on the mesh (`docs/devices.md`).
+//! Puts LAN hosts and stock WireGuard clients on the mesh (`docs/devices.md`).
 //!
 //! The controllers assign each group of devices to one of its gateways. That gateway runs an ordinary
-//! node for each device, and routes between the LAN and those nodes. The others listen for its
+//! node for each device, and routes between the devices and those nodes. The others listen for its
 //! beacons, and claim the group when they stop.
 
+mod channel;
+mod client_tunnel;
+mod clients;
 mod device;
 mod device_nodes;
 mod election;
 mod frames;
+mod handover;
 mod lan;
+mod mirror;
+mod neighbor;
 mod router;
+mod state;
+mod supervisor;
+mod uplink;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
-use ceview_model::control::ClusterInfo;
-use ceview_model::{DeviceLink, GatewayAssignment, GatewayReport, GatewayStatus, NodeId};
-use ceview_node::Node;
-use ceview_proto::EnrollmentToken;
+use ceview_model::{WireguardKey, parse_endpoint};
+use ceview_wireguard::PrivateKey;
+use smol_str::{SmolStr, format_smolstr};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use self::device_nodes::{DeviceNodes, StopMode};
+use self::clients::{ClientServer, ClientSockets};
+use self::device_nodes::DeviceContext;
 use self::lan::Lan;
+use self::mirror::{SyncRequest, SyncResponse};
 use self::router::Router;
+pub use self::state::{DeviceReport, GatewayState, GroupReport, GroupRole};
+use self::supervisor::Supervisor;
+use self::uplink::Uplink;
+use crate::apps::AppArgs;
 use crate::{Host, NodeConfig, NodeHandle};
 
 const DEVICE_DIRECTORY_NAME: &str = "devices";
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const DEFAULT_CLIENT_PORT: u16 = 51820;
+const REQUEST_QUEUE_LENGTH: usize = 16;
+/// How long a report waits for the ARP replies that it has asked for.
+const ARP_WAIT: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Default, clap::Args)]
+pub struct GatewayArguments {
+    /// Carry the devices whose `via` selects this node. IP is an unused address of their LAN, the
+    /// same on each of their gateways, to which they route the mesh's range
+    #[arg(long = "gateway", value_name = "IP", conflicts_with = "node_count")]
+    pub router_address: Option<Ipv4Addr>,
+    /// Carry the WireGuard clients whose `via` selects this node. They send to HOST:PORT, and the agent
+    /// listens on that UDP port [default with --gateway: IP:51820]
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "node_count")]
+    #[arg(value_parser = |text: &str| parse_endpoint(text).map(|_| SmolStr::from(text)))]
+    pub wireguard_endpoint: Option<SmolStr>,
+}
+
+impl GatewayArguments {
+    pub fn is_enabled(&self) -> bool {
+        self.router_address.is_some() || self.wireguard_endpoint.is_some()
+    }
+}
+
+enum SupervisorRequest {
+    /// From the standby with this channel key.
+    Sync(WireguardKey, SyncRequest, oneshot::Sender<SyncResponse>),
+    GetState(oneshot::Sender<GatewayState>),
+}
+
+#[derive(Clone)]
+pub(crate) struct GatewayHandle(mpsc::Sender<SupervisorRequest>);
+
+impl GatewayHandle {
+    /// Returns `None` once the gateway has stopped.
+    pub async fn get_state(&self) -> Option<GatewayState> {
+        let request_state = async || {
+            let (reply, state) = oneshot::channel();
+            self.0.send(SupervisorRequest::GetState(reply)).await.ok()?;
+            state.await.ok()
+        };
+        // The first request asks the LAN hosts that have been silent.
+        if request_state().await?.router_address.is_some() {
+            tokio::time::sleep(ARP_WAIT).await;
+        }
+        request_state().await
+    }
+}
 
 /// A gateway that has its sockets and its data directory, and has not started.
 pub(crate) struct GatewayResources {
-    lan: Lan,
+    sockets: ClientSockets,
+    endpoint: SmolStr,
     host: Host,
     device_config: NodeConfig,
+    dns_upstreams: Arc<[SocketAddr]>,
 }
 
 pub(crate) struct Gateway {
+    pub handle: GatewayHandle,
     stop: DropGuard,
     task: JoinHandle<()>,
 }
@@ -48,12 +112,28 @@ pub(crate) struct Gateway {
 impl GatewayResources {
     /// `config` is that of the gateway's own node.
     pub fn open(
-        router_address: Ipv4Addr,
+        arguments: &GatewayArguments,
+        apps: &AppArgs,
         data_directory: &Path,
         config: &NodeConfig,
     ) -> anyhow::Result<Self> {
-        let lan =
-            Lan::open(router_address).with_context(|| format!("--gateway {router_address}"))?;
+        let GatewayArguments { router_address, wireguard_endpoint } = arguments;
+        let open_lan = |it| Lan::open(it).map(Arc::new).with_context(|| format!("--gateway {it}"));
+        let lan = router_address.map(open_lan).transpose()?;
+        let default_endpoint =
+            router_address.map(|it| format_smolstr!("{it}:{DEFAULT_CLIENT_PORT}"));
+        let endpoint = wireguard_endpoint.clone().or(default_endpoint).unwrap_or_default();
+        let (_, port) = parse_endpoint(&endpoint).map_err(anyhow::Error::msg)?;
+        // On a machine with several addresses, replies have to come from the one in the clients' files.
+        let bind = |address| config.platform.bind_udp(address, 0);
+        let bind_endpoint = |endpoint: &SmolStr| {
+            (endpoint.parse().ok().and_then(|address| bind(address).ok()))
+                .map_or_else(|| bind((Ipv6Addr::UNSPECIFIED, port).into()), Ok)
+                .with_context(|| {
+                    format!("--wireguard-endpoint {endpoint}: cannot bind UDP port {port}")
+                })
+        };
+        let socket = wireguard_endpoint.as_ref().map(bind_endpoint).transpose()?;
         let device_config = NodeConfig {
             listen: SocketAddr::new(config.listen.ip(), 0),
             control_source: config.control_source,
@@ -63,27 +143,46 @@ impl GatewayResources {
             ..NodeConfig::new("", None)
         };
         Ok(Self {
-            lan,
+            sockets: ClientSockets { socket, lan, port },
+            endpoint,
             host: Host::open(&data_directory.join(DEVICE_DIRECTORY_NAME))?,
             device_config,
+            dns_upstreams: apps.dns_upstream.as_slice().into(),
         })
     }
 
     pub fn start_gateway(self, node: NodeHandle) -> anyhow::Result<Gateway> {
-        let stop = CancellationToken::new();
-        let router =
-            Router::start(self.lan, &stop).context("cannot start the gateway's threads")?;
-        let supervisor = Supervisor {
-            node,
-            nodes: DeviceNodes::new(self.host, router.clone(), self.device_config),
-            router,
-            token_secret: rand::random(),
-            cluster: None,
-            assignment: None,
-            status: None,
+        let Self { sockets, endpoint, host, device_config, dns_upstreams } = self;
+        let (stop, lan, channel_key) =
+            (CancellationToken::new(), sockets.lan.clone(), PrivateKey::generate());
+        let (sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
+        let (handle, election, uplink) =
+            (GatewayHandle(sender), Arc::default(), Arc::<Uplink>::default());
+        let clients =
+            ClientServer::start(sockets, &stop).context("cannot start the gateway's threads")?;
+        let start_router = |lan| {
+            // The channel's TCP port has the number of the probes' UDP port, which may be taken for TCP.
+            let NodeConfig { platform, listen, .. } = &device_config;
+            let mut attempts = (0..16).map(|_| {
+                let socket = platform.bind_udp(*listen, 0)?;
+                let port = socket.local_address().port();
+                Ok((platform.listen_tcp((Ipv4Addr::UNSPECIFIED, port).into())?, socket, port))
+            });
+            let first: std::io::Result<_> = attempts.next().expect("the range is not empty");
+            let (listener, socket, port) =
+                first.or_else(|error| attempts.flatten().next().ok_or(error))?;
+            let server = mirror::serve_standbys(listener, channel_key.clone(), handle.clone());
+            tokio::spawn(stop.clone().run_until_cancelled_owned(server));
+            tokio::spawn(stop.clone().run_until_cancelled_owned(uplink.clone().run_probes(socket)));
+            Router::start(lan, Arc::clone(&election), clients.clone(), uplink.clone(), port, &stop)
         };
-        let task = tokio::spawn(supervisor.run(stop.clone()));
-        Ok(Gateway { stop: stop.drop_guard(), task })
+        let router =
+            lan.map(start_router).transpose().context("cannot start the gateway's router")?;
+        let config = watch::Sender::new(device_config);
+        let context = DeviceContext { host, router, clients, dns_upstreams, config };
+        let supervisor = Supervisor::new(node, context, election, uplink, channel_key, endpoint);
+        let task = tokio::spawn(supervisor.run(requests, stop.clone()));
+        Ok(Gateway { handle, stop: stop.drop_guard(), task })
     }
 }
 
@@ -93,105 +192,5 @@ impl Gateway {
     pub async fn shut_down(self) {
         drop(self.stop);
         let _ = self.task.await;
-    }
-}
-
-/// Follows the assignment of the gateway's node, and gives it the election's status to report.
-struct Supervisor {
-    node: NodeHandle,
-    nodes: DeviceNodes,
-    router: Arc<Router>,
-    token_secret: [u8; 32],
-    /// What the devices' enrollment token describes.
-    cluster: Option<Arc<ClusterInfo>>,
-    /// What `nodes` runs.
-    assignment: Option<Arc<GatewayAssignment>>,
-    /// What the node reports.
-    status: Option<GatewayStatus>,
-}
-
-impl Supervisor {
-    async fn run(mut self, stop: CancellationToken) {
-        while stop.run_until_cancelled(tokio::time::sleep(POLL_INTERVAL)).await.is_some() {
-            self.follow_node().await;
-        }
-        self.nodes.suspend_nodes().await;
-    }
-
-    async fn follow_node(&mut self) {
-        let read_state = |node: &Node| {
-            // A gateway that is cut off, revoked or a duplicate carries nothing.
-            let assignment = node.get_gateway_assignment().filter(|_| node.is_forwarding());
-            let is_connected = node.has_responsive_controller(Instant::now());
-            (assignment.cloned(), node.client().cluster().clone(), is_connected)
-        };
-        let Some((assignment, cluster, is_connected)) = self.node.read_node(read_state).await
-        else {
-            return;
-        };
-        *self.router.connected_at.lock() = is_connected.then(Instant::now);
-        if self.cluster.as_ref().is_none_or(|known| !Arc::ptr_eq(known, &cluster)) {
-            let ClusterInfo { controllers, trust_anchors, .. } = ClusterInfo::clone(&cluster);
-            let token = EnrollmentToken { controllers, trust_anchors, secret: self.token_secret };
-            self.nodes.config.send_modify(|config| config.token = Some(token.to_string().into()));
-            self.cluster = Some(cluster);
-        }
-        if assignment.as_ref().map(|it| it.revision)
-            != self.assignment.as_ref().map(|it| it.revision)
-        {
-            let gateway_id = self.node.get_state().node_id;
-            self.router
-                .election
-                .lock()
-                .set_assignment(gateway_id, assignment.clone().unwrap_or_default());
-            match &assignment {
-                Some(assignment) => self.run_devices(gateway_id, assignment).await,
-                None => self.nodes.suspend_nodes().await,
-            }
-            self.assignment = assignment;
-        }
-        if self.router.election.lock().take_heartbeat_request() {
-            self.node.request_heartbeat().await;
-        }
-        let status = self.router.election.lock().build_status();
-        if self.status.replace(status.clone()).as_ref() != Some(&status) {
-            let report = GatewayReport { token_secret: self.token_secret, status };
-            self.node.set_gateway_report(report).await;
-        }
-    }
-
-    async fn run_devices(&mut self, gateway_id: Option<NodeId>, assignment: &GatewayAssignment) {
-        let (active, standby): (Vec<_>, Vec<_>) =
-            assignment.groups.iter().partition(|group| group.active_gateway == gateway_id);
-        let (network, router_address) = (self.router.lan.network, self.router.lan.router_address);
-        let (mut devices, mut addresses) = (BTreeMap::new(), BTreeSet::from([router_address]));
-        let mut skipped = Vec::new();
-        for &(node_id, DeviceLink::Lan(address)) in active.iter().flat_map(|group| &group.devices) {
-            match network.contains(&address) && addresses.insert(address) {
-                true => drop(devices.insert(node_id, address)),
-                false => skipped.push(address),
-            }
-        }
-        if let Some(example) = skipped.first() {
-            tracing::warn!(count = skipped.len(), %example, %network, "skipping the devices whose lan_address is outside the LAN, or is that of --gateway or of another device");
-        }
-        let standby_devices =
-            BTreeSet::from_iter(standby.iter().flat_map(|it| &it.devices).map(|it| it.0));
-        tracing::info!(
-            active_count = devices.len(),
-            standby_count = standby_devices.len(),
-            "carrying devices"
-        );
-        // A device that is missing from a group that this gateway still has was revoked.
-        let previous_groups = self.assignment.iter().flat_map(|it| &it.groups);
-        let kept_groups =
-            previous_groups.filter(|it| active.iter().any(|group| group.via == it.via));
-        let kept_devices =
-            BTreeSet::from_iter(kept_groups.flat_map(|it| &it.devices).map(|it| it.0));
-        let get_stop_mode = |node_id| match kept_devices.contains(&node_id) {
-            true => StopMode::Remove,
-            false => StopMode::Discard,
-        };
-        self.nodes.set_devices(devices, get_stop_mode).await;
     }
 }

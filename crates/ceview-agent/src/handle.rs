@@ -146,6 +146,10 @@ impl NodeHandle {
         self.send_command(Command::SetGatewayReport(Box::new(report))).await;
     }
 
+    pub(crate) async fn set_control_paused(&self, is_paused: bool) {
+        self.send_command(Command::SetControlPaused(is_paused)).await;
+    }
+
     pub(crate) async fn request_heartbeat(&self) {
         self.send_command(Command::RequestHeartbeat).await;
     }

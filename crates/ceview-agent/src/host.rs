@@ -155,6 +155,9 @@ impl Host {
         node.set_device(config.is_device);
         node.set_former_exclusions(config.former_exclusions.clone(), read_now().instant);
         node.set_legacy_interface(config.has_legacy_interface);
+        if config.is_control_paused {
+            node.set_control_paused(true, Instant::now());
+        }
         node.restore_flows(&stored_flows, config.awaits_interface, get_flow_clock(), read_now());
         let task = Box::new(NodeTask::new(
             node,

@@ -44,6 +44,7 @@ pub use ceview_node::{FlowRefusal, Refusal, StopReason};
 pub use config::NodeConfig;
 pub use descriptors::RESERVED_FILE_COUNT;
 pub use error::AgentError;
+pub use gateway::{DeviceReport, GatewayArguments, GatewayState, GroupReport, GroupRole};
 pub use handle::{NodeHandle, NodeState};
 pub use host::{DiskImage, Host};
 pub use http_proxy::HttpProxyPlatform;

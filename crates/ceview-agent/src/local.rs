@@ -56,6 +56,7 @@ pub struct Services {
     pub nodes: Vec<NodeHandle>,
     /// Present if there is exactly one node.
     pub apps: Option<Apps>,
+    pub(crate) gateway: Option<crate::gateway::GatewayHandle>,
 }
 
 /// Removes the socket file when dropped.
@@ -159,7 +160,11 @@ async fn answer_client(mut stream: UnixStream, services: Arc<Services>) -> anyho
     BufReader::new((&mut stream).take(MAX_REQUEST_BYTES)).read_until(b'\n', &mut line).await?;
     let reply = match (serde_json::from_slice(&line), &services.apps) {
         (Ok(Request::Status { name }), _) => {
-            serde_json::to_vec(&list_statuses(&services.nodes, name).await)
+            let mut result = list_statuses(&services.nodes, name).await;
+            if let (Ok([report]), Some(gateway)) = (result.as_deref_mut(), &services.gateway) {
+                report.gateway = gateway.get_state().await;
+            }
+            serde_json::to_vec(&result)
         }
         (Ok(Request::Ping(request)), Some(apps)) => {
             serde_json::to_vec(&Ok::<_, String>(apps.ping(&request).await))
@@ -195,6 +200,9 @@ async fn run_checks(services: &Services, name: Option<String>) -> Result<Vec<Che
     let has_tun = services.apps.as_ref().is_some_and(Apps::has_tun);
     let result = Box::pin(node.run_checks(has_tun)).await;
     let mut checks = result.unwrap_or_else(|error| vec![diagnose_exit(&error)]);
+    if let Some(gateway) = &services.gateway {
+        checks.extend(gateway.get_state().await.iter().flat_map(|state| state.diagnose()));
+    }
     if nodes.len() > 1 {
         for check in checks.iter_mut().filter(|check| check.verdict == Verdict::Failed) {
             check.finding.insert_str(0, &format!("name={}: ", node.name()));

@@ -32,8 +32,8 @@ pub struct AgentOptions {
     pub nodes: Vec<NodeConfig>,
     /// Started only if there is exactly one node.
     pub apps: AppArgs,
-    /// Makes the only node a gateway, which routes for its devices at this address of their LAN.
-    pub router_address: Option<std::net::Ipv4Addr>,
+    /// Can make the only node a gateway.
+    pub gateway: crate::GatewayArguments,
     /// The default is 8, or 1 for each 250 nodes, up to the number of cores.
     pub thread_count: Option<usize>,
 }
@@ -84,7 +84,7 @@ fn build_runtimes(options: &AgentOptions) -> std::io::Result<(Runtime, Option<Ru
         count
             if options.nodes.len() == 1
                 && options.apps.tun.is_none()
-                && options.router_address.is_none() =>
+                && !options.gateway.is_enabled() =>
         {
             (build_single()?, Some(build_pool(count - 1)?))
         }
@@ -152,8 +152,10 @@ async fn run_nodes(
             has_former_interface = !config.former_exclusions.is_empty();
         }
     }
-    let gateway = (options.router_address.zip(options.nodes.first()))
-        .map(|(address, config)| GatewayResources::open(address, host.data_directory(), config))
+    let gateway = (options.nodes.first().filter(|_| options.gateway.is_enabled()))
+        .map(|it| {
+            GatewayResources::open(&options.gateway, &options.apps, host.data_directory(), it)
+        })
         .transpose()?;
     let nodes =
         try_join_all(options.nodes.into_iter().map(|config| host.start_node(config))).await?;
@@ -183,7 +185,8 @@ async fn run_nodes(
         _ => notify_ready(),
     }
     let gateway = gateway.map(|it| it.start_gateway(nodes[0].clone())).transpose()?;
-    let services = Arc::new(Services { nodes, apps });
+    let services =
+        Arc::new(Services { nodes, apps, gateway: gateway.as_ref().map(|it| it.handle.clone()) });
     let exit: Option<Result<(), AgentError>> = tokio::select! {
         _ = interrupt.recv() => None,
         _ = terminate.recv() => None,

@@ -54,6 +54,9 @@ pub struct StatusReport {
     /// Dropped packets by reason.
     pub drops: BTreeMap<String, u64>,
     pub control: ControlCounters,
+    /// Absent unless the node is a gateway.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway: Option<crate::GatewayState>,
 }
 
 impl StatusReport {
@@ -87,6 +90,7 @@ impl StatusReport {
             tunnel_count: 0,
             drops: BTreeMap::new(),
             control: ControlCounters::default(),
+            gateway: None,
         }
     }
 }

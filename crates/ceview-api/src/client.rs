@@ -221,6 +221,13 @@ impl Client {
         self.get(&path, &DetailQuery { limit: Some(limit) }).await
     }
 
+    pub async fn get_wireguard_config(
+        &self,
+        name: &str,
+    ) -> Result<crate::WireguardConfig, ClientError> {
+        self.get(&format!("/v1/nodes/{}/wireguard-config", encode_segment(name)), &()).await
+    }
+
     /// Returns the newest saved policy. The next submitted text is sent as a patch of it.
     pub async fn get_policy(&self) -> Result<PolicyText, ClientError> {
         let policy: PolicyText = self.get("/v1/policy", &()).await?;

@@ -112,6 +112,18 @@ export interface MeshNode {
     session_count: number;
   } | null;
   error: string | null;
+  device?: {
+    via: string;
+    lan_address: string | null;
+    wireguard: {
+      key: string;
+      is_key_retired: boolean;
+      new_key: string | null;
+      is_gateway_key_exposed: boolean;
+    } | null;
+    active_gateway: string | null;
+    standby_gateways: string[];
+  };
 }
 
 export interface NodeDetail extends MeshNode {

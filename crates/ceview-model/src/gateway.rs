@@ -1,19 +1,65 @@
 //! What a gateway and the controllers tell each other about devices (`docs/devices.md`).
 
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 
+use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, format_smolstr};
 
-use crate::NodeId;
+use crate::{NodeId, WireguardKey};
 
 const DEVICE_NAME_PREFIX: &str = "device-";
+
+/// Every WireGuard client routes this range to its gateway. It has the next two addresses, and the
+/// aliases of the mesh addresses that the client's file does not route.
+pub const CLIENT_RANGE: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(198, 18, 0, 0), 15);
+pub const CLIENT_DNS_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
+/// The address of each client's interface. A gateway tells its clients apart by their keys.
+pub const CLIENT_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 2);
 
 /// How a gateway reaches a device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum DeviceLink {
     /// Unencrypted IPv4 on the gateway's LAN, where the device has this address.
     Lan(Ipv4Addr),
+    /// A tunnel to a stock WireGuard client, which has used this key last.
+    Wireguard(WireguardKey),
+}
+
+/// The private key that the gateways of a group share, because a client has only one peer.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GatewaySecret(pub [u8; 32]);
+
+impl std::fmt::Debug for GatewaySecret {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("GatewaySecret(..)")
+    }
+}
+
+/// What one configuration file of a WireGuard client fixes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClientConfig {
+    pub key: WireguardKey,
+    pub gateway_secret: GatewaySecret,
+    /// The mesh addresses that the file routes, besides [`CLIENT_RANGE`].
+    pub routes: Arc<[Ipv4Net]>,
+}
+
+/// The files with which a WireGuard client can connect.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClientConfigs {
+    /// `None` once a rotation's deadline has cut the client off.
+    pub current: Option<ClientConfig>,
+    /// Replaces `current` at its first handshake.
+    pub next: Option<ClientConfig>,
+}
+
+impl ClientConfigs {
+    /// Iterates over the older one first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &ClientConfig> {
+        self.current.iter().chain(&self.next)
+    }
 }
 
 /// The devices that have one `via` selector. One gateway at a time runs all of their nodes.
@@ -21,9 +67,13 @@ pub enum DeviceLink {
 pub struct DeviceGroup {
     pub via: SmolStr,
     pub active_gateway: Option<NodeId>,
-    /// Increases whenever `active_gateway` changes.
+    /// Increases whenever a gateway has to enroll the devices again.
     pub term: u64,
+    /// The devices that have a node, sorted by their link.
     pub devices: Vec<(NodeId, DeviceLink)>,
+    pub clients: Vec<(NodeId, ClientConfigs)>,
+    /// The active and the standby gateways, each with its [`GatewayStatus::channel_key`].
+    pub gateways: Vec<(NodeId, WireguardKey)>,
 }
 
 /// The groups whose `via` selects one gateway.
@@ -43,6 +93,40 @@ pub struct GatewayStatus {
     pub heard_groups: Vec<u32>,
     /// The groups that it asks to become the active gateway of.
     pub claimed_groups: Vec<u32>,
+    /// The groups for whose devices it has the keys of the active gateway.
+    pub mirrored_groups: Vec<u32>,
+    /// The next keys of clients that have had a handshake. The gateway refuses their earlier keys.
+    pub confirmed_keys: Vec<WireguardKey>,
+    /// The `host:port` at which WireGuard clients reach it.
+    pub endpoint: SmolStr,
+    /// Authenticates its process to the other gateways of its groups.
+    pub channel_key: Option<WireguardKey>,
+}
+
+impl GatewayStatus {
+    /// Limits each list to `max_length`, and discards an invalid `endpoint`.
+    pub fn sanitize(&mut self, max_length: usize) {
+        for list in [&mut self.heard_groups, &mut self.claimed_groups, &mut self.mirrored_groups] {
+            list.truncate(max_length);
+        }
+        self.confirmed_keys.truncate(max_length);
+        if parse_endpoint(&self.endpoint).is_err() {
+            self.endpoint = SmolStr::default();
+        }
+    }
+}
+
+/// Returns the host and the port of `endpoint`. It becomes a line of a file that `wg-quick` runs as root.
+pub fn parse_endpoint(endpoint: &str) -> Result<(&str, u16), &'static str> {
+    let is_name = |host: &str| {
+        (1..=253).contains(&host.len())
+            && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-".contains(&byte))
+    };
+    let parts = endpoint.rsplit_once(':').and_then(|(host, port)| {
+        let is_valid = is_name(host) || endpoint.parse::<std::net::SocketAddr>().is_ok();
+        Some((host, port.parse().ok().filter(|&port| is_valid && port != 0)?))
+    });
+    parts.ok_or("expected HOST:PORT, such as vpn.example.com:51820 or [2001:db8::1]:51820")
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

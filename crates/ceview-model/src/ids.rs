@@ -72,6 +72,16 @@ define_public_key! {
     WireguardKey
 }
 
+impl std::str::FromStr for WireguardKey {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let bytes = base64::Engine::decode(&STANDARD, text.trim()).ok();
+        let key = bytes.and_then(|bytes| bytes.try_into().ok()).map(Self);
+        key.ok_or("expected the 44 characters that `wg pubkey` prints")
+    }
+}
+
 define_public_key! {
     /// The Ed25519 public key that authenticates a node's control connection.
     IdentityKey

@@ -27,8 +27,9 @@ pub use address_report::{
 pub use check_request::{CheckCause, ConnectionCheckRequest};
 pub use fencing::{FencingToken, LeaseHistory, LeaseNumber};
 pub use gateway::{
-    DeviceGroup, DeviceLink, GatewayAssignment, GatewayReport, GatewayStatus, format_device_name,
-    parse_device_name,
+    CLIENT_ADDRESS, CLIENT_DNS_ADDRESS, CLIENT_RANGE, ClientConfig, ClientConfigs, DeviceGroup,
+    DeviceLink, GatewayAssignment, GatewayReport, GatewaySecret, GatewayStatus, format_device_name,
+    parse_device_name, parse_endpoint,
 };
 pub use ids::{
     ChangeId, Generation, Head, HistoryHash, IdentityKey, InstanceId, LockId, NodeId, WireguardKey,
@@ -44,3 +45,6 @@ pub use rules::{
 pub use succession::KeyChain;
 pub use usage::{ServiceUse, UsageQuery, UsageReport};
 pub use view::{Delta, EditedServices, NodeView, Operation, Peer, Update, UpdateError, ViewChange};
+
+/// The DNS domain of the nodes.
+pub const DOMAIN: &str = "ceview.internal";

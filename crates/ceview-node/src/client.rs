@@ -1,6 +1,7 @@
 //! The node's side of the control protocol.
 
 mod acks;
+mod export;
 mod fencing;
 mod inbound;
 mod outbound;

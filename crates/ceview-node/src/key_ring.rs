@@ -108,10 +108,15 @@ impl KeyRing {
         &self.pairs[..self.persisted_count]
     }
 
-    /// Returns the persisted pair that `view` has in use, or else the oldest.
+    /// Returns the persisted pair that `view` has in use, or else the oldest of its own. A device
+    /// can enroll with earlier pairs that it has inherited.
     pub fn find_active(&self, view: Option<&NodeView>) -> Option<&KeyPair> {
         let (pairs, active_key) = (self.get_persisted(), view.map(|view| view.local.keys.active()));
-        pairs.iter().find(|pair| Some(pair.wireguard_key) == active_key).or(pairs.first())
+        pairs
+            .iter()
+            .find(|pair| Some(pair.wireguard_key) == active_key)
+            .or_else(|| self.find_persisted(KeyRequest::ENROLLMENT))
+            .or(pairs.first())
     }
 
     pub fn find_persisted(&self, request: KeyRequest) -> Option<&KeyPair> {

@@ -40,6 +40,11 @@ pub struct StoredLease {
 }
 
 impl StoredLease {
+    /// Moves an exported lease to another machine, whose clocks read `asked_at` before the export.
+    pub fn import(self, asked_at: ClockReading) -> Self {
+        Self { saved_at: asked_at, ..self }
+    }
+
     /// Returns the time left at `now`, or `None` if there is none or it cannot be known.
     fn get_remaining_ms(&self, now: ClockReading) -> Option<u64> {
         let elapsed_ms = if now.boot_id == self.saved_at.boot_id {
@@ -132,15 +137,14 @@ impl LeaseState {
     }
 
     pub fn to_stored(&self, instance: InstanceId, now: ClockReading) -> Option<StoredLease> {
-        let lease = self.get_lease(now.boot_ms).ok().filter(|lease| lease.allows_offline_start)?;
-        let remaining_ms = lease.expires_at - now.boot_ms;
-        Some(StoredLease {
-            epoch: lease.epoch,
-            saved_at: now,
-            remaining_ms,
-            instance,
-            token: lease.token,
-        })
+        self.export(instance, now).filter(|_| self.is_storable())
+    }
+
+    /// Returns the lease in use, even if it allows no offline start.
+    pub fn export(&self, instance: InstanceId, now: ClockReading) -> Option<StoredLease> {
+        let Lease { epoch, expires_at, token, .. } = self.get_lease(now.boot_ms).ok()?;
+        let remaining_ms = expires_at - now.boot_ms;
+        Some(StoredLease { epoch, saved_at: now, remaining_ms, instance, token })
     }
 
     pub fn is_requesting(&self) -> bool {

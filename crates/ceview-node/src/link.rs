@@ -110,6 +110,8 @@ pub(crate) struct ControlLink {
     dials_at: Option<Instant>,
     /// The last controller that answered has refused the node as revoked.
     is_revoked: bool,
+    /// Another machine may run a copy of the node, so it must acknowledge nothing.
+    is_paused: bool,
     /// The controller to which the open connection's has redirected the node.
     move_target: Option<String>,
     /// Until when a node that has lost its connection tries proxies. The controllers themselves
@@ -149,6 +151,7 @@ impl ControlLink {
             dial: None,
             dials_at: Some(now),
             is_revoked: false,
+            is_paused: false,
             move_target: None,
             proxy_deadline: None,
             has_left_proxy: false,
@@ -357,6 +360,17 @@ impl ControlLink {
         }
     }
 
+    /// Closes the connection and dials no other, or else dials again at once.
+    pub fn set_paused(&mut self, client: &mut ControlClient, is_paused: bool, now: Instant) {
+        self.is_paused = is_paused;
+        self.dials_at = self.dials_at.map(|time| time.min(now));
+        if is_paused {
+            self.cancel_dial(|_| true);
+            let cause = "a standby gateway has a copy of this node";
+            self.close_connection(client, FailureKind::Refused, cause, now);
+        }
+    }
+
     pub fn stop_dialing(&mut self) {
         self.dials_at = None;
         self.cancel_dial(|_| true);
@@ -540,7 +554,7 @@ impl ControlLink {
     }
 
     fn get_dial_time(&self, client: &ControlClient) -> Option<Instant> {
-        let dials_at = self.dials_at.filter(|_| self.dial.is_none())?;
+        let dials_at = self.dials_at.filter(|_| self.dial.is_none() && !self.is_paused)?;
         let Some(open) = self.open.as_ref().filter(|_| self.move_target.is_none()) else {
             return Some(dials_at);
         };

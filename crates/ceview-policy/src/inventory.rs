@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::hash::Hash;
 use std::net::Ipv4Addr;
 
-use ceview_model::{Identity, Subject};
+use ceview_model::{DeviceLink, Identity, Subject, WireguardKey};
 use foldhash::HashMap;
 use smol_str::{SmolStr, format_smolstr};
 
@@ -16,7 +16,7 @@ use crate::table::{Column, CsvError, read_table, write_table};
 const NAME: Column =
     Column { headings: &["name", "node", "node name", "hostname"], is_required: true };
 
-const INVENTORY_COLUMNS: [Column; 7] = [
+const INVENTORY_COLUMNS: [Column; 9] = [
     NAME,
     Column { headings: &["address", "ip", "ip address", "ipv4"], is_required: false },
     Column { headings: &["tags", "tag"], is_required: true },
@@ -24,6 +24,8 @@ const INVENTORY_COLUMNS: [Column; 7] = [
     Column { headings: &["export_digest"], is_required: false },
     Column { headings: &["via"], is_required: false },
     Column { headings: &["lan_address", "lan ip"], is_required: false },
+    Column { headings: &["wireguard_key"], is_required: false },
+    Column { headings: &["new_wireguard_key"], is_required: false },
 ];
 
 const ADDRESS_MAP_COLUMNS: [Column; 2] =
@@ -45,8 +47,8 @@ pub struct InventoryRow {
     pub address: Option<Ipv4Addr>,
     /// Identifies the tags and the user with which the row was exported.
     pub export_digest: Option<String>,
-    /// For a device: the selector of its gateways, and its address on their LAN.
-    pub device: Option<(SmolStr, Ipv4Addr)>,
+    /// For a device: the selector of its gateways, its link to them, and the next key of a WireGuard client.
+    pub device: Option<(SmolStr, DeviceLink, Option<WireguardKey>)>,
 }
 
 impl Inventory {
@@ -61,14 +63,14 @@ impl Inventory {
 }
 
 /// Reads the columns `name`, `address` (optional), `tags`, `user` (optional), and for devices `via`
-/// and `lan_address`.
+/// with `lan_address`, or with `wireguard_key` and `new_wireguard_key` (optional).
 pub fn read_inventory(text: &str) -> Result<Inventory, CsvError> {
     let mut rows = Vec::new();
     let (mut name_lines, mut address_lines) = (HashMap::default(), HashMap::default());
     let ([_, _, _, has_user_column, ..], warnings) = read_table(
         text,
         &INVENTORY_COLUMNS,
-        |line, [name, address, tags, user, digest, via, lan_address]| {
+        |line, [name, address, tags, user, digest, via, lan_address, key, new_key]| {
             let name = parse_name(name, validate_name)?;
             insert_unique(&mut name_lines, name.clone(), line)?;
             let address = (!address.is_empty()).then(|| parse_address(address)).transpose()?;
@@ -79,7 +81,9 @@ pub fn read_inventory(text: &str) -> Result<Inventory, CsvError> {
                 address,
                 export_digest: (!digest.is_empty()).then(|| digest.into()),
                 // Without `via`, a LAN address is only a note about a machine that runs an agent.
-                device: (!via.is_empty()).then(|| parse_device(via, lan_address)).transpose()?,
+                device: (!via.is_empty() || !new_key.is_empty())
+                    .then(|| parse_device(via, lan_address, [key, new_key]))
+                    .transpose()?,
             });
             Ok(())
         },
@@ -135,15 +139,30 @@ fn parse_address(cell: &str) -> Result<Ipv4Addr, String> {
     })
 }
 
-fn parse_device(via: &str, lan_address: &str) -> Result<(SmolStr, Ipv4Addr), String> {
-    if lan_address.is_empty() {
-        return Err(format!(
-            "via {} makes this row a device, which needs a lan_address",
-            quote(via)
-        ));
-    }
+fn parse_device(
+    via: &str,
+    lan_address: &str,
+    [key, new_key]: [&str; 2],
+) -> Result<(SmolStr, DeviceLink, Option<WireguardKey>), String> {
+    // The cell is not quoted, because it may be a private key with a typing error.
+    let parse_key = |heading, cell: &str| {
+        cell.parse::<WireguardKey>().map_err(|cause| format!("invalid {heading}: {cause}"))
+    };
+    let link = match (via, lan_address, key) {
+        ("", ..) => return Err("new_wireguard_key needs via and wireguard_key".into()),
+        (_, "", "") => {
+            return Err(format!(
+                "via {} makes this row a device, which needs a lan_address or a wireguard_key",
+                quote(via)
+            ));
+        }
+        (_, _, "") => DeviceLink::Lan(parse_address(lan_address)?),
+        (_, "", _) => DeviceLink::Wireguard(parse_key("wireguard_key", key)?),
+        _ => return Err("a device has either a lan_address or a wireguard_key".into()),
+    };
     let via = parse_name(via, if via.contains(':') { validate_tag } else { validate_name })?;
-    Ok((via, parse_address(lan_address)?))
+    let new_key = (!new_key.is_empty()).then(|| parse_key("new_wireguard_key", new_key));
+    Ok((via, link, new_key.transpose()?))
 }
 
 /// Parses a list of tags, whose `tag:` prefixes are optional.

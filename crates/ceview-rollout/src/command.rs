@@ -341,6 +341,8 @@ pub enum Action {
     ImportDevices {
         reservations: Vec<Reservation>,
         devices: Vec<crate::DeviceRow>,
+        /// Random. A group that needs a key for its WireGuard clients derives it from this.
+        seed: ceview_model::GatewaySecret,
     },
     /// Makes this saved rule change the outcome of a request that only repeats it, and changes nothing
     /// else. An earlier attempt that is still on its way can then not undo a later change.

@@ -5,14 +5,17 @@
 
 use std::collections::BTreeSet;
 
-use ceview_model::{DeviceGroup, DeviceLink, GatewayAssignment, Generation, NodeId};
-use imbl::OrdMap;
+use ceview_model::{
+    ChangeId, ClientConfigs, DeviceGroup, DeviceLink, GatewayAssignment, GatewaySecret, Generation,
+    NodeId, WireguardKey,
+};
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::invariant::ensure;
 use crate::membership::{Members, Membership};
-use crate::{InvariantError, TokenHash};
+use crate::{Gate, InvariantError, StepProgress, TokenHash};
 
 /// Makes the reserved node `name` a device.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,14 +24,25 @@ pub struct DeviceRow {
     /// A tag with its `tag:` prefix, or the name of a node.
     pub via: SmolStr,
     pub link: DeviceLink,
+    /// The key that a WireGuard client will use next.
+    pub new_key: Option<WireguardKey>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Device {
     pub via: SmolStr,
     pub link: DeviceLink,
+    /// Empty unless the device is a WireGuard client.
+    pub configs: ClientConfigs,
     /// The lowest acknowledgement of the instances that takeovers replaced while they were leased.
     pub(crate) replaced_ack: Generation,
+}
+
+impl Device {
+    /// Returns whether a gateway may run its node. A client needs a valid key for that.
+    pub(crate) fn has_node(&self) -> bool {
+        matches!(self.link, DeviceLink::Lan(_)) || self.configs.current.is_some()
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,10 +51,17 @@ pub struct Group {
     /// The gateways that are known to share a LAN with an active one. Only they may take over from
     /// it, because a gateway of another site would reach other hosts at the same LAN addresses.
     pub standby_gateways: BTreeSet<NodeId>,
-    /// The formerly active gateways that may still run nodes of the group.
+    /// The gateways of earlier terms that may still run nodes of the group. A standby can do so
+    /// with a copy of the active gateway's nodes.
     pub(crate) unconfirmed_gateways: BTreeSet<NodeId>,
+    /// The gateways that are or were active or a standby, and so may have private keys of the devices.
+    pub(crate) key_holders: BTreeSet<NodeId>,
     pub(crate) term: u64,
     pub(crate) devices: OrdMap<DeviceLink, NodeId>,
+    /// The active gateway has the devices' private keys from before this term.
+    pub(crate) has_inherited_keys: bool,
+    /// The key for new files of WireGuard clients. No gateway that has lost the group knows it.
+    pub gateway_secret: Option<GatewaySecret>,
 }
 
 /// A node that has reported that it runs with `--gateway`.
@@ -51,6 +72,18 @@ pub(crate) struct Gateway {
     pub revision: u64,
     /// The `via` of each group in that assignment.
     pub selectors: Vec<SmolStr>,
+    /// The groups whose secret it has, including those that it has lost only by a cut-off.
+    pub known_groups: BTreeSet<SmolStr>,
+    pub endpoint: SmolStr,
+    pub channel_key: Option<WireguardKey>,
+}
+
+/// The WireGuard clients of an open rotation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ClientRotation {
+    /// Those that still have the key with which they began it.
+    pub awaited: OrdSet<NodeId>,
+    total_count: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,6 +92,9 @@ pub(crate) struct Devices {
     /// By `via`. No group is empty.
     pub groups: OrdMap<SmolStr, Group>,
     pub gateways: OrdMap<NodeId, Gateway>,
+    /// The owner of each key in [`Device::configs`] or [`Device::link`].
+    pub client_keys: OrdMap<WireguardKey, NodeId>,
+    pub client_rotations: OrdMap<ChangeId, ClientRotation>,
     last_revision: u64,
 }
 
@@ -71,12 +107,55 @@ impl Devices {
 
     pub fn insert_device(&mut self, node_id: NodeId, via: SmolStr, link: DeviceLink) {
         self.groups.entry(via.clone()).or_default().devices.insert(link, node_id);
-        self.devices.insert(node_id, Device { via, link, replaced_ack: Generation(0) });
+        let (configs, replaced_ack) = Default::default();
+        self.devices.insert(node_id, Device { via, link, configs, replaced_ack });
+    }
+
+    /// Makes rotation `id` wait for the WireGuard clients among `node_ids`.
+    pub fn await_client_keys(&mut self, id: ChangeId, node_ids: impl Iterator<Item = NodeId>) {
+        let has_key =
+            |id: &NodeId| self.devices.get(id).is_some_and(|it| it.configs.current.is_some());
+        let awaited: OrdSet<NodeId> =
+            node_ids.take_while(|_| !self.client_keys.is_empty()).filter(has_key).collect();
+        if let total_count @ 1.. = awaited.len() as u64 {
+            self.client_rotations.insert(id, ClientRotation { awaited, total_count });
+        }
+    }
+
+    pub fn iter_awaited_clients(&self, id: ChangeId) -> impl Iterator<Item = NodeId> {
+        self.client_rotations.get(&id).into_iter().flat_map(|it| it.awaited.iter().copied())
+    }
+
+    pub fn has_client_keys(&self, id: ChangeId) -> bool {
+        Gate::ClientKey.is_open(self.iter_awaited_clients(id).next().is_none())
+    }
+
+    /// Stops waiting for the clients of rotation `id`, and returns whether it waited for any.
+    pub fn skip_client_keys(&mut self, id: ChangeId) -> bool {
+        self.client_rotations.remove(&id).is_some_and(|it| !it.awaited.is_empty())
+    }
+
+    pub fn get_client_step(&self, id: ChangeId) -> Option<StepProgress> {
+        let &ClientRotation { ref awaited, total_count } = self.client_rotations.get(&id)?;
+        let done_count = total_count - awaited.len() as u64;
+        Some(StepProgress { name: "clients", done_count, total_count })
+    }
+
+    /// Records that the key which the client `node_id` had in use is no longer valid.
+    pub fn finish_client_rotations(&mut self, node_id: NodeId) {
+        for id in Vec::from_iter(self.client_rotations.keys().copied()) {
+            self.client_rotations[&id].awaited.remove(&node_id);
+        }
     }
 
     /// Returns the `via` of `node_id` if it was a device.
     pub fn remove_device(&mut self, node_id: NodeId) -> Option<SmolStr> {
-        let Device { via, link, .. } = self.devices.remove(&node_id)?;
+        let Device { via, link, configs, .. } = self.devices.remove(&node_id)?;
+        if let DeviceLink::Wireguard(key) = link {
+            self.client_keys.remove(&key);
+            configs.next.inspect(|next| _ = self.client_keys.remove(&next.key));
+            self.finish_client_rotations(node_id);
+        }
         self.groups[&via].devices.remove(&link);
         if self.groups[&via].devices.is_empty() {
             self.groups.remove(&via);
@@ -106,6 +185,21 @@ impl Devices {
         }
         let grouped_count: usize = self.groups.values().map(|group| group.devices.len()).sum();
         ensure!(grouped_count == self.devices.len(), "a device has no group");
+        let mut key_count = 0;
+        for (node_id, device) in &self.devices {
+            let DeviceLink::Wireguard(key) = device.link else { continue };
+            let ClientConfigs { current, next } = &device.configs;
+            ensure!(
+                current.iter().all(|it| it.key == key),
+                "the link of node_id={node_id} has another key than its file"
+            );
+            for key in next.iter().map(|it| it.key).chain([key]) {
+                let is_indexed = self.client_keys.get(&key) == Some(node_id);
+                ensure!(is_indexed, "key={key} of node_id={node_id} is not in the index");
+                key_count += 1;
+            }
+        }
+        ensure!(key_count == self.client_keys.len(), "a client key has no client");
         let mut selectors = self.gateways.values().flat_map(|gateway| &gateway.selectors);
         ensure!(
             selectors.all(|via| self.groups.contains_key(via)),
@@ -116,9 +210,27 @@ impl Devices {
 
     pub fn build_assignment(&self, gateway_id: NodeId) -> GatewayAssignment {
         let build_group = |via: &SmolStr| {
-            let Group { active_gateway, term, ref devices, .. } = self.groups[via];
-            let devices = devices.iter().map(|(&link, &node_id)| (node_id, link)).collect();
-            DeviceGroup { via: via.clone(), active_gateway, term, devices }
+            let Group { active_gateway, term, ref devices, ref standby_gateways, .. } =
+                self.groups[via];
+            let devices = devices.values().map(|node_id| (*node_id, &self.devices[node_id]));
+            let (mut nodes, mut clients) = (Vec::new(), Vec::new());
+            for (node_id, device) in devices {
+                nodes.extend(device.has_node().then_some((node_id, device.link)));
+                if let DeviceLink::Wireguard(_) = device.link {
+                    clients.push((node_id, device.configs.clone()));
+                }
+            }
+            let gateways = (active_gateway.iter().chain(standby_gateways))
+                .filter_map(|id| Some((*id, self.gateways.get(id)?.channel_key?)))
+                .collect();
+            DeviceGroup {
+                via: via.clone(),
+                active_gateway,
+                term,
+                devices: nodes,
+                clients,
+                gateways,
+            }
         };
         let Gateway { revision, selectors, .. } = &self.gateways[&gateway_id];
         GatewayAssignment {

@@ -79,9 +79,14 @@ pub enum Gate {
     Fence,
     /// A process renews its lease if another one has had a later lease (R34).
     LatestLease,
+    /// A rotation stays open until each WireGuard client has a new key or is cut off (R12).
+    ClientKey,
+    /// The nodes of a gateway that has lost its devices count until it confirms their stop (R28).
+    FormerGateway,
 }
 
 impl Gate {
+    /// Omits the two gates that only a mesh with devices has.
     pub const ALL: [Self; 38] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,

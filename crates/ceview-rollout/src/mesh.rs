@@ -10,6 +10,7 @@ mod adoptions;
 mod captured_networks;
 mod changes;
 mod cleanup;
+mod clients;
 mod controller_hosts;
 mod cut_off;
 mod deadlines;

@@ -65,6 +65,9 @@ pub enum ResponseKind {
     Confirmation,
     #[display("stored_range")]
     StoredRange,
+    /// A handshake of a WireGuard client with a new key.
+    #[display("client_key")]
+    ClientKey,
 }
 
 /// Something that a change needs from one node.

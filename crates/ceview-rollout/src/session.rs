@@ -264,8 +264,7 @@ impl Session {
             NodeMessage::Gateway(report) => {
                 let token_hash = Box::new(crate::TokenHash::from_secret(&report.token_secret));
                 let mut status = Box::new(report.status);
-                status.heard_groups.truncate(Report::MAX_LIST_LENGTH);
-                status.claimed_groups.truncate(Report::MAX_LIST_LENGTH);
+                status.sanitize(Report::MAX_LIST_LENGTH);
                 Some(Report::Gateway { token_hash, status })
             }
             // Usage is never committed.

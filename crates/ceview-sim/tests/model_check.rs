@@ -56,6 +56,9 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::QueuedRotation => ("keys-superseded", "a key from before"),
             Gate::SuspendedDeadline => ("addresses-approval-deadline", "waits for the operator"),
             Gate::UnawarePeer => ("keys-deadline", "R12"),
+            Gate::ClientKey | Gate::FormerGateway => {
+                unreachable!("scenarios/devices.rs removes it")
+            }
             Gate::ControllerFailover => ("addresses-silent-controller", "R18"),
         };
         let configuration = configurations.iter().find(|it| it.name == name).unwrap();

@@ -1,5 +1,7 @@
 //! Scripted runs in virtual time. The simulation checks P1 to P6 at each step of them.
 
+#[path = "scenarios/devices.rs"]
+mod devices;
 #[path = "scenarios/fences.rs"]
 mod fences;
 #[path = "scenarios/queue.rs"]

@@ -36,7 +36,7 @@ pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalRea
 pub use filter::{FlowClock, FlowWrite, HostConnections, StoredFlows};
 pub use handshake::{ComputedHandshakes, HandshakeBatch, HandshakeClass};
 pub use output::{Output, PendingTransmit, StreamCommand, Transmit};
-pub use packet::DeviceMapping;
+pub use packet::{AddressAliases, DeviceMapping};
 pub use shedding::{Backlog, LoadShedder};
 
 /// The overlay's MTU. A tunnel fragments the datagrams that its path may not carry.

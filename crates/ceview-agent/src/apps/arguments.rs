@@ -33,7 +33,7 @@ pub struct AppArgs {
     /// Forward local queries for other domains to this server; repeatable [default: the other
     /// nameservers of /etc/resolv.conf, if that lists the agent]
     #[arg(long, value_name = "IP[:PORT]", requires = "dns", value_parser = parse_nameserver)]
-    pub(super) dns_upstream: Vec<SocketAddr>,
+    pub(crate) dns_upstream: Vec<SocketAddr>,
     /// Create a kernel interface instead of the userspace stack; needs CAP_NET_ADMIN
     // Off by default because it needs privileges and edits the machine's routes. Turn it on for
     // programs that cannot use a proxy or a forward. See journal/tun-interface.md.

@@ -138,6 +138,28 @@ impl Server {
     }
 }
 
+/// Answers the `query` of a WireGuard client, whose app sends every name to its tunnel's nameserver.
+/// Without `upstream_servers`, other domains go to the nameservers of `/etc/resolv.conf`.
+pub(crate) async fn build_client_response(
+    query: &[u8],
+    directory: &impl Directory,
+    upstream_servers: &[SocketAddr],
+) -> Option<Vec<u8>> {
+    let response = build_response(query, directory).await?;
+    // This machine's nameserver could answer a bare label from the gateway's own view of the mesh.
+    let is_bare = |it: Message| it.queries.iter().any(|query| query.name.num_labels() < 2);
+    if read_response_code(&response) != Some(ResponseCode::Refused)
+        || Message::from_vec(query).ok().is_none_or(is_bare)
+    {
+        return Some(response);
+    }
+    let servers = match upstream_servers {
+        [] => upstream::list_system_servers(),
+        servers => servers.to_vec(),
+    };
+    Upstreams::Fixed(servers).forward_query(query, Transport::Udp).await.or(Some(response))
+}
+
 fn read_response_code(message: &[u8]) -> Option<ResponseCode> {
     Some(ResponseCode::from_low(message.get(3)? & 0xf))
 }

@@ -26,6 +26,7 @@ pub use arguments::{AppArgs, parse_listen_address};
 use ceview_proto::UdpListener;
 pub use ceview_stack::{Datagram, Stack, TcpListener, TcpStream, UdpSocket};
 pub(crate) use dns::build_response as build_dns_response;
+pub(crate) use dns::{Directory, build_client_response};
 pub use ping::{PingReply, PingRequest};
 pub use sockets::Sockets;
 pub use splice::{DELIVERY_COMMAND, deliver_inherited_streams};

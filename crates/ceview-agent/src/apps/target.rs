@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ceview_model::control::PeerTarget;
 
 /// Node names resolve with and without this suffix. `.internal` is reserved for private use.
-pub const DOMAIN: &str = "ceview.internal";
+pub use ceview_model::DOMAIN;
 
 /// Parses an IPv4 address, a node name or `NAME.ceview.internal`, in any letter case.
 pub fn parse_target(host: &str) -> io::Result<PeerTarget> {

@@ -1,59 +1,76 @@
-//! Carries the packets of one device between the LAN and its node.
+//! Carries the packets of one device between its last hop and its node.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use ceview_tunnel::DeviceMapping;
-use etherparse::{Icmpv4Type, NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
+use ceview_model::{CLIENT_ADDRESS, CLIENT_DNS_ADDRESS};
+use ceview_node::Node;
+use ceview_tunnel::{AddressAliases, DeviceMapping};
+use etherparse::{
+    Icmpv4Type, Ipv4HeaderSlice, NetSlice, PacketBuilder, SlicedPacket, TransportSlice,
+};
+use hickory_proto::op::ResponseCode;
+use ipnet::Ipv4Net;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
+use smol_str::SmolStr;
 use tokio::sync::Semaphore;
 
-use super::frames::{MacAddress, build_arp_frame};
-use super::lan::Lan;
-use crate::apps::build_dns_response;
+use super::clients::Client;
+use super::lan::TIME_TO_LIVE;
+use super::neighbor::Neighbor;
+use crate::apps::{Directory, build_client_response, build_dns_response};
 use crate::log_limit::log_limited;
 use crate::{NodeHandle, PacketBatch, PacketSender, PortEvent};
 
 const DNS_PORT: u16 = 53;
-const TIME_TO_LIVE: u8 = 64;
 /// A query waits while its peering is set up.
 const MAX_PENDING_QUERY_COUNT: usize = 32;
-/// The packets that wait for an ARP reply, and for how long.
-const MAX_UNRESOLVED_PACKET_COUNT: usize = 16;
-const UNRESOLVED_TIMEOUT: Duration = Duration::from_secs(1);
-const ARP_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// A known MAC address is requested again after this time, in case the device was replaced.
-const ARP_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(super) enum LastHop {
+    Lan(Neighbor),
+    /// With the nameservers for names outside the mesh.
+    Client(Arc<Client>, Arc<[SocketAddr]>),
+}
 
 pub(super) struct Device {
-    lan_address: Ipv4Addr,
-    lan: Arc<Lan>,
-    node: NodeHandle,
+    pub last_hop: LastHop,
+    pub node: NodeHandle,
     sender: PacketSender,
     mapping: Mutex<DeviceMapping>,
-    neighbor: Mutex<Neighbor>,
     query_permits: Arc<Semaphore>,
 }
 
-struct Neighbor {
-    mac: Option<MacAddress>,
-    next_request_at: Instant,
-    unresolved_packets: Vec<(Instant, Vec<u8>)>,
+impl LastHop {
+    /// Returns the addresses of the gateway and of the device.
+    fn get_addresses(&self) -> (Ipv4Addr, Ipv4Addr) {
+        match self {
+            Self::Lan(neighbor) => (neighbor.lan.router_address, neighbor.address),
+            Self::Client(..) => (CLIENT_DNS_ADDRESS, CLIENT_ADDRESS),
+        }
+    }
+
+    fn send_packets(&self, packets: &PacketBatch, rewrite: impl FnMut(&mut [u8]) -> Option<()>) {
+        match self {
+            Self::Lan(neighbor) => neighbor.send_packets(packets, rewrite),
+            Self::Client(client, _) => client.send_packets(packets.iter(), rewrite),
+        }
+    }
 }
 
 impl Device {
-    pub fn new(lan_address: Ipv4Addr, lan: Arc<Lan>, node: NodeHandle) -> Self {
-        let neighbor =
-            Neighbor { mac: None, next_request_at: Instant::now(), unresolved_packets: Vec::new() };
+    pub fn new(last_hop: LastHop, node: NodeHandle) -> Self {
+        let mut mapping = DeviceMapping::new(last_hop.get_addresses().1);
+        if let LastHop::Client(client, _) = &last_hop {
+            let aliases = mapping.aliases.insert(AddressAliases::default());
+            let tunnel = client.tunnel.lock();
+            tunnel.get_configs().current.iter().for_each(|it| aliases.routes = it.routes.clone());
+        }
         Self {
-            lan_address,
-            lan,
+            last_hop,
             sender: node.get_packet_sender(),
             node,
-            mapping: Mutex::new(DeviceMapping::new(lan_address)),
-            neighbor: Mutex::new(neighbor),
+            mapping: Mutex::new(mapping),
             query_permits: Arc::new(Semaphore::new(MAX_PENDING_QUERY_COUNT)),
         }
     }
@@ -61,13 +78,21 @@ impl Device {
     /// Sends what the node's filter has passed to the device. Returns when the node has stopped.
     pub async fn forward_inbound_packets(&self) {
         let mut port = self.node.open_packet_port().await;
+        if matches!(self.last_hop, LastHop::Client(..)) {
+            self.restore_aliases().await;
+        }
         self.node.set_listeners_bound().await;
         while let Some(event) = port.receiver.recv().await {
             match event {
-                PortEvent::Packets(batch) => self.forward_batch(&batch, Instant::now()),
+                PortEvent::Packets(batch) => {
+                    let now = Instant::now();
+                    let map_to_lan =
+                        |packet: &mut [u8]| self.mapping.lock().map_to_lan(packet, now);
+                    self.last_hop.send_packets(&batch, map_to_lan);
+                }
                 PortEvent::Refused(flows) => {
                     for flow in flows {
-                        let (device, reason) = (self.lan_address, flow.reason);
+                        let (device, reason) = (flow.local.ip(), flow.reason);
                         log_limited!(info, %device, target = %flow.remote, %reason, "flow refused");
                     }
                 }
@@ -75,51 +100,86 @@ impl Device {
         }
     }
 
-    fn forward_batch(&self, batch: &PacketBatch, now: Instant) {
-        let map_to_lan = |packet: &mut [u8]| self.mapping.lock().map_to_lan(packet, now);
-        let mac = self.resolve_mac(&mut self.neighbor.lock(), now);
-        if let Some(mac) = mac {
-            return self.lan.send_packets(mac, batch, map_to_lan);
-        }
-        for mut packet in batch.iter().map(<[u8]>::to_vec) {
-            if map_to_lan(&mut packet).is_some() {
-                self.send_to_device(&packet, now);
+    /// The client may still use the aliases that an earlier gateway gave its peers.
+    async fn restore_aliases(&self) -> Option<()> {
+        self.node.wait_until_enrolled().await.ok()?;
+        let list_addresses = |node: &Node| {
+            let peers = node.client().view()?.peers.values();
+            Some(Vec::from_iter(peers.flat_map(|peer| peer.record.addresses.iter())))
+        };
+        let addresses = self.node.read_node(list_addresses).await??;
+        let mut mapping = self.mapping.lock();
+        let aliases = mapping.aliases.as_mut()?;
+        addresses.into_iter().for_each(|address| _ = aliases.assign_alias(address));
+        Some(())
+    }
+
+    /// Handles the decrypted `packets` of a WireGuard client, whose file has `routes`.
+    pub fn forward_client_packets(
+        self: &Arc<Self>,
+        packets: &mut [Vec<u8>],
+        routes: Arc<[Ipv4Net]>,
+    ) {
+        self.mapping.lock().aliases.iter_mut().for_each(|it| it.routes = routes.clone());
+        let get_addresses = |packet: &[u8]| {
+            Ipv4HeaderSlice::from_slice(packet)
+                .ok()
+                .map(|it| (it.source_addr(), it.destination_addr()))
+        };
+        let mut outbound = Vec::with_capacity(packets.len());
+        for packet in packets {
+            match get_addresses(packet) {
+                Some((CLIENT_ADDRESS, CLIENT_DNS_ADDRESS)) => _ = self.answer_request(packet),
+                Some((CLIENT_ADDRESS, _)) => outbound.push(packet.as_mut_slice()),
+                _ => {}
             }
         }
+        self.forward_outbound_packets(outbound.into_iter());
     }
 
     /// Passes the device's `packets` to the node's filter. A full queue drops them.
     pub fn forward_outbound_packets<'a>(&self, packets: impl Iterator<Item = &'a mut [u8]>) {
         let Some(addresses) = self.node.state.borrow().addresses else { return };
         let (mut batch, mut mapping) = (PacketBatch::default(), self.mapping.lock());
-        let now = Instant::now();
+        let (now, packet_count) = (Instant::now(), packets.size_hint().0);
         for packet in packets {
+            if batch.is_empty() {
+                batch.reserve(packet_count, packet_count * packet.len());
+            }
             if let Some(length) = mapping.map_to_overlay(packet, addresses.active(), now) {
                 batch.push(&packet[..length]);
             }
         }
-        let _ = self.sender.try_send(batch);
+        if !batch.is_empty() {
+            let _ = self.sender.try_send(batch);
+        }
     }
 
-    /// Answers a DNS query or an echo request to the router address, and drops anything else.
-    pub fn answer_request(self: &Arc<Self>, packet: &[u8], runtime: &Handle) -> Option<()> {
+    /// Answers a DNS query or an echo request to the gateway's address, and drops anything else. Must
+    /// run inside the runtime.
+    pub fn answer_request(self: &Arc<Self>, packet: &[u8]) -> Option<()> {
         let SlicedPacket { net: Some(NetSlice::Ipv4(_)), transport, .. } =
             SlicedPacket::from_ip(packet).ok()?
         else {
             return None;
         };
-        let (source, destination) = (self.lan.router_address.octets(), self.lan_address.octets());
+        let (source, destination) = self.last_hop.get_addresses();
         let (builder, mut reply) =
-            (PacketBuilder::ipv4(source, destination, TIME_TO_LIVE), Vec::new());
+            (PacketBuilder::ipv4(source.octets(), destination.octets(), TIME_TO_LIVE), Vec::new());
         match transport? {
             TransportSlice::Udp(udp) if udp.destination_port() == DNS_PORT => {
                 let permit = self.query_permits.clone().try_acquire_owned().ok()?;
                 let (device, query, port) =
                     (self.clone(), udp.payload().to_vec(), udp.source_port());
-                runtime.spawn(async move {
-                    let response = build_dns_response(&query, &device.node).await?;
+                tokio::spawn(async move {
+                    let response = match &device.last_hop {
+                        LastHop::Lan(_) => build_dns_response(&query, &device.node).await?,
+                        LastHop::Client(_, servers) => {
+                            build_client_response(&query, &*device, servers).await?
+                        }
+                    };
                     builder.udp(DNS_PORT, port).write(&mut reply, &response).ok()?;
-                    device.send_to_device(&reply, Instant::now());
+                    device.last_hop.send_packets(&reply[..].into(), |_| Some(()));
                     drop(permit);
                     Some(())
                 });
@@ -130,42 +190,23 @@ impl Device {
                     .icmpv4_echo_reply(echo.id, echo.seq)
                     .write(&mut reply, icmp.payload())
                     .ok()?;
-                self.send_to_device(&reply, Instant::now());
+                self.last_hop.send_packets(&reply[..].into(), |_| Some(()));
             }
             _ => {}
         }
         Some(())
     }
+}
 
-    /// Records the sender of an ARP packet, and sends the packets that have waited for it.
-    pub fn set_mac(&self, mac: MacAddress, now: Instant) {
-        let mut neighbor = self.neighbor.lock();
-        (neighbor.mac, neighbor.next_request_at) = (Some(mac), now + ARP_REFRESH_INTERVAL);
-        for (expires_at, packet) in std::mem::take(&mut neighbor.unresolved_packets) {
-            if now < expires_at {
-                self.lan.send_packet(mac, &packet);
-            }
-        }
+/// The names of the mesh, with the addresses that a WireGuard client's file routes.
+impl Directory for Device {
+    async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
+        let address = self.node.find_address(name).await?;
+        Ok(self.mapping.lock().aliases.as_mut().map_or(address, |it| it.assign_alias(address)))
     }
 
-    /// Returns the last known MAC address, and sends an ARP request if one is due.
-    fn resolve_mac(&self, neighbor: &mut Neighbor, now: Instant) -> Option<MacAddress> {
-        if now >= neighbor.next_request_at {
-            neighbor.next_request_at = now + ARP_RETRY_INTERVAL;
-            let router = (self.lan.router_mac, self.lan.router_address);
-            self.lan.send_control_frame(&build_arp_frame(router, (None, self.lan_address)));
-        }
-        neighbor.mac
-    }
-
-    fn send_to_device(&self, packet: &[u8], now: Instant) {
-        let mut neighbor = self.neighbor.lock();
-        if let Some(mac) = self.resolve_mac(&mut neighbor, now) {
-            return self.lan.send_packet(mac, packet);
-        }
-        neighbor.unresolved_packets.retain(|&(expires_at, _)| now < expires_at);
-        if neighbor.unresolved_packets.len() < MAX_UNRESOLVED_PACKET_COUNT {
-            neighbor.unresolved_packets.push((now + UNRESOLVED_TIMEOUT, packet.to_vec()));
-        }
+    async fn find_name(&self, alias: Ipv4Addr) -> Result<SmolStr, ResponseCode> {
+        let address = self.mapping.lock().aliases.as_ref().and_then(|it| it.find_address(alias));
+        self.node.find_name(address.ok_or(ResponseCode::NXDomain)?).await
     }
 }

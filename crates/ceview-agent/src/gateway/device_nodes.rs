@@ -1,16 +1,21 @@
 //! Starts and stops one ordinary node for each device that the gateway is active for.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::Ipv4Addr;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{NodeId, format_device_name, parse_device_name};
+use ceview_model::{DeviceLink, NodeId, format_device_name, parse_device_name};
+use ceview_node::{KeyPair, SecretKeys, StoredNode};
+use ceview_tunnel::{PrivateKey, generate_secret};
 use futures::future::join_all;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
-use super::device::Device;
+use super::clients::ClientServer;
+use super::device::{Device, LastHop};
+use super::neighbor::Neighbor;
 use super::router::Router;
 use crate::log_limit::log_limited;
 use crate::{AgentError, DiskImage, Host, NodeConfig};
@@ -28,52 +33,97 @@ pub(super) enum StopMode {
     Remove,
 }
 
-pub(super) struct DeviceNodes {
-    host: Host,
-    router: Arc<Router>,
+/// What a node starts from.
+pub(super) enum NodeOrigin {
+    /// Its disk, or else an enrollment.
+    Disk,
+    /// An enrollment, after which it also listens on these keys of the last gateway.
+    Inheritance(Vec<KeyPair>),
+    /// A copy of the last gateway's node, which must reach no controller.
+    Copy(Box<StoredNode>),
+}
+
+/// What the nodes of all devices share.
+pub(super) struct DeviceContext {
+    pub host: Host,
+    pub router: Option<Arc<Router>>,
+    pub clients: Arc<ClientServer>,
+    pub dns_upstreams: Arc<[SocketAddr]>,
     /// The settings of each node, with the gateway's current enrollment token.
     pub config: watch::Sender<NodeConfig>,
-    running: BTreeMap<NodeId, (oneshot::Sender<StopMode>, JoinHandle<()>)>,
+}
+
+struct RunningNode {
+    stop: oneshot::Sender<StopMode>,
+    task: JoinHandle<()>,
+    /// `None` while the node restarts.
+    device: watch::Receiver<Option<Arc<Device>>>,
+    is_paused: watch::Sender<bool>,
+}
+
+pub(super) struct DeviceNodes {
+    pub context: Arc<DeviceContext>,
+    running: BTreeMap<NodeId, RunningNode>,
     /// The nodes that are stopped, and may have keys on disk.
     suspended: BTreeSet<NodeId>,
 }
 
 impl DeviceNodes {
-    pub fn new(host: Host, router: Arc<Router>, config: NodeConfig) -> Self {
-        let names = host.list_stored_names();
+    pub fn new(context: DeviceContext) -> Self {
+        let names = context.host.list_stored_names();
         let suspended = names.iter().filter_map(|name| parse_device_name(name)).collect();
-        Self {
-            host,
-            router,
-            config: watch::Sender::new(config),
-            running: BTreeMap::new(),
-            suspended,
-        }
+        Self { context: Arc::new(context), running: BTreeMap::new(), suspended }
     }
 
-    /// Runs the nodes of `devices`, and erases all others. When it returns, only those for which
-    /// `get_stop_mode` is [`StopMode::Remove`] may still be stopping.
-    pub async fn set_devices(
-        &mut self,
-        devices: BTreeMap<NodeId, Ipv4Addr>,
-        get_stop_mode: impl Fn(NodeId) -> StopMode,
-    ) {
-        self.stop_nodes(|node_id| {
-            (!devices.contains_key(&node_id)).then(|| get_stop_mode(node_id))
-        })
+    pub fn get_device(&self, node_id: NodeId) -> Option<Arc<Device>> {
+        self.running.get(&node_id)?.device.borrow().clone()
+    }
+
+    /// Stops and erases each node for which `get_mode` has a mode. When it returns, only those with
+    /// [`StopMode::Remove`] may still be stopping.
+    pub async fn erase_nodes(&mut self, get_mode: impl Fn(NodeId) -> Option<StopMode>) {
+        self.stop_nodes(&get_mode).await;
+        let unassigned = self.suspended.extract_if(.., |&node_id| get_mode(node_id).is_some());
+        join_all(
+            Vec::from_iter(unassigned).into_iter().map(|it| erase_node(&self.context.host, it)),
+        )
         .await;
-        let unassigned = std::mem::take(&mut self.suspended).into_iter();
-        let unassigned = unassigned.filter(|node_id| !devices.contains_key(node_id));
-        join_all(unassigned.map(|node_id| erase_node(&self.host, node_id))).await;
-        for (node_id, lan_address) in devices {
-            self.running.entry(node_id).or_insert_with(|| {
-                let (stop, stop_receiver) = oneshot::channel();
-                let (host, router, config) =
-                    (self.host.clone(), self.router.clone(), self.config.subscribe());
-                let runner = DeviceRunner { node_id, lan_address, host, router, config };
-                (stop, tokio::spawn(runner.run(stop_receiver)))
-            });
+    }
+
+    /// Does nothing if the node runs.
+    pub fn start_node(&mut self, node_id: NodeId, link: DeviceLink, origin: NodeOrigin) {
+        self.suspended.remove(&node_id);
+        self.running.entry(node_id).or_insert_with(|| {
+            let (stop, stop_receiver) = oneshot::channel();
+            let (device_sender, device) = watch::channel(None);
+            let (is_paused, pause_receiver) = watch::channel(matches!(origin, NodeOrigin::Copy(_)));
+            let context = self.context.clone();
+            let runner = DeviceRunner {
+                node_id,
+                link,
+                context,
+                device: device_sender,
+                is_paused: pause_receiver,
+            };
+            let task = tokio::spawn(runner.run(origin, stop_receiver));
+            RunningNode { stop, task, device, is_paused }
+        });
+    }
+
+    /// Pauses or resumes the control connections of `node_ids`, also across restarts of their nodes.
+    /// Returns the devices whose nodes have the command.
+    pub async fn set_control_paused(
+        &self,
+        node_ids: impl Iterator<Item = NodeId>,
+        is_paused: bool,
+    ) -> Vec<(NodeId, Arc<Device>)> {
+        let mut devices = Vec::new();
+        for (node_id, node) in node_ids.filter_map(|id| Some((id, self.running.get(&id)?))) {
+            node.is_paused.send_replace(is_paused);
+            devices.extend(self.get_device(node_id).map(|device| (node_id, device)));
         }
+        join_all(devices.iter().map(|(_, it)| it.node.set_control_paused(is_paused))).await;
+        devices
     }
 
     pub async fn suspend_nodes(&mut self) {
@@ -83,7 +133,8 @@ impl DeviceNodes {
 
     async fn stop_nodes(&mut self, get_mode: impl Fn(NodeId) -> Option<StopMode>) {
         let mut tasks = Vec::new();
-        for (node_id, (stop, task)) in self.running.extract_if(.., |&id, _| get_mode(id).is_some())
+        for (node_id, RunningNode { stop, task, .. }) in
+            self.running.extract_if(.., |&id, _| get_mode(id).is_some())
         {
             let mode = get_mode(node_id).unwrap_or(StopMode::Discard);
             let _ = stop.send(mode);
@@ -101,26 +152,47 @@ async fn erase_node(host: &Host, node_id: NodeId) {
     }
 }
 
+/// Returns a disk with new keys for an enrollment, behind the `inherited` ones.
+fn build_enrollment_disk(inherited: Vec<KeyPair>) -> StoredNode {
+    let key = PrivateKey::generate();
+    let secrets = SecretKeys { wireguard: *key.as_bytes(), identity: *generate_secret() };
+    StoredNode::with_inherited_keys(
+        inherited,
+        KeyPair::new(KeyPair::ENROLLMENT, key.public_key(), secrets),
+    )
+}
+
 struct DeviceRunner {
     node_id: NodeId,
-    lan_address: Ipv4Addr,
-    host: Host,
-    router: Arc<Router>,
-    config: watch::Receiver<NodeConfig>,
+    link: DeviceLink,
+    context: Arc<DeviceContext>,
+    device: watch::Sender<Option<Arc<Device>>>,
+    is_paused: watch::Receiver<bool>,
 }
 
 impl DeviceRunner {
     /// Restarts the node until `stop`. One whose keys the controllers refuse enrolls again.
-    async fn run(self, mut stop: oneshot::Receiver<StopMode>) {
+    async fn run(self, origin: NodeOrigin, mut stop: oneshot::Receiver<StopMode>) {
+        let (name, host) = (format_device_name(self.node_id), &self.context.host);
+        let disk = match origin {
+            NodeOrigin::Disk => None,
+            NodeOrigin::Inheritance(keys) => Some(build_enrollment_disk(keys)),
+            NodeOrigin::Copy(disk) => Some(*disk),
+        };
+        if let Some(disk) = disk
+            && let Err(error) = host.import_disk(&name, DiskImage(disk)).await
+        {
+            log_limited!(warn, %name, %error, "cannot store the keys of the last gateway");
+        }
         let mut delay = MIN_RESTART_DELAY;
         let mode = loop {
             let error = match self.run_node(&mut stop).await {
                 Ok(mode) => break mode,
                 Err(error) => error,
             };
-            log_limited!(warn, device = %self.lan_address, %error, ?delay, "restarting a device's node");
+            log_limited!(warn, %name, %error, ?delay, "restarting a device's node");
             if matches!(error, AgentError::Rejected { .. }) {
-                erase_node(&self.host, self.node_id).await;
+                erase_node(host, self.node_id).await;
             }
             if let Ok(mode) = tokio::time::timeout(delay, &mut stop).await {
                 break mode.unwrap_or(StopMode::Suspend);
@@ -128,7 +200,7 @@ impl DeviceRunner {
             delay = (2 * delay).min(MAX_RESTART_DELAY);
         };
         if mode != StopMode::Suspend {
-            erase_node(&self.host, self.node_id).await;
+            erase_node(host, self.node_id).await;
         }
     }
 
@@ -137,18 +209,45 @@ impl DeviceRunner {
         stop: &mut oneshot::Receiver<StopMode>,
     ) -> Result<StopMode, AgentError> {
         let name = format_device_name(self.node_id);
-        let config =
-            NodeConfig { name: name.clone(), is_device: true, ..self.config.borrow().clone() };
-        let node = self.host.start_node(config).await?;
-        let device = Arc::new(Device::new(self.lan_address, self.router.lan.clone(), node.clone()));
-        self.router.devices.write().insert(self.lan_address, device.clone());
+        let DeviceContext { host, router, clients, dns_upstreams, config } = &*self.context;
+        let last_hop = match (self.link, router) {
+            (DeviceLink::Lan(address), Some(router)) => {
+                Some(LastHop::Lan(Neighbor::new(address, router.lan.clone())))
+            }
+            _ => clients
+                .get_client(self.node_id)
+                .map(|it| LastHop::Client(it, dns_upstreams.clone())),
+        };
+        let last_hop = last_hop.ok_or_else(|| AgentError::Stopped { name: name.clone() })?;
+        let is_control_paused = *self.is_paused.borrow();
+        let config = NodeConfig {
+            name: name.clone(),
+            is_device: true,
+            is_control_paused,
+            ..config.borrow().clone()
+        };
+        let node = host.start_node(config).await?;
+        let device = Arc::new(Device::new(last_hop, node.clone()));
+        match (&device.last_hop, router) {
+            (LastHop::Lan(it), Some(router)) => {
+                _ = router.devices.write().insert(it.address, device.clone())
+            }
+            (LastHop::Client(client, _), _) => *client.device.write() = Arc::downgrade(&device),
+            (LastHop::Lan(_), None) => {}
+        }
+        self.device.send_replace(Some(device.clone()));
+        // A pause that ended meanwhile has missed this node.
+        if is_control_paused && !*self.is_paused.borrow() {
+            node.set_control_paused(false).await;
+        }
         let mode = tokio::select! {
             mode = stop => Some(mode.unwrap_or(StopMode::Suspend)),
             () = device.forward_inbound_packets() => None,
         };
+        self.device.send_replace(None);
         // A new device may already have the address of a removed one.
-        if let std::collections::hash_map::Entry::Occupied(entry) =
-            self.router.devices.write().entry(self.lan_address)
+        if let (LastHop::Lan(neighbor), Some(router)) = (&device.last_hop, router)
+            && let Entry::Occupied(entry) = router.devices.write().entry(neighbor.address)
             && Arc::ptr_eq(entry.get(), &device)
         {
             entry.remove();

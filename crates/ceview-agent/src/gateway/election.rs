@@ -3,13 +3,14 @@
 //! The controllers decide which gateway is active, so a wrong claim costs only a takeover. Time is
 //! counted in ticks, so a standby that was paused does not take its pause for the other's silence.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::{DeviceGroup, DeviceLink, GatewayAssignment, GatewayStatus, NodeId};
 
 use super::frames::Beacon;
+use super::uplink::UplinkState;
 
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// After this many ticks without a beacon, a standby tests its own link to the LAN.
@@ -22,6 +23,12 @@ const DISCONNECTED_TICK_COUNT: u32 = 50;
 const HEARTBEAT_TICK_COUNT: u32 = 10;
 /// It needs a controller for this long itself, because either gateway can return first from an outage.
 const CONNECTED_TICK_COUNT: u32 = 100;
+/// It claims much sooner if that gateway's probes fail while its own have succeeded for this long.
+const UPLINK_TICK_COUNT: u32 = 3;
+/// It does not after a failure of its own uplink, which the two can share, for this long.
+const UPLINK_HOLD_TICK_COUNT: u32 = 100;
+/// A standby that has had no controller for this long asks for a copy of the active gateway's nodes.
+const ISOLATED_TICK_COUNT: u32 = 5;
 const MAX_PROBES_PER_TICK: usize = 64;
 
 #[derive(Default)]
@@ -30,7 +37,12 @@ struct GroupState {
     silent_tick_count: u32,
     /// The ticks with a controller since the last beacon which said that its sender had one.
     disconnected_tick_count: u32,
-    has_heard_active: bool,
+    /// The last beacon of the active gateway.
+    active_beacon: Option<Beacon>,
+    /// The consecutive ticks in which only the uplink of that gateway was down.
+    uplink_tick_count: u32,
+    /// This standby runs a copy of the nodes, without a controller.
+    runs_copy: bool,
     /// A device has sent ARP during the silence, so this gateway's own link works.
     has_heard_device: bool,
     next_probe_index: usize,
@@ -44,7 +56,19 @@ pub(super) struct Election {
     states: Vec<GroupState>,
     /// The consecutive ticks in which this gateway had a responsive controller.
     connected_tick_count: u32,
+    isolated_tick_count: u32,
+    uplink_hold_tick_count: u32,
     is_heartbeat_due: bool,
+    /// LAN hosts that can answer a probe for a group of WireGuard clients.
+    pub neighbors: Vec<Ipv4Addr>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct TickInput {
+    /// This gateway has a responsive controller.
+    pub is_connected: bool,
+    pub uplink: UplinkState,
+    pub channel_address: SocketAddrV4,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -81,7 +105,46 @@ impl Election {
 
     /// A gateway without a controller learns of a takeover only from the beacons of its successor.
     fn is_serving(&self, group: &DeviceGroup, state: &GroupState) -> bool {
-        group.active_gateway == self.gateway_id && state.silent_tick_count >= SILENT_TICK_COUNT
+        (group.active_gateway == self.gateway_id || state.runs_copy)
+            && state.silent_tick_count >= SILENT_TICK_COUNT
+    }
+
+    fn find_state(&self, via: &str) -> Option<(&DeviceGroup, &GroupState)> {
+        self.iter_groups().find(|(group, _)| group.via == via)
+    }
+
+    /// Returns whether this gateway is active for `via`, and hears a successor.
+    pub fn is_superseded(&self, via: &str) -> bool {
+        self.find_state(via).is_some_and(|(group, state)| {
+            group.active_gateway == self.gateway_id && !self.is_serving(group, state)
+        })
+    }
+
+    /// Returns whether the active gateway of `via` is silent, although this one's link works.
+    pub fn has_lost_active(&self, via: &str) -> bool {
+        self.find_state(via).is_some_and(|(_, state)| state.has_lost_active())
+    }
+
+    /// Makes this standby serve `via` until the next term.
+    pub fn start_copy(&mut self, via: &str) {
+        let groups = self.assignment.groups.iter().zip(&mut self.states);
+        groups.filter(|(group, _)| group.via == via).for_each(|(_, state)| state.runs_copy = true);
+    }
+
+    pub fn get_channel_address(&self, via: &str) -> Option<SocketAddrV4> {
+        Some(self.find_state(via)?.1.active_beacon.as_ref()?.channel_address)
+    }
+
+    pub fn is_isolated(&self) -> bool {
+        self.isolated_tick_count >= ISOLATED_TICK_COUNT
+    }
+
+    /// An active gateway probes while it has a standby, and a standby while that one's probes fail.
+    pub fn needs_uplink_probes(&self, is_metered: bool) -> bool {
+        self.iter_groups().any(|(group, state)| match group.active_gateway == self.gateway_id {
+            true => group.gateways.len() > 1 && !is_metered,
+            false => state.is_active_uplink_down(),
+        })
     }
 
     pub fn has_group(&self, via: &str) -> bool {
@@ -97,9 +160,11 @@ impl Election {
         let Some((group, state)) = groups.find(|(group, _)| group.via == beacon.via) else {
             return;
         };
-        if beacon.term >= group.term && Some(beacon.gateway_id) != self.gateway_id {
+        if beacon.term >= state.get_term(group) && Some(beacon.gateway_id) != self.gateway_id {
             (state.silent_tick_count, state.has_heard_device) = (0, false);
-            state.has_heard_active |= Some(beacon.gateway_id) == group.active_gateway;
+            if Some(beacon.gateway_id) == group.active_gateway {
+                state.active_beacon = Some(beacon.clone());
+            }
             if beacon.is_connected {
                 state.disconnected_tick_count = 0;
             }
@@ -110,34 +175,57 @@ impl Election {
         for (group, state) in self.assignment.groups.iter().zip(&mut self.states) {
             let link = DeviceLink::Lan(address);
             state.has_heard_device |= state.silent_tick_count >= PROBE_TICK_COUNT
-                && group.devices.binary_search_by_key(&link, |&(_, link)| link).is_ok();
+                && (!group.clients.is_empty()
+                    || group.devices.binary_search_by_key(&link, |&(_, link)| link).is_ok());
         }
     }
 
-    /// `is_connected` says whether this gateway has a responsive controller.
-    pub fn handle_tick(&mut self, is_connected: bool) -> TickOutput {
-        let mut output = TickOutput::default();
+    pub fn handle_tick(&mut self, input: TickInput) -> TickOutput {
+        let (TickInput { is_connected, uplink, channel_address }, mut output) =
+            (input, TickOutput::default());
+        let is_uplink_down = uplink == UplinkState::Down;
+        self.is_heartbeat_due |=
+            is_uplink_down && self.uplink_hold_tick_count < UPLINK_HOLD_TICK_COUNT;
+        self.uplink_hold_tick_count = match is_uplink_down {
+            true => UPLINK_HOLD_TICK_COUNT,
+            false => self.uplink_hold_tick_count.saturating_sub(1),
+        };
+        self.isolated_tick_count =
+            if is_connected { 0 } else { self.isolated_tick_count.saturating_add(1) };
         self.connected_tick_count =
             if is_connected { self.connected_tick_count.saturating_add(1) } else { 0 };
         for (group, state) in self.assignment.groups.iter().zip(&mut self.states) {
             state.silent_tick_count = state.silent_tick_count.saturating_add(1);
             state.disconnected_tick_count =
                 if is_connected { state.disconnected_tick_count.saturating_add(1) } else { 0 };
+            let has_only_uplink = state.is_active_uplink_down()
+                && uplink == UplinkState::Up
+                && self.uplink_hold_tick_count == 0;
+            state.uplink_tick_count =
+                if has_only_uplink { state.uplink_tick_count.saturating_add(1) } else { 0 };
+            self.is_heartbeat_due |= state.is_active_uplink_down()
+                && state.silent_tick_count < SILENT_TICK_COUNT
+                && uplink != UplinkState::Up
+                && is_connected;
             self.is_heartbeat_due |= group.active_gateway != self.gateway_id
                 && state.disconnected_tick_count == HEARTBEAT_TICK_COUNT;
             if group.active_gateway != self.gateway_id
+                && !state.runs_copy
                 && state.silent_tick_count >= PROBE_TICK_COUNT
             {
-                output.probes.extend(state.take_probes(group));
+                output.probes.extend(state.take_probes(group, &self.neighbors));
             }
         }
-        for (group, _) in self.iter_groups().filter(|(group, state)| self.is_serving(group, state))
+        for (group, state) in
+            self.iter_groups().filter(|(group, state)| self.is_serving(group, state))
         {
             output.beacons.extend(self.gateway_id.map(|gateway_id| Beacon {
                 via: group.via.clone(),
                 gateway_id,
-                term: group.term,
+                term: state.get_term(group),
                 is_connected,
+                is_uplink_down,
+                channel_address,
             }));
         }
         output
@@ -151,17 +239,16 @@ impl Election {
     pub fn build_status(&self) -> GatewayStatus {
         let mut status = GatewayStatus { revision: self.assignment.revision, ..Default::default() };
         for ((group, state), index) in self.iter_groups().zip(0..) {
-            let has_failed = match state.silent_tick_count >= SILENT_TICK_COUNT {
-                true => state.has_heard_device,
-                false => {
-                    state.disconnected_tick_count >= DISCONNECTED_TICK_COUNT
-                        && self.connected_tick_count >= CONNECTED_TICK_COUNT
-                }
-            };
+            let has_failed = state.runs_copy
+                || state.has_lost_active()
+                || state.silent_tick_count < SILENT_TICK_COUNT
+                    && (state.uplink_tick_count >= UPLINK_TICK_COUNT
+                        || state.disconnected_tick_count >= DISCONNECTED_TICK_COUNT
+                            && self.connected_tick_count >= CONNECTED_TICK_COUNT);
             let is_claimed = group
                 .active_gateway
                 .is_none_or(|active| Some(active) != self.gateway_id && has_failed);
-            status.heard_groups.extend(state.has_heard_active.then_some(index));
+            status.heard_groups.extend(state.active_beacon.is_some().then_some(index));
             status.claimed_groups.extend(is_claimed.then_some(index));
         }
         status
@@ -173,109 +260,36 @@ impl Election {
 }
 
 impl GroupState {
-    /// Probes each device at the full rate once, and then one device in each tick.
-    fn take_probes(&mut self, group: &DeviceGroup) -> impl Iterator<Item = Ipv4Addr> {
+    /// The beacons of a copy outrank those of its original.
+    fn get_term(&self, group: &DeviceGroup) -> u64 {
+        group.term + u64::from(self.runs_copy)
+    }
+
+    fn has_lost_active(&self) -> bool {
+        self.silent_tick_count >= SILENT_TICK_COUNT && self.has_heard_device
+    }
+
+    fn is_active_uplink_down(&self) -> bool {
+        self.active_beacon.as_ref().is_some_and(|beacon| beacon.is_uplink_down)
+    }
+
+    /// Probes each host at the full rate once, and then one host in each tick.
+    fn take_probes(&mut self, group: &DeviceGroup, neighbors: &[Ipv4Addr]) -> Vec<Ipv4Addr> {
         if self.silent_tick_count == PROBE_TICK_COUNT {
             self.next_probe_index = 0;
         }
-        let (start, device_count) = (self.next_probe_index, group.devices.len());
-        let count = device_count.saturating_sub(start).clamp(1, MAX_PROBES_PER_TICK);
+        let devices = group.devices.iter().filter_map(|(_, link)| match *link {
+            DeviceLink::Lan(address) => Some(address),
+            DeviceLink::Wireguard(_) => None,
+        });
+        let neighbors = neighbors.iter().copied().filter(|_| !group.clients.is_empty());
+        let (start, hosts) = (self.next_probe_index, Vec::from_iter(neighbors.chain(devices)));
+        let count = hosts.len().saturating_sub(start).clamp(1, MAX_PROBES_PER_TICK);
         self.next_probe_index += if self.has_heard_device { 0 } else { count };
-        let devices = (start..self.next_probe_index)
-            .filter_map(move |index| group.devices.get(index.checked_rem(device_count)?));
-        devices.map(|&(_, DeviceLink::Lan(address))| address)
+        let indexes = (start..self.next_probe_index).filter_map(|it| it.checked_rem(hosts.len()));
+        indexes.map(|index| hosts[index]).collect()
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const PRINTER: Ipv4Addr = Ipv4Addr::new(192, 168, 1, 40);
-
-    fn start_election(gateway_id: u32, active_id: Option<u32>, term: u64) -> Election {
-        let devices = vec![(NodeId(9), DeviceLink::Lan(PRINTER))];
-        let group = DeviceGroup {
-            via: "tag:a".into(),
-            active_gateway: active_id.map(NodeId),
-            term,
-            devices,
-        };
-        let mut election = Election::default();
-        let assignment = GatewayAssignment { revision: term, groups: vec![group] };
-        election.set_assignment(Some(NodeId(gateway_id)), Arc::new(assignment));
-        election
-    }
-
-    fn deliver_beacons(sender: &mut Election, is_connected: bool, receiver: &mut Election) {
-        for beacon in sender.handle_tick(is_connected).beacons {
-            receiver.handle_beacon(&beacon);
-        }
-    }
-
-    fn is_claiming(election: &Election) -> bool {
-        election.build_status().claimed_groups == [0]
-    }
-
-    #[test]
-    fn a_standby_claims_a_silent_group_only_if_its_own_link_works() {
-        for is_link_up in [true, false] {
-            let [mut active, mut standby] = [1, 2].map(|id| start_election(id, Some(1), 5));
-            deliver_beacons(&mut active, true, &mut standby);
-            assert_eq!(standby.build_status().heard_groups, [0]);
-            for _ in 0..SILENT_TICK_COUNT {
-                assert!(!is_claiming(&standby) && !standby.is_routing());
-                let probes = standby.handle_tick(true).probes;
-                probes.iter().filter(|_| is_link_up).for_each(|&it| standby.handle_arp_sender(it));
-            }
-            assert_eq!(is_claiming(&standby), is_link_up);
-            deliver_beacons(&mut active, true, &mut standby);
-            assert!(!is_claiming(&standby));
-        }
-    }
-
-    #[test]
-    fn a_standby_claims_from_a_gateway_without_a_controller_only_if_it_has_one() {
-        for is_standby_connected in [true, false] {
-            let [mut active, mut standby] = [1, 2].map(|id| start_election(id, Some(1), 5));
-            for _ in 0..CONNECTED_TICK_COUNT {
-                assert!(!is_claiming(&standby));
-                deliver_beacons(&mut active, false, &mut standby);
-                assert_eq!(standby.handle_tick(is_standby_connected), TickOutput::default());
-            }
-            assert_eq!(is_claiming(&standby), is_standby_connected);
-        }
-    }
-
-    #[test]
-    fn a_connected_standby_tests_its_own_uplink_and_claims_after_five_seconds() {
-        let [mut active, mut standby] = [1, 2].map(|id| start_election(id, Some(1), 5));
-        for is_active_connected in [true, false] {
-            let mut heartbeat_count = 0;
-            for _ in 0..if is_active_connected { CONNECTED_TICK_COUNT } else { 49 } {
-                assert!(!is_claiming(&standby));
-                deliver_beacons(&mut active, is_active_connected, &mut standby);
-                standby.handle_tick(true);
-                heartbeat_count += u32::from(standby.take_heartbeat_request());
-            }
-            assert_eq!(heartbeat_count, u32::from(!is_active_connected));
-        }
-        assert!(is_claiming(&standby));
-    }
-
-    #[test]
-    fn a_gateway_stops_routing_while_it_hears_its_successor() {
-        let (mut former, mut successor) =
-            (start_election(1, Some(1), 5), start_election(2, Some(2), 6));
-        deliver_beacons(&mut former, false, &mut successor);
-        deliver_beacons(&mut successor, true, &mut former);
-        assert!(successor.is_routing() && !former.is_routing());
-        (0..SILENT_TICK_COUNT).for_each(|_| drop(former.handle_tick(false)));
-        assert!(former.is_routing());
-    }
-
-    #[test]
-    fn a_group_without_a_gateway_is_claimed_at_once() {
-        assert!(is_claiming(&start_election(1, None, 0)));
-    }
-}
+mod tests;

@@ -32,6 +32,10 @@ pub(super) struct Beacon {
     pub term: u64,
     /// The gateway has a controller that answers its heartbeats in time.
     pub is_connected: bool,
+    /// No controller's relay has answered its last probes.
+    pub is_uplink_down: bool,
+    /// Where standbys fetch the devices' keys.
+    pub channel_address: std::net::SocketAddrV4,
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -5,12 +5,12 @@
 
 use std::cell::RefCell;
 use std::io::{self, IoSlice, Read};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4HeaderSlice};
+use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4Header, Ipv4HeaderSlice, UdpHeader};
 use ipnet::Ipv4Net;
 use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_int};
 use nix::sys::socket::{LinkAddr, SockaddrLike, SockaddrStorage, getsockname};
@@ -29,6 +29,9 @@ const MAX_FRAME_LENGTH: usize = HEADERS_LENGTH + u16::MAX as usize;
 /// No valid offload header. A packet keeps it if it was merged into another one.
 const UNSENT_HEADER: [u8; VIRTIO_NET_HDR_LEN] = [0xff; VIRTIO_NET_HDR_LEN];
 const GSO_ECN_FLAG: u8 = 0x80;
+const GSO_UDP_TYPE: u8 = 5;
+const NEEDS_CHECKSUM_FLAG: u8 = 1;
+pub(super) const TIME_TO_LIVE: u8 = 64;
 
 pub(super) struct Lan {
     pub router_address: Ipv4Addr,
@@ -98,6 +101,14 @@ impl Lan {
         Ok(())
     }
 
+    /// Returns this machine's own address on the LAN, which DHCP can change.
+    pub fn find_host_address(&self) -> Option<Ipv4Addr> {
+        match crate::routes::find_source_address((self.router_address, 1).into()).ok()? {
+            std::net::IpAddr::V4(address) => Some(address),
+            std::net::IpAddr::V6(_) => None,
+        }
+    }
+
     /// Returns that of the interface. A standby sends from it, because another gateway has `router_mac`.
     pub fn get_host_mac(&self) -> MacAddress {
         self.get_link().and_then(|link| link.addr()).unwrap_or_default()
@@ -114,7 +125,59 @@ impl Lan {
     }
 
     pub fn send_packet(&self, destination: MacAddress, packet: &[u8]) {
-        self.send_frame(&[0; VIRTIO_NET_HDR_LEN], destination, packet);
+        let _ = self.send_frame(&[0; VIRTIO_NET_HDR_LEN], destination, [packet, &[]]);
+    }
+
+    /// Sends `contents` from `source_port` of the router address, in datagrams of `segment_size` bytes.
+    pub fn send_datagrams(
+        &self,
+        source_port: u16,
+        (mac, destination): (MacAddress, SocketAddrV4),
+        contents: &[u8],
+        segment_size: usize,
+    ) {
+        let send = |payload: &[u8]| {
+            let length = (UdpHeader::LEN + payload.len()) as u16;
+            let [source, target] = [self.router_address, *destination.ip()].map(|it| it.octets());
+            let mut ip = Ipv4Header::new(length, TIME_TO_LIVE, IpNumber::UDP, source, target)
+                .map_err(io::Error::other)?;
+            // A router may have to fragment, and a WireGuard client ignores ICMP errors.
+            (ip.dont_fragment, ip.identification) = (false, rand::random());
+            ip.header_checksum = ip.calc_header_checksum();
+            // The kernel or the network card adds the rest to the sum of the pseudo header.
+            let words = [&source[..], &target, &[0, IpNumber::UDP.0], &length.to_be_bytes()];
+            let checksum = tun_rs::checksum(&words.concat(), 0);
+            let udp =
+                UdpHeader { source_port, destination_port: destination.port(), length, checksum };
+            let is_segmented = payload.len() > segment_size;
+            let checksum_start = (Ethernet2Header::LEN + Ipv4Header::MIN_LEN) as u16;
+            let mut offload = [0; VIRTIO_NET_HDR_LEN];
+            VirtioNetHdr {
+                flags: NEEDS_CHECKSUM_FLAG,
+                gso_type: if is_segmented { GSO_UDP_TYPE } else { 0 },
+                hdr_len: checksum_start + UdpHeader::LEN as u16,
+                gso_size: if is_segmented { segment_size as u16 } else { 0 },
+                csum_start: checksum_start,
+                csum_offset: 6,
+            }
+            .encode(&mut offload)?;
+            self.send_frame(
+                &offload,
+                mac,
+                [&[&ip.to_bytes()[..], &udp.to_bytes()].concat(), payload],
+            )
+        };
+        // Linux before 6.2 cannot segment UDP for a packet socket.
+        if send(contents).is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput) {
+            contents.chunks(segment_size).for_each(|datagram| _ = send(datagram));
+        }
+    }
+
+    /// Lists the hosts of the LAN that this machine's kernel has talked to.
+    pub fn list_neighbors(&self) -> Vec<Ipv4Addr> {
+        let table = std::fs::read_to_string("/proc/thread-self/net/arp").unwrap_or_default();
+        let addresses = table.lines().filter_map(|line| line.split(' ').next()?.parse().ok());
+        addresses.filter(|address: &Ipv4Addr| self.network.contains(address)).collect()
     }
 
     /// Sends those of `packets` that `rewrite` accepts. Consecutive TCP segments share one system
@@ -147,19 +210,24 @@ impl Lan {
                 {
                     let (offload, packet) = buffer.split_at_mut(VIRTIO_NET_HDR_LEN);
                     if shift_offsets(offload).is_ok() {
-                        self.send_frame(offload, destination, packet);
+                        let _ = self.send_frame(offload, destination, [packet, &[]]);
                     }
                 }
             }
         })
     }
 
-    /// Drops `packet` if the interface is down, its queue is full or its MTU is smaller.
-    fn send_frame(&self, offload: &[u8], destination: MacAddress, packet: &[u8]) {
+    /// Fails if the interface is down, its queue is full or its MTU is smaller than the two `parts`.
+    fn send_frame(
+        &self,
+        offload: &[u8],
+        destination: MacAddress,
+        parts: [&[u8]; 2],
+    ) -> io::Result<usize> {
         let (source, ether_type) = (self.router_mac, EtherType::IPV4);
         let header = Ethernet2Header { source, destination, ether_type }.to_bytes();
-        let parts = [offload, &header, packet].map(IoSlice::new);
-        let _ = self.data_socket.send_vectored_with_flags(&parts, libc::MSG_DONTWAIT);
+        let parts = [offload, &header, parts[0], parts[1]].map(IoSlice::new);
+        self.data_socket.send_vectored_with_flags(&parts, libc::MSG_DONTWAIT)
     }
 
     /// Returns `None` after [`READ_TIMEOUT`], and when the interface goes down.
@@ -167,12 +235,12 @@ impl Lan {
         (&self.control_socket).read(buffer).ok().map(|length| &buffer[..length])
     }
 
-    /// Reads one frame, and returns the IPv4 packets that its sender or the kernel has merged in it,
+    /// Reads one frame, and returns its source and the IPv4 packets that its sender or the kernel has merged in it,
     /// each with complete checksums. Returns `None` after [`READ_TIMEOUT`] or for a malformed frame.
     pub fn receive_packets<'a>(
         &self,
         buffers: &'a mut ReceiveBuffers,
-    ) -> Option<impl Iterator<Item = &'a mut [u8]> + use<'a>> {
+    ) -> Option<(MacAddress, impl Iterator<Item = &'a mut [u8]> + use<'a>)> {
         let ReceiveBuffers { frame, packets, lengths } = buffers;
         let length = (&self.data_socket).read(frame).ok()?;
         let (headers, packet) = frame[..length].split_at_mut_checked(HEADERS_LENGTH)?;
@@ -188,7 +256,11 @@ impl Lan {
         // The sender chooses the position if it is a virtual machine.
         packet.get(usize::from(offload.csum_start) + usize::from(offload.csum_offset) + 1)?;
         let count = DeviceImpl::handle_virtio_read(offload, packet, packets, lengths, 0).ok()?;
-        Some(packets.iter_mut().zip(&lengths[..count]).map(|(bytes, &length)| &mut bytes[..length]))
+        let source = Ethernet2Header::from_slice(&headers[VIRTIO_NET_HDR_LEN..]).ok()?.0.source;
+        Some((
+            source,
+            packets.iter_mut().zip(&lengths[..count]).map(|(bytes, &length)| &mut bytes[..length]),
+        ))
     }
 }
 

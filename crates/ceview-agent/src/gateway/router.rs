@@ -2,29 +2,36 @@
 //! starting nodes cannot delay a beacon and cause another takeover.
 
 use std::collections::HashMap;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use etherparse::{ArpEthIpv4Packet, ArpOperation, Ipv4HeaderSlice};
+use etherparse::{ArpEthIpv4Packet, ArpOperation, IpNumber, Ipv4HeaderSlice, Ipv4Slice, UdpSlice};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::device::Device;
-use super::election::{Election, TICK_INTERVAL};
+use super::client_tunnel::ClientPath;
+use super::clients::ClientServer;
+use super::device::{Device, LastHop};
+use super::election::{Election, TICK_INTERVAL, TickInput};
 use super::frames::{Beacon, ControlFrame, MacAddress, build_arp_frame, build_beacon_frame};
 use super::lan::{Lan, ReceiveBuffers};
+use super::uplink::Uplink;
 use crate::log_limit::log_limited;
 
 /// The gateway counts as disconnected this long after its node last said otherwise.
 const CONNECTED_TIMEOUT: Duration = Duration::from_secs(1);
 
-type ThreadMain = fn(&Router, &CancellationToken, &Handle);
+type ThreadMain = fn(&Router, &CancellationToken);
 
 pub(super) struct Router {
     pub lan: Arc<Lan>,
-    pub election: Mutex<Election>,
+    election: Arc<Mutex<Election>>,
+    clients: Arc<ClientServer>,
+    uplink: Arc<Uplink>,
+    channel_port: u16,
     /// The devices whose nodes run here, by LAN address.
     pub devices: RwLock<HashMap<Ipv4Addr, Arc<Device>>>,
     /// When the gateway's node was last seen to have a responsive controller.
@@ -33,10 +40,20 @@ pub(super) struct Router {
 
 impl Router {
     /// Starts the threads, which end with `stop`.
-    pub fn start(lan: Lan, stop: &CancellationToken) -> std::io::Result<Arc<Self>> {
+    pub fn start(
+        lan: Arc<Lan>,
+        election: Arc<Mutex<Election>>,
+        clients: Arc<ClientServer>,
+        uplink: Arc<Uplink>,
+        channel_port: u16,
+        stop: &CancellationToken,
+    ) -> std::io::Result<Arc<Self>> {
         let router = Arc::new(Self {
-            lan: Arc::new(lan),
-            election: Mutex::default(),
+            lan,
+            election,
+            clients,
+            uplink,
+            channel_port,
             devices: RwLock::default(),
             connected_at: Mutex::default(),
         });
@@ -44,9 +61,10 @@ impl Router {
             [("gateway-control", Self::run_control_loop), ("gateway-data", Self::run_data_loop)];
         for (name, run) in threads {
             let (router, stop, runtime) = (router.clone(), stop.clone(), Handle::current());
-            std::thread::Builder::new()
-                .name(name.into())
-                .spawn(move || run(&router, &stop, &runtime))?;
+            std::thread::Builder::new().name(name.into()).spawn(move || {
+                let _guard = runtime.enter();
+                run(&router, &stop)
+            })?;
         }
         Ok(router)
     }
@@ -55,10 +73,10 @@ impl Router {
         self.devices.read().get(&address).cloned()
     }
 
-    fn run_data_loop(&self, stop: &CancellationToken, runtime: &Handle) {
+    fn run_data_loop(&self, stop: &CancellationToken) {
         let mut buffers = ReceiveBuffers::new();
         while !stop.is_cancelled() {
-            let Some(packets) = self.lan.receive_packets(&mut buffers) else { continue };
+            let Some((mac, packets)) = self.lan.receive_packets(&mut buffers) else { continue };
             // The packets of one frame have the same addresses.
             let mut packets = packets.peekable();
             let header = packets.peek().and_then(|first| Ipv4HeaderSlice::from_slice(first).ok());
@@ -67,9 +85,17 @@ impl Router {
             else {
                 continue;
             };
+            if destination == self.lan.router_address
+                && packets.peek().and_then(|first| self.parse_client_datagram(mac, first)).is_some()
+            {
+                let datagrams =
+                    packets.filter_map(|packet| self.parse_client_datagram(mac, packet));
+                self.clients.handle_datagrams(datagrams);
+                continue;
+            }
             match self.get_device(source) {
                 Some(device) if destination == self.lan.router_address => {
-                    packets.for_each(|packet| _ = device.answer_request(packet, runtime))
+                    packets.for_each(|packet| _ = device.answer_request(packet))
                 }
                 Some(device) => device.forward_outbound_packets(packets),
                 None => {}
@@ -77,7 +103,22 @@ impl Router {
         }
     }
 
-    fn run_control_loop(&self, stop: &CancellationToken, _: &Handle) {
+    /// Ignores the UDP checksum, because WireGuard authenticates the payload.
+    fn parse_client_datagram<'a>(
+        &self,
+        mac: MacAddress,
+        packet: &'a [u8],
+    ) -> Option<(ClientPath, &'a [u8])> {
+        let ip = Ipv4Slice::from_slice(packet).ok()?;
+        let payload =
+            Some(ip.payload()).filter(|it| it.ip_number == IpNumber::UDP && !it.fragmented)?;
+        let udp = UdpSlice::from_slice(payload.payload).ok()?;
+        let source = SocketAddrV4::new(ip.header().source_addr(), udp.source_port());
+        (udp.destination_port() == self.clients.sockets.port)
+            .then(|| (ClientPath::Lan(mac, source), udp.payload()))
+    }
+
+    fn run_control_loop(&self, stop: &CancellationToken) {
         let (mut buffer, mut next_tick_at) = ([0; 512], Instant::now());
         while !stop.is_cancelled() {
             match self.lan.receive_control_frame(&mut buffer).and_then(ControlFrame::parse) {
@@ -104,7 +145,13 @@ impl Router {
             );
         }
         let is_connected = self.connected_at.lock().is_some_and(|it| now < it + CONNECTED_TIMEOUT);
-        let output = self.election.lock().handle_tick(is_connected);
+        let host_address = self.lan.find_host_address().unwrap_or(Ipv4Addr::UNSPECIFIED);
+        let channel_address = SocketAddrV4::new(host_address, self.channel_port);
+        let input = TickInput { is_connected, uplink: self.uplink.get_state(now), channel_address };
+        let mut election = self.election.lock();
+        let output = election.handle_tick(input);
+        self.clients.is_serving.store(election.is_routing(), Ordering::Relaxed);
+        drop(election);
         // A beacon also tells the switches at which port the router's MAC address is.
         for beacon in &output.beacons {
             self.lan.send_control_frame(&build_beacon_frame(self.lan.router_mac, beacon));
@@ -135,8 +182,10 @@ impl Router {
         if sender == router && packet.sender_mac != self.lan.router_mac {
             log_limited!(warn, address = %router, "another host has the --gateway address; choose an unused one");
         }
-        if let Some(device) = self.get_device(sender) {
-            device.set_mac(packet.sender_mac, Instant::now());
+        if let Some(device) = self.get_device(sender)
+            && let LastHop::Lan(neighbor) = &device.last_hop
+        {
+            neighbor.set_mac(packet.sender_mac, Instant::now());
         }
         let mut election = self.election.lock();
         election.handle_arp_sender(sender);

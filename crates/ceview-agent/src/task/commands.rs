@@ -89,6 +89,9 @@ impl NodeTask {
                 self.flush_output(turn);
             }
             Command::SetGatewayReport(report) => self.node.set_gateway_report(*report),
+            Command::SetControlPaused(is_paused) => {
+                self.node.set_control_paused(is_paused, turn.now.instant)
+            }
             Command::HandleRouteChange => self.handle_route_change(turn),
             Command::RequestHeartbeat => self.node.request_heartbeat(crate::clock::read_now()),
             Command::ShutDown => {

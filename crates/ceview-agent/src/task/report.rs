@@ -25,6 +25,7 @@ impl NodeTask {
         let iter_offered =
             || self.node.get_proxy_offer().into_iter().flat_map(ProxyOffer::iter_named_candidates);
         StatusReport {
+            gateway: None,
             name: local.map_or(&self.config.name, |local| &local.identity.name).clone(),
             node_id: local.map(|local| local.id),
             tags: local.map(|local| local.identity.tags.clone()).unwrap_or_default(),

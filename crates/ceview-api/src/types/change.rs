@@ -203,7 +203,7 @@ pub struct Stragglers {
 pub struct Straggler {
     pub name: String,
     pub state: NodeState,
-    /// `ack`, `new_keys`, `confirmation` or `stored_range`.
+    /// `ack`, `new_keys`, `confirmation`, `stored_range` or `client_key`.
     pub awaited: String,
     pub since_unix_ms: u64,
     /// When the change stops waiting if the node stays silent. A rule change or revocation waits for the

@@ -70,12 +70,39 @@ pub struct Node {
 pub struct Device {
     /// The tag or the node name that selects its gateways.
     pub via: String,
-    #[schema(value_type = String)]
-    pub lan_address: Ipv4Addr,
+    /// Null for a WireGuard client.
+    #[schema(value_type = Option<String>)]
+    pub lan_address: Option<Ipv4Addr>,
+    /// Null for a LAN host.
+    pub wireguard: Option<WireguardClient>,
     /// The gateway that carries its traffic. Null if none has claimed it.
     pub active_gateway: Option<String>,
     /// The gateways that can take over.
     pub standby_gateways: Vec<String>,
+}
+
+/// The public keys of a stock WireGuard client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WireguardClient {
+    /// The key in use, or the last one.
+    pub key: String,
+    /// The deadline of a rotation has retired `key`, so the client is cut off until it uses a new one.
+    pub is_key_retired: bool,
+    /// Also accepted. It replaces `key` at its first handshake.
+    pub new_key: Option<String>,
+    /// A former gateway can pose as the gateway in the file of `key`, until the client uses a new one.
+    pub is_gateway_key_exposed: bool,
+}
+
+/// The `wg-quick` file for the newest key of a stock WireGuard client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WireguardConfig {
+    /// The public key of the client.
+    pub key: String,
+    /// Null until a gateway of the client has started. `text` then lacks `Endpoint`.
+    pub endpoint: Option<String>,
+    /// The file. Its first line is `[Interface]`, after which the client's `PrivateKey` belongs.
+    pub text: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -161,13 +188,19 @@ pub struct InventoryRow {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub export_digest: Option<String>,
     /// Makes the node a device, whose gateways have this tag (with its `tag:` prefix) or this name.
-    /// It needs `lan_address`. A retag changes neither.
+    /// It needs `lan_address` or `wireguard_key`. A retag changes none of them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub via: Option<String>,
     /// The address of the device on the LAN of its gateways.
     #[schema(value_type = Option<String>)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lan_address: Option<Ipv4Addr>,
+    /// The public key of a device that is a stock WireGuard client.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wireguard_key: Option<String>,
+    /// The public key that such a client will use next. For an existing client, it needs only `name`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub new_wireguard_key: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

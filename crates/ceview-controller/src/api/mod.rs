@@ -89,6 +89,7 @@ fn build_router(api: Api) -> Router {
         .merge(health::build_routes())
         .merge(metrics::build_routes())
         .merge(nodes::build_routes())
+        .merge(devices::build_routes())
         .merge(policy::build_routes())
         .merge(policy_queries::build_routes())
         .merge(policy_usage::build_routes())

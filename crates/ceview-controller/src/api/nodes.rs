@@ -252,9 +252,12 @@ async fn import_inventory(submission: BulkSubmission) -> JsonResult<Outcome> {
     };
     let prepare = move |mesh: &Mesh| {
         let reservations = nodes.iter().map(|row| to_reservation(mesh, row)).collect();
-        Ok(match list_device_rows(&nodes)? {
+        Ok(match list_device_rows(mesh, &nodes)? {
             devices if devices.is_empty() => Action::ImportInventory(reservations).into(),
-            devices => Action::ImportDevices { reservations, devices }.into(),
+            devices => {
+                let seed = ceview_model::GatewaySecret(*ceview_tunnel::generate_secret());
+                Action::ImportDevices { reservations, devices, seed }.into()
+            }
         })
     };
     submission.submit(prepare).await

@@ -103,7 +103,12 @@ fn list_node_remedies(
     let failing = members.find(|it| it.node.status.error.is_some()).map(|it| {
         build_remedy(format!("ceview node show {}", it.node.name()), "see why it is failing")
     });
-    confirmations.chain(failing).collect()
+    let client = awaited.iter().find(|it| it.response.kind == rollout::ResponseKind::ClientKey);
+    let new_file = client.map(|it| {
+        let command = format!("ceview node set-key {} --write-config FILE", it.node.name());
+        build_remedy(command, "write a file with a new key, and load it on that WireGuard client")
+    });
+    confirmations.chain(failing).chain(new_file).collect()
 }
 
 /// Lists the ways out of the queue for the open rule change `change`, which is in it or holds it.

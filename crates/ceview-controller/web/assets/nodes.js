@@ -29,10 +29,14 @@ export const HEALTH_FILTERS = {
 /** @type {View} */
 export async function renderNodes(parameters, overview) {
   const name = parameters.get("name");
-  if (name)
-    return renderDetail(
-      await fetchJson(`nodes/${encodeURIComponent(name)}`, { limit: getListLimit(parameters) }),
-    );
+  if (name) {
+    const path = `nodes/${encodeURIComponent(name)}`;
+    /** @type {NodeDetail} */
+    const node = await fetchJson(path, { limit: getListLimit(parameters) });
+    const client = node.device?.wireguard;
+    const hasFile = client && (!client.is_key_retired || client.new_key !== null);
+    return renderDetail(node, hasFile ? (await fetchJson(`${path}/wireguard-config`)).text : null);
+  }
 
   const [search, tag, proxy, state, failing, min_lag, after] = [
     "search",
@@ -68,7 +72,7 @@ export async function renderNodes(parameters, overview) {
     renderBadge(node.state),
     renderAddresses(node),
     node.tags.length > 0 ? renderTags(node.tags) : node.user,
-    node.controller && (node.proxy ? ["through ", renderNodeLink(node.proxy)] : "direct"),
+    renderPath(node),
     formatCount(node.generation),
     formatCount(node.lag),
   ]);
@@ -84,6 +88,36 @@ export async function renderNodes(parameters, overview) {
     renderPager(page, "nodes", parameters),
   ];
   return renderCard(title, content, createElement("span.filters", filters));
+}
+
+/** @param {MeshNode} node */
+function renderPath({ controller, proxy, device }) {
+  if (device?.active_gateway) return ["device behind ", renderNodeLink(device.active_gateway)];
+  if (device) return "device without a gateway";
+  return controller && (proxy ? ["through ", renderNodeLink(proxy)] : "direct");
+}
+
+/** @param {MeshNode} node */
+function renderGateways({ device }) {
+  if (!device) return null;
+  const standbys = device.standby_gateways.map((name) => [" ", renderNodeLink(name)]);
+  return [
+    device.active_gateway ? renderNodeLink(device.active_gateway) : "none",
+    standbys.length > 0 ? ["; standby:", standbys] : ", without a standby",
+  ];
+}
+
+/** @param {MeshNode} node */
+function renderClientKeys({ device }) {
+  if (!device?.wireguard) return null;
+  const { key, is_key_retired, new_key, is_gateway_key_exposed } = device.wireguard;
+  return [
+    createElement("div", [createElement("code", key), is_key_retired && " retired"]),
+    new_key &&
+      createElement("div", [createElement("code", new_key), " new, without a handshake yet"]),
+    is_gateway_key_exposed &&
+      createElement("div.error", "A former gateway can pose as its gateway. Give it a new key."),
+  ];
 }
 
 /** @param {string[]} values The value in use first. */
@@ -126,12 +160,19 @@ function renderProxyService({ name, proxy_service }) {
   ];
 }
 
-/** @param {NodeDetail} node */
-function renderDetail(node) {
+/**
+ * @param {NodeDetail} node
+ * @param {string | null} config The file of a WireGuard client.
+ */
+function renderDetail(node, config) {
+  const { device } = node;
   const fields = renderFields([
     ["Error", node.error && createElement("span.error", node.error)],
     ["Cut off because", node.cut_off_reason],
     ["Addresses", renderAddresses(node)],
+    ["Device", device ? `${device.lan_address ?? "WireGuard client"} via ${device.via}` : null],
+    ["Gateway", renderGateways(node)],
+    ["Client key", renderClientKeys(node)],
     ["Public keys", renderValues(node.public_keys)],
     ["Keys created", renderTime(node.keys_created_unix_ms)],
     ["Tags", renderTags(node.tags)],
@@ -165,6 +206,11 @@ function renderDetail(node) {
       : renderNote("This node has no peerings.");
   return [
     renderCard([node.name, renderBadge(node.state)], fields),
+    config &&
+      renderCard("WireGuard file", [
+        renderNote("Add the client's PrivateKey under [Interface]."),
+        createElement("pre", config),
+      ]),
     renderCard("Peers", [
       peers,
       renderOmissions(node.peers.length, node.peer_count, "nodes", { name: node.name }),

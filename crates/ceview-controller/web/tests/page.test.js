@@ -452,6 +452,21 @@ test("a paused controller's data is marked as old, with links to the others", as
   await waitForText("Live", page.getByRole("status"));
 });
 
+test("a device shows its link, and a WireGuard client its keys and its file", async () => {
+  const key = `${"B".repeat(42)}A=`;
+  const add = (name, ...link) => cluster.runCommand("node", "add", name, "--via=tag:site", ...link);
+  await add("door-1", "--lan-address=192.168.1.40");
+  await add("phone-1", `--wireguard-key=${key}`);
+  await page.goto(`${url}#nodes?search=door-1`);
+  await waitForText("device without a gateway");
+  await page.goto(`${url}#nodes?name=door-1`);
+  await waitForText("192.168.1.40 via tag:site");
+  await page.goto(`${url}#nodes?name=phone-1`);
+  await waitForText(key, findCard("phone-1"));
+  await waitForText("AllowedIPs", findCard("WireGuard file"));
+  await assertFitsPhone("client");
+});
+
 test("without a majority the page shows local data and says so", async () => {
   for (const { pid } of cluster.lab.controllers.slice(1)) process.kill(pid, "SIGKILL");
   await waitForText("cannot reach a majority");

@@ -21,6 +21,11 @@ impl Node {
         self.gateway = Some(Box::new(GatewayState { report, is_sent: false, assignment }));
     }
 
+    /// While paused, the node forwards without a control connection, and so acknowledges nothing.
+    pub fn set_control_paused(&mut self, is_paused: bool, now: std::time::Instant) {
+        self.link.set_paused(&mut self.client, is_paused, now);
+    }
+
     pub fn get_gateway_assignment(&self) -> Option<&Arc<GatewayAssignment>> {
         self.gateway.as_ref()?.assignment.as_ref()
     }

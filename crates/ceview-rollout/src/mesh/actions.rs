@@ -200,8 +200,8 @@ impl Mesh {
                 let count = self.import_inventory(reservations)?;
                 (None, format!("reserve {} from an inventory", format_quantity(count, "node")))
             }
-            Action::ImportDevices { reservations, devices } => {
-                (None, self.import_devices(reservations, devices, observer)?)
+            Action::ImportDevices { reservations, devices, seed } => {
+                (None, self.import_devices(reservations, devices, seed, observer)?)
             }
             Action::CreateToken { hash, token } => {
                 self.create_token(*hash, token)?;

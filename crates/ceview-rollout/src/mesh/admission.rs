@@ -71,7 +71,14 @@ impl AdmissionRequest {
             return Admission::Reject(Rejection::DifferentHistory(head.generation));
         }
         let keys = mesh.rotations.keys();
-        let current_owner = self.proven_keys.iter().find_map(|key| keys.find_owner(key));
+        // A standby gateway enrolls a device with a new key, and also proves those that it has inherited.
+        let is_device = |it: &ceview_model::control::EnrollmentRequest| {
+            mesh.find_enrolling_device(&it.name, TokenHash::from_secret(&it.token_secret)).is_some()
+        };
+        let key_count =
+            if self.hello.enrollment.as_ref().is_some_and(is_device) { 1 } else { usize::MAX };
+        let current_owner =
+            self.proven_keys.iter().take(key_count).find_map(|key| keys.find_owner(key));
         let owner =
             current_owner.or_else(|| mesh.rotations.find_displaced_owner(&self.proven_keys));
         let succession = if owner.is_none() { self.verify_succession(mesh) } else { None };

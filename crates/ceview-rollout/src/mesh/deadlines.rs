@@ -123,7 +123,9 @@ impl Mesh {
         let sweep = self.build_sweep();
         for id in ids {
             let (late_nodes, unresponsive_count) = self.find_late_nodes(id, &sweep);
+            let late_nodes = late_nodes | self.list_late_clients(id);
             self.cut_off_late_nodes(id, &late_nodes, unresponsive_count, observer);
+            self.discard_late_client_keys(id, observer);
             if self.changes.get(id).kind == ChangeKind::KeyRotation {
                 self.rotations.accept_one_sided_confirmations(id, &self.common, |_| true);
                 self.probe_unconfirmed_nodes(id, observer);

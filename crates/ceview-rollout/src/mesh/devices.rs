@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use ceview_model::{
-    DeviceLink, Generation, IdentityKey, InstanceId, NodeId, Operation, WireguardKey,
-    parse_device_name,
+    DeviceLink, GatewaySecret, Generation, IdentityKey, InstanceId, NodeId, Operation,
+    WireguardKey, parse_device_name,
 };
 
 use crate::devices::{Device, DeviceRow, Group};
@@ -12,7 +12,8 @@ use crate::events::format_quantity;
 use crate::generations::Draft;
 use crate::membership::{Membership, StalenessCheck};
 use crate::{
-    CutOffReason, Enrollment, Mesh, Node, Observer, PublicKeys, Refusal, Reservation, TokenHash,
+    CutOffReason, Enrollment, Gate, Mesh, Node, Observer, PublicKeys, Refusal, Reservation,
+    TokenHash,
 };
 
 /// Each device takes two file descriptors of its gateway, and one enrollment in a takeover.
@@ -44,13 +45,25 @@ impl Mesh {
         &mut self,
         reservations: &[Reservation],
         rows: &[DeviceRow],
+        seed: &GatewaySecret,
         observer: &mut dyn Observer,
     ) -> Result<String, Refusal> {
         let mut staged = self.clone();
         let node_count = staged.import_inventory(reservations)?;
-        let mut changed_groups = BTreeSet::new();
+        let (mut changed_groups, mut key_count) = (BTreeSet::new(), 0);
+        let routes = self.list_client_routes();
         for row in rows {
-            changed_groups.extend(staged.add_device(row)?.then(|| row.via.clone()));
+            let (is_added, node_id) = (staged.add_device(row)?, staged.find_node(&row.name)?.id());
+            if let (DeviceLink::Wireguard(key), true) = (row.link, is_added) {
+                staged.add_client_key(node_id, key, seed, &routes)?;
+            }
+            let configs = &staged.devices.devices[&node_id].configs;
+            let new_key = row.new_key.filter(|&key| configs.iter().all(|it| it.key != key));
+            if let Some(key) = new_key {
+                staged.add_client_key(node_id, key, seed, &routes)?;
+                key_count += 1;
+            }
+            changed_groups.extend((is_added || new_key.is_some()).then(|| row.via.clone()));
         }
         for via in &changed_groups {
             staged.validate_via(via)?;
@@ -60,27 +73,48 @@ impl Mesh {
         self.reconcile_gateways(changed_groups, observer);
         let (nodes, devices) =
             (format_quantity(node_count, "node"), format_quantity(device_count, "device"));
-        Ok(format!("reserve {nodes} from an inventory, and add {devices}"))
+        Ok(match key_count {
+            0 => format!("reserve {nodes} from an inventory, and add {devices}"),
+            _ => {
+                let keys = format_quantity(key_count, "new client key");
+                format!("reserve {nodes} from an inventory, and add {devices} and {keys}")
+            }
+        })
     }
 
     /// Returns `false` if the device exists.
     fn add_device(&mut self, row: &DeviceRow) -> Result<bool, Refusal> {
-        let DeviceRow { name, via, link: link @ DeviceLink::Lan(address) } = row;
+        let DeviceRow { name, via, link, new_key } = row;
         let node = self.find_node(name)?;
         let help = format!("run `ceview node remove {name}`, and add it again");
+        if new_key.is_some() && matches!(link, DeviceLink::Lan(_)) {
+            return Err(Refusal::invalid(format!(
+                "{name} is no WireGuard client, so it has no key"
+            )));
+        }
         if let Some((device, _)) = self.get_device(node.id()) {
-            let DeviceLink::Lan(current) = device.link;
-            let message = format!("{name} has lan_address {current} and via {}", device.via);
-            return match (&device.via, current) == (via, *address) {
-                true => Ok(false),
-                false => Err(Refusal::conflict(message).with_help(help)),
+            let is_same_link =
+                device.link == *link || Some(device.link) == new_key.map(DeviceLink::Wireguard);
+            let (current, help) = match (device.link, link) {
+                _ if device.via == *via && is_same_link => return Ok(false),
+                (DeviceLink::Lan(address), _) => (format!("lan_address {address}"), help),
+                (DeviceLink::Wireguard(key), DeviceLink::Wireguard(_)) if device.via == *via => (
+                    format!("wireguard_key {key}"),
+                    "replace a key with `ceview node set-key`, or the column new_wireguard_key"
+                        .into(),
+                ),
+                (DeviceLink::Wireguard(key), _) => (format!("wireguard_key {key}"), help),
             };
+            let message = format!("{name} has {current} and via {}", device.via);
+            return Err(Refusal::conflict(message).with_help(help));
         }
         if node.membership != Membership::Reserved {
             let message = format!("{name} is enrolled or revoked, so it cannot become a device");
             return Err(Refusal::conflict(message).with_help(help));
         }
-        if matches!(address.octets()[0], 0 | 127 | 224..) {
+        if let DeviceLink::Lan(address) = link
+            && matches!(address.octets()[0], 0 | 127 | 224..)
+        {
             let message = format!("{name} has lan_address {address}, which no LAN host can have");
             return Err(Refusal::invalid(message));
         }
@@ -88,7 +122,7 @@ impl Mesh {
             return Err(Refusal::conflict(format!("{name} is the gateway of other devices")));
         }
         if let Some(Group { devices, .. }) = self.devices.groups.get(via) {
-            if let Some(&owner) = devices.get(link) {
+            if let (Some(&owner), DeviceLink::Lan(address)) = (devices.get(link), link) {
                 let owner = self.common.members[owner].name();
                 let message = format!("{name} and {owner} have lan_address {address} via {via}");
                 return Err(Refusal::conflict(message)
@@ -147,8 +181,9 @@ impl Mesh {
         token_hash: TokenHash,
     ) -> Option<NodeId> {
         let node_id = parse_device_name(name)?;
-        let gateway = self.devices.gateways.get(&self.get_device(node_id)?.1.active_gateway?)?;
-        (gateway.token_hash == token_hash).then_some(node_id)
+        let (device, group) = self.get_device(node_id)?;
+        let gateway = self.devices.gateways.get(&group.active_gateway?)?;
+        (gateway.token_hash == token_hash && device.has_node()).then_some(node_id)
     }
 
     /// Applies those of `enrollments` that are for enrolled devices. They have a generation of their
@@ -192,7 +227,12 @@ impl Mesh {
         let (was_active, enforced) = (node.is_active(), self.get_enforced_generation(node));
         let device = &mut self.devices.devices[&node_id];
         device.replaced_ack = enforced;
-        if self.devices.groups[&device.via].unconfirmed_gateways.is_empty() {
+        let group = &self.devices.groups[&device.via];
+        let inherited_keys = self
+            .rotations
+            .find_oldest_keys(node_id)
+            .filter(|_| was_active && group.has_inherited_keys);
+        if Gate::FormerGateway.is_open(group.unconfirmed_gateways.is_empty()) {
             self.common.members.end_lease(node_id);
         }
         self.common.members.replace_instance(node_id, InstanceId::UNKNOWN, now);
@@ -202,27 +242,40 @@ impl Mesh {
         } else {
             draft.edit_record(&self.common.peerings, Operation::SetCutOff(node_id, false));
         }
-        self.rotations.replace_keys(draft, node_id, keys, &self.common);
+        self.rotations.replace_keys(draft, node_id, keys, inherited_keys, &self.common);
         self.common.members.activate(node_id);
         self.common.members.restart_grace_period(node_id, now);
         self.common.start_incarnation(node_id, observer);
     }
 
-    /// Cuts off the enrolled devices of `via`. Their keys are replaced with ones whose private
-    /// halves do not exist, so that the former gateway cannot resync them.
+    /// Cuts off the enrolled devices of `via`, so that the former gateway cannot resync them.
     pub(super) fn cut_off_devices(&mut self, via: &str, observer: &mut dyn Observer) {
-        let members = &self.common.members;
-        let devices = self.devices.groups[via].devices.values().copied();
-        let node_ids = Vec::from_iter(devices.filter(|&id| members.is_member(id)));
-        let active = Vec::from_iter(node_ids.iter().copied().filter(|&id| members[id].is_active()));
+        let node_ids = Vec::from_iter(self.devices.groups[via].devices.values().copied());
+        let is_active = |id: &NodeId| self.common.members[*id].is_active();
+        let active = Vec::from_iter(node_ids.iter().copied().filter(is_active));
         self.cut_off_nodes(&active, CutOffReason::NoGateway, observer);
+        self.invalidate_device_keys(&node_ids, observer);
+    }
+
+    /// Gives those of `node_ids` that are enrolled keys whose private halves do not exist. An active
+    /// node stays active, so its peers keep its connections until its gateway has enrolled it again.
+    pub(super) fn invalidate_device_keys(
+        &mut self,
+        node_ids: &[NodeId],
+        observer: &mut dyn Observer,
+    ) {
         let mut draft = Draft::default();
-        for node_id in node_ids {
+        for &node_id in node_ids {
+            let node = &self.common.members[node_id];
             // A node that offered these keys first would make two nodes share them.
             let mut candidates = (0..).map(|attempt| self.derive_unusable_keys(node_id, attempt));
             let keys = candidates.find(|keys| self.rotations.keys().are_unused(keys));
             let keys = keys.expect("the candidates never end");
-            self.rotations.replace_keys(&mut draft, node_id, keys, &self.common);
+            if node.is_active() {
+                self.take_over_device(&mut draft, node_id, keys, observer);
+            } else if node.is_member() {
+                self.rotations.replace_keys(&mut draft, node_id, keys, None, &self.common);
+            }
         }
         self.common.publish_unless_empty(draft, observer);
     }

@@ -22,31 +22,56 @@ impl Mesh {
         if self.devices.devices.contains_key(&node_id) {
             return;
         }
+        let (endpoint, channel_key) = (status.endpoint.clone(), status.channel_key);
         let Some(gateway) = self.devices.gateways.get_mut(&node_id) else {
             let selectors = self.list_selectors(node_id);
-            self.devices.gateways.insert(node_id, Gateway { token_hash, revision: 0, selectors });
+            let (revision, known_groups) = Default::default();
+            let gateway =
+                Gateway { token_hash, revision, selectors, known_groups, endpoint, channel_key };
+            self.devices.gateways.insert(node_id, gateway);
             return self.revise_assignment(node_id, observer);
         };
-        gateway.token_hash = token_hash;
-        if status.revision != gateway.revision {
-            return self.send_assignment(node_id, observer);
+        (gateway.token_hash, gateway.endpoint) = (token_hash, endpoint);
+        let (selectors, is_current) =
+            (gateway.selectors.clone(), status.revision == gateway.revision);
+        let mut changed_groups = BTreeSet::new();
+        if std::mem::replace(&mut gateway.channel_key, channel_key) != channel_key {
+            changed_groups.extend(selectors.iter().cloned());
         }
-        let selectors = gateway.selectors.clone();
+        for &key in &status.confirmed_keys {
+            changed_groups.extend(self.confirm_client_key(node_id, key));
+        }
+        if !is_current && changed_groups.is_empty() {
+            return self.send_assignment(node_id, observer);
+        } else if !is_current {
+            return self.revise_assignments(&changed_groups, BTreeSet::new(), observer);
+        }
         let get_selector = |&index: &u32| selectors.get(index as usize);
         self.confirm_gateway_stops(|gateway_id| gateway_id == node_id);
         for via in status.heard_groups.iter().filter_map(get_selector) {
             let group = &mut self.devices.groups[via];
-            if group.active_gateway.is_some_and(|active| active != node_id) {
-                group.standby_gateways.insert(node_id);
+            if group.active_gateway.is_some_and(|active| active != node_id)
+                && group.standby_gateways.insert(node_id)
+            {
+                group.key_holders.insert(node_id);
+                changed_groups.insert(via.clone());
             }
         }
-        let mut changed_groups = BTreeSet::new();
-        for via in status.claimed_groups.iter().filter_map(get_selector) {
+        for via in selectors.iter().filter(|via| !changed_groups.contains(*via)) {
+            self.confirm_client_stops(via, node_id);
+        }
+        for (index, via) in
+            status.claimed_groups.iter().filter_map(|it| Some((it, get_selector(it)?)))
+        {
             let group = &self.devices.groups[via];
+            // An active gateway claims its own group if a standby may run a copy of its nodes.
             if group.standby_gateways.contains(&node_id)
+                || group.active_gateway == Some(node_id)
                 || group.active_gateway.is_none() && group.standby_gateways.is_empty()
             {
                 self.set_active_gateway(via, Some(node_id));
+                self.devices.groups[via].has_inherited_keys =
+                    status.mirrored_groups.contains(index);
                 let predicate = format!("is now the active gateway of the devices via {via}");
                 self.log_node_event(EventKind::GatewayActivated, node_id, &predicate);
                 changed_groups.insert(via.clone());
@@ -68,7 +93,9 @@ impl Mesh {
             return via.into_iter().for_each(|via| self.reconcile_gateways([via].into(), observer));
         };
         let groups = self.devices.groups.iter().filter(|(via, group)| {
-            gateway.selectors.contains(via) || group.unconfirmed_gateways.contains(&node_id)
+            gateway.selectors.contains(via)
+                || group.key_holders.contains(&node_id)
+                || group.unconfirmed_gateways.contains(&node_id)
         });
         let devices = BTreeSet::from_iter(groups.flat_map(|(_, it)| it.devices.values().copied()));
         self.reconcile_gateways(BTreeSet::new(), observer);
@@ -95,10 +122,11 @@ impl Mesh {
                 if group.active_gateway == Some(node_id) {
                     self.set_active_gateway(via, None);
                     self.cut_off_devices(via, observer);
-                    changed_groups.insert(via.clone());
                 }
+                changed_groups.insert(via.clone());
                 self.devices.groups[via].standby_gateways.remove(&node_id);
             }
+            changed_groups.extend(self.replace_exposed_keys(node_id, gateway, observer));
             if !self.common.members.is_member(node_id) {
                 self.devices.gateways.remove(&node_id);
             } else if selectors != gateway.selectors {
@@ -107,11 +135,44 @@ impl Mesh {
             }
         }
         self.revise_assignments(&changed_groups, reselected, observer);
-        // A gateway stops its devices before it releases its lease.
-        let is_stopped = |id: &NodeId| self.get_node(*id).is_none_or(|it| it.lease.is_released);
+        // A gateway stops its devices when its lease ends, and before it releases it.
+        let is_stopped =
+            |id: &NodeId| self.get_node(*id).is_none_or(|it| !it.is_leased(self.now()));
         let unconfirmed = self.devices.groups.values().flat_map(|it| &it.unconfirmed_gateways);
         let stopped = BTreeSet::from_iter(unconfirmed.copied().filter(is_stopped));
         self.confirm_gateway_stops(|gateway_id| stopped.contains(&gateway_id));
+    }
+
+    /// Replaces the keys that `gateway` knows of each group that it has lost by a revocation or a retag.
+    /// Returns those groups.
+    fn replace_exposed_keys(
+        &mut self,
+        node_id: NodeId,
+        gateway: &Gateway,
+        observer: &mut dyn Observer,
+    ) -> BTreeSet<SmolStr> {
+        let node = self.get_node(node_id).filter(|node| node.is_member());
+        let is_selected = |via: &SmolStr| {
+            node.is_some_and(|it| it.name() == via || it.record.identity.tags.contains(via))
+        };
+        let known = gateway.known_groups.iter().chain(&gateway.selectors).cloned();
+        let (kept, lost): (BTreeSet<_>, _) = known.partition(is_selected);
+        for via in &lost {
+            let Some(group) = self.devices.groups.get_mut(via) else { continue };
+            group.gateway_secret = None;
+            let (active, node_ids) =
+                (group.active_gateway, Vec::from_iter(group.devices.values().copied()));
+            // Without an active gateway, the devices have no valid keys.
+            if group.key_holders.contains(&node_id) && active.is_some() {
+                self.set_active_gateway(via, active);
+                self.invalidate_device_keys(&node_ids, observer);
+            }
+            self.devices.groups[via].key_holders.remove(&node_id);
+        }
+        if kept != gateway.known_groups {
+            self.devices.gateways[&node_id].known_groups = kept;
+        }
+        lost
     }
 
     /// Lists the `via` of each group that `node_id` may be a gateway of.
@@ -126,10 +187,27 @@ impl Mesh {
         let term = self.devices.allocate_revision(self.common.clock.unix_ms());
         let group = &mut self.devices.groups[via];
         let previous = std::mem::replace(&mut group.active_gateway, gateway_id);
-        group.term = term;
-        group.unconfirmed_gateways.extend(previous);
+        (group.term, group.has_inherited_keys) = (term, false);
         group.standby_gateways.extend(previous);
         group.standby_gateways.retain(|&standby| Some(standby) != gateway_id);
+        group.unconfirmed_gateways.extend(previous);
+        group
+            .unconfirmed_gateways
+            .extend(group.key_holders.iter().filter(|&&it| Some(it) != gateway_id));
+        group.key_holders.extend(gateway_id);
+    }
+
+    /// Ends the leases of the clients of `via` that have no node, if `gateway_id` is the active gateway.
+    fn confirm_client_stops(&mut self, via: &SmolStr, gateway_id: NodeId) {
+        let group = &self.devices.groups[via];
+        let is_only_gateway =
+            group.active_gateway == Some(gateway_id) && group.unconfirmed_gateways.is_empty();
+        for node_id in group.devices.values().take_while(|_| is_only_gateway) {
+            if !self.devices.devices[node_id].has_node() && self.common.members.is_member(*node_id)
+            {
+                self.common.members.end_lease(*node_id);
+            }
+        }
     }
 
     /// Records that the gateways for which `is_stopped` holds run no node of a group that they have
@@ -151,7 +229,7 @@ impl Mesh {
     }
 
     /// Revises the assignments of `gateway_ids`, and of each gateway of `changed_groups`.
-    fn revise_assignments(
+    pub(super) fn revise_assignments(
         &mut self,
         changed_groups: &BTreeSet<SmolStr>,
         mut gateway_ids: BTreeSet<NodeId>,

@@ -56,6 +56,7 @@ impl Mesh {
             }
             ChangeKind::KeyRotation => {
                 progress.steps = self.rotations.list_steps(id);
+                progress.steps.extend(self.devices.get_client_step(id));
                 progress.hold = self.rotations.find_predecessor(id).map(Hold::EarlierChange);
             }
             ChangeKind::Adoption => self.describe_adoption_progress(&mut progress),
@@ -228,7 +229,13 @@ impl Mesh {
             ),
             ChangeKind::Renumber => self.get_open_renumber().list_pending_responses(&self.common),
             ChangeKind::KeyRotation => {
-                self.rotations.list_pending_responses(id, &self.common, is_included)
+                let mut responses = self.list_client_responses(id, is_included);
+                responses.extend(self.rotations.list_pending_responses(
+                    id,
+                    &self.common,
+                    is_included,
+                ));
+                responses
             }
             ChangeKind::Adoption => self.adoption.list_pending_responses(&self.common),
             ChangeKind::Revocation => self.revocations.list_pending_responses(id, &self.common),

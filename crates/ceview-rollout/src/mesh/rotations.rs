@@ -47,6 +47,7 @@ impl Mesh {
         }
         let description = format!("rotate the keys of {subject}");
         let id = self.save_change(ChangeKind::KeyRotation, actor, description, deadline);
+        self.devices.await_client_keys(id, crate::node_map::iter_ids(&owners));
         self.start_rotation(id, owners, Vec::new(), observer);
         Ok(id)
     }
@@ -160,7 +161,11 @@ impl Mesh {
         id: ChangeId,
         observer: &mut dyn Observer,
     ) -> Result<(), Refusal> {
-        let draft = self.rotations.draft_abort(id)?;
+        let has_skipped_clients = self.devices.skip_client_keys(id);
+        let draft = match self.rotations.draft_abort(id) {
+            Err(_) if has_skipped_clients => Default::default(),
+            result => result?,
+        };
         self.common.publish(draft, observer);
         self.changes.mark_aborting(id);
         self.restart_deadline(id);
@@ -196,11 +201,14 @@ impl Mesh {
             if self.rotations.is_enforced(id, &self.enforcements, &self.common) {
                 self.mark_enforced(id);
             }
-            if self.common.members.recovery().is_finished() && self.rotations.remove_if_finished(id)
+            if self.common.members.recovery().is_finished()
+                && self.devices.has_client_keys(id)
+                && self.rotations.remove_if_finished(id)
             {
                 if self.changes.get(id).is_aborting {
                     self.rotations.untrack_old_keys(id);
                 }
+                self.devices.client_rotations.remove(&id);
                 self.mark_ended(id);
             }
         }

@@ -7,15 +7,26 @@ use ceview_rollout::*;
 
 use crate::fleet::{Fleet, make_keys};
 
+mod clients;
+
 const VIA: &str = "tag:gateway";
 const SECOND: Duration = Duration::from_secs(1);
 
 fn build_import(name: &str, via: &str, lan_address: &str) -> Action {
+    build_link_import(name, via, DeviceLink::Lan(lan_address.parse().unwrap()), None)
+}
+
+fn build_link_import(
+    name: &str,
+    via: &str,
+    link: DeviceLink,
+    new_key: Option<WireguardKey>,
+) -> Action {
     let identity = Identity { name: name.into(), tags: vec!["tag:printer".into()], user: None };
-    let link = DeviceLink::Lan(lan_address.parse().unwrap());
     Action::ImportDevices {
         reservations: vec![Reservation { identity, address: None }],
-        devices: vec![DeviceRow { name: name.into(), via: via.into(), link }],
+        devices: vec![DeviceRow { name: name.into(), via: via.into(), link, new_key }],
+        seed: GatewaySecret(new_key.map_or([0; 32], |key| key.0)),
     }
 }
 
@@ -27,8 +38,12 @@ impl Fleet {
     /// `gateway-1` runs a printer that a server may reach. `gateway-2` has heard it, and
     /// `gateway-3` has not.
     fn with_printer() -> Self {
+        Self::with_device(build_import("printer", VIA, "192.168.1.40"))
+    }
+
+    fn with_device(import: Action) -> Self {
         let mut fleet = Self::new(&["server-1", "gateway-1", "gateway-2", "gateway-3"]);
-        fleet.operate(build_import("printer", VIA, "192.168.1.40")).unwrap();
+        fleet.operate(import).unwrap();
         fleet.apply_grants(&[("tag:server", "tag:printer", "tcp:9100")]);
         for gateway in ["gateway-1", "gateway-2", "gateway-3"] {
             fleet.report_status(gateway, GatewayStatus::default());

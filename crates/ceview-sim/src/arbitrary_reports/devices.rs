@@ -14,6 +14,11 @@ fn get_token_hash(gateway_id: NodeId) -> TokenHash {
 }
 
 impl Generator {
+    /// Draws from so few keys that they collide.
+    fn draw_client_key(&mut self) -> ceview_model::WireguardKey {
+        ceview_model::WireguardKey([self.sample_range(5) as u8; 32])
+    }
+
     /// `revisions` has that of the last assignment of each gateway.
     fn draw_device_command(
         &mut self,
@@ -30,9 +35,19 @@ impl Generator {
                     2 => format_name(0),
                     tag => create_identity(0, tag as u8).tags[0].clone(),
                 };
-                let link = DeviceLink::Lan(Ipv4Addr::new(192, 168, 1, number as u8 + 1));
+                let (link, new_key) = match number {
+                    0 => (DeviceLink::Lan(Ipv4Addr::new(192, 168, 1, 1)), None),
+                    _ => {
+                        let device = self.mesh.find_node(&name).ok();
+                        let link =
+                            device.and_then(|it| Some(self.mesh.get_device(it.id())?.0.link));
+                        let key = self.draw_client_key();
+                        (link.unwrap_or(DeviceLink::Wireguard(key)), link.and(Some(key)))
+                    }
+                };
                 let reservations = vec![Reservation { identity, address: None }];
-                Action::ImportDevices { reservations, devices: vec![DeviceRow { name, via, link }] }
+                let devices = vec![DeviceRow { name, via, link, new_key }];
+                Action::ImportDevices { reservations, devices, seed: Default::default() }
             }
             4..=13 => {
                 let node_id = self.mesh.find_node(&name).ok()?.id();
@@ -48,10 +63,17 @@ impl Generator {
             }
             _ => {
                 let node_id = self.draw_node_id();
-                let [heard_groups, claimed_groups] =
-                    [(); 2].map(|()| vec![0, self.sample_range(3) as u32]);
+                let [heard_groups, claimed_groups, mirrored_groups] =
+                    [(); 3].map(|()| vec![0, self.sample_range(3) as u32]);
                 let revision = revisions.get(&node_id).copied().unwrap_or_default();
-                let status = Box::new(GatewayStatus { revision, heard_groups, claimed_groups });
+                let status = Box::new(GatewayStatus {
+                    revision,
+                    heard_groups,
+                    claimed_groups,
+                    mirrored_groups,
+                    confirmed_keys: vec![self.draw_client_key()],
+                    ..Default::default()
+                });
                 let report = Report::Gateway { token_hash: get_token_hash(node_id).into(), status };
                 let reports = vec![(node_id, report)];
                 return Some(Command::Reports { replica: ReplicaId(0), sequence: 0, reports });

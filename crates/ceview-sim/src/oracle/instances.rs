@@ -27,8 +27,12 @@ impl Instances {
     }
 
     pub fn is_replaced(&self, node: &RunningNode) -> bool {
-        let current = self.current.get(&node.view.local.id);
-        current.is_some_and(|it| ![InstanceId::UNKNOWN, node.client.instance()].contains(it))
+        let (node_id, instance) = (node.view.local.id, node.client.instance());
+        // The takeover of a device replaces its instance before the next one has identified itself.
+        self.current.get(&node_id).is_some_and(|&current| {
+            current != instance
+                && (current != InstanceId::UNKNOWN || self.acked.contains_key(&(node_id, instance)))
+        })
     }
 
     /// Returns the generation that the controllers claim for the instance that `node` runs.

@@ -35,7 +35,7 @@ pub(super) fn find_machine_at<'a>(
 
 impl Machine {
     pub(super) fn is_clone(&self) -> bool {
-        self.attachment.port_offset > 0
+        self.attachment.port_offset > 0 && self.device_name.is_none()
     }
 }
 

@@ -75,6 +75,8 @@ pub struct Machine {
     /// A copy of the disk runs on another machine until this time.
     pub(super) cloned_until_ms: u64,
     pub(super) token_secret: [u8; 32],
+    /// Set on the node of a device, which a gateway enrolls under this name.
+    pub(super) device_name: Option<smol_str::SmolStr>,
     pub(super) clock: ClockReading,
 
     pub(super) booted_at_ms: u64,
@@ -124,6 +126,7 @@ impl Machine {
             process_number: 0,
             service: Service::default(),
             cloned_until_ms: 0,
+            device_name: None,
             token_secret: get_token_secret(get_initial_tag(slot)),
             clock: ClockReading::default(),
             unix_offset_ms: INITIAL_UNIX_MS,
@@ -145,6 +148,10 @@ impl Machine {
 
     pub fn get_client(&self) -> Option<&ControlClient> {
         self.process.as_ref().map(|process| process.node.client())
+    }
+
+    pub(super) fn get_node_mut(&mut self) -> Option<&mut Node> {
+        self.process.as_mut().map(|process| &mut process.node)
     }
 
     pub fn get_link_error(&self) -> Option<&str> {
@@ -243,6 +250,10 @@ impl Machine {
         now_ms < self.wakeup_ms
             && self.inbox.is_empty()
             && stream.is_some_and(|stream| stream.borrow().is_idle_at_node(now_ms))
+    }
+
+    pub(super) fn cancel_idle(&mut self) {
+        self.wakeup_ms = 0;
     }
 
     pub(super) fn schedule_wakeup(&mut self, now_ms: u64) {
@@ -386,7 +397,7 @@ impl Machine {
     fn start_process(&mut self, environment: &mut Environment) -> Result<Process> {
         environment.trace(|| format!("n{} starts", self.slot));
         let config = ClientConfig {
-            name: format_name(self.slot),
+            name: self.device_name.clone().unwrap_or_else(|| format_name(self.slot)),
             instance: self.instance,
             token_secret: Some(self.token_secret),
             heartbeat_timeout: HeartbeatSettings::new(self.is_metered).timeout,
@@ -409,13 +420,14 @@ impl Machine {
             first_proxies: Vec::new(),
             seed: environment.random.random(),
         };
-        let node = Node::new(
+        let mut node = Node::new(
             client,
             link,
             Entropy::Seeded(environment.random.random()),
             self.get_now(),
             self.clock.unix_ms,
         );
+        node.set_device(self.device_name.is_some());
         Ok(Process { node, sockets: ControlSockets::default(), write: None, durable_head })
     }
 

@@ -7,6 +7,7 @@
 mod clones;
 mod cluster;
 mod control_sockets;
+mod devices;
 mod faults;
 mod fences;
 mod fleet;
@@ -73,6 +74,7 @@ pub struct Simulation {
     checked_state: Vec<u64>,
     clones: Vec<ClonedMachine>,
     clone_count: u16,
+    device: Option<devices::Device>,
     restored_at_ms: Option<u64>,
     last_id: u64,
     delivery_count: u64,
@@ -109,6 +111,7 @@ impl Simulation {
             checked_state: Vec::new(),
             clones: Vec::new(),
             clone_count: 0,
+            device: None,
             restored_at_ms: None,
             last_id: 2,
             delivery_count: 0,
@@ -312,6 +315,7 @@ impl Simulation {
             }
         }
         self.advance_clones()?;
+        self.advance_gateways()?;
         self.record_services();
         self.check_invariants()?;
         self.check_availability()?;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use ceview_model::UDP;
 use etherparse::{TcpHeaderSlice, TcpSlice, tcp_option};
 
-use super::{Packet, Payload, Port, SegmentKind};
+use super::{AddressAliases, Packet, Payload, Port, SegmentKind};
 use crate::DEFAULT_MTU;
 
 const MAX_FLOW_COUNT: usize = 1 << 16;
@@ -37,6 +37,8 @@ struct Flow {
 
 pub struct DeviceMapping {
     lan_address: Ipv4Addr,
+    /// Present for a WireGuard client.
+    pub aliases: Option<AddressAliases>,
     flows: HashMap<FlowKey, Flow>,
     /// The length of `flows` at which the next insertion removes the expired ones.
     sweep_flow_count: usize,
@@ -47,16 +49,19 @@ pub struct DeviceMapping {
 impl DeviceMapping {
     pub fn new(lan_address: Ipv4Addr) -> Self {
         let sweep_flow_count = MIN_SWEEP_FLOW_COUNT;
-        Self { lan_address, flows: HashMap::new(), sweep_flow_count, last_fragment: None }
+        let (aliases, flows, last_fragment) = Default::default();
+        Self { lan_address, aliases, flows, sweep_flow_count, last_fragment }
     }
 
     /// Rewrites a packet that the node has delivered. Returns `None` if it is malformed.
     pub fn map_to_lan(&mut self, bytes: &mut [u8], now: Instant) -> Option<()> {
         let packet = Packet::parse(bytes)?;
-        if let Some(key) = build_key(&packet, false) {
+        let source =
+            self.aliases.as_mut().map_or(packet.source, |it| it.assign_alias(packet.source));
+        if let Some(key) = build_key(&packet, packet.source, false) {
             self.record_packet(key, &packet, packet.destination, now);
         }
-        packet.translate(bytes, packet.source, self.lan_address);
+        packet.translate(bytes, source, self.lan_address);
         Some(())
     }
 
@@ -69,7 +74,11 @@ impl DeviceMapping {
         now: Instant,
     ) -> Option<usize> {
         let packet = Packet::parse(bytes)?;
-        let key = build_key(&packet, true);
+        let destination = match &self.aliases {
+            Some(aliases) => aliases.find_address(packet.destination)?,
+            None => packet.destination,
+        };
+        let key = build_key(&packet, destination, true);
         let known_address = match packet.payload {
             Payload::LaterFragment => {
                 self.last_fragment.filter(|it| Some(it.0) == packet.fragment_id).map(|it| it.1)
@@ -89,7 +98,7 @@ impl DeviceMapping {
                 clamp_segment_size(&packet, &mut bytes[packet.header_length..packet.length]);
             }
         }
-        packet.translate(bytes, source, packet.destination);
+        packet.translate(bytes, source, destination);
         Some(packet.length)
     }
 
@@ -129,15 +138,15 @@ impl DeviceMapping {
 }
 
 /// Returns the flow that `packet` belongs to or quotes, unless that is a UDP flow.
-fn build_key(packet: &Packet, is_from_device: bool) -> Option<FlowKey> {
+fn build_key(packet: &Packet, remote: Ipv4Addr, is_from_device: bool) -> Option<FlowKey> {
     let (protocol, sender_port, receiver_port) = match packet.payload {
         Payload::Segment(it) => (packet.protocol, it.source_port, it.destination_port),
         Payload::IcmpError(it) => (it.protocol, it.destination_port, it.source_port),
         Payload::LaterFragment => return None,
     };
-    let (remote, remote_port, local_port) = match is_from_device {
-        true => (packet.destination, receiver_port, sender_port),
-        false => (packet.source, sender_port, receiver_port),
+    let (remote_port, local_port) = match is_from_device {
+        true => (receiver_port, sender_port),
+        false => (sender_port, receiver_port),
     };
     (protocol != UDP).then_some(FlowKey { protocol, remote, remote_port, local_port })
 }

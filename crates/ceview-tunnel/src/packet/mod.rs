@@ -1,5 +1,6 @@
 //! The fields of an IPv4 packet that the filter reads.
 
+mod address_aliases;
 mod device_mapping;
 mod reject;
 mod translate;
@@ -13,6 +14,7 @@ use etherparse::icmpv4::{
 };
 use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
 
+pub use address_aliases::AddressAliases;
 pub use device_mapping::DeviceMapping;
 pub(crate) use reject::{build_keepalive, build_rejection, write_rejection, write_reset};
 

@@ -1,6 +1,6 @@
 //! `ceview agent`: runs one node, or many, in the foreground.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -43,10 +43,8 @@ pub struct Arguments {
     /// Send a heartbeat every 25 s instead of every 2 to 3 s, for links that charge by the byte
     #[arg(long = "metered")]
     is_metered: bool,
-    /// Carry the devices whose `via` selects this node. IP is an unused address of their LAN, the
-    /// same on each of their gateways, to which they route the mesh's range
-    #[arg(long = "gateway", value_name = "IP", conflicts_with = "node_count")]
-    router_address: Option<Ipv4Addr>,
+    #[command(flatten)]
+    gateway: ceview_agent::GatewayArguments,
     /// Run N independent nodes, named NAME-1 to NAME-N
     #[arg(long = "nodes", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     node_count: Option<u32>,
@@ -59,8 +57,11 @@ pub struct Arguments {
 
 /// Must run while the process has one thread.
 pub fn drop_capabilities(arguments: &Arguments) -> anyhow::Result<()> {
-    ceview_agent::drop_unused_capabilities(&arguments.apps, arguments.router_address.is_some())
-        .context("cannot drop an unused capability")
+    ceview_agent::drop_unused_capabilities(
+        &arguments.apps,
+        arguments.gateway.router_address.is_some(),
+    )
+    .context("cannot drop an unused capability")
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -82,7 +83,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         nodes: build_configs(&arguments)?,
         data_directory: arguments.data_directory,
         apps: arguments.apps,
-        router_address: arguments.router_address,
+        gateway: arguments.gateway,
         thread_count: arguments.thread_count.map(usize::from),
     })
 }

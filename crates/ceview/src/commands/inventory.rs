@@ -16,7 +16,7 @@ use crate::output::print_result;
 pub enum Arguments {
     /// Reserve names, addresses and tags, which nodes get when they enroll under those names
     Import {
-        /// The columns name, address, tags and user, and for devices via and lan_address; or - for standard input
+        /// The columns name, address, tags and user, and for devices via with lan_address or wireguard_key; or - for standard input
         #[arg(value_name = "CSV")]
         file: PathBuf,
         /// Read the file of another mesh instead of CSV
@@ -70,13 +70,16 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
                           }| {
                 // Like `policy get`, so that applying both undoes no queued change.
                 let (tags, user) = queued.map_or((tags, user), |it| (it.tags, it.user));
+                let client = device.as_ref().and_then(|device| device.wireguard.as_ref());
                 InventoryRow {
                     name,
                     address: target_address.or(addresses.first().copied()),
                     tags: Some(tags),
                     user,
                     export_digest,
-                    lan_address: device.as_ref().map(|device| device.lan_address),
+                    lan_address: device.as_ref().and_then(|device| device.lan_address),
+                    wireguard_key: client.map(|client| client.key.clone()),
+                    new_wireguard_key: client.and_then(|client| client.new_key.clone()),
                     via: device.map(|device| device.via),
                 }
             };
@@ -101,8 +104,20 @@ fn format_inventory(rows: &[InventoryRow]) -> String {
     let to_device_cells = |row: &InventoryRow| {
         let [name, address, tags, user, digest] = to_cells(row);
         let lan_address = row.lan_address.map(|address| address.to_string()).unwrap_or_default();
-        [name, address, tags, user, digest, row.via.clone().unwrap_or_default(), lan_address]
+        let [via, key, new_key] = [&row.via, &row.wireguard_key, &row.new_wireguard_key]
+            .map(|it| it.clone().unwrap_or_default());
+        [name, address, tags, user, digest, via, lan_address, key, new_key]
     };
-    let headings = ["name", "address", "tags", "user", "export_digest", "via", "lan_address"];
+    let headings = [
+        "name",
+        "address",
+        "tags",
+        "user",
+        "export_digest",
+        "via",
+        "lan_address",
+        "wireguard_key",
+        "new_wireguard_key",
+    ];
     write_table(headings, rows.iter().map(to_device_cells))
 }

@@ -1,6 +1,7 @@
 //! `ceview node`.
 
 mod add;
+mod client_config;
 mod confirm_down;
 mod revoke;
 
@@ -20,6 +21,10 @@ const SHOWN_PEER_COUNT: usize = 10;
 pub enum Arguments {
     /// Add a device, which needs no agent, or reserve a name for an agent that enrolls later
     Add(add::Arguments),
+    /// Give a WireGuard client a new key; the old one works until the new one's first handshake
+    SetKey(client_config::SetKeyArguments),
+    /// Print or write the file of a WireGuard client
+    Config(client_config::ConfigArguments),
     /// List nodes in name order
     List {
         /// Only nodes with this tag
@@ -111,6 +116,8 @@ pub struct TagEdit {
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     match arguments {
         Arguments::Add(arguments) => add::add_node(options, arguments),
+        Arguments::SetKey(arguments) => client_config::set_key(options, arguments),
+        Arguments::Config(arguments) => client_config::export_config(options, arguments),
         Arguments::List { tag, state, lag, failing, search, proxy } => {
             options.run_with_client(async |client| {
                 let nodes = client
@@ -197,7 +204,14 @@ fn render_detail(detail: &NodeDetail) -> String {
         ("addresses", Some(format_list(&node.addresses))),
         ("tags", Some(format_list(&node.tags))),
         ("user", node.user.clone()),
-        ("device", node.device.as_ref().map(|it| format!("{} via {}", it.lan_address, it.via))),
+        ("device", node.device.as_ref().map(add::describe_link)),
+        (
+            "client key",
+            node.device
+                .as_ref()
+                .and_then(|it| it.wireguard.as_ref())
+                .map(client_config::describe_keys),
+        ),
         ("gateway", node.device.as_ref().map(add::describe_gateways)),
         ("generation", Some(format!("{}, with {} unacknowledged", node.generation, node.lag))),
         (

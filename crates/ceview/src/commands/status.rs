@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use ceview_agent::local::{REQUEST_TIMEOUT, Request, send_request_with_timeout};
-use ceview_agent::{PeerReport, RelayReport, StatusReport};
+use ceview_agent::{GatewayState, PeerReport, RelayReport, StatusReport};
 
 use crate::operator::format::{
     format_count, format_fields, format_list, format_ms, format_omitted, format_quantity,
@@ -99,12 +99,42 @@ fn format_report(report: &StatusReport) -> String {
         ("peers", Some(format!("{} ({} with a session)", report.peers.len(), report.tunnel_count))),
         ("drops", Some(format_list(drops))),
     ]);
+    let fields = fields + &report.gateway.as_ref().map(format_gateway).unwrap_or_default();
     if report.peers.is_empty() {
         return fields;
     }
     let rows = report.peers.iter().take(MAX_SHOWN_PEER_COUNT).map(format_peer);
     let table = format_table(["PEER", "ADDRESSES", "ENDPOINT", "STATE"], rows);
     format!("{fields}\n{table}{}", format_omitted(MAX_SHOWN_PEER_COUNT, report.peers.len() as u64))
+}
+
+fn format_gateway(gateway: &GatewayState) -> String {
+    let groups = gateway.groups.iter().map(|group| {
+        let devices = format_quantity(group.device_count as u64, "device");
+        ("gateway", Some(format!("{devices} via {}: {}", group.via, group.role)))
+    });
+    let addresses = [
+        ("router address", gateway.router_address.map(|it| it.to_string())),
+        ("client endpoint", Some(gateway.endpoint.to_string())),
+    ];
+    let fields = format!("\n{}", format_fields(addresses.into_iter().chain(groups)));
+    if gateway.devices.is_empty() {
+        return fields;
+    }
+    let rows = gateway.devices.iter().take(MAX_SHOWN_PEER_COUNT).map(|device| {
+        let seen = device.last_seen_ms.map(|ms| format!("{} ago", format_ms(ms)));
+        [
+            device.name.to_string(),
+            format_list(&device.addresses),
+            device.link.clone(),
+            device.generation.to_string(),
+            seen.unwrap_or("never".into()),
+            device.error.clone().unwrap_or("forwarding".into()),
+        ]
+    });
+    let table = format_table(["DEVICE", "ADDRESSES", "LINK", "GENERATION", "SEEN", "STATE"], rows);
+    let omitted = format_omitted(MAX_SHOWN_PEER_COUNT, gateway.devices.len() as u64);
+    format!("{fields}\n{table}{omitted}")
 }
 
 fn format_peer(peer: &PeerReport) -> [String; 4] {

@@ -83,8 +83,16 @@ fn convert_rows(Inventory { rows, has_user_column, .. }: Inventory) -> Vec<Inven
             export_digest,
             tags: Some(identity.tags.into_iter().map(String::from).collect()),
             user: has_user_column.then(|| identity.user.unwrap_or_default().into()),
-            lan_address: device.as_ref().map(|&(_, address)| address),
-            via: device.map(|(via, _)| via.into()),
+            lan_address: match device {
+                Some((_, ceview_model::DeviceLink::Lan(address), _)) => Some(address),
+                _ => None,
+            },
+            wireguard_key: match device {
+                Some((_, ceview_model::DeviceLink::Wireguard(key), _)) => Some(key.to_string()),
+                _ => None,
+            },
+            new_wireguard_key: device.as_ref().and_then(|it| Some(it.2?.to_string())),
+            via: device.map(|(via, ..)| via.into()),
         };
     rows.into_iter().map(to_row).collect()
 }

@@ -24,13 +24,13 @@ const PRINTER_ADDRESS: &str = "192.168.1.40";
 
 /// The LAN 192.168.0.0/21 behind a NAT. Every site has that prefix.
 pub struct Site {
-    router: Namespace,
+    pub router: Namespace,
     gateway_tag: String,
 }
 
-struct Gateway {
-    agent: Agent,
-    namespace: Namespace,
+pub struct Gateway {
+    pub agent: Agent,
+    pub namespace: Namespace,
 }
 
 impl Site {
@@ -95,7 +95,7 @@ impl Site {
         self.add_device_host(PRINTER_ADDRESS)
     }
 
-    fn add_gateway(&self, testbed: &Testbed, name: &str, address: &str) -> Gateway {
+    pub fn add_gateway(&self, testbed: &Testbed, name: &str, address: &str) -> Gateway {
         let (namespace, token) =
             (self.add_host(address), testbed.cluster.create_token(&self.gateway_tag));
         let options = ["--listen", "0.0.0.0:0", "--token", &token, "--gateway", ROUTER_ADDRESS];
@@ -105,23 +105,31 @@ impl Site {
     }
 
     /// Starts `first`, which becomes active for `device`, and then the standby `second`.
-    fn add_gateway_pair(&self, testbed: &Testbed, device: &str) -> [Gateway; 2] {
+    pub fn add_gateway_pair(&self, testbed: &Testbed, device: &str) -> [Gateway; 2] {
         let first = self.add_gateway(testbed, "first", "192.168.1.11");
         wait_for_gateways(testbed, device, "first", &[]);
         let second = self.add_gateway(testbed, "second", "192.168.1.12");
         wait_for_gateways(testbed, device, "first", &["second"]);
+        second.wait_for_role("standby");
         [first, second]
     }
 }
 
 impl Gateway {
+    /// A standby has that role without an error once it has the keys of every device.
+    #[track_caller]
+    pub fn wait_for_role(&self, role: &str) {
+        let read_group = || self.agent.get_status()["gateway"]["groups"][0].clone();
+        wait_until(read_group, |group| group["role"] == role && group["error"].is_null());
+    }
+
     /// Loses power: no reset and no ICMP error tells anyone.
-    fn power_off(&mut self) {
+    pub fn power_off(&mut self) {
         self.namespace.run(|| run_script("ip link set eth0 down"));
         self.agent.kill();
     }
 
-    fn power_on(&mut self) {
+    pub fn power_on(&mut self) {
         self.namespace.run(|| {
             run_script("ip link set eth0 up; ip route replace default via 192.168.1.1");
             self.agent.restart();
@@ -129,7 +137,7 @@ impl Gateway {
     }
 }
 
-fn serve_udp_echo(namespace: &Namespace) {
+pub fn serve_udp_echo(namespace: &Namespace) {
     let socket = namespace.run(|| UdpSocket::bind("0.0.0.0:7")).unwrap();
     std::thread::spawn(move || {
         let mut buffer = [0; 4096];
@@ -140,7 +148,7 @@ fn serve_udp_echo(namespace: &Namespace) {
 }
 
 #[track_caller]
-fn wait_for_gateways(testbed: &Testbed, device: &str, active: &str, standbys: &[&str]) {
+pub fn wait_for_gateways(testbed: &Testbed, device: &str, active: &str, standbys: &[&str]) {
     wait_until(
         || testbed.cluster.get_node(device),
         |node| {
@@ -151,14 +159,14 @@ fn wait_for_gateways(testbed: &Testbed, device: &str, active: &str, standbys: &[
     );
 }
 
-fn start_server(testbed: &mut Testbed) -> Host {
+pub fn start_server(testbed: &mut Testbed) -> Host {
     let server = testbed.add_host("server", "server");
     serve_echo(&server.namespace);
     serve_udp_echo(&server.namespace);
     server
 }
 
-fn build_policy(services: &[&str]) -> String {
+pub fn build_policy(services: &[&str]) -> String {
     let ends = ["tag:server", "tag:printer"];
     json!({"grants": [{"src": ends, "dst": ends, "ip": services}]}).to_string()
 }
@@ -167,7 +175,7 @@ pub fn get_echo_address(testbed: &Testbed, name: &str) -> SocketAddr {
     (get_address(&testbed.cluster, name), 7).into()
 }
 
-fn connect_udp(namespace: &Namespace, address: SocketAddr) -> UdpSocket {
+pub fn connect_udp(namespace: &Namespace, address: SocketAddr) -> UdpSocket {
     let socket = namespace.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
     socket.connect(address).unwrap();
     socket.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
@@ -176,7 +184,7 @@ fn connect_udp(namespace: &Namespace, address: SocketAddr) -> UdpSocket {
 
 /// Exchanges a datagram that needs fragments on the LAN and in the mesh.
 #[track_caller]
-fn exchange_datagram(socket: &UdpSocket) {
+pub fn exchange_datagram(socket: &UdpSocket) {
     let (sent, mut received) = (rand::random::<[u8; 3000]>(), [0; 3000]);
     socket.send(&sent).unwrap();
     assert_eq!((socket.recv(&mut received).unwrap(), received), (sent.len(), sent));
@@ -188,13 +196,13 @@ pub fn run_tool(namespace: &Namespace, command_line: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-fn ping(namespace: &Namespace, address: Ipv4Addr) {
+pub fn ping(namespace: &Namespace, address: Ipv4Addr) {
     run_tool(namespace, &format!("ping -c 1 -w 10 -s 1472 {address}"));
 }
 
 /// Returns when each of `addresses` has accepted a connection. An attempt is repeated after 100 ms,
 /// because the kernel would wait a second for a lost SYN.
-fn wait_for_new_connections(namespace: &Namespace, addresses: &[SocketAddr]) {
+pub fn wait_for_new_connections(namespace: &Namespace, addresses: &[SocketAddr]) {
     let connect = async |address: &SocketAddr| {
         let mut attempts = FuturesUnordered::new();
         let mut interval = tokio::time::interval(Duration::from_millis(100));
@@ -393,12 +401,15 @@ fn a_standby_takes_over_from_a_gateway_that_has_lost_only_its_controllers() {
     let site = Site::create("north", 101);
     let printer = site.add_printer(&testbed, "printer");
     let [first, _second] = site.add_gateway_pair(&testbed, "printer");
+    let addresses = ["printer", "server"].map(|name| get_echo_address(&testbed, name));
+    wait_for_new_connections(&server.namespace, &addresses[..1]);
     let started_at = Instant::now();
     first.namespace.run(|| run_script("ip route delete default"));
+    wait_for_new_connections(&server.namespace, &addresses[..1]);
+    wait_for_new_connections(&printer, &addresses[1..]);
+    println!("failover: {:.1?}", started_at.elapsed());
+    assert!(started_at.elapsed() < MAX_GAP, "elapsed={:?}", started_at.elapsed());
     wait_for_gateways(&testbed, "printer", "second", &["first"]);
-    let elapsed = started_at.elapsed();
-    assert!(elapsed < Duration::from_secs(10) + MAX_GAP, "elapsed={elapsed:?}");
-    wait_for_new_connections(&printer, &[get_echo_address(&testbed, "server")]);
     // The first gateway still runs its node, and must not draw the router's frames to its port.
     let stream =
         wait_for_echo(&server.namespace, &get_echo_address(&testbed, "printer").to_string());
@@ -408,7 +419,7 @@ fn a_standby_takes_over_from_a_gateway_that_has_lost_only_its_controllers() {
 }
 
 /// Makes the controller unreachable from the hosts in the subnet `203.0.{number}.0/24`.
-fn block_controller(number: u8) {
+pub fn block_controller(number: u8) {
     run_script(&format!(
         "nft 'add table ip outage
               add chain ip outage input {{ type filter hook input priority 0; }}
@@ -418,34 +429,153 @@ fn block_controller(number: u8) {
     ));
 }
 
-/// Powers the active gateway off while the subnet `blocked_number` has no controller. Returns whether
-/// the server, which is in subnet 1, then reaches the printer of the site in subnet 101.
-fn is_device_reachable_after_takeover(blocked_number: u8) -> bool {
-    let mut testbed = Testbed::start();
-    let server = start_server(&mut testbed);
-    let site = Site::create("north", 101);
-    let printer = site.add_printer(&testbed, "printer");
-    let mut gateways = site.add_gateway_pair(&testbed, "printer");
-    let addresses = ["printer", "server"].map(|name| get_echo_address(&testbed, name));
-    wait_for_new_connections(&server.namespace, &addresses[..1]);
-    block_controller(blocked_number);
-    wait_for_new_connections(&printer, &addresses[1..]);
-    gateways[0].power_off();
-    server.namespace.run(|| TcpStream::connect_timeout(&addresses[0], 4 * MAX_GAP)).is_ok()
+fn unblock_controller() {
+    run_script("nft delete table ip outage");
+}
+
+/// A printer with two gateways in subnet 101, and a server in subnet 1 that has reached it.
+struct Warehouse {
+    gateways: [Gateway; 2],
+    printer: Namespace,
+    server: Host,
+    /// Those of the printer and the server.
+    addresses: [SocketAddr; 2],
+    stream: TcpStream,
+    site: Site,
+    testbed: Testbed,
+}
+
+impl Warehouse {
+    fn start() -> Self {
+        let mut testbed = Testbed::start();
+        let server = start_server(&mut testbed);
+        let site = Site::create("north", 101);
+        let printer = site.add_printer(&testbed, "printer");
+        let gateways = site.add_gateway_pair(&testbed, "printer");
+        let addresses = ["printer", "server"].map(|name| get_echo_address(&testbed, name));
+        let stream = wait_for_echo(&server.namespace, &addresses[0].to_string());
+        Self { gateways, printer, server, addresses, stream, site, testbed }
+    }
+
+    #[track_caller]
+    fn assert_fails_over(&mut self, active: usize) {
+        let started_at = Instant::now();
+        self.gateways[active].power_off();
+        wait_for_new_connections(&self.server.namespace, &self.addresses[..1]);
+        wait_for_new_connections(&self.printer, &self.addresses[1..]);
+        println!("failover: {:.1?}", started_at.elapsed());
+        assert!(started_at.elapsed() < MAX_GAP, "elapsed={:?}", started_at.elapsed());
+        exchange_echo(&self.stream).unwrap();
+    }
+
+    /// Asserts that the printer follows a rule change, which no earlier instance holds open.
+    #[track_caller]
+    fn assert_follows_rules(&self) {
+        let change = self.testbed.cluster.apply_policy(&build_policy(&["tcp:7"]), "complete");
+        let is_current =
+            |node: &serde_json::Value| node["generation"].as_u64() >= change["generation"].as_u64();
+        wait_until(|| self.testbed.cluster.get_node("printer"), is_current);
+        exchange_echo(&self.stream).unwrap();
+    }
 }
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
-#[should_panic(expected = "the standby does not take over")]
 fn a_standby_takes_over_without_a_controller() {
-    assert!(is_device_reachable_after_takeover(101), "the standby does not take over");
+    let mut warehouse = Warehouse::start();
+    block_controller(101);
+    warehouse.gateways[1].wait_for_role("standby_with_copies");
+    warehouse.assert_fails_over(0);
+    warehouse.gateways[1].wait_for_role("active_without_controller");
+    unblock_controller();
+    wait_for_gateways(&warehouse.testbed, "printer", "second", &["first"]);
+    warehouse.gateways[0].power_on();
+    warehouse.assert_follows_rules();
 }
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
-#[should_panic(expected = "the peer lacks the new keys")]
-fn a_peer_without_a_controller_reaches_a_device_after_a_takeover() {
-    assert!(is_device_reachable_after_takeover(1), "the peer lacks the new keys");
+fn a_server_of_an_isolated_site_keeps_its_device_through_a_takeover() {
+    let mut warehouse = Warehouse::start();
+    let (namespace, cluster) =
+        (warehouse.site.add_host("192.168.1.20"), &warehouse.testbed.cluster);
+    let options = ["--listen", "0.0.0.0:0", "--token", &cluster.create_token("server"), "--tun"];
+    let agent = namespace.run(|| cluster.spawn_agent("local", &options));
+    agent.wait_until_forwarding();
+    serve_echo(&namespace);
+    warehouse.addresses[1] = get_echo_address(&warehouse.testbed, "local");
+    warehouse.stream = wait_for_echo(&namespace, &warehouse.addresses[0].to_string());
+    warehouse.server = Host { agent, namespace };
+    warehouse.site.router.run(|| run_script("ip link set wan down"));
+    warehouse.gateways[1].wait_for_role("standby_with_copies");
+    warehouse.assert_fails_over(0);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn an_outage_without_a_takeover_keeps_the_keys_unless_the_standby_cannot_return_its_copies() {
+    let mut warehouse = Warehouse::start();
+    let get_keys = |it: &Warehouse| it.testbed.cluster.get_node("printer")["public_keys"].clone();
+    let keys = get_keys(&warehouse);
+    block_controller(101);
+    warehouse.gateways[1].wait_for_role("standby_with_copies");
+    unblock_controller();
+    warehouse.gateways[1].wait_for_role("standby");
+    warehouse.assert_follows_rules();
+    assert_eq!(get_keys(&warehouse), keys);
+
+    // The standby may run its copies, also if the active gateway restarts before it has a controller.
+    block_controller(101);
+    warehouse.gateways[1].wait_for_role("standby_with_copies");
+    warehouse.gateways.iter_mut().rev().for_each(Gateway::power_off);
+    unblock_controller();
+    warehouse.gateways[0].power_on();
+    wait_until(|| get_keys(&warehouse), |it| *it != keys);
+    wait_for_new_connections(&warehouse.server.namespace, &warehouse.addresses[..1]);
+    let node = warehouse.testbed.cluster.get_node("printer");
+    assert!(!node["earlier_lease_expires_unix_ms"].is_null(), "node={node}");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the standby has no copies")]
+fn a_standby_takes_over_if_the_uplink_fails_with_the_active_gateway() {
+    let mut warehouse = Warehouse::start();
+    warehouse.gateways[0].namespace.run(|| run_script("ip link set eth0 down"));
+    block_controller(101);
+    warehouse.gateways[0].power_off();
+    let connect = || TcpStream::connect_timeout(&warehouse.addresses[0], 2 * MAX_GAP);
+    assert!(warehouse.server.namespace.run(connect).is_ok(), "the standby has no copies");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_peer_without_a_controller_reaches_a_device_after_two_takeovers() {
+    let mut warehouse = Warehouse::start();
+    block_controller(1);
+    warehouse.assert_fails_over(0);
+    warehouse.gateways[0].power_on();
+    warehouse.gateways[0].wait_for_role("standby");
+    warehouse.assert_fails_over(1);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn the_removal_of_a_standby_replaces_the_keys_that_it_had_and_resets_no_connection() {
+    let warehouse = Warehouse::start();
+    let cluster = &warehouse.testbed.cluster;
+    let keys = cluster.get_node("printer")["public_keys"].clone();
+    assert_eq!(warehouse.gateways[0].agent.run_check("devices")["verdict"], "ok");
+    assert_streams_survive(&[&warehouse.stream], || {
+        cluster.submit_change(&["node", "remove", "second"], "complete");
+        assert_ne!(cluster.get_node("printer")["public_keys"], keys);
+        wait_for_gateways(&warehouse.testbed, "printer", "first", &[]);
+    });
+    let via = &warehouse.site.gateway_tag;
+    warehouse.testbed.run_json(&format!("node add door --via {via} --lan-address 192.168.1.41"));
+    let is_expected =
+        |check: &serde_json::Value| check["finding"].to_string().contains("silent: 1 of 2");
+    wait_until(|| warehouse.gateways[0].agent.run_check("devices"), is_expected);
 }
 
 #[test]
@@ -506,6 +636,6 @@ fn a_gateway_carries_a_thousand_devices_and_its_standby_takes_them_over() {
     println!("failover of 1,000 devices: {:.1?}", started_at.elapsed());
 
     std::fs::write(&path, testbed.cluster.run_ok(&["inventory", "export"])).unwrap();
-    assert!(std::fs::read_to_string(&path).unwrap().contains("tag:north-gateway,192.168.4.1\n"));
+    assert!(std::fs::read_to_string(&path).unwrap().contains("tag:north-gateway,192.168.4.1,,\n"));
     testbed.cluster.run_ok(&["inventory", "import", path.to_str().unwrap()]);
 }

@@ -4,6 +4,7 @@ mod adoption;
 #[path = "../app_support/mod.rs"]
 mod app_support;
 mod carriers;
+mod clients;
 mod containers;
 mod devices;
 mod doctor;

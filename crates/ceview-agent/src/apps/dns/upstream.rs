@@ -47,6 +47,12 @@ impl Upstreams {
     }
 }
 
+pub fn list_system_servers() -> Vec<SocketAddr> {
+    let resolv_conf = std::fs::read("/etc/resolv.conf").unwrap_or_default();
+    let servers = resolv_conf::Config::parse_with_errors(&resolv_conf).0.nameservers;
+    servers.into_iter().map(|address| SocketAddr::new(address.into(), DNS_PORT)).collect()
+}
+
 /// Omits loopback servers, which may forward to the agent.
 fn select_other_servers(resolv_conf: &[u8], own: IpAddr) -> Vec<SocketAddr> {
     let servers = resolv_conf::Config::parse_with_errors(resolv_conf).0.nameservers;

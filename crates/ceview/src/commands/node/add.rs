@@ -4,11 +4,13 @@ use std::net::Ipv4Addr;
 
 use ceview_api::{Device, Inventory, InventoryRow, Operation};
 
+use super::client_config::{KeyArguments, submit_client};
 use crate::operator::format::format_list;
 use crate::operator::submit::{DryRunArguments, submit_action};
 use crate::options::GlobalOptions;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("link").multiple(true).requires("via").args(["lan_address", "wireguard_key", "write_config"]))]
 pub struct Arguments {
     name: String,
     /// A tag of the node; repeatable, or separated by commas
@@ -20,18 +22,20 @@ pub struct Arguments {
     /// The node's address in the mesh [default: a free one]
     #[arg(long, value_name = "IP")]
     address: Option<Ipv4Addr>,
-    /// The device's gateways, which run `ceview agent --gateway`: tag:NAME, or the name of one node
-    #[arg(long, value_name = "SELECTOR", requires = "lan_address")]
+    /// The device's gateways, which are agents with --gateway or --wireguard-endpoint: tag:NAME, or the name of one node
+    #[arg(long, value_name = "SELECTOR", requires = "link")]
     via: Option<String>,
     /// The device's fixed address on the LAN of its gateways
-    #[arg(long, value_name = "IP", requires = "via")]
+    #[arg(long, value_name = "IP", conflicts_with_all = ["wireguard_key", "write_config"])]
     lan_address: Option<Ipv4Addr>,
+    #[command(flatten)]
+    client: KeyArguments,
     #[command(flatten)]
     preview: DryRunArguments,
 }
 
 pub fn add_node(options: &GlobalOptions, arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { name, tags, user, address, via, lan_address, preview } = arguments;
+    let Arguments { name, tags, user, address, via, lan_address, client, preview } = arguments;
     let confirmation = match &via {
         Some(_) => format!("added the device {name}; `ceview node show {name}` names its gateway"),
         None => format!("{name} is in the inventory, for the agent that enrolls under this name"),
@@ -41,12 +45,23 @@ pub fn add_node(options: &GlobalOptions, arguments: Arguments) -> anyhow::Result
         address,
         tags: Some(tags),
         user,
-        export_digest: None,
         via,
         lan_address,
+        ..InventoryRow::default()
     };
+    if row.via.is_some() && lan_address.is_none() {
+        let build_row = |key| InventoryRow { wireguard_key: Some(key), ..row };
+        return submit_client(options, client, build_row, preview, confirmation);
+    }
     let operation = Operation::ImportInventory(Inventory { nodes: vec![row] });
     submit_action(options, &operation, preview, confirmation)
+}
+
+pub fn describe_link(device: &Device) -> String {
+    match device.lan_address {
+        Some(address) => format!("{address} via {}", device.via),
+        None => format!("WireGuard client via {}", device.via),
+    }
 }
 
 pub fn describe_gateways(device: &Device) -> String {

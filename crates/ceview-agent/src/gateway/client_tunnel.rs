@@ -1,0 +1,268 @@
+//! The WireGuard sessions with one stock client, and their timers. It does no I/O.
+
+use std::net::{SocketAddr, SocketAddrV4};
+use std::time::{Duration, Instant};
+
+use ceview_model::{ClientConfig, ClientConfigs, WireguardKey};
+use ceview_wireguard::{
+    Cipher, Initiator, Responder, Response, SessionIndex, Timestamp, TransportHeader,
+    get_datagram_size,
+};
+use serde::{Deserialize, Serialize};
+
+use super::frames::MacAddress;
+
+const REKEY_AFTER_TIME: Duration = Duration::from_secs(120);
+const REJECT_AFTER_TIME: Duration = Duration::from_secs(180);
+const REKEY_ATTEMPT_TIME: Duration = Duration::from_secs(90);
+const REKEY_TIMEOUT: Duration = Duration::from_secs(5);
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The first retries come sooner than the specification's, because a takeover has 2 s.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_QUEUED_PACKET_COUNT: usize = 16;
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Where a client's datagrams come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum ClientPath {
+    /// To the kernel socket of `--wireguard-endpoint`.
+    Socket(SocketAddr),
+    /// To the router address, through the LAN host with this MAC address.
+    Lan(MacAddress, SocketAddrV4),
+}
+
+impl ClientPath {
+    pub fn get_address(self) -> SocketAddr {
+        match self {
+            Self::Socket(address) => address,
+            Self::Lan(_, address) => address.into(),
+        }
+    }
+}
+
+struct Session {
+    cipher: Cipher,
+    local_index: SessionIndex,
+    key: WireguardKey,
+    created_at: Instant,
+    is_initiator: bool,
+}
+
+/// The gateway's attempts to open a session.
+struct Attempt {
+    started_at: Instant,
+    retry_at: Instant,
+    count: u32,
+    /// The last two initiations. A response can take longer than a retry.
+    initiators: [Option<Initiator>; 2],
+}
+
+#[derive(Default)]
+pub(super) struct ClientTunnel {
+    configs: ClientConfigs,
+    /// The key that this gateway has seen replace another, until an assignment says so too.
+    confirmed_key: Option<WireguardKey>,
+    pub path: Option<ClientPath>,
+    pub received_at: Option<Instant>,
+    /// The one in use, its predecessor, and one on which the client has yet to send.
+    sessions: [Option<Session>; 3],
+    newest_timestamps: Vec<(WireguardKey, Timestamp)>,
+    attempt: Option<Attempt>,
+    queue: Vec<(Instant, Vec<u8>)>,
+    keepalive_at: Option<Instant>,
+    unanswered_since: Option<Instant>,
+}
+
+const CURRENT: usize = 0;
+const PREVIOUS: usize = 1;
+const UNCONFIRMED: usize = 2;
+
+impl ClientTunnel {
+    pub fn set_configs(&mut self, configs: ClientConfigs) {
+        self.configs = configs;
+        if let Some(key) = self.confirmed_key.take() {
+            self.confirm_key(key);
+        }
+        self.close_invalid_sessions();
+    }
+
+    pub fn get_configs(&self) -> &ClientConfigs {
+        &self.configs
+    }
+
+    pub fn get_confirmed_key(&self) -> Option<WireguardKey> {
+        self.confirmed_key
+    }
+
+    /// Retires the current key, if `key` is the next one.
+    fn confirm_key(&mut self, key: WireguardKey) {
+        if let Some(config) = self.configs.next.take_if(|next| next.key == key) {
+            (self.configs.current, self.confirmed_key) = (Some(config), Some(key));
+            self.close_invalid_sessions();
+        }
+    }
+
+    fn close_invalid_sessions(&mut self) {
+        let is_valid = |key| self.configs.iter().any(|config| config.key == key);
+        self.sessions.iter_mut().for_each(|it| _ = it.take_if(|session| !is_valid(session.key)));
+        self.newest_timestamps.retain(|&(key, _)| is_valid(key));
+    }
+
+    pub fn has_index(&self, index: SessionIndex) -> bool {
+        self.sessions.iter().flatten().any(|session| session.local_index == index)
+            || self.find_initiator(index).is_some()
+    }
+
+    pub fn find_initiator(&self, index: SessionIndex) -> Option<&Initiator> {
+        let mut initiators = self.attempt.as_ref()?.initiators.iter().flatten();
+        initiators.find(|initiator| initiator.get_initiation().sender_index == index)
+    }
+
+    /// The caller has checked that the initiation was for the gateway key of the sender's file. It can
+    /// be a replay from before this process, so only a packet on its session has any other effect.
+    pub fn accept_initiation(
+        &mut self,
+        responder: Responder,
+        local_index: SessionIndex,
+        now: Instant,
+    ) -> Option<Response> {
+        let (key, timestamp) = (responder.remote_key, responder.timestamp);
+        self.configs.iter().find(|config| config.key == key)?;
+        match self.newest_timestamps.iter_mut().find(|(other, _)| *other == key) {
+            Some((_, newest)) if timestamp <= *newest => return None,
+            Some((_, newest)) => *newest = timestamp,
+            None => self.newest_timestamps.push((key, timestamp)),
+        }
+        let (response, cipher) = responder.into_session(local_index);
+        let session = Session { cipher, local_index, key, created_at: now, is_initiator: false };
+        self.sessions[UNCONFIRMED] = Some(session);
+        Some(response)
+    }
+
+    /// Starts the session that `initiator` has opened.
+    pub fn accept_response(&mut self, initiator: &Initiator, cipher: Cipher, now: Instant) {
+        let (local_index, (_, key)) =
+            (initiator.get_initiation().sender_index, initiator.get_static_keys());
+        if self.find_initiator(local_index).is_some() && self.configs.iter().any(|it| it.key == key)
+        {
+            self.use_session(Session {
+                cipher,
+                local_index,
+                key,
+                created_at: now,
+                is_initiator: true,
+            });
+            // The client sends nothing on the session until it has received on it.
+            (self.keepalive_at, self.received_at) = (Some(now), Some(now));
+        }
+    }
+
+    fn use_session(&mut self, session: Session) {
+        let key = session.key;
+        self.sessions[PREVIOUS] = self.sessions[CURRENT].replace(session);
+        (self.attempt, self.unanswered_since) = (None, None);
+        self.confirm_key(key);
+    }
+
+    /// Decrypts `payload` in place, and returns the length of the padded packet at its start.
+    pub fn decrypt_packet(
+        &mut self,
+        header: TransportHeader,
+        payload: &mut [u8],
+        path: ClientPath,
+        now: Instant,
+    ) -> Option<usize> {
+        let index = self.sessions.iter().position(|session| {
+            session.as_ref().is_some_and(|it| {
+                it.local_index == header.receiver_index && now < it.created_at + REJECT_AFTER_TIME
+            })
+        })?;
+        let cipher = &mut self.sessions[index].as_mut()?.cipher;
+        let length = cipher.get_keys().decrypt_payload(header, payload)?.len();
+        let is_newest = cipher.is_newest(header);
+        cipher.accept_counter(header).then_some(())?;
+        if let Some(session) = self.sessions[UNCONFIRMED].take_if(|_| index == UNCONFIRMED) {
+            self.use_session(session);
+        }
+        if is_newest && index != PREVIOUS {
+            self.path = Some(path);
+        }
+        (self.received_at, self.unanswered_since) = (Some(now), None);
+        if length > 0 {
+            self.keepalive_at.get_or_insert(now + KEEPALIVE_TIMEOUT);
+        }
+        Some(length)
+    }
+
+    /// Appends the datagram of `packet` to `datagrams`, or else keeps the packet until a handshake.
+    pub fn encrypt_packet(&mut self, packet: &[u8], datagrams: &mut Vec<u8>, now: Instant) {
+        let session = self.sessions[CURRENT].as_mut();
+        let Some(session) = session.filter(|it| now < it.created_at + REJECT_AFTER_TIME) else {
+            if self.queue.len() < MAX_QUEUED_PACKET_COUNT && !packet.is_empty() {
+                self.queue.push((now + QUEUE_TIMEOUT, packet.to_vec()));
+            }
+            return self.request_session(now);
+        };
+        let start = datagrams.len();
+        datagrams.resize(start + get_datagram_size(packet.len()), 0);
+        session.cipher.write_encrypted(packet, &mut datagrams[start..]);
+        // A client renews the sessions that it has opened, unless it is idle.
+        let margin = if session.is_initiator { Duration::ZERO } else { 9 * REKEY_TIMEOUT };
+        if now >= session.created_at + REKEY_AFTER_TIME + margin {
+            self.request_session(now);
+        }
+        self.keepalive_at = None;
+        if !packet.is_empty() {
+            self.unanswered_since.get_or_insert(now);
+        }
+    }
+
+    /// Takes the packets that are due: those that waited for a session, or else an empty keepalive.
+    pub fn take_due_packets(&mut self, now: Instant) -> Vec<Vec<u8>> {
+        self.queue.retain(|&(expires_at, _)| now < expires_at);
+        self.sessions
+            .iter_mut()
+            .for_each(|it| _ = it.take_if(|it| now >= it.created_at + REJECT_AFTER_TIME));
+        let is_keepalive_due = self.keepalive_at.take_if(|time| *time <= now).is_some();
+        if self.sessions[CURRENT].is_none() {
+            return Vec::new();
+        }
+        let keepalive = (is_keepalive_due && self.queue.is_empty()).then(Vec::new);
+        self.queue.drain(..).map(|(_, packet)| packet).chain(keepalive).collect()
+    }
+
+    /// A client notices a lost session only after 15 s, so a gateway that starts has to open one.
+    pub fn request_session(&mut self, now: Instant) {
+        let initiators = Default::default();
+        self.attempt.get_or_insert(Attempt {
+            started_at: now,
+            retry_at: now,
+            count: 0,
+            initiators,
+        });
+    }
+
+    /// Returns the file for which an initiation is due. The caller answers with [`Self::add_initiator`].
+    pub fn poll_initiation(&mut self, now: Instant) -> Option<ClientConfig> {
+        let is_overdue = |time: &mut Instant| now >= *time + KEEPALIVE_TIMEOUT + REKEY_TIMEOUT;
+        if self.unanswered_since.take_if(is_overdue).is_some() {
+            self.request_session(now);
+        }
+        self.attempt.take_if(|it| self.path.is_none() || now >= it.started_at + REKEY_ATTEMPT_TIME);
+        let attempt = self.attempt.as_mut().filter(|it| now >= it.retry_at)?;
+        let interval = MIN_RETRY_INTERVAL * (1 << (attempt.count / 4).min(5));
+        (attempt.retry_at, attempt.count) = (now + interval.min(REKEY_TIMEOUT), attempt.count + 1);
+        // The client may have loaded its next file just as the last gateway failed.
+        let mut configs = self.configs.iter();
+        if attempt.count % 2 == 1 { configs.next() } else { configs.next_back() }.cloned()
+    }
+
+    pub fn add_initiator(&mut self, initiator: Initiator) {
+        if let Some(Attempt { initiators, .. }) = &mut self.attempt {
+            initiators[1] = initiators[0].replace(initiator);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

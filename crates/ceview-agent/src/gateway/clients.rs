@@ -1,0 +1,374 @@
+//! Ends the tunnels of the stock WireGuard clients that this gateway is active for.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use ceview_model::{ClientConfigs, GatewaySecret, NodeId, WireguardKey};
+use ceview_tunnel::Transmit;
+use ceview_wireguard::{
+    CookieIssuer, CookieReply, EphemeralSource, Initiation, Initiator, Message, PrivateKey,
+    Responder, Response, SessionIndex, Timestamp, TransportHeader,
+};
+use parking_lot::{Mutex, RwLock};
+use tokio_util::sync::CancellationToken;
+
+use super::client_tunnel::{ClientPath, ClientTunnel};
+use super::device::Device;
+use super::lan::Lan;
+use crate::platform::{DatagramSocket, ReceiveBuffer};
+
+const TIMER_INTERVAL: Duration = Duration::from_millis(50);
+const HANDSHAKE_QUEUE_LENGTH: usize = 4096;
+/// With more waiting handshakes, an initiation needs a cookie.
+const LOADED_HANDSHAKE_COUNT: usize = 512;
+/// One system call sends at most this many datagrams, and fewer bytes than an IP packet holds.
+const MAX_SEGMENT_COUNT: usize = 48;
+const MAX_TRANSMIT_SIZE: usize = 65_000;
+
+enum Handshake {
+    Initiation(Initiation, PrivateKey, ClientPath),
+    Response(Response),
+}
+
+/// The sockets that clients send to.
+pub(super) struct ClientSockets {
+    pub socket: Option<Box<dyn DatagramSocket>>,
+    pub lan: Option<Arc<Lan>>,
+    /// The UDP port at the router address.
+    pub port: u16,
+}
+
+impl ClientSockets {
+    /// Sends `contents` in datagrams of `segment_size` bytes.
+    fn send_datagrams(&self, path: ClientPath, contents: &[u8], segment_size: usize) {
+        match (path, &self.socket, &self.lan) {
+            (ClientPath::Socket(destination), Some(socket), _) => {
+                socket.send_transmit(Transmit { destination, contents, segment_size });
+            }
+            (ClientPath::Lan(mac, address), _, Some(lan)) => {
+                lan.send_datagrams(self.port, (mac, address), contents, segment_size)
+            }
+            _ => {}
+        }
+    }
+
+    fn send_datagram(&self, path: ClientPath, datagram: &[u8]) {
+        self.send_datagrams(path, datagram, datagram.len());
+    }
+}
+
+pub(super) struct Client {
+    pub tunnel: Mutex<ClientTunnel>,
+    /// Dangles while the client has no node.
+    pub device: RwLock<Weak<Device>>,
+    sockets: Arc<ClientSockets>,
+}
+
+impl Client {
+    /// Sends those of `packets` that `rewrite` accepts. Datagrams of one size share a system call.
+    pub fn send_packets<'a>(
+        &self,
+        packets: impl Iterator<Item = &'a [u8]>,
+        mut rewrite: impl FnMut(&mut [u8]) -> Option<()>,
+    ) {
+        thread_local! {
+            static SCRATCH: RefCell<[Vec<u8>; 2]> = RefCell::default();
+        }
+        let (now, mut packets) = (Instant::now(), packets.peekable());
+        SCRATCH.with_borrow_mut(|[plaintext, datagrams]| {
+            while let Some(segment_size) =
+                packets.peek().map(|it| ceview_wireguard::get_datagram_size(it.len()))
+            {
+                datagrams.clear();
+                let max_count = (MAX_TRANSMIT_SIZE / segment_size).clamp(1, MAX_SEGMENT_COUNT);
+                let mut tunnel = self.tunnel.lock();
+                // Only the last datagram of a call can be shorter.
+                while datagrams.len() % segment_size == 0
+                    && datagrams.len() < max_count * segment_size
+                    && let Some(packet) = packets
+                        .next_if(|it| ceview_wireguard::get_datagram_size(it.len()) <= segment_size)
+                {
+                    packet.clone_into(plaintext);
+                    if rewrite(plaintext).is_some() {
+                        tunnel.encrypt_packet(plaintext, datagrams, now);
+                    }
+                }
+                let path = tunnel.path.filter(|_| !datagrams.is_empty());
+                drop(tunnel);
+                path.inspect(|&path| self.sockets.send_datagrams(path, datagrams, segment_size));
+            }
+        })
+    }
+
+    fn send_due_packets(&self, now: Instant) {
+        let packets = self.tunnel.lock().take_due_packets(now);
+        self.send_packets(packets.iter().map(Vec::as_slice), |_| Some(()));
+    }
+}
+
+#[derive(Default)]
+struct ClientTable {
+    by_id: BTreeMap<NodeId, Arc<Client>>,
+    /// With the gateway key of the file that has the client's key.
+    by_key: HashMap<WireguardKey, (Arc<Client>, WireguardKey)>,
+    gateway_keys: HashMap<GatewaySecret, PrivateKey>,
+}
+
+pub(super) struct ClientServer {
+    pub sockets: Arc<ClientSockets>,
+    /// Cleared while another gateway answers at the router address. Only replies are sent then.
+    pub is_serving: AtomicBool,
+    table: RwLock<ClientTable>,
+    by_index: RwLock<HashMap<SessionIndex, Weak<Client>>>,
+    handshakes: SyncSender<Handshake>,
+    queued_handshake_count: AtomicUsize,
+    cookie_issuer: CookieIssuer,
+    started_at: Instant,
+}
+
+impl ClientServer {
+    /// Starts the thread for handshakes and timers, and the socket's task. They end with `stop`.
+    pub fn start(sockets: ClientSockets, stop: &CancellationToken) -> std::io::Result<Arc<Self>> {
+        let (handshakes, receiver) = sync_channel(HANDSHAKE_QUEUE_LENGTH);
+        let server = Arc::new(Self {
+            sockets: Arc::new(sockets),
+            is_serving: AtomicBool::new(true),
+            table: RwLock::default(),
+            by_index: RwLock::default(),
+            handshakes,
+            queued_handshake_count: AtomicUsize::new(0),
+            cookie_issuer: CookieIssuer::new(rand::random()),
+            started_at: Instant::now(),
+        });
+        tokio::spawn(stop.clone().run_until_cancelled_owned(server.clone().receive_datagrams()));
+        let (runner, stop) = (server.clone(), stop.clone());
+        std::thread::Builder::new()
+            .name("gateway-clients".into())
+            .spawn(move || runner.run_handshake_loop(&receiver, &stop))?;
+        Ok(server)
+    }
+
+    /// Serves exactly `clients`. A new one gets a handshake at once if `paths` has it.
+    pub fn set_clients<'a>(
+        &self,
+        clients: impl Iterator<Item = &'a (NodeId, ClientConfigs)>,
+        paths: &BTreeMap<NodeId, ClientPath>,
+    ) {
+        let mut table = self.table.write();
+        let mut previous = std::mem::take(&mut *table);
+        for (node_id, configs) in clients {
+            let client = previous.by_id.remove(node_id).unwrap_or_else(|| {
+                let mut tunnel = ClientTunnel::default();
+                tunnel.path = paths.get(node_id).copied();
+                tunnel.request_session(Instant::now());
+                let (tunnel, sockets) = (Mutex::new(tunnel), self.sockets.clone());
+                Arc::new(Client { tunnel, device: RwLock::default(), sockets })
+            });
+            client.tunnel.lock().set_configs(configs.clone());
+            for config in configs.iter() {
+                let secret = config.gateway_secret;
+                let entry = table.gateway_keys.entry(secret);
+                let gateway_key =
+                    entry.or_insert_with(|| PrivateKey::from_bytes(secret.0)).public_key();
+                table.by_key.insert(config.key, (client.clone(), gateway_key));
+            }
+            table.by_id.insert(*node_id, client);
+        }
+        for client in previous.by_id.values() {
+            client.tunnel.lock().set_configs(ClientConfigs::default());
+        }
+    }
+
+    pub fn get_client(&self, node_id: NodeId) -> Option<Arc<Client>> {
+        self.table.read().by_id.get(&node_id).cloned()
+    }
+
+    /// Lists the results of `read` for the clients that have one.
+    pub fn read_tunnels<T>(&self, read: impl Fn(&ClientTunnel) -> Option<T>) -> Vec<(NodeId, T)> {
+        let table = self.table.read();
+        table.by_id.iter().filter_map(|(&id, it)| Some((id, read(&it.tunnel.lock())?))).collect()
+    }
+
+    async fn receive_datagrams(self: Arc<Self>) {
+        let (Some(socket), mut buffer) = (&self.sockets.socket, ReceiveBuffer::default()) else {
+            return;
+        };
+        loop {
+            std::future::poll_fn(|context| socket.poll_receive(context, &mut buffer)).await;
+            let datagrams = buffer.iter_datagrams();
+            self.handle_datagrams(datagrams.map(|(source, it)| (ClientPath::Socket(source), it)));
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    /// Must run inside the runtime, because a DNS query starts a task.
+    pub fn handle_datagrams<'a>(&self, datagrams: impl Iterator<Item = (ClientPath, &'a [u8])>) {
+        let mut datagrams = datagrams.peekable();
+        while let Some(&(path, datagram)) = datagrams.peek() {
+            match Message::parse(datagram) {
+                Some(Message::Transport(TransportHeader { receiver_index, .. })) => {
+                    let run = std::iter::from_fn(|| {
+                        let &(path, datagram) = datagrams.peek()?;
+                        let Message::Transport(header) = Message::parse(datagram)? else {
+                            return None;
+                        };
+                        datagrams.next_if(|_| header.receiver_index == receiver_index)?;
+                        Some((path, header, &datagram[TransportHeader::SIZE..]))
+                    });
+                    self.handle_transports(receiver_index, run);
+                    continue;
+                }
+                Some(Message::Initiation(initiation)) => self.admit_initiation(initiation, path),
+                Some(Message::Response(response)) => {
+                    if self.find_client(response.body.receiver_index).is_some() {
+                        self.queue_handshake(Handshake::Response(*response));
+                    }
+                }
+                Some(Message::CookieReply(_)) | None => {}
+            }
+            datagrams.next();
+        }
+    }
+
+    fn find_client(&self, index: SessionIndex) -> Option<Arc<Client>> {
+        self.by_index.read().get(&index)?.upgrade()
+    }
+
+    /// Consumes `messages`, which are all for the session `index`.
+    fn handle_transports<'a>(
+        &self,
+        index: SessionIndex,
+        messages: impl Iterator<Item = (ClientPath, TransportHeader, &'a [u8])>,
+    ) {
+        thread_local! {
+            static SCRATCH: RefCell<Vec<Vec<u8>>> = RefCell::default();
+        }
+        let (Some(client), now) = (self.find_client(index), Instant::now()) else {
+            return messages.for_each(drop);
+        };
+        SCRATCH.with_borrow_mut(|buffers| {
+            let (mut tunnel, mut count) = (client.tunnel.lock(), 0);
+            for (path, header, payload) in messages {
+                buffers.resize_with(buffers.len().max(count + 1), Vec::new);
+                payload.clone_into(&mut buffers[count]);
+                if let Some(length @ 1..) =
+                    tunnel.decrypt_packet(header, &mut buffers[count], path, now)
+                {
+                    buffers[count].truncate(length);
+                    count += 1;
+                }
+            }
+            let routes = tunnel.get_configs().current.as_ref().map(|it| it.routes.clone());
+            drop(tunnel);
+            if let Some((device, routes)) = client.device.read().upgrade().zip(routes) {
+                device.forward_client_packets(&mut buffers[..count], routes);
+            }
+        });
+        client.send_due_packets(now);
+    }
+
+    fn admit_initiation(&self, initiation: &Initiation, path: ClientPath) {
+        let table = self.table.read();
+        let Some(key) = table.gateway_keys.values().find(|it| initiation.is_addressed_to(it))
+        else {
+            return;
+        };
+        if self.queued_handshake_count.load(Ordering::Relaxed) >= LOADED_HANDSHAKE_COUNT {
+            let source: SocketAddr = path.get_address();
+            let cookie = self.cookie_issuer.compute_cookie(source, None, self.started_at.elapsed());
+            if !initiation.has_cookie(&cookie) {
+                let reply = CookieReply::new(initiation, key.public_key(), cookie, rand::random());
+                return self.sockets.send_datagram(path, reply.as_datagram());
+            }
+        }
+        self.queue_handshake(Handshake::Initiation(*initiation, key.clone(), path));
+    }
+
+    fn queue_handshake(&self, handshake: Handshake) {
+        self.queued_handshake_count.fetch_add(1, Ordering::Relaxed);
+        if self.handshakes.try_send(handshake).is_err() {
+            self.queued_handshake_count.fetch_sub(1, Ordering::Relaxed);
+        }
+    }
+
+    fn run_handshake_loop(&self, receiver: &Receiver<Handshake>, stop: &CancellationToken) {
+        let mut polls_at = Instant::now();
+        while !stop.is_cancelled() {
+            if let Ok(handshake) = receiver.recv_timeout(TIMER_INTERVAL) {
+                self.queued_handshake_count.fetch_sub(1, Ordering::Relaxed);
+                self.handle_handshake(handshake);
+            }
+            if Instant::now() >= polls_at {
+                self.poll_timers();
+                polls_at = Instant::now() + TIMER_INTERVAL;
+            }
+        }
+    }
+
+    fn handle_handshake(&self, handshake: Handshake) -> Option<()> {
+        match handshake {
+            Handshake::Initiation(initiation, key, path) => {
+                let responder = Responder::new(&key, &initiation, &EphemeralSource::System)?;
+                let entry = self.table.read().by_key.get(&responder.remote_key).cloned();
+                let (client, _) = entry.filter(|(_, expected)| *expected == key.public_key())?;
+                let index = self.allocate_index(&client);
+                let response =
+                    client.tunnel.lock().accept_initiation(responder, index, Instant::now())?;
+                self.sockets.send_datagram(path, response.as_datagram());
+            }
+            Handshake::Response(response) => {
+                let client = self.find_client(response.body.receiver_index)?;
+                let initiator =
+                    client.tunnel.lock().find_initiator(response.body.receiver_index).cloned()?;
+                let (cipher, now) = (initiator.accept_response(&response)?, Instant::now());
+                client.tunnel.lock().accept_response(&initiator, cipher, now);
+                client.send_due_packets(now);
+            }
+        }
+        Some(())
+    }
+
+    fn allocate_index(&self, client: &Arc<Client>) -> SessionIndex {
+        let mut by_index = self.by_index.write();
+        let mut candidates = std::iter::repeat_with(|| SessionIndex(rand::random()));
+        let index =
+            candidates.find(|it| !by_index.contains_key(it)).expect("the candidates never end");
+        by_index.insert(index, Arc::downgrade(client));
+        index
+    }
+
+    fn poll_timers(&self) {
+        let clients = Vec::from_iter(self.table.read().by_id.values().cloned());
+        // A client has up to three sessions and two initiations.
+        if self.by_index.read().len() > 8 * clients.len() {
+            let entries = self.by_index.read().clone().into_iter();
+            let is_used = |(index, client): &(_, Weak<Client>)| {
+                client.upgrade().is_some_and(|it| it.tunnel.lock().has_index(*index))
+            };
+            // Only this thread inserts, so the copy is current.
+            *self.by_index.write() = entries.filter(is_used).collect();
+        }
+        for client in clients.iter().take_while(|_| self.is_serving.load(Ordering::Relaxed)) {
+            client.send_due_packets(Instant::now());
+            self.send_due_initiation(client);
+        }
+    }
+
+    fn send_due_initiation(&self, client: &Arc<Client>) -> Option<()> {
+        let config = client.tunnel.lock().poll_initiation(Instant::now())?;
+        let key = self.table.read().gateway_keys.get(&config.gateway_secret).cloned()?;
+        let timestamp = Timestamp::from_unix_time(UNIX_EPOCH.elapsed().ok()?);
+        let index = self.allocate_index(client);
+        let initiator =
+            Initiator::new(&key, config.key, index, timestamp, &EphemeralSource::System)?;
+        let mut tunnel = client.tunnel.lock();
+        self.sockets.send_datagram(tunnel.path?, initiator.get_initiation().as_datagram());
+        tunnel.add_initiator(initiator);
+        Some(())
+    }
+}

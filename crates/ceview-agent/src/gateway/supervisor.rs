@@ -1,0 +1,274 @@
+//! Follows the assignment of the gateway's node, and gives it the gateway's status to report.
+
+mod groups;
+mod standbys;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ceview_model::control::ClusterInfo;
+use ceview_model::{
+    DeviceGroup, DeviceLink, GatewayAssignment, GatewayReport, GatewayStatus, NodeId,
+};
+use ceview_node::Node;
+use ceview_proto::EnrollmentToken;
+use ceview_wireguard::PrivateKey;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use smol_str::SmolStr;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use self::groups::{GroupState, Role};
+use super::SupervisorRequest;
+use super::client_tunnel::ClientPath;
+use super::device_nodes::{DeviceContext, DeviceNodes};
+use super::election::Election;
+use super::handover::Handover;
+use super::state::{GatewayState, GroupReport, GroupRole, describe_device};
+use super::uplink::Uplink;
+use crate::NodeHandle;
+use crate::log_limit::log_limited;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const PATH_INTERVAL: Duration = Duration::from_secs(1);
+const PATH_FILE_NAME: &str = "client-endpoints.json";
+const MAX_CONFIRMATION_COUNT: usize = 1024;
+
+pub(super) struct Supervisor {
+    node: NodeHandle,
+    nodes: DeviceNodes,
+    election: Arc<Mutex<Election>>,
+    uplink: Arc<Uplink>,
+    channel_key: PrivateKey,
+    endpoint: SmolStr,
+    token_secret: [u8; 32],
+    /// What the devices' enrollment token describes.
+    cluster: Option<Arc<ClusterInfo>>,
+    /// `None` while the gateway's node does not forward.
+    assignment: Option<Arc<GatewayAssignment>>,
+    groups: BTreeMap<SmolStr, GroupState>,
+    /// The nodes on disk may be copies, or may have copies on a standby.
+    has_stored_handover: bool,
+    /// Where each client was last heard, by this gateway or its predecessor.
+    client_paths: BTreeMap<NodeId, ClientPath>,
+    stores_paths_at: Instant,
+    is_connected: bool,
+    /// What the node reports.
+    status: Option<GatewayStatus>,
+}
+
+impl Supervisor {
+    pub fn new(
+        node: NodeHandle,
+        context: DeviceContext,
+        election: Arc<Mutex<Election>>,
+        uplink: Arc<Uplink>,
+        channel_key: PrivateKey,
+        endpoint: SmolStr,
+    ) -> Self {
+        let directory = context.host.data_directory();
+        let paths = std::fs::read(directory.join(PATH_FILE_NAME)).unwrap_or_default();
+        Self {
+            has_stored_handover: directory.join(standbys::HANDOVER_FILE_NAME).exists(),
+            client_paths: serde_json::from_slice(&paths).unwrap_or_default(),
+            node,
+            nodes: DeviceNodes::new(context),
+            election,
+            uplink,
+            channel_key,
+            endpoint,
+            token_secret: rand::random(),
+            cluster: None,
+            assignment: None,
+            groups: BTreeMap::new(),
+            stores_paths_at: Instant::now(),
+            is_connected: false,
+            status: None,
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        mut requests: mpsc::Receiver<SupervisorRequest>,
+        stop: CancellationToken,
+    ) {
+        let mut interval = tokio::time::interval(POLL_INTERVAL);
+        interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                () = stop.cancelled() => break,
+                _ = interval.tick() => self.follow_node().await,
+                Some(request) = requests.recv() => match request {
+                    SupervisorRequest::GetState(reply) => _ = reply.send(self.build_state().await),
+                    SupervisorRequest::Sync(key, request, reply) => {
+                        if let Some(response) = self.answer_standby(key, &request).await {
+                            let _ = reply.send(response);
+                        }
+                    }
+                },
+            }
+        }
+        self.nodes.suspend_nodes().await;
+    }
+
+    fn get_path(&self, file_name: &str) -> PathBuf {
+        self.nodes.context.host.data_directory().join(file_name)
+    }
+
+    fn iter_groups(&self) -> impl Iterator<Item = (&DeviceGroup, &GroupState)> {
+        let groups = self.assignment.iter().flat_map(|it| &it.groups);
+        groups.filter_map(|group| Some((group, self.groups.get(&group.via)?)))
+    }
+
+    async fn follow_node(&mut self) {
+        let read_state = |node: &Node| {
+            // A gateway that is cut off, revoked or a duplicate carries nothing.
+            let assignment = node.get_gateway_assignment().filter(|_| node.is_forwarding());
+            let is_connected = node.has_responsive_controller(Instant::now());
+            let relays = Vec::from_iter(node.iter_controller_addresses());
+            (assignment.cloned(), node.client().cluster().clone(), is_connected, relays)
+        };
+        let Some((assignment, cluster, is_connected, relays)) =
+            self.node.read_node(read_state).await
+        else {
+            return;
+        };
+        self.is_connected = is_connected;
+        let context = self.nodes.context.clone();
+        if let Some(router) = &context.router {
+            *router.connected_at.lock() = is_connected.then(Instant::now);
+        }
+        let needs_probes =
+            self.election.lock().needs_uplink_probes(context.config.borrow().is_metered);
+        self.uplink.set_relays(if needs_probes { relays } else { Vec::new() });
+        if self.cluster.as_ref().is_none_or(|known| !Arc::ptr_eq(known, &cluster)) {
+            let ClusterInfo { controllers, trust_anchors, .. } = ClusterInfo::clone(&cluster);
+            let token = EnrollmentToken { controllers, trust_anchors, secret: self.token_secret };
+            context.config.send_modify(|config| config.token = Some(token.to_string().into()));
+            self.cluster = Some(cluster);
+        }
+        if assignment.as_ref().map(|it| it.revision)
+            != self.assignment.as_ref().map(|it| it.revision)
+        {
+            self.set_assignment(assignment).await;
+        }
+        self.follow_election().await;
+        if self.election.lock().take_heartbeat_request() {
+            self.node.request_heartbeat().await;
+        }
+        let status = self.build_status();
+        if self.status.replace(status.clone()).as_ref() != Some(&status) {
+            let report = GatewayReport { token_secret: self.token_secret, status };
+            self.node.set_gateway_report(report).await;
+        }
+        if Instant::now() >= self.stores_paths_at {
+            self.stores_paths_at = Instant::now() + PATH_INTERVAL;
+            self.store_client_paths().await;
+        }
+    }
+
+    fn build_status(&mut self) -> GatewayStatus {
+        let (mut status, context) = (self.election.lock().build_status(), &self.nodes.context);
+        for (group, index) in self.assignment.iter().flat_map(|it| &it.groups).zip(0..) {
+            let Some(state) = self.groups.get_mut(&group.via) else { continue };
+            if let Role::Active { handover, .. } = &mut state.role
+                && handover.needs_new_term(self.is_connected, Instant::now())
+            {
+                status.claimed_groups.push(index);
+            }
+            if context.router.is_none()
+                && matches!(group.devices[..], [(_, DeviceLink::Lan(_)), ..])
+            {
+                status.claimed_groups.retain(|&it| it != index);
+            }
+            status.mirrored_groups.extend(state.has_mirror().then_some(index));
+        }
+        let confirmations = context.clients.read_tunnels(|tunnel| tunnel.get_confirmed_key());
+        let keys = confirmations.into_iter().take(MAX_CONFIRMATION_COUNT).map(|(_, key)| key);
+        GatewayStatus {
+            confirmed_keys: keys.collect(),
+            endpoint: self.endpoint.clone(),
+            channel_key: Some(self.channel_key.public_key()),
+            ..status
+        }
+    }
+
+    /// Keeps the clients' endpoints for the next process, which has to open their sessions.
+    async fn store_client_paths(&mut self) {
+        let context = self.nodes.context.clone();
+        if let Some(router) = &context.router
+            && self.iter_groups().any(|(group, _)| !group.clients.is_empty())
+        {
+            let paths = self.groups.values().flat_map(GroupState::list_mirrored_paths);
+            let clients = paths.filter_map(|(_, path)| match path {
+                ClientPath::Lan(_, address) => Some(*address.ip()),
+                ClientPath::Socket(_) => None,
+            });
+            let mut neighbors = router.lan.list_neighbors();
+            neighbors.extend(clients.filter(|address| router.lan.network.contains(address)));
+            self.election.lock().neighbors = neighbors;
+        }
+        let paths = BTreeMap::from_iter(context.clients.read_tunnels(|tunnel| tunnel.path));
+        if paths.is_empty() || paths == self.client_paths {
+            return;
+        }
+        let (path, bytes) = (self.get_path(PATH_FILE_NAME), serde_json::to_vec(&paths));
+        self.client_paths = paths;
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = ceview_proto::write_secret_file(&path, &bytes.unwrap_or_default()) {
+                log_limited!(warn, ?path, %error, "cannot store the endpoints of the WireGuard clients");
+            }
+        });
+    }
+
+    async fn build_state(&self) -> GatewayState {
+        let (mut groups, mut devices) = (Vec::new(), Vec::new());
+        for (group, state) in self.iter_groups() {
+            let (role, error) = match &state.role {
+                Role::Active { .. } if group.gateways.len() < 2 => {
+                    (GroupRole::ActiveWithoutStandby, None)
+                }
+                Role::Active { handover: Handover::Lost, .. } => (GroupRole::Inactive, None),
+                Role::Active { .. } => (GroupRole::Active, None),
+                Role::Standby { state, .. } => match &*state.lock() {
+                    it if it.runs_copies => (GroupRole::ActiveWithoutController, None),
+                    it if it.copies.is_some() => (GroupRole::StandbyWithCopies, None),
+                    _ if self.election.lock().get_channel_address(&group.via).is_none() => {
+                        (GroupRole::Inactive, None)
+                    }
+                    it if it
+                        .mirror
+                        .as_ref()
+                        .is_none_or(|it| it.keys.len() < group.devices.len()) =>
+                    {
+                        let default_error = || "the active gateway has not sent them all".into();
+                        (GroupRole::Standby, Some(it.error.clone().unwrap_or_else(default_error)))
+                    }
+                    it => (GroupRole::Standby, it.error.clone()),
+                },
+            };
+            let lan_count =
+                group.devices.iter().filter(|it| matches!(it.1, DeviceLink::Lan(_))).count();
+            let (via, device_count) = (group.via.clone(), lan_count + group.clients.len());
+            groups.push(GroupReport { via, device_count, role, error });
+            for &(node_id, link) in group.devices.iter().take_while(|_| state.is_carried()) {
+                let cause = match self.can_reach(link) {
+                    true => "its node is not running",
+                    false => "its lan_address is not a host of this gateway's LAN",
+                };
+                devices.push(describe_device(
+                    node_id,
+                    link,
+                    self.nodes.get_device(node_id).ok_or(cause),
+                ));
+            }
+        }
+        let router_address = self.nodes.context.router.as_ref().map(|it| it.lan.router_address);
+        let mut devices = join_all(devices).await;
+        devices.sort_by(|a, b| (a.error.is_none(), &a.name).cmp(&(b.error.is_none(), &b.name)));
+        GatewayState { router_address, endpoint: self.endpoint.clone(), groups, devices }
+    }
+}

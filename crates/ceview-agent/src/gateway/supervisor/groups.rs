@@ -1,0 +1,201 @@
+//! Starts and stops the nodes and the tunnels of each group, as the gateway's role in it changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use ceview_model::{
+    ClientConfigs, DeviceGroup, DeviceLink, GatewayAssignment, NodeId, WireguardKey,
+};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::Supervisor;
+use crate::gateway::client_tunnel::ClientPath;
+use crate::gateway::device_nodes::{NodeOrigin, StopMode};
+use crate::gateway::handover::Handover;
+use crate::gateway::mirror::{Mirror, MirrorClient, StandbyState};
+
+/// What the gateway has of one group in one term.
+pub(super) struct GroupState {
+    term: u64,
+    /// The devices of the last assignment.
+    node_ids: BTreeSet<NodeId>,
+    pub role: Role,
+}
+
+pub(super) enum Role {
+    Active {
+        handover: Handover,
+        /// What the standbys get, and its version.
+        mirror: (u64, Mirror),
+        reads_keys_at: Instant,
+    },
+    Standby {
+        state: Arc<Mutex<StandbyState>>,
+        /// The clients of the copies that run here.
+        clients: Vec<(NodeId, ClientConfigs)>,
+        active_key: watch::Sender<Option<WireguardKey>>,
+        _stop: DropGuard,
+    },
+}
+
+impl GroupState {
+    /// Returns whether the group's nodes run here.
+    pub fn is_carried(&self) -> bool {
+        match &self.role {
+            Role::Active { handover, .. } => *handover != Handover::Lost,
+            Role::Standby { state, .. } => state.lock().runs_copies,
+        }
+    }
+
+    pub fn has_mirror(&self) -> bool {
+        match &self.role {
+            Role::Active { mirror: (_, mirror), .. } => !mirror.keys.is_empty(),
+            Role::Standby { state, .. } => state.lock().mirror.iter().any(|it| !it.keys.is_empty()),
+        }
+    }
+
+    pub fn list_mirrored_paths(&self) -> BTreeMap<NodeId, ClientPath> {
+        let Role::Standby { state, .. } = &self.role else { return BTreeMap::new() };
+        state.lock().mirror.as_ref().map(|mirror| mirror.paths.clone()).unwrap_or_default()
+    }
+
+    fn into_mirror(self) -> Mirror {
+        match self.role {
+            Role::Active { mirror: (_, mirror), .. } => mirror,
+            Role::Standby { state, .. } => state.lock().mirror.take().unwrap_or_default(),
+        }
+    }
+}
+
+impl Supervisor {
+    pub(super) async fn set_assignment(&mut self, assignment: Option<Arc<GatewayAssignment>>) {
+        let gateway_id = self.node.get_state().node_id;
+        self.election.lock().set_assignment(gateway_id, assignment.clone().unwrap_or_default());
+        self.assignment = assignment.clone();
+        let mut previous = std::mem::take(&mut self.groups);
+        let Some(assignment) = assignment else {
+            self.has_stored_handover |= self.get_path(super::standbys::HANDOVER_FILE_NAME).exists();
+            self.update_clients();
+            return self.nodes.suspend_nodes().await;
+        };
+        let (mut kept, mut removed) = (BTreeSet::new(), BTreeSet::new());
+        let (is_start, mut inherited_keys) = (previous.is_empty(), BTreeMap::new());
+        for group in &assignment.groups {
+            let node_ids = BTreeSet::from_iter(group.devices.iter().map(|it| it.0));
+            let mut state = match previous.remove(&group.via) {
+                Some(state) if state.term == group.term => state,
+                earlier => {
+                    let Mirror { keys, paths } =
+                        earlier.map(GroupState::into_mirror).unwrap_or_default();
+                    inherited_keys.extend(keys);
+                    self.client_paths.extend(paths);
+                    let mut state = self.create_group_state(group, gateway_id);
+                    match &mut state.role {
+                        Role::Active { handover, .. } if is_start && self.has_stored_handover => {
+                            *handover = Handover::Lost
+                        }
+                        Role::Active { .. } if is_start => state.node_ids.clone_from(&node_ids),
+                        _ => {}
+                    }
+                    state
+                }
+            };
+            if let Role::Standby { active_key, .. } = &state.role {
+                let key = group.gateways.iter().find(|it| Some(it.0) == group.active_gateway);
+                active_key.send_replace(key.map(|it| it.1));
+            }
+            // A client that a deadline has cut off is still listed. Any other device was revoked.
+            let clients = BTreeSet::from_iter(group.clients.iter().map(|it| it.0));
+            for &node_id in state.node_ids.iter().filter(|_| state.is_carried()) {
+                match node_ids.contains(&node_id) {
+                    true => _ = kept.insert(node_id),
+                    false
+                        if matches!(state.role, Role::Active { handover: Handover::None, .. })
+                            && !clients.contains(&node_id) =>
+                    {
+                        _ = removed.insert(node_id)
+                    }
+                    false => {}
+                }
+            }
+            state.node_ids = node_ids;
+            self.groups.insert(group.via.clone(), state);
+        }
+        self.update_clients();
+        let get_mode = |node_id| match removed.contains(&node_id) {
+            true => Some(StopMode::Remove),
+            false => (!kept.contains(&node_id)).then_some(StopMode::Discard),
+        };
+        self.nodes.erase_nodes(get_mode).await;
+        self.has_stored_handover = false;
+        self.clear_handover_file().await;
+        self.start_nodes(inherited_keys);
+    }
+
+    fn create_group_state(&self, group: &DeviceGroup, gateway_id: Option<NodeId>) -> GroupState {
+        let role = if group.active_gateway == gateway_id {
+            let (handover, mirror) = Default::default();
+            Role::Active { handover, mirror, reads_keys_at: Instant::now() }
+        } else {
+            let (state, stop, active_key) =
+                (Arc::default(), CancellationToken::new(), watch::Sender::new(None));
+            let client = MirrorClient {
+                via: group.via.clone(),
+                term: group.term,
+                key: self.channel_key.clone(),
+                active_key: active_key.subscribe(),
+                election: self.election.clone(),
+                platform: self.nodes.context.config.borrow().platform.clone(),
+                state: Arc::clone(&state),
+            };
+            tokio::spawn(stop.clone().run_until_cancelled_owned(client.run()));
+            Role::Standby { state, clients: Vec::new(), active_key, _stop: stop.drop_guard() }
+        };
+        GroupState { term: group.term, node_ids: BTreeSet::new(), role }
+    }
+
+    pub(super) fn update_clients(&self) {
+        let groups = self.iter_groups().filter(|(_, state)| state.is_carried());
+        let clients = groups.flat_map(|(group, state)| match &state.role {
+            Role::Active { .. } => &group.clients,
+            Role::Standby { clients, .. } => clients,
+        });
+        self.nodes.context.clients.set_clients(clients, &self.client_paths);
+    }
+
+    pub(super) fn can_reach(&self, link: DeviceLink) -> bool {
+        let DeviceLink::Lan(address) = link else { return true };
+        let lan = self.nodes.context.router.as_ref().map(|router| &router.lan);
+        lan.is_some_and(|lan| lan.network.contains(&address) && address != lan.router_address)
+    }
+
+    /// Starts the missing nodes of the groups that this gateway is active for.
+    pub(super) fn start_nodes(
+        &mut self,
+        mut inherited_keys: BTreeMap<NodeId, Vec<ceview_node::KeyPair>>,
+    ) {
+        let groups = self.iter_groups().filter(|(_, state)| {
+            matches!(state.role, Role::Active { handover: Handover::None, .. })
+        });
+        let mut links = BTreeSet::new();
+        let (devices, skipped): (Vec<_>, Vec<_>) = (groups
+            .flat_map(|(group, _)| group.devices.clone()))
+        .partition(|&(_, link)| self.can_reach(link) && links.insert(link));
+        if let Some((_, example)) = skipped.first() {
+            tracing::warn!(
+                count = skipped.len(),
+                ?example,
+                "skipping the devices whose lan_address is outside the LAN, or is that of --gateway or of another device"
+            );
+        }
+        tracing::info!(active_count = devices.len(), "carrying devices");
+        for (node_id, link) in devices {
+            let origin =
+                inherited_keys.remove(&node_id).map_or(NodeOrigin::Disk, NodeOrigin::Inheritance);
+            self.nodes.start_node(node_id, link, origin);
+        }
+    }
+}

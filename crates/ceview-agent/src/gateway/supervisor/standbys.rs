@@ -1,0 +1,175 @@
+//! The supervisor's part in a mirror and a handover, as the active gateway and as a standby.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ceview_model::{DeviceGroup, WireguardKey};
+use ceview_node::Node;
+use futures::future::join_all;
+
+use super::Supervisor;
+use super::groups::Role;
+use crate::clock::read_clocks;
+use crate::gateway::device_nodes::{NodeOrigin, StopMode};
+use crate::gateway::handover::{Handover, HandoverAction};
+use crate::gateway::mirror::{Mirror, NodeCopies, SyncRequest, SyncResponse};
+use crate::log_limit::log_limited;
+
+/// Exists while the nodes on disk may be copies or have copies, so that no restart resumes them.
+pub(super) const HANDOVER_FILE_NAME: &str = "handover";
+/// Reading the keys wakes every node.
+const KEY_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Supervisor {
+    /// Returns `None` unless the standby with `key` may follow this gateway.
+    pub(super) async fn answer_standby(
+        &mut self,
+        key: WireguardKey,
+        request: &SyncRequest,
+    ) -> Option<SyncResponse> {
+        let assignment = self.assignment.clone()?;
+        let group = assignment
+            .groups
+            .iter()
+            .find(|it| (&it.via, it.term) == (&request.via, request.term))?;
+        group.gateways.iter().find(|(_, other)| *other == key)?;
+        let Role::Active { handover, .. } = &mut self.groups.get_mut(&group.via)?.role else {
+            return None;
+        };
+        let (mut response, node_ids) =
+            (SyncResponse::default(), group.devices.iter().map(|it| it.0));
+        match handover.handle_request(key, request, self.is_connected) {
+            HandoverAction::None => {}
+            HandoverAction::Grant => response.copies = self.export_nodes(group).await,
+            HandoverAction::Revoke => response.revokes_copies = true,
+            HandoverAction::Release => {
+                self.nodes.set_control_paused(node_ids, false).await;
+                self.clear_handover_file().await;
+                self.start_nodes(BTreeMap::new());
+            }
+        }
+        let (version, mirror) = self.update_mirror(group).await?;
+        response.mirror = (*version != request.mirror_version).then(|| (*version, mirror.clone()));
+        Some(response)
+    }
+
+    async fn update_mirror(&mut self, group: &DeviceGroup) -> Option<&(u64, Mirror)> {
+        let Role::Active { handover, mirror: versioned, reads_keys_at } =
+            &mut self.groups.get_mut(&group.via)?.role
+        else {
+            return None;
+        };
+        let ((version, mirror), nodes) = (&mut *versioned, &self.nodes);
+        let mut is_changed = false;
+        if Instant::now() >= *reads_keys_at && *handover != Handover::Lost {
+            *reads_keys_at = Instant::now() + KEY_INTERVAL;
+            let read_keys = group.devices.iter().map(async |&(node_id, _)| {
+                Some((
+                    node_id,
+                    nodes
+                        .get_device(node_id)?
+                        .node
+                        .read_node(|it| it.client().export_keys())
+                        .await??,
+                ))
+            });
+            let keys = BTreeMap::from_iter(join_all(read_keys).await.into_iter().flatten());
+            is_changed = std::mem::replace(&mut mirror.keys, keys) != mirror.keys;
+        }
+        let get_path = |node_id| nodes.context.clients.get_client(node_id)?.tunnel.lock().path;
+        let paths = group.clients.iter().filter_map(|&(id, _)| Some((id, get_path(id)?))).collect();
+        is_changed |= std::mem::replace(&mut mirror.paths, paths) != mirror.paths;
+        *version += u64::from(is_changed);
+        Some(versioned)
+    }
+
+    async fn export_nodes(&self, group: &DeviceGroup) -> Option<NodeCopies> {
+        self.write_handover_file().await?;
+        let devices =
+            self.nodes.set_control_paused(group.devices.iter().map(|it| it.0), true).await;
+        // A node handles its commands in order, so it has closed its connection before this read.
+        let export = devices.iter().map(async |(node_id, device)| {
+            let read_state = |node: &Node| node.client().export_state(read_clocks());
+            let (header, checkpoint) = device.node.read_node(read_state).await??;
+            Some((*node_id, header, checkpoint))
+        });
+        let nodes = Vec::from_iter(join_all(export).await.into_iter().flatten());
+        tracing::warn!(via = %group.via, node_count = nodes.len(), "no controller; giving the standby a copy of the devices' nodes");
+        let clients = group.clients.iter().filter_map(|&(node_id, _)| {
+            let client = self.nodes.context.clients.get_client(node_id)?;
+            Some((node_id, client.tunnel.lock().get_configs().clone()))
+        });
+        Some(NodeCopies { nodes, clients: clients.collect() })
+    }
+
+    /// Starts the copies of a group whose gateway has failed, and stops the nodes whose copies run.
+    pub(super) async fn follow_election(&mut self) {
+        for group in self.assignment.clone().iter().flat_map(|it| &it.groups) {
+            let (is_superseded, has_lost_active) = {
+                let election = self.election.lock();
+                (election.is_superseded(&group.via), election.has_lost_active(&group.via))
+            };
+            match self.groups.get_mut(&group.via).map(|state| &mut state.role) {
+                Some(Role::Active { handover: handover @ Handover::Granted { .. }, .. })
+                    if is_superseded =>
+                {
+                    *handover = Handover::Lost;
+                    self.update_clients();
+                    let node_ids = BTreeSet::from_iter(group.devices.iter().map(|it| it.0));
+                    self.nodes
+                        .erase_nodes(|id| node_ids.contains(&id).then_some(StopMode::Discard))
+                        .await;
+                }
+                Some(Role::Standby { state, .. })
+                    if has_lost_active && state.lock().copies.is_some() =>
+                {
+                    self.start_copies(group).await;
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn start_copies(&mut self, group: &DeviceGroup) -> Option<()> {
+        self.write_handover_file().await?;
+        let group_state = self.groups.get_mut(&group.via)?;
+        self.client_paths.extend(group_state.list_mirrored_paths());
+        let Role::Standby { state, clients, .. } = &mut group_state.role else { return None };
+        let mut copies = {
+            let mut state = Arc::as_ref(state).lock();
+            let copies = state.copies.take()?;
+            state.runs_copies = true;
+            copies
+        };
+        tracing::warn!(via = %group.via, node_count = copies.nodes.len(), "taking over without a controller");
+        *clients = std::mem::take(&mut copies.clients);
+        self.election.lock().start_copy(&group.via);
+        self.update_clients();
+        let links = BTreeMap::from_iter(group.devices.iter().copied());
+        for (node_id, disk) in copies.into_disks() {
+            if let Some(&link) = links.get(&node_id).filter(|&&link| self.can_reach(link)) {
+                self.nodes.start_node(node_id, link, NodeOrigin::Copy(Box::new(disk)));
+            }
+        }
+        Some(())
+    }
+
+    async fn write_handover_file(&self) -> Option<()> {
+        let path = self.get_path(HANDOVER_FILE_NAME);
+        let write = move || ceview_proto::write_secret_file(&path, &[]);
+        let result = tokio::task::spawn_blocking(write).await.ok()?;
+        result.inspect_err(|error| log_limited!(warn, %error, "cannot record a handover")).ok()
+    }
+
+    /// Removes the file unless a group still has copies. If that fails, a restart costs a new term.
+    pub(super) async fn clear_handover_file(&self) {
+        let has_copies = self.groups.values().any(|state| match &state.role {
+            Role::Active { handover, .. } => *handover != Handover::None,
+            Role::Standby { .. } => state.is_carried(),
+        });
+        if !has_copies {
+            let _ = tokio::fs::remove_file(self.get_path(HANDOVER_FILE_NAME)).await;
+        }
+    }
+}

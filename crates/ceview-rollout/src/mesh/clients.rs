@@ -1,0 +1,148 @@
+//! The keys of stock WireGuard clients (`journal/wireguard-clients.md`).
+//!
+//! A client's node has keys of its own, which rotate as usual. The client's key protects only the last
+//! hop, and only its operator can replace it. A rotation waits for both.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use ceview_model::{
+    CLIENT_RANGE, ChangeId, ClientConfig, DeviceLink, GatewaySecret, NodeId, WireguardKey,
+};
+use ipnet::Ipv4Net;
+use roaring::RoaringBitmap;
+use smol_str::SmolStr;
+
+use crate::{Mesh, Observer, PendingResponse, Refusal, ResponseKind};
+
+impl Mesh {
+    /// Returns the `host:port` for the files of the clients that have `via`.
+    pub fn find_client_endpoint(&self, via: &str) -> Option<&SmolStr> {
+        let gateway = match self.devices.groups.get(via)?.active_gateway {
+            Some(gateway_id) => self.devices.gateways.get(&gateway_id),
+            None => {
+                self.devices.gateways.values().find(|it| it.selectors.iter().any(|it| it == via))
+            }
+        };
+        gateway.map(|it| &it.endpoint).filter(|endpoint| !endpoint.is_empty())
+    }
+
+    /// Lists the addresses that a new file routes. It must not route the gateways' own endpoints.
+    pub(super) fn list_client_routes(&self) -> std::sync::Arc<[Ipv4Net]> {
+        let endpoints = self.devices.gateways.values().filter_map(|it| match it.endpoint.parse() {
+            Ok(SocketAddr::V4(endpoint)) => Some(Ipv4Net::from(*endpoint.ip())),
+            _ => None,
+        });
+        let exclusions = self.iter_exclusions().map(|(prefix, _)| prefix);
+        let omitted = BTreeSet::from_iter(exclusions.chain(endpoints).chain([CLIENT_RANGE]));
+        let (mut pending, mut routes) = (self.list_active_ranges(), BTreeSet::new());
+        while let Some(network) = pending.pop() {
+            if ceview_model::iter_supernets(network).any(|it| omitted.contains(&it)) {
+                continue;
+            }
+            match omitted.range(network..).next().is_some_and(|it| network.contains(it)) {
+                true => {
+                    pending.extend(network.subnets(network.prefix_len() + 1).into_iter().flatten())
+                }
+                false => _ = routes.insert(network),
+            }
+        }
+        routes.into_iter().collect()
+    }
+
+    /// Makes `key` valid for the client `node_id`: as its first key, or else as its next one.
+    pub(super) fn add_client_key(
+        &mut self,
+        node_id: NodeId,
+        key: WireguardKey,
+        seed: &GatewaySecret,
+        routes: &std::sync::Arc<[Ipv4Net]>,
+    ) -> Result<(), Refusal> {
+        let (name, devices) = (self.common.members[node_id].name(), &mut self.devices);
+        if let Some(&owner) = devices.client_keys.get(&key) {
+            let message = match owner == node_id {
+                true => format!("a rotation has retired the key {key} of {name}"),
+                false => {
+                    format!("{name} and {} have the key {key}", self.common.members[owner].name())
+                }
+            };
+            return Err(Refusal::conflict(message).with_help("generate a new key for each client"));
+        }
+        let device = &mut devices.devices[&node_id];
+        let derive_secret =
+            || GatewaySecret(blake3::keyed_hash(&seed.0, device.via.as_bytes()).into());
+        let gateway_secret =
+            *devices.groups[&device.via].gateway_secret.get_or_insert_with(derive_secret);
+        let config = ClientConfig { key, gateway_secret, routes: routes.clone() };
+        if device.link == DeviceLink::Wireguard(key) {
+            device.configs.current = Some(config);
+        } else if let Some(replaced) = device.configs.next.replace(config) {
+            devices.client_keys.remove(&replaced.key);
+        }
+        devices.client_keys.insert(key, node_id);
+        Ok(())
+    }
+
+    /// Retires the key before `key`, whose handshake `gateway_id` reports. Returns the client's `via`.
+    pub(super) fn confirm_client_key(
+        &mut self,
+        gateway_id: NodeId,
+        key: WireguardKey,
+    ) -> Option<SmolStr> {
+        let devices = &mut self.devices;
+        let node_id = *devices.client_keys.get(&key)?;
+        let device = &mut devices.devices[&node_id];
+        let group = &mut devices.groups[&device.via];
+        let is_confirmed =
+            |next: &mut ClientConfig| next.key == key && group.active_gateway == Some(gateway_id);
+        device.configs.current = Some(device.configs.next.take_if(is_confirmed)?);
+        let previous = std::mem::replace(&mut device.link, DeviceLink::Wireguard(key));
+        group.devices.remove(&previous);
+        group.devices.insert(device.link, node_id);
+        if let DeviceLink::Wireguard(previous_key) = previous {
+            devices.client_keys.remove(&previous_key);
+        }
+        let via = device.via.clone();
+        devices.finish_client_rotations(node_id);
+        Some(via)
+    }
+
+    pub(super) fn list_client_responses(
+        &self,
+        id: ChangeId,
+        is_included: &dyn Fn(NodeId) -> bool,
+    ) -> Vec<PendingResponse> {
+        let since = self.changes.get(id).deadline - self.deadlines.get_duration(id);
+        let clients = self.devices.iter_awaited_clients(id).filter(|&it| is_included(it));
+        clients
+            .map(|node_id| PendingResponse::new(node_id, ResponseKind::ClientKey, since))
+            .collect()
+    }
+
+    /// Lists the active nodes of the clients that the deadline of change `id` cuts off.
+    pub(super) fn list_late_clients(&self, id: ChangeId) -> RoaringBitmap {
+        let clients = self.iter_overdue_clients(id);
+        clients.filter(|&it| self.common.members[it].is_active()).map(|it| it.0).collect()
+    }
+
+    fn iter_overdue_clients(&self, id: ChangeId) -> impl Iterator<Item = NodeId> {
+        let is_overdue = self.now() >= self.changes.get(id).deadline;
+        self.devices.iter_awaited_clients(id).take_while(move |_| is_overdue)
+    }
+
+    /// Retires the keys of the clients that the deadline of change `id` has cut off. Their nodes lose
+    /// their keys too, so peers refuse them even if their gateway does not hear of this.
+    pub(super) fn discard_late_client_keys(&mut self, id: ChangeId, observer: &mut dyn Observer) {
+        let clients = self.iter_overdue_clients(id);
+        let node_ids = Vec::from_iter(clients.filter(|&it| !self.common.members[it].is_active()));
+        let mut changed_groups = BTreeSet::new();
+        for &node_id in &node_ids {
+            let device = &mut self.devices.devices[&node_id];
+            device.configs.current = None;
+            changed_groups.insert(device.via.clone());
+            self.devices.finish_client_rotations(node_id);
+        }
+        self.invalidate_device_keys(&node_ids, observer);
+        self.revise_assignments(&changed_groups, BTreeSet::new(), observer);
+    }
+}

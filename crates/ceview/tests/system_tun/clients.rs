@@ -1,0 +1,314 @@
+//! Unmodified wireguard-go and `wg-quick` behind gateways (`docs/wireguard-clients.md`).
+
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Instant;
+
+use serde_json::Value;
+
+use crate::app_support::{IO_TIMEOUT, MAX_GAP, assert_streams_survive, get_address};
+use crate::devices::{
+    ROUTER_ADDRESS, Site, build_policy, connect_udp, exchange_datagram, get_echo_address, ping,
+    run_tool, serve_udp_echo, start_server, wait_for_gateways, wait_for_new_connections,
+};
+use crate::nat_support::{Namespace, run_script};
+use crate::support::{Agent, exchange_echo, wait_until};
+use crate::tun_support::{Host, Testbed};
+use crate::{serve_echo, wait_for_echo};
+
+/// A machine that runs only `wg-quick`.
+struct StockClient {
+    namespace: Namespace,
+    directory: tempfile::TempDir,
+    /// wireguard-go has one directory of sockets for all namespaces.
+    interface: String,
+}
+
+impl StockClient {
+    fn new(namespace: Namespace) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        // `wg-quick` hands the file's DNS line to this program, which must not edit the host's settings.
+        let (program, record) = (directory.path().join("resolvconf"), directory.path().join("dns"));
+        let script = format!("#!/bin/sh\n[ \"$1\" != -a ] || cat > {}\n", record.display());
+        std::fs::write(&program, script).unwrap();
+        std::fs::set_permissions(&program, std::fs::Permissions::from_mode(0o755)).unwrap();
+        serve_echo(&namespace);
+        serve_udp_echo(&namespace);
+        Self { namespace, directory, interface: format!("cv{:08x}", rand::random::<u32>()) }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn run_wg_quick(&self, action: &str) -> std::process::ExitStatus {
+        let (directory, interface) = (self.directory.path().display(), &self.interface);
+        let script = format!(
+            "cd {directory}; export PATH={directory}:$PATH
+             exec bash -c 'resolvconf() {{ ./resolvconf \"$@\"; }}; export -f resolvconf
+                           exec wg-quick {action} ./{interface}.conf' >> log 2>&1"
+        );
+        self.namespace.run(|| Command::new("sh").args(["-c", &script]).status()).unwrap()
+    }
+
+    /// Replaces the running configuration with the file `name`, as an app does.
+    fn load_file(&self, name: &str) {
+        self.run_wg_quick("down");
+        std::fs::copy(self.get_path(name), self.get_path(&format!("{}.conf", self.interface)))
+            .unwrap();
+        let is_up = self.run_wg_quick("up").success();
+        assert!(is_up, "{}", std::fs::read_to_string(self.get_path("log")).unwrap());
+    }
+
+    /// Runs `ceview node COMMAND`, which writes the file `name`.
+    fn write_file(&self, testbed: &Testbed, command: &str, name: &str) {
+        testbed
+            .run_json(&format!("node {command} --write-config {}", self.get_path(name).display()));
+    }
+
+    /// Uses the nameserver and the search domain that `wg-quick` has set.
+    fn resolve_name(&self, name: &str) -> Ipv4Addr {
+        let settings = std::fs::read_to_string(self.get_path("dns")).unwrap();
+        let ["nameserver", server, "search", domain] =
+            Vec::from_iter(settings.split_whitespace())[..]
+        else {
+            panic!("settings={settings}");
+        };
+        let command = format!("dig +short +time=1 +domain={domain} @{server} {name} || true");
+        wait_until(|| run_tool(&self.namespace, &command).trim().parse(), Result::is_ok).unwrap()
+    }
+
+    fn connect(&self, name: &str) -> TcpStream {
+        wait_for_echo(&self.namespace, &format!("{}:7", self.resolve_name(name)))
+    }
+
+    fn can_connect(&self, address: SocketAddr) -> bool {
+        self.namespace.run(|| TcpStream::connect_timeout(&address, MAX_GAP)).is_ok()
+    }
+}
+
+impl Drop for StockClient {
+    fn drop(&mut self) {
+        self.run_wg_quick("down");
+    }
+}
+
+/// A scanner behind a NAT, and a gateway with a public address and no `--gateway`.
+struct Fixture {
+    scanner: StockClient,
+    gateway: Agent,
+    hub: Namespace,
+    server: Host,
+    site: Site,
+    testbed: Testbed,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let mut testbed = Testbed::start();
+        let server = start_server(&mut testbed);
+        testbed.cluster.apply_policy(&build_policy(&["*"]), "complete");
+        let (site, hub) = (Site::create("north", 101), Namespace::create());
+        run_script(&format!(
+            "ip link add name hub up type veth peer name eth0 netns {}
+             ip address add 203.0.50.1/24 dev hub",
+            hub.get_path()
+        ));
+        let token = testbed.cluster.create_token("hub");
+        let options =
+            "--wireguard-endpoint 203.0.50.2:51820 --dns 127.0.0.1:53 --dns-upstream 127.0.0.1:54";
+        let gateway = hub.run(|| {
+            run_script(
+                "ip address add 203.0.50.2/24 dev eth0; ip link set eth0 up
+                 ip route add default via 203.0.50.1",
+            );
+            let options = options.split(' ').chain(["--listen", "0.0.0.0:0", "--token", &token]);
+            testbed.cluster.spawn_agent("hub", &Vec::from_iter(options))
+        });
+        gateway.wait_until_forwarding();
+        let scanner = StockClient::new(site.add_host("192.168.1.50"));
+        scanner.write_file(&testbed, "add scanner --tag printer --via tag:hub", "first");
+        wait_for_gateways(&testbed, "scanner", "hub", &[]);
+        scanner.write_file(&testbed, "config scanner", "first");
+        scanner.load_file("first");
+        Self { scanner, gateway, hub, server, site, testbed }
+    }
+
+    fn get_change(&self, change: &Value) -> Value {
+        self.testbed.run_json(&format!("change show {}", change["id"]))
+    }
+}
+
+/// Answers every query with the address 192.0.2.99.
+fn serve_upstream_dns(namespace: &Namespace) {
+    let socket = namespace.run(|| UdpSocket::bind("127.0.0.1:54")).unwrap();
+    std::thread::spawn(move || {
+        let mut query = [0; 512];
+        while let Ok((_, client)) = socket.recv_from(&mut query) {
+            let question_end = 12 + query[12..].iter().position(|&it| it == 0).unwrap() + 5;
+            let (header, answer) = (
+                b"\x81\x80\0\x01\0\x01\0\0\0\0",
+                b"\xc0\x0c\0\x01\0\x01\0\0\0\x01\0\x04\xc0\0\x02\x63",
+            );
+            let response = [&query[..2], header, &query[12..question_end], answer].concat();
+            socket.send_to(&response, client).unwrap();
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick, ping and dig"]
+fn a_client_keeps_its_file_and_its_flows_through_renumbers_and_follows_rules_and_revocation() {
+    let Fixture { scanner, hub, server, testbed, .. } = &Fixture::start();
+    serve_upstream_dns(hub);
+    assert_eq!(scanner.resolve_name("www.example.com."), Ipv4Addr::new(192, 0, 2, 99));
+    assert_eq!(scanner.resolve_name("server"), get_address(&testbed.cluster, "server"));
+    let open_flows = || {
+        let targets = [
+            (&scanner.namespace, scanner.resolve_name("server")),
+            (&server.namespace, get_address(&testbed.cluster, "scanner")),
+        ];
+        targets.map(|(client, address)| {
+            let stream = wait_for_echo(client, &format!("{address}:7"));
+            let socket = connect_udp(client, (address, 7).into());
+            exchange_datagram(&socket);
+            ping(client, address);
+            (stream, socket)
+        })
+    };
+    testbed.cluster.run_ok(&["settings", "set", "drain=1s"]);
+    let mut flows = Vec::from(open_flows());
+    for range in ["10.20.0.0/16", "100.64.0.0/10"] {
+        assert_streams_survive(&Vec::from_iter(flows.iter().map(|(stream, _)| stream)), || {
+            testbed.cluster.submit_change(&["renumber", range], "complete");
+        });
+        flows.iter().for_each(|(_, socket)| exchange_datagram(socket));
+        flows.extend(open_flows());
+    }
+
+    let flows = open_flows();
+    testbed.cluster.apply_policy(&build_policy(&["udp:7"]), "complete");
+    for (stream, socket) in &flows {
+        assert_eq!(exchange_echo(stream).unwrap_err().kind(), ErrorKind::ConnectionReset);
+        exchange_datagram(socket);
+    }
+    let address = (scanner.resolve_name("server"), 7).into();
+    let error =
+        scanner.namespace.run(|| TcpStream::connect_timeout(&address, IO_TIMEOUT)).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::ConnectionRefused);
+    testbed.cluster.submit_change(&["node", "revoke", "scanner"], "complete");
+    for (_, socket) in &flows {
+        socket.set_read_timeout(Some(MAX_GAP)).unwrap();
+        socket.send(b"revoked").and_then(|_| socket.recv(&mut [0; 16])).unwrap_err();
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_rotation_accepts_both_keys_until_the_first_handshake_of_the_new_one() {
+    let fixture = &Fixture::start();
+    let Fixture { scanner, testbed, site, .. } = fixture;
+    let stream = scanner.connect("server");
+    assert_streams_survive(&[&stream], || {
+        let change = testbed.cluster.submit_change(&["key", "rotate", "--all"], "enforced");
+        let is_only_awaited = |it: &Value| it.to_string().contains("ceview node set-key scanner");
+        wait_until(|| fixture.get_change(&change), is_only_awaited);
+        // This key is generated on the client, whose file keeps it.
+        let path = scanner.get_path("second").display().to_string();
+        let script = format!(
+            "key=$(wg genkey); printf '[Interface]\\nPrivateKey=%s\\n' $key > {path}; echo $key | wg pubkey"
+        );
+        let key = run_tool(&scanner.namespace, &script);
+        scanner.write_file(
+            testbed,
+            &format!("set-key scanner --wireguard-key {}", key.trim()),
+            "second",
+        );
+        scanner.connect("server");
+        assert_eq!(fixture.get_change(&change)["state"], "enforced");
+        // Unlike a restart of the interface, this keeps the routes, so no write of the test fails.
+        let script = format!(
+            "cp {path} {path}.conf; bash -c 'wg setconf {} <(wg-quick strip {path}.conf)'",
+            scanner.interface
+        );
+        run_tool(&scanner.namespace, &script);
+        wait_until(|| fixture.get_change(&change), |it| it["state"] == "complete");
+        assert_eq!(testbed.cluster.get_node("scanner")["device"]["wireguard"]["key"], key.trim());
+    });
+    let thief = StockClient::new(site.add_host("192.168.1.51"));
+    std::fs::copy(scanner.get_path("first"), thief.get_path("first")).unwrap();
+    thief.load_file("first");
+    assert!(!thief.can_connect(get_echo_address(testbed, "server")));
+    exchange_echo(&stream).unwrap();
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_deadline_cuts_off_a_client_until_it_has_a_new_file_and_a_restarted_gateway_reconnects_it() {
+    let mut fixture = Fixture::start();
+    let Fixture { scanner, testbed, server, .. } = &fixture;
+    let addresses = ["scanner", "server"].map(|name| get_echo_address(testbed, name));
+    scanner.connect("server");
+    let rotation = ["key", "rotate", "--node", "scanner", "--deadline", "2s"];
+    testbed.cluster.submit_change(&rotation, "complete");
+    let node = testbed.cluster.get_node("scanner");
+    assert_eq!(
+        (&node["state"], &node["device"]["wireguard"]["is_key_retired"]),
+        (&"cut_off".into(), &true.into())
+    );
+    scanner.load_file("first");
+    assert!(!scanner.can_connect(addresses[1]));
+    scanner.write_file(testbed, "set-key scanner", "second");
+    assert_eq!(testbed.cluster.get_node("scanner")["state"], "cut_off");
+    scanner.load_file("second");
+    scanner.connect("server");
+    wait_for_new_connections(&server.namespace, &addresses[..1]);
+
+    // The client is idle, so only a handshake of the gateway restores its session.
+    let link = fixture.gateway.get_status()["gateway"]["devices"][0]["link"].clone();
+    let endpoint = link.as_str().unwrap().strip_prefix("WireGuard from ").unwrap();
+    let path = testbed.cluster.get_path("hub").join("devices/client-endpoints.json");
+    wait_until(|| std::fs::read_to_string(&path).unwrap_or_default(), |it| it.contains(endpoint));
+    fixture.gateway.kill();
+    fixture.hub.run(|| fixture.gateway.restart());
+    wait_for_new_connections(&fixture.server.namespace, &addresses[..1]);
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_client_fails_over_between_two_gateways_within_two_seconds() {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    let site = Site::create("north", 101);
+    let scanner = StockClient::new(site.add_host("192.168.1.50"));
+    scanner.write_file(&testbed, "add scanner --tag printer --via tag:north-gateway", "file");
+    let mut gateways = site.add_gateway_pair(&testbed, "scanner");
+    scanner.write_file(&testbed, "config scanner", "file");
+    scanner.load_file("file");
+    // The connections use aliases, which the next gateway has to derive again.
+    testbed.cluster.run_ok(&["settings", "set", "drain=1s"]);
+    scanner.connect("server");
+    testbed.cluster.submit_change(&["renumber", "10.20.0.0/16"], "complete");
+    let (outbound, inbound) =
+        ((scanner.resolve_name("server"), 7).into(), get_echo_address(&testbed, "scanner"));
+    for active in [0, 1] {
+        let streams =
+            [scanner.connect("server"), wait_for_echo(&server.namespace, &inbound.to_string())];
+        gateways[1 - active].wait_for_role("standby");
+        let started_at = Instant::now();
+        gateways[active].power_off();
+        wait_for_new_connections(&server.namespace, &[inbound]);
+        wait_for_new_connections(&scanner.namespace, &[outbound]);
+        println!("failover: {:.1?}", started_at.elapsed());
+        assert!(started_at.elapsed() < MAX_GAP, "elapsed={:?}", started_at.elapsed());
+        streams.iter().for_each(|stream| exchange_echo(stream).unwrap());
+        // The apps for phones do not follow a peer to another address.
+        let endpoints =
+            run_tool(&scanner.namespace, &format!("wg show {} endpoints", scanner.interface));
+        assert!(endpoints.contains(&format!("{ROUTER_ADDRESS}:51820")), "endpoints={endpoints}");
+        gateways[active].power_on();
+    }
+}
