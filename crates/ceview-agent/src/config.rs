@@ -30,6 +30,8 @@ pub struct NodeConfig {
     pub control_proxies: Vec<String>,
     /// Sends a heartbeat every 25 s instead of every 2 to 3 s.
     pub is_metered: bool,
+    /// See [`ceview_node::LinkConfig::has_sparse_heartbeats`].
+    pub has_sparse_heartbeats: bool,
     /// Forwards nothing until [`crate::NodeHandle::set_listeners_bound`] is called.
     pub waits_for_listeners: bool,
     /// Acknowledges nothing until `--tun` has installed its routes and reported its listeners.
@@ -58,6 +60,7 @@ impl NodeConfig {
             control_source: None,
             control_proxies: Vec::new(),
             is_metered: false,
+            has_sparse_heartbeats: false,
             waits_for_listeners: false,
             awaits_interface: false,
             former_exclusions: Default::default(),

@@ -144,6 +144,7 @@ impl Host {
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let link = LinkConfig {
             is_metered: config.is_metered,
+            has_sparse_heartbeats: config.has_sparse_heartbeats,
             listen,
             advertise: config.advertise.clone(),
             lan_address: config.lan_address,

@@ -36,7 +36,10 @@ pub use ids::{
 };
 pub use legacy::{LegacyFlow, LegacyReport, LegacyState, PairPath};
 pub use membership_stamp::MembershipStamp;
-pub use proxy::{ControlPath, ProxyCandidate, ProxyListener, ProxyOffer, is_public_address};
+pub use proxy::{
+    ControlPath, PROXIED_HEARTBEAT_PERIOD, ProxyCandidate, ProxyListener, ProxyOffer,
+    is_public_address,
+};
 pub use record::{Addresses, Endpoints, Identity, KeyStep, Keys, NodeRecord};
 pub use release::{Capabilities, Capability, Release};
 pub use rules::{

@@ -1,11 +1,16 @@
 //! What nodes and controllers tell each other about proxies (R30).
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::NodeId;
+
+/// The nodes of one proxy send their heartbeats together, at multiples of this. It is shorter than a
+/// node's own interval, so that each node can keep to it.
+pub const PROXIED_HEARTBEAT_PERIOD: Duration = Duration::from_millis(1800);
 
 /// Where a proxy accepts sessions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

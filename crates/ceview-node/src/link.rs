@@ -259,6 +259,12 @@ impl ControlLink {
             let deadline =
                 dial.deadline.or(previous.and_then(|it| it.liveness.get_failover_time()));
             liveness.set_proxy_deadline(deadline.unwrap_or(now + PROXY_TIMEOUT));
+            if self.config.is_metered
+                && self.config.has_sparse_heartbeats
+                && dial.proxy.is_some_and(|proxy| !proxy.is_local)
+            {
+                liveness.skip_idle_heartbeats();
+            }
         } else if !dial.is_move && self.follows_proxy {
             // The proxy may have held the node until after the check requests for a late acknowledgement (R30).
             liveness.record_check_request(CheckCause::Lateness, now);
@@ -420,8 +426,10 @@ impl ControlLink {
         self.cancel_needless_dial(now);
     }
 
-    pub fn record_sent(&mut self, now: Instant) {
-        self.open.iter_mut().for_each(|open| open.liveness.record_sent(now));
+    pub fn record_sent(&mut self, is_heartbeat: bool, now: Instant) {
+        let record =
+            if is_heartbeat { Liveness::record_heartbeat_sent } else { Liveness::record_sent };
+        self.open.iter_mut().for_each(|open| record(&mut open.liveness, now));
     }
 
     pub fn set_ack_pending(&mut self, is_ack_pending: bool, now: Instant) {

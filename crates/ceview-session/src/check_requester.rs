@@ -36,6 +36,9 @@ const ACK_CHECK_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_ACK_CHECK_AGE: Duration = Duration::from_secs(30);
 /// A node with less of its `grace` left cannot wait for its heartbeat or for a later check.
 const MIN_REMAINING_GRACE: Duration = Duration::from_secs(5);
+/// When a metered node gets a check request after its proxy has closed its session, unless it has moved.
+/// The proxy may not have told the node, which would be offline before its next heartbeat.
+const CLOSED_SESSION_DELAYS_MS: [u64; 3] = [1500, 4000, 7000];
 /// A replica that has just started looks no further back.
 const MAX_CHECKED_GENERATION_COUNT: u64 = 1024;
 /// Changes that start within this time share one series of check requests.
@@ -106,6 +109,8 @@ pub struct CheckRequester {
     silent_proxies: Vec<NodeId>,
     /// The longest recent delay with which a controller has applied an entry.
     apply_delay: Duration,
+    /// For each of `CLOSED_SESSION_DELAYS_MS`: when to check which node.
+    closed_sessions: [VecDeque<(Instant, NodeId)>; CLOSED_SESSION_DELAYS_MS.len()],
 }
 
 impl CheckRequester {
@@ -121,6 +126,7 @@ impl CheckRequester {
             ack_checks: Default::default(),
             silent_proxies: Vec::new(),
             apply_delay: Duration::ZERO,
+            closed_sessions: Default::default(),
         }
     }
 
@@ -135,6 +141,13 @@ impl CheckRequester {
         self.silent_proxies.push(proxy_id);
     }
 
+    /// Call when a connection ends for which [`crate::Connection::needs_check_after_close`] holds.
+    pub fn record_closed_session(&mut self, node_id: NodeId, now: Instant) {
+        for (checks, delay_ms) in self.closed_sessions.iter_mut().zip(CLOSED_SESSION_DELAYS_MS) {
+            checks.push_back((now + Duration::from_millis(delay_ms), node_id));
+        }
+    }
+
     /// Returns the check requests to send now. `failed_addresses` are those of the controllers that
     /// have stopped answering this replica's pings, whose nodes can then move before any election.
     pub fn poll_check_requests(
@@ -145,6 +158,11 @@ impl CheckRequester {
         now: Instant,
     ) -> Vec<AddressedCheckRequest> {
         let silent_proxies = std::mem::take(&mut self.silent_proxies);
+        let mut closed_ids = Vec::new();
+        for checks in &mut self.closed_sessions {
+            closed_ids
+                .extend(std::iter::from_fn(|| Some(checks.pop_front_if(|it| it.0 <= now)?.1)));
+        }
         let has_changed = std::mem::replace(&mut self.health, health) != health;
         if health == Health::Stalled {
             return Vec::new();
@@ -198,6 +216,9 @@ impl CheckRequester {
                 nodes,
             ));
         }
+        let unmoved = (closed_ids.into_iter().filter_map(|node_id| mesh.get_node(node_id)))
+            .filter(|node| node.replica == Some(self.replica) && node.path.proxy_id.is_some());
+        check_requests.extend(self.build_check_requests(mesh, CheckCause::Lateness, unmoved));
         self.schedule_ack_checks(mesh, now);
         for (index, check) in ACK_CHECKS.iter().enumerate() {
             let Some(due) = self.ack_checks[index].pop_front_if(|it| it.due_at <= now) else {

@@ -136,6 +136,11 @@ impl Connection {
         self.options.heartbeat_timeout > ANSWER_TIMEOUT
     }
 
+    /// Returns whether the node could miss the end of this connection for longer than it stays live.
+    pub fn needs_check_after_close(&self) -> bool {
+        self.is_metered() && self.route.proxy.is_some()
+    }
+
     /// Returns whether the node is connected directly although it has been offered a proxy.
     pub fn is_bypassing_proxies(&self) -> bool {
         let offer = self.proxy_offer.1.as_ref();

@@ -3,10 +3,7 @@
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use ceview_model::NodeId;
-
-/// Shorter than a node's own interval, so that each node can keep to it.
-const HEARTBEAT_PERIOD: Duration = Duration::from_millis(1800);
+use ceview_model::{NodeId, PROXIED_HEARTBEAT_PERIOD};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Route {
@@ -26,7 +23,7 @@ impl ProxyRoute {
     /// Returns the time until the next heartbeat of all the proxy's nodes. Heartbeats that are sent
     /// together share their packets.
     pub(crate) fn get_heartbeat_delay(self, now: Instant) -> Duration {
-        let phase_ms = (now - self.opened_at).as_millis() % HEARTBEAT_PERIOD.as_millis();
-        HEARTBEAT_PERIOD - Duration::from_millis(phase_ms as u64)
+        let phase_ms = (now - self.opened_at).as_millis() % PROXIED_HEARTBEAT_PERIOD.as_millis();
+        PROXIED_HEARTBEAT_PERIOD - Duration::from_millis(phase_ms as u64)
     }
 }

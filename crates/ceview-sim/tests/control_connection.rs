@@ -289,6 +289,55 @@ fn a_proxy_that_tampers_with_short_records_only_delays_a_rule_change() -> Result
     Ok(())
 }
 
+/// Slot 5 then has sparse heartbeats through a public proxy, which is slot 0 or 3.
+fn start_sparse_heartbeats() -> Result<Simulation> {
+    let mut simulation = start_mesh(6, |machine| {
+        let is_gateway = machine.slot == 5;
+        (machine.is_metered, machine.has_sparse_heartbeats) = (is_gateway, is_gateway);
+        machine.attachment.is_behind_nat = is_gateway;
+    })?;
+    enable_proxies(&mut simulation)?;
+    assert!(simulation.machines[5].is_skipping_heartbeats());
+    Ok(simulation)
+}
+
+#[test]
+fn check_requests_limit_what_a_proxy_delays_between_sparse_heartbeats() -> Result<()> {
+    let stall = ProxyFault { is_stalled: true, ..ProxyFault::default() };
+    let skip = ProxyFault { tampering: Some(Tampering::SkipUpdates), ..ProxyFault::default() };
+    let faults = [
+        stall,
+        skip,
+        hold_messages(HeldMessages::Updates),
+        hold_messages(HeldMessages::ToController),
+    ];
+    for (fault, phase) in faults.into_iter().flat_map(|fault| (0..4).map(move |it| (fault, it))) {
+        let mut simulation = start_sparse_heartbeats()?;
+        simulation.run_for(phase * 6 * SECOND)?;
+        for slot in [0, 3] {
+            simulation.set_proxy_fault(slot, ProxyFault { until_ms: u64::MAX, ..fault });
+        }
+        enforce_rule_change(&mut simulation, 5 * SECOND)
+            .with_context(|| format!("{fault:?} phase={phase}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_public_proxy_cannot_hide_the_end_of_a_session_from_a_metered_node() -> Result<()> {
+    for phase in 0..6 {
+        let mut simulation = start_sparse_heartbeats()?;
+        simulation.run_for(phase * 4 * SECOND)?;
+        let tampering = Some(Tampering::HideClose(5));
+        let fault = ProxyFault { until_ms: u64::MAX, tampering, ..ProxyFault::default() };
+        [0, 3].into_iter().for_each(|slot| simulation.set_proxy_fault(slot, fault));
+        let dial_count = simulation.machines[5].dial_count;
+        simulation.run_until(3 * SECOND, |it| it.machines[5].dial_count > dial_count)?;
+        simulation.run_for(15 * SECOND)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_node_with_invalid_macs_disturbs_no_other_node_of_its_proxy() -> Result<()> {
     let mut simulation = start_mesh(3, |_| {})?;

@@ -74,6 +74,8 @@ struct Server {
     commit_permits: [Semaphore; 2],
     /// The proxies whose nodes have yet to get a check request.
     silent_proxies: Mutex<Vec<NodeId>>,
+    /// For [`CheckRequester::record_closed_session`].
+    closed_sessions: Mutex<Vec<NodeId>>,
     /// Runs the sessions.
     runtime: Handle,
 }
@@ -112,6 +114,7 @@ pub(crate) async fn serve(
         proxied_handshakes: Arc::new(Semaphore::new(MAX_PROXIED_HANDSHAKE_COUNT)),
         commit_permits: [MAX_PENDING_COMMIT_COUNT; 2].map(Semaphore::new),
         silent_proxies: Mutex::default(),
+        closed_sessions: Mutex::default(),
         runtime: Handle::current(),
     });
     let mut tasks = tokio::task::JoinSet::new();
@@ -157,6 +160,11 @@ async fn send_check_requests(server: Arc<Server>, relay: mpsc::Sender<AddressedC
             .for_each(|id| check_requester.record_silent_proxy(id));
         let delays = server.replica.list_apply_delays().into_iter().map(|it| it.delay);
         check_requester.record_apply_delay(delays.max().unwrap_or_default());
+        server
+            .closed_sessions
+            .lock()
+            .drain(..)
+            .for_each(|id| check_requester.record_closed_session(id, now));
         let failed = server.replica.list_failed_controllers();
         let check_requests = server
             .state

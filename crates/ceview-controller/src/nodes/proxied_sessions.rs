@@ -272,6 +272,10 @@ impl Members<'_> {
         if let Err(reason) = result
             && let Some(member) = self.members.remove(&stream_id)
         {
+            let connection = member.task.connection();
+            if connection.needs_check_after_close() {
+                self.server.closed_sessions.lock().push(connection.node_id());
+            }
             let (closed, server) = (member.task.close(&reason), self.server.clone());
             tokio::spawn(async move { closed.report_offline(&server).await });
         }

@@ -232,6 +232,7 @@ pub struct NodeSetup {
     pub is_metered: bool,
     /// The LAN addresses for `--control-proxy`.
     pub first_proxies: Vec<SocketAddr>,
+    pub has_sparse_heartbeats: bool,
     /// The TCP ports on which the node echoes.
     pub stream_ports: Vec<u16>,
 }

@@ -65,6 +65,7 @@ impl LabNode {
         config.lan_address = Some(setup.uplink.scope.encode_address(setup.index));
         config.control_proxies = setup.first_proxies.iter().map(SocketAddr::to_string).collect();
         config.is_metered = setup.is_metered;
+        config.has_sparse_heartbeats = setup.has_sparse_heartbeats;
         config.control_source = Some(setup.listen.ip()).filter(|address| address.is_loopback());
         if setup.advertise != setup.listen && setup.uplink.nat.is_none() {
             config.advertise.push(setup.advertise);

@@ -134,6 +134,7 @@ impl Hosts {
                 uplink,
                 is_metered: group.metered,
                 first_proxies: first_proxies.list_addresses(index),
+                has_sparse_heartbeats: group.sparse_heartbeats,
                 stream_ports: listeners
                     .range((index, 0)..=(index, u16::MAX))
                     .map(|entry| entry.1)

@@ -262,6 +262,9 @@ pub struct Group {
     /// Uses the heartbeat of a metered link, and counts the control bytes.
     #[serde(default)]
     pub metered: bool,
+    /// With `metered`, full agents run with `--sparse-heartbeats`.
+    #[serde(default)]
+    pub sparse_heartbeats: bool,
     /// Any node can open a connection to these, so as proxies they serve the nodes without a site.
     #[serde(default)]
     pub public: bool,

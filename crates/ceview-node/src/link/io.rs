@@ -13,6 +13,11 @@ use crate::KeyPair;
 #[derive(Clone, Debug)]
 pub struct LinkConfig {
     pub is_metered: bool,
+    /// With `is_metered`, an idle node behind a public proxy sends a heartbeat every 23 s instead of
+    /// every 2 s, which saves about 10 MB a day. It is off by default, because a hostile proxy can then
+    /// delay a removal for 25 s instead of 5 s while no check request reaches the node. Turn it on where
+    /// the bytes matter more, or the proxies are trusted (`journal/shared-frames.md`).
+    pub has_sparse_heartbeats: bool,
     /// The address to which the tunnel's socket is bound.
     pub listen: SocketAddr,
     /// The endpoints to publish instead of `listen`.

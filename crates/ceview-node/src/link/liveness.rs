@@ -5,8 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-use ceview_model::CheckCause;
 use ceview_model::control::ANSWER_TIMEOUT;
+use ceview_model::{CheckCause, PROXIED_HEARTBEAT_PERIOD};
 
 /// The most that a direct connection adds to its heartbeat interval.
 const MAX_HEARTBEAT_JITTER: Duration = Duration::from_secs(1);
@@ -19,6 +19,8 @@ const LATE_REPLY_TIMEOUT: Duration = Duration::from_millis(800);
 /// How long a node relies on proxies without a sign that it is current. With the heartbeat interval,
 /// this bounds what a hostile proxy can delay.
 pub(super) const PROXY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The heartbeats that a metered node omits behind a public proxy, which leaves one in 23.4 s.
+const SKIPPED_HEARTBEAT_COUNT: u32 = 12;
 /// A proxy must not lengthen its own timeouts by answering slowly.
 const MAX_PROXIED_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// A round trip that exceeds the previous one by this much is measured again.
@@ -70,6 +72,10 @@ pub(super) struct Liveness {
     is_probe_stale: bool,
     /// Set on a connection through a proxy: when the next heartbeat is due.
     proxied_heartbeat_at: Option<Instant>,
+    /// Added to the time of a proxied heartbeat while the controller has answered all that was sent.
+    idle_delay: Duration,
+    /// When the first message after the last heartbeat was sent.
+    unconfirmed_since: Option<Instant>,
     /// `confirmed_round_trip`, moved towards `last_sample`.
     round_trip_time: Duration,
     /// Smooths the earlier samples. Each counts only as far as the next one has confirmed it, so an
@@ -113,6 +119,8 @@ impl Liveness {
             check_request_deadline: None,
             is_probe_stale: false,
             proxied_heartbeat_at: None,
+            idle_delay: Duration::ZERO,
+            unconfirmed_since: None,
             round_trip_time,
             confirmed_round_trip: round_trip_time,
             last_sample: round_trip_time,
@@ -129,10 +137,16 @@ impl Liveness {
 
     /// Marks a new connection as one through a proxy, which has to answer the `Hello` by `deadline`.
     pub fn set_proxy_deadline(&mut self, deadline: Instant) {
-        // Check requests can be lost, so only heartbeats bound what a proxy delays, also on a metered link.
+        // Check requests can be lost, so heartbeats bound what a proxy delays wherever they are free.
         self.settings.interval = HeartbeatSettings::new(false).interval;
         (self.proxied_heartbeat_at, self.check_request_deadline) =
             (Some(self.last_sent), Some(deadline));
+    }
+
+    /// Marks a proxied connection as one that crosses a metered link. While idle, it then relies on
+    /// check requests as a direct one does.
+    pub fn skip_idle_heartbeats(&mut self) {
+        self.idle_delay = SKIPPED_HEARTBEAT_COUNT * PROXIED_HEARTBEAT_PERIOD;
     }
 
     fn is_proxied(&self) -> bool {
@@ -199,6 +213,7 @@ impl Liveness {
             *time = sent_at + self.settings.interval;
             if let MessageKind::Current { heartbeat_delay } = kind {
                 *time = (now + heartbeat_delay.min(self.settings.interval)).min(*time);
+                *time += self.idle_delay;
             }
         }
         if kind != MessageKind::Other {
@@ -238,8 +253,15 @@ impl Liveness {
         }
     }
 
+    /// Records a message other than a heartbeat.
     pub fn record_sent(&mut self, now: Instant) {
         self.last_sent = now;
+        self.unconfirmed_since.get_or_insert(now);
+    }
+
+    /// Records the heartbeat of the last [`Self::record_probe`], which follows the node's reports.
+    pub fn record_heartbeat_sent(&mut self, now: Instant) {
+        (self.last_sent, self.unconfirmed_since) = (now, None);
     }
 
     /// Records a heartbeat, which the controller has to answer.
@@ -286,7 +308,11 @@ impl Liveness {
                 self.resamples_at.map_or(time, |resamples_at| resamples_at.min(time))
             }
         };
-        let regular_time = self.proxied_heartbeat_at.unwrap_or(direct_time);
+        // Only the answer to a heartbeat shows that a proxy has passed a report on.
+        let confirms_at = self.unconfirmed_since.map(|since| since + self.settings.interval);
+        let regular_time = self
+            .proxied_heartbeat_at
+            .map_or(direct_time, |time| time.min(confirms_at.unwrap_or(time)));
         // A slow disk or link must not look like a lost link.
         let answer_time =
             self.ack_pending_since.map(|since| since.max(self.last_sent) + ANSWER_TIMEOUT / 2);
@@ -463,6 +489,26 @@ mod tests {
         liveness.record_probe(at(9000));
         let expected = at(9000) + BASE_REPLY_TIMEOUT + 4 * round_trip_time;
         assert_eq!(liveness.get_failover_time(), Some(expected));
+    }
+
+    #[test]
+    fn a_metered_node_behind_a_public_proxy_skips_heartbeats_only_while_it_sends_nothing() {
+        let start = Instant::now();
+        let at = |milliseconds| start + Duration::from_millis(milliseconds);
+        let answer = MessageKind::Current { heartbeat_delay: Duration::from_millis(1800) };
+        let mut liveness = Liveness::new(HeartbeatSettings::new(true), Duration::ZERO, 0.0, start);
+        liveness.set_proxy_deadline(at(2000));
+        liveness.skip_idle_heartbeats();
+        liveness.record_received(MessageKind::Welcome, start);
+        liveness.record_received(answer, start);
+        assert_eq!(liveness.get_heartbeat_time(), Some(at(23_400)));
+        liveness.record_sent(at(5000));
+        assert_eq!(liveness.get_heartbeat_time(), Some(at(7000)));
+        liveness.record_probe(at(7000));
+        liveness.record_heartbeat_sent(at(7000));
+        liveness.record_sent(at(7100));
+        liveness.record_received(answer, at(7200));
+        assert_eq!(liveness.get_heartbeat_time(), Some(at(9100)));
     }
 
     #[test]

@@ -261,7 +261,7 @@ impl Node {
         if needs_confirmation && self.link.config.is_metered {
             self.request_heartbeat(now);
         }
-        message.inspect(|_| self.link.record_sent(now.instant))
+        message.inspect(|it| self.link.record_sent(*it == NodeMessage::Heartbeat, now.instant))
     }
 
     /// Returns whether the node has a session whose controller answers its heartbeats in time.

@@ -123,6 +123,26 @@ fn the_sessions_of_one_proxy_leave_together() {
 }
 
 #[test]
+fn a_proxy_costs_whole_packets_and_a_shared_delta_counts_once() {
+    let test_cases =
+        [(2, false, WINDOW), (2, true, WINDOW), (60, false, WINDOW / 5.0), (60, true, WINDOW)];
+    for (session_count, has_records, expected_proxy_count) in test_cases {
+        let (now, notice) = (Instant::now(), create_notice(Priority::RuleChange));
+        let mut fan_out = FanOut::new(now);
+        let mailboxes =
+            Vec::from_iter((0..1000 * session_count).map(|it| create_mailbox(Some(it % 1000))));
+        mailboxes.iter().filter(|_| has_records).for_each(|it| it.enable_records());
+        mailboxes.iter().for_each(|it| fan_out.deliver_notice(it, notice.clone()));
+        fan_out.release_mailboxes(now);
+        let proxy_count = mailboxes[..1000].iter().filter(|it| it.is_ready()).count() as f64;
+        assert_eq!(
+            proxy_count, expected_proxy_count,
+            "session_count={session_count} has_records={has_records}"
+        );
+    }
+}
+
+#[test]
 fn a_request_for_keys_counts_as_a_whole_packet_also_through_a_proxy() {
     let count_released = |operation: Operation| {
         let (now, delta) = (Instant::now(), Arc::from([operation]));

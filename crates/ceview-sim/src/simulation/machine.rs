@@ -51,6 +51,7 @@ pub struct Machine {
     pub is_hostile: bool,
     /// Takes effect when the process starts.
     pub is_metered: bool,
+    pub has_sparse_heartbeats: bool,
     /// What the node announces in each `Hello`.
     pub capabilities: ceview_model::Capabilities,
     pub attachment: Attachment,
@@ -113,6 +114,7 @@ impl Machine {
             replica_blocked_until_ms: Default::default(),
             is_hostile: false,
             is_metered: false,
+            has_sparse_heartbeats: false,
             capabilities: ceview_model::Capabilities::SUPPORTED,
             attachment: Attachment::default(),
             dial_count: 0,
@@ -308,6 +310,12 @@ impl Machine {
         Some(get_address_slot(self.process.as_ref()?.node.get_proxy()?.address))
     }
 
+    /// Returns whether `has_sparse_heartbeats` applies to the open connection.
+    pub fn is_skipping_heartbeats(&self) -> bool {
+        let proxy = self.process.as_ref().and_then(|process| process.node.get_proxy());
+        self.is_metered && self.has_sparse_heartbeats && proxy.is_some_and(|it| !it.is_local)
+    }
+
     /// Returns whether the machine's own link is what delays a message from its controller.
     pub(super) fn is_downlink_saturated(&self) -> bool {
         let sockets = self.process.as_ref().map(|process| &process.sockets);
@@ -414,6 +422,7 @@ impl Machine {
         let link = LinkConfig {
             lan_address: None,
             is_metered: self.is_metered,
+            has_sparse_heartbeats: self.has_sparse_heartbeats,
             listen: self.attachment.get_listen_address(),
             advertise: Vec::new(),
             fallback_controllers: Vec::new(),

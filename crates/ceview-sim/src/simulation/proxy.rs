@@ -55,6 +55,7 @@ struct Session {
     replica_index: usize,
     stream_id: StreamId,
     tamperer: Tamperer,
+    is_close_hidden: bool,
     to_client: SharedStream,
     to_replica: SharedStream,
     opened_at_ms: u64,
@@ -131,6 +132,7 @@ impl Proxy {
             replica_index: replica.index,
             stream_id,
             tamperer: Tamperer::default(),
+            is_close_hidden: false,
             to_client: SharedStream::clone(&to_client),
             to_replica,
             opened_at_ms: now_ms,
@@ -231,6 +233,13 @@ impl Session {
         let (now_ms, client) = (environment.now_ms, &machines[self.slot]);
         let (mut to_client, mut to_replica) =
             (self.to_client.borrow_mut(), self.to_replica.borrow_mut());
+        if self.is_close_hidden {
+            return true;
+        } else if fault.tampering == Some(Tampering::HideClose(self.slot)) {
+            to_replica.to_controller.close(environment);
+            self.is_close_hidden = true;
+            return true;
+        }
         let can_receive = now_ms >= proxy.downlink_blocked_until_ms;
         if can_receive && (self.is_from_clone || now_ms >= client.uplink_blocked_until_ms) {
             to_client.to_controller.transmit_bytes(usize::MAX, now_ms);

@@ -52,11 +52,11 @@ impl Simulation {
     }
 
     /// Returns whether `machine` is metered, and may not get the check requests on which a direct
-    /// connection relies.
+    /// connection relies, or one with sparse heartbeats.
     fn lacks_check_requests(&self, machine: &Machine) -> bool {
         let recovered_at_ms = machine.get_tunnel_fault_end_ms().saturating_add(RECOVERY_TIMEOUT_MS);
         machine.is_metered
-            && machine.get_proxy_slot().is_none()
+            && (machine.get_proxy_slot().is_none() || machine.is_skipping_heartbeats())
             && (self.mesh().head().epoch > 0 || self.now_ms() < recovered_at_ms)
     }
 

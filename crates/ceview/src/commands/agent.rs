@@ -43,6 +43,10 @@ pub struct Arguments {
     /// Send a heartbeat every 25 s instead of every 2 to 3 s, for links that charge by the byte
     #[arg(long = "metered")]
     is_metered: bool,
+    /// Keep the slow heartbeats of --metered behind a public proxy too. A hostile proxy can then delay a
+    /// removal for 25 s instead of 5 s, while the relays cannot reach this node
+    #[arg(long = "sparse-heartbeats", requires = "is_metered")]
+    has_sparse_heartbeats: bool,
     #[command(flatten)]
     gateway: ceview_agent::GatewayArguments,
     /// Run N independent nodes, named NAME-1 to NAME-N
@@ -119,6 +123,7 @@ fn build_configs(arguments: &Arguments) -> anyhow::Result<Vec<NodeConfig>> {
         control_source: arguments.control_source,
         control_proxies: arguments.control_proxies.clone(),
         is_metered: arguments.is_metered,
+        has_sparse_heartbeats: arguments.has_sparse_heartbeats,
         waits_for_listeners,
         platform: platform.clone(),
         ..NodeConfig::new(name.to_ascii_lowercase(), token.clone())

@@ -23,6 +23,8 @@ pub enum Tampering {
     RepeatReports,
     /// Drops the first report after each record with a delta.
     SkipReports,
+    /// Closes this slot's session toward the controller, and tells the node nothing.
+    HideClose(Slot),
     /// Corrupts the MACs of this slot, as a faulty node would itself.
     CorruptReports(Slot),
 }

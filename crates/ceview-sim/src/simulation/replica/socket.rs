@@ -306,6 +306,12 @@ impl Replica {
                     Ok(false) | Err(_) => {
                         socket.close();
                         socket.mailbox.close(MailboxClosed::Disconnected);
+                        if connection.needs_check_after_close() {
+                            self.check_requester.record_closed_session(
+                                connection.node_id(),
+                                environment.get_instant(),
+                            );
+                        }
                         Phase::Closed(
                             connection.node_id(),
                             connection.close(environment.get_instant()),

@@ -187,6 +187,7 @@ impl Schedule {
             Tampering::AcknowledgeFor(victim),
             Tampering::RepeatReports,
             Tampering::SkipReports,
+            Tampering::HideClose(victim),
             Tampering::CorruptReports(victim),
         ];
         let tampering = self.choose(&tamperings);

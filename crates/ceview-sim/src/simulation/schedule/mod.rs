@@ -144,6 +144,7 @@ impl Schedule {
             [(); 3].map(|()| [0.0, 0.0, 0.5][environment.draw_index(3)]);
         for machine in &mut simulation.machines {
             machine.is_metered = environment.sample_bool(metered_rate);
+            machine.has_sparse_heartbeats = machine.slot % 2 == 1;
             let attachment = &mut machine.attachment;
             attachment.family = family;
             attachment.is_behind_nat = environment.sample_bool(nat_rate);
