@@ -9,7 +9,7 @@ A proxy is not trusted, and may delay a removal for at most 5 s (R30). Only unit
 The proxy forwards whole messages between two simulated streams, and the production `UplinkMonitor` chooses its replica.
 A fault combines delays of handshakes and messages, a trickle, holding from the first update or in one direction, closing,
 and a stall. A hostile proxy ignores the loss of its tag, and a third of them are hostile for the whole run. The
-multiplexer is left out, and the controller's watch of an uplink is a model.
+multiplexer is left out. `shared-frames.md` has the attacks on short records.
 
 Neither a proxy's fault nor one unreachable controller counts as a node's fault. Those runs use the default `grace` of
 10 s: with 3 s, a deadline cut nodes off within the 5 s that a proxy may take.

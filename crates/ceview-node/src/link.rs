@@ -261,7 +261,7 @@ impl ControlLink {
             liveness.set_proxy_deadline(deadline.unwrap_or(now + PROXY_TIMEOUT));
             if self.config.is_metered
                 && self.config.has_sparse_heartbeats
-                && dial.proxy.is_some_and(|proxy| !proxy.is_local)
+                && proxy.is_some_and(|proxy| !proxy.is_local)
             {
                 liveness.skip_idle_heartbeats();
             }

@@ -109,7 +109,7 @@ changes = [
         ("enrollment", [250.0, 3.8, 300.0]),
         ("first contact", [66.0, 2.0, 70.0]),
         ("warm-up", [5.0, 0.4, 0.0]),
-        ("rule", [8.0, 0.4, 25.0]),
+        ("rule", [8.0, 0.25, 25.0]),
         ("rotate", [122.0, 1.8, 90.0]),
         ("renumber", [15.0, 0.8, 35.0]),
     ];
@@ -121,6 +121,13 @@ changes = [
             let value = get_number(&cost[field]);
             assert!(value > 0.0 && value <= limit, "{name}: {field}={value}, limit={limit}");
         }
+        // A delta crosses each uplink once. In each node's own TLS record it takes 100 bytes.
+        let byte_count = get_number(&cost["bytes_per_node"]);
+        let limit = 55.0 + 30.0 * get_number(&cost["duration_ms"]) / 1e3;
+        assert!(
+            name != "rule" || byte_count <= limit,
+            "bytes_per_node={byte_count}, limit={limit}"
+        );
     }
 }
 

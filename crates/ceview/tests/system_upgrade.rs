@@ -253,6 +253,42 @@ fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
 
 #[test]
 #[ignore = "needs the previous release"]
+fn agents_proxies_and_controllers_of_both_releases_work_in_any_mix() {
+    let Some(previous_release) = find_previous_release() else { return };
+    let mut deployment = Deployment::start(previous_release.clone());
+    deployment.run_previous("settings set proxy_tags=tag:server");
+    let token = deployment.run_previous("token create --tag tag:server");
+    let line = format!("agent --name server --token {token} --listen 127.0.0.1:0 --data-dir");
+    let [directory, log_path] = ["server", "server.log"].map(|it| deployment.cluster.get_path(it));
+    let arguments =
+        line.split_whitespace().map(Into::into).chain([directory.display().to_string()]);
+    let mut proxy = Service { arguments: arguments.collect(), log_path, process: None };
+    proxy.restart(CURRENT_RELEASE);
+    deployment.agents[0].restart(CURRENT_RELEASE);
+    let run_changes = |deployment: &Deployment, round| {
+        // The controllers may still list the sessions of the proxy's previous process.
+        let arguments = ["status", "--json", "--data-dir", directory.to_str().unwrap()];
+        let get_status = || {
+            let output = deployment.cluster.run_command(&arguments);
+            serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()
+        };
+        wait_until(get_status, |status| status["proxied_session_count"] == NAMES.len() + 1);
+        deployment.cluster.wait_for_proxy(&NAMES, Some("server"));
+        deployment.run_all_changes(&previous_release, round);
+        for name in NAMES {
+            assert_eq!(deployment.cluster.get_node(name)["proxy"], "server", "round={round}");
+        }
+    };
+    run_changes(&deployment, 1);
+    deployment.replace_controllers(CURRENT_RELEASE);
+    run_changes(&deployment, 2);
+    proxy.restart(&previous_release);
+    run_changes(&deployment, 3);
+    deployment.assert_no_node_resynced();
+}
+
+#[test]
+#[ignore = "needs the previous release"]
 fn a_downgrade_before_finalizing_keeps_traffic_and_everything_that_was_saved() {
     let Some(previous_release) = find_previous_release() else { return };
     let mut deployment = Deployment::start(previous_release.clone());
