@@ -9,11 +9,13 @@ use ceview_model::{
     ChangeId, NodeId, Rule, RuleSet, Selector, Service, ServiceUse, subtract_services,
 };
 use ceview_rollout::{FormerPeerings, Mesh, Node, PolicyRequest, PolicyStep, Refusal};
+use foldhash::HashMap;
 use roaring::RoaringBitmap;
 
 use super::context::{Api, get_unix_ms};
 use super::convert::get_node_state;
 use super::error::ApiError;
+use super::progress::get_known_node;
 use super::survey::{FlowKey, FlowUse, Purpose, Scope, Survey, index_former_peers};
 
 const PERIOD: Duration = FormerPeerings::RETENTION;
@@ -81,6 +83,40 @@ fn build_scope(mesh: &Mesh, steps: &[PolicyStep]) -> Scope {
 /// A source and a destination, and services that the policy in force allows between them.
 type Access<'a> = ([&'a Node; 2], Vec<Service>);
 
+/// Returns a function that says whether a service shares a port with one of `rules`.
+fn build_overlap_test<'a>(rules: impl Iterator<Item = &'a Rule>) -> impl Fn(&Service) -> bool {
+    let services = subtract_services(rules.map(|rule| rule.service).collect(), Vec::new());
+    move |service| {
+        let start = (service.protocol, service.first_port);
+        let next = services.get(services.partition_point(|it| (it.protocol, it.last_port) < start));
+        next.is_some_and(|it| (it.protocol, it.first_port) <= (service.protocol, service.last_port))
+    }
+}
+
+/// Returns a number for each node ID. Whether `steps` deny a flow of two nodes depends only on these.
+fn classify_nodes(mesh: &Mesh, steps: &[PolicyStep]) -> Vec<u32> {
+    let retagged = || steps.iter().flat_map(|step| step.retags.iter().map(|(node_id, _)| *node_id));
+    let is_removed = build_overlap_test(steps.iter().flat_map(|step| &step.rules.removed));
+    let has_retags = retagged().next().is_some();
+    let added = steps.iter().flat_map(|step| &step.rules.added);
+    let rules = mesh.get_current_policy().rules.as_slice().iter().chain(added);
+    mesh.partition_nodes(rules.filter(|rule| has_retags || is_removed(&rule.service)), retagged())
+}
+
+#[derive(Clone, Copy, Default)]
+struct PairCounts {
+    total_count: u64,
+    /// The pairs of which both ends are live.
+    live_count: u64,
+}
+
+impl PairCounts {
+    fn add_counts(self, other: Self) -> Self {
+        let total_count = self.total_count + other.total_count;
+        Self { total_count, live_count: self.live_count + other.live_count }
+    }
+}
+
 /// Returns for each of `accesses` the first of `steps` that denies a part of it.
 fn find_denials<'a>(
     mesh: &Mesh,
@@ -93,19 +129,10 @@ fn find_denials<'a>(
         Arc::make_mut(&mut rules).apply_delta(&step.rules);
         identities.extend(step.retags.iter().cloned());
         let retagged = RoaringBitmap::from_iter(step.retags.iter().map(|(node_id, _)| node_id.0));
-        let removed = step.rules.removed.iter().map(|rule| rule.service);
-        let removed = subtract_services(removed.collect(), Vec::new());
-        let is_removed = |service: &Service| {
-            let start = (service.protocol, service.first_port);
-            let next =
-                removed.get(removed.partition_point(|it| (it.protocol, it.last_port) < start));
-            next.is_some_and(|it| {
-                (it.protocol, it.first_port) <= (service.protocol, service.last_port)
-            })
-        };
+        let is_removed = build_overlap_test(step.rules.removed.iter());
         for ((ends, services), denial) in accesses.iter().zip(&mut denials) {
             if denial.is_none()
-                && (services.iter().any(is_removed)
+                && (services.iter().any(&is_removed)
                     || ends.iter().any(|end| retagged.contains(end.id().0)))
             {
                 let [source, destination] = ends.map(|end| end.to_subject(&identities));
@@ -118,46 +145,65 @@ fn find_denials<'a>(
     denials
 }
 
-/// Lists the pairs that may have been peers within [`PERIOD`], that lose a service to `steps`, and of
+/// Counts the pairs that may have been peers within [`PERIOD`], that lose a service to `steps`, and of
 /// which neither end has a whole report. The peerings of a replaced node are unknown, so its
 /// replacement counts as a peer of every node. So does any node after an upgrade or a restore.
-fn list_unknown_pairs<'a>(
-    mesh: &'a Mesh,
+fn count_unknown_pairs(
+    mesh: &Mesh,
     steps: &[PolicyStep],
     scope: &Scope,
     survey: &Survey,
-) -> Vec<[&'a Node; 2]> {
+) -> PairCounts {
     let gaps = &survey.unheard_nodes | &survey.partial_nodes;
+    if gaps.is_empty() {
+        return PairCounts::default();
+    }
     let whole = &survey.heard_nodes - &survey.partial_nodes;
-    let find_unknown = |id: NodeId| {
-        let node = mesh.get_node(id).filter(|_| !whole.contains(id.0));
-        node.filter(|node| node.is_member() && mesh.now() < node.lease.expires_at + PERIOD)
+    // After a restart of the fleet every peering is a candidate, so no node is read for each one.
+    let classes = classify_nodes(mesh, steps);
+    let describe_unknown = |(class, index): (u32, u32)| {
+        let node = mesh.get_node(NodeId(index)).filter(|_| !whole.contains(index))?;
+        (node.is_member() && mesh.now() < node.lease.expires_at + PERIOD)
+            .then(|| (class, get_node_state(mesh, node) == NodeState::Live, gaps.contains(index)))
     };
+    let unknown_nodes = Vec::from_iter(classes.into_iter().zip(0..).map(describe_unknown));
+    let find_unknown = |id: NodeId| Some((id, (*unknown_nodes.get(id.0 as usize)?)?));
     let replacements = survey.list_partial_replacements(mesh);
     let former_peers = index_former_peers(mesh, &gaps);
     let is_complete = mesh.former_peerings().is_complete(mesh.now());
-    let pairs = gaps.iter().map(NodeId).filter_map(find_unknown).flat_map(|node| {
-        let mut peers = RoaringBitmap::from_iter(mesh.iter_peers(node.id()).map(|id| id.0));
-        peers |= if replacements.contains(node.id().0) { &gaps } else { &replacements };
-        peers.extend(former_peers.get(&node.id()).into_iter().flatten());
+    let pairs = gaps.iter().map(NodeId).filter_map(find_unknown).flat_map(|node @ (node_id, _)| {
+        let mut others =
+            if replacements.contains(node_id.0) { &gaps } else { &replacements }.clone();
+        others.extend(former_peers.get(&node_id).into_iter().flatten());
         if !is_complete {
-            peers |= scope.list_other_ends(&[node.id().0].into()) - &whole;
+            others |= scope.list_other_ends(&[node_id.0].into()) - &whole;
         }
-        let peers = peers.into_iter().map(NodeId).filter_map(find_unknown);
-        let is_first = |peer: &&Node| node.id() < peer.id() || !gaps.contains(peer.id().0);
-        peers.filter(is_first).flat_map(move |peer| [[node, peer], [peer, node]])
+        let others =
+            others.into_iter().map(NodeId).filter(move |&it| !mesh.are_peered(node_id, it));
+        let peers = mesh.iter_peers(node_id).chain(others).filter_map(find_unknown);
+        let peers = peers.filter(move |&(peer_id, (_, _, is_gap))| node_id < peer_id || !is_gap);
+        peers.flat_map(move |peer| [[node, peer], [peer, node]])
     });
     let max_count = if is_complete { usize::MAX } else { MAX_CANDIDATE_PAIR_COUNT };
-    let pairs = Vec::from_iter(pairs.take(max_count));
-    if pairs.len() == max_count {
-        return pairs;
+    let mut groups = HashMap::<_, (_, PairCounts)>::default();
+    pairs.take(max_count).for_each(|pair| {
+        let (ids, classes) = (pair.map(|it| it.0), pair.map(|(_, (class, ..))| class));
+        let (_, counts) = groups.entry(classes).or_insert((ids, PairCounts::default()));
+        counts.total_count += 1;
+        counts.live_count += u64::from(pair.iter().all(|&(_, (_, is_live, _))| is_live));
+    });
+    let all = groups.values().fold(PairCounts::default(), |sum, it| sum.add_counts(it.1));
+    if all.total_count == max_count as u64 {
+        return all;
     }
-    let accesses = Vec::from_iter(pairs.into_iter().map(|ends| {
+    let accesses = Vec::from_iter(groups.values().map(|(ids, _)| {
+        let ends = ids.map(|node_id| get_known_node(mesh, node_id));
         let [source, destination] = ends.map(|end| end.record.as_subject());
         (ends, mesh.get_current_policy().rules.list_services(source, destination))
     }));
-    let denied = accesses.iter().zip(find_denials(mesh, steps, &accesses));
-    denied.filter_map(|((ends, _), denial)| denial.map(|_| *ends)).collect()
+    let denied = groups.values().zip(find_denials(mesh, steps, &accesses));
+    let counts = denied.filter_map(|((_, counts), denial)| denial.map(|_| *counts));
+    counts.fold(PairCounts::default(), PairCounts::add_counts)
 }
 
 /// Returns whether `steps` may deny the flow `key`, of which a restore has made one end unknown.
@@ -217,9 +263,7 @@ fn build_impact(
     );
     groups.sort_by_key(|group| std::cmp::Reverse(group.open_count + group.recent_count));
 
-    let unknown_pairs = list_unknown_pairs(mesh, steps, scope, survey);
-    let is_live = |node: &&Node| get_node_state(mesh, node) == NodeState::Live;
-    let live_pairs = unknown_pairs.iter().filter(|ends| ends.iter().all(is_live));
+    let unknown_pairs = count_unknown_pairs(mesh, steps, scope, survey);
     Impact {
         open_count: groups.iter().map(|group| group.open_count).sum(),
         recent_count: groups.iter().map(|group| group.recent_count).sum(),
@@ -227,8 +271,8 @@ fn build_impact(
         groups: groups.into_iter().take(MAX_GROUP_COUNT).collect(),
         unheard_nodes: list_names(mesh, &survey.unheard_nodes),
         partial_nodes: list_names(mesh, &survey.partial_nodes),
-        unknown_live_pair_count: live_pairs.count() as u64,
-        unknown_pair_count: (unknown_pairs.len() + unknown_peer_count) as u64,
+        unknown_live_pair_count: unknown_pairs.live_count,
+        unknown_pair_count: unknown_pairs.total_count + unknown_peer_count as u64,
     }
 }
 

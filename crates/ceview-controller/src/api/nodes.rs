@@ -42,7 +42,7 @@ fn to_node(
     mesh: &Mesh,
     node: &rollout::Node,
     queued: &BTreeMap<NodeId, Arc<Identity>>,
-    session_counts: &mut SessionCounts,
+    session_counts: &SessionCounts,
 ) -> Node {
     let (record, state) = (&node.record, get_node_state(mesh, node));
     let keys = record.keys.iter().filter(|_| state != NodeState::Reserved);
@@ -111,7 +111,7 @@ async fn list_nodes(
                     && filter.failing.is_none_or(|it| it == get_node_error(mesh, node).is_some())
                     && proxy.is_none_or(|proxy| get_proxy_id(mesh, node) == Some(proxy.id()))
             });
-            let session_counts = &mut SessionCounts::default();
+            let session_counts = &SessionCounts::default();
             let page = build_page(&paging, Order::Ascending, nodes, |node| node)?;
             let queued = mesh.list_queued_identities();
             Ok(encode_page(page, |node| to_node(mesh, node, &queued, session_counts)))
@@ -141,7 +141,7 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
     peers.sort_unstable();
     let cut_off = mesh.predict_cut_off(node.id());
     NodeDetail {
-        node: to_node(mesh, node, &mesh.list_queued_identities(), &mut SessionCounts::default()),
+        node: to_node(mesh, node, &mesh.list_queued_identities(), &SessionCounts::default()),
         cut_off_reason: match node.get_state(mesh.now()) {
             rollout::NodeState::CutOff(reason) => Some(reason.to_string()),
             _ => None,

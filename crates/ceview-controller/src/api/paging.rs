@@ -1,17 +1,24 @@
 //! Cuts ordered items into pages. The cursor is the last item's key, so pages stay correct while
 //! items come and go.
 
-use std::cell::RefCell;
+use std::convert::Infallible;
 use std::fmt::Display;
+use std::panic::resume_unwind;
 use std::str::FromStr;
+use std::thread::ScopedJoinHandle;
 
-use axum::Json;
+use axum::body::{Body, Bytes};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use ceview_api::{MAX_PAGE_SIZE, Page, PageQuery};
 use ceview_rollout::Refusal;
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 
 const DEFAULT_LIMIT: usize = 100;
+/// The other cores stay with the sessions and with Raft.
+const MAX_THREAD_COUNT: usize = 4;
+/// The fewest items that are worth a thread.
+const MIN_CHUNK_LENGTH: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Order {
@@ -56,27 +63,56 @@ pub fn build_page<Key: Ord + FromStr + Display, Item, View>(
     Ok(page)
 }
 
-/// Encodes `page` with one view in memory at a time. The views of 40,000 nodes take 28 MB.
-pub fn encode_page<Item: Copy, View: Serialize>(
+/// Encodes `page` on several threads, each with one view in memory at a time. The views of 40,000 nodes
+/// take 28 MB.
+pub fn encode_page<Item: Copy + Sync, View: Serialize>(
     page: Page<Item>,
-    to_view: impl FnMut(Item) -> View,
+    to_view: impl Fn(Item) -> View + Sync,
 ) -> Response {
-    let (Page { items, next, total_count }, to_view) = (page, RefCell::new(to_view));
-    let items = items.into_iter().map(|item| LazyView(item, &to_view)).collect();
-    Json(Page { items, next, total_count }).into_response()
-}
-
-struct LazyView<'a, Item, F>(Item, &'a RefCell<F>);
-
-impl<Item: Copy, View: Serialize, F: FnMut(Item) -> View> Serialize for LazyView<'_, Item, F> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.1.borrow_mut()(self.0).serialize(serializer)
-    }
+    let Page { items, next, total_count } = page;
+    let encode_items = |items: &[Item]| {
+        let mut bytes = Vec::new();
+        for &item in items {
+            bytes.push(b',');
+            serde_json::to_writer(&mut bytes, &to_view(item)).expect("a view has text keys");
+        }
+        Bytes::from(bytes)
+    };
+    let mut chunks = items.chunks(items.len().div_ceil(MAX_THREAD_COUNT).max(MIN_CHUNK_LENGTH));
+    let first = chunks.next().unwrap_or_default();
+    let (first, others) = std::thread::scope(|scope| {
+        let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(|| encode_items(chunk))));
+        let join = |it: ScopedJoinHandle<'_, _>| it.join().unwrap_or_else(|it| resume_unwind(it));
+        (encode_items(first), Vec::from_iter(threads.into_iter().map(join)))
+    });
+    let frame = serde_json::to_vec(&Page::<()> { items: Vec::new(), next, total_count });
+    let frame = Bytes::from(frame.expect("a page has text keys"));
+    // `items` is the first field, so the first bracket opens its list.
+    let offset = frame.iter().position(|&byte| byte == b'[').expect("a page has a list") + 1;
+    let parts = [frame.slice(..offset), first.slice(first.len().min(1)..)];
+    let parts = Vec::from_iter(parts.into_iter().chain(others).chain([frame.slice(offset..)]));
+    let length = parts.iter().map(Bytes::len).sum::<usize>().to_string();
+    let body = Body::from_stream(futures::stream::iter(parts.into_iter().map(Ok::<_, Infallible>)));
+    ([(CONTENT_TYPE, "application/json".into()), (CONTENT_LENGTH, length)], body).into_response()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_page_that_several_threads_encode_is_the_json_of_its_views() {
+        for item_count in [0, 1, MIN_CHUNK_LENGTH + 1, 5 * MIN_CHUNK_LENGTH] {
+            let page = || Page {
+                items: (0..item_count).collect(),
+                next: Some("[".into()),
+                total_count: 7,
+            };
+            let body = encode_page(page(), |item| item).into_body();
+            let bytes = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+            assert_eq!(bytes, serde_json::to_vec(&page()).unwrap(), "item_count={item_count}");
+        }
+    }
 
     #[test]
     fn following_next_visits_each_item_once() {

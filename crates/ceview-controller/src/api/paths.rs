@@ -1,6 +1,7 @@
 //! How each node's session reaches a controller, and the state of each proxy (R30).
 
 use std::collections::HashMap;
+use std::sync::OnceLock;
 
 use ceview_api::{NodeState, ProxyService};
 use ceview_model::NodeId;
@@ -36,15 +37,15 @@ pub fn get_node_error<'a>(mesh: &Mesh, node: &'a Node) -> Option<&'a SmolStr> {
 
 /// The number of sessions of each proxy. They are counted for the first proxy that is described.
 #[derive(Default)]
-pub struct SessionCounts(Option<HashMap<NodeId, u64>>);
+pub struct SessionCounts(OnceLock<HashMap<NodeId, u64>>);
 
 impl SessionCounts {
     /// Returns `None` unless `node` is a proxy.
-    pub fn describe_proxy(&mut self, mesh: &Mesh, node: &Node) -> Option<ProxyService> {
+    pub fn describe_proxy(&self, mesh: &Mesh, node: &Node) -> Option<ProxyService> {
         if !mesh.is_proxy(node) {
             return None;
         }
-        let counts = self.0.get_or_insert_with(|| {
+        let counts = self.0.get_or_init(|| {
             let mut counts = HashMap::new();
             for proxy_id in mesh.iter_nodes().filter_map(|node| get_proxy_id(mesh, node)) {
                 *counts.entry(proxy_id).or_default() += 1;

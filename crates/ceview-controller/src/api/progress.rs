@@ -226,22 +226,24 @@ pub fn list_awaited_nodes<'a>(
         };
         AwaitedNode { node, response, wait, until_unix_ms }
     }));
-    awaited.sort_by_key(|it| (it.response.since, it.node.name()));
+    // A copy of a short name is compared without reading its node.
+    awaited.sort_by_cached_key(|it| (it.response.since, it.node.name().clone()));
     awaited
 }
 
 pub fn describe_stragglers(mesh: &Mesh, awaited: Vec<AwaitedNode<'_>>, limit: usize) -> Stragglers {
     let mut stragglers = Stragglers { total_count: awaited.len() as u64, ..Stragglers::default() };
-    for &AwaitedNode { node, until_unix_ms, .. } in &awaited {
+    // In ID order the nodes are read from consecutive memory.
+    let mut nodes = Vec::from_iter(awaited.iter().map(|it| (it.response.node_id, it.node)));
+    nodes.sort_unstable_by_key(|&(node_id, _)| node_id);
+    let mut count_by_tag = foldhash::HashMap::<_, u64>::default();
+    for (_, node) in nodes {
         stragglers.live_count += u64::from(get_node_state(mesh, node) == NodeState::Live);
-        stragglers.until_unix_ms = stragglers.until_unix_ms.max(Some(until_unix_ms));
-        for tag in &node.record.identity.tags {
-            match stragglers.count_by_tag.get_mut(tag.as_str()) {
-                Some(count) => *count += 1,
-                None => drop(stragglers.count_by_tag.insert(tag.to_string(), 1)),
-            }
-        }
+        node.record.identity.tags.iter().for_each(|tag| *count_by_tag.entry(tag).or_default() += 1);
     }
+    stragglers.until_unix_ms = awaited.iter().map(|it| it.until_unix_ms).max();
+    stragglers.count_by_tag =
+        count_by_tag.into_iter().map(|(tag, it)| (tag.to_string(), it)).collect();
     let to_straggler = |awaited: &AwaitedNode<'_>| Straggler {
         name: awaited.get_name(),
         state: get_node_state(mesh, awaited.node),

@@ -62,6 +62,19 @@ impl Mesh {
         ))
     }
 
+    /// Returns a number for each node ID. No selector of `rules` tells apart two nodes with the same
+    /// number, and each of `distinct_nodes` has a number of its own.
+    pub fn partition_nodes<'a>(
+        &self,
+        rules: impl Iterator<Item = &'a ceview_model::Rule>,
+        distinct_nodes: impl Iterator<Item = NodeId>,
+    ) -> Vec<u32> {
+        let members = &self.common.members;
+        let mut partition = crate::classes::Classifier::new(rules).partition_nodes(members);
+        distinct_nodes.for_each(|node_id| partition.split_off([node_id]));
+        (0..members.get_next_id().0).map(|index| partition.get_part(NodeId(index))).collect()
+    }
+
     /// Lists the nodes that the rule change or revocation `id` affects, and that have not
     /// acknowledged it. A rule change also stands for the earlier ones.
     pub fn list_lagging_nodes(&self, id: ChangeId) -> Vec<&Node> {
