@@ -66,27 +66,26 @@ impl Common {
         stored: Generation,
     ) {
         let stored = if Gate::StoredGeneration.is_removed() { acked } else { stored.min(acked) };
-        let mut advanced = Vec::with_capacity(nodes.size_hint().0);
-        nodes.for_each(|node_id| {
-            if !self.members.active().contains(node_id.0) {
-                return;
-            }
-            let previous = self.members.get_ack_state(node_id);
+        // A loop that only reads lets the cache misses of the scattered nodes overlap.
+        let nodes = Vec::from_iter(nodes.filter(|id| self.members.active().contains(id.0)));
+        let mut advanced =
+            Vec::from_iter(nodes.iter().map(|&id| (id, self.members.get_ack_state(id))));
+        advanced.retain(|&(node_id, previous)| {
             if previous.acked > acked {
-                return;
+                return false;
             }
             let min_stored = Generation(previous.acked.0.saturating_sub(MAX_UNSTORED_COUNT));
-            if min_stored > stored.max(previous.stored) {
+            self.members.set_acked(node_id, acked, stored.max(previous.stored).max(min_stored));
+            let is_trimmed = min_stored > stored.max(previous.stored);
+            if is_trimmed {
                 self.generations.record_acks(
                     &[(node_id, previous)],
                     acked,
                     min_stored,
                     self.version,
                 );
-            } else {
-                advanced.push((node_id, previous));
             }
-            self.members.set_acked(node_id, acked, stored.max(previous.stored).max(min_stored));
+            !is_trimmed
         });
         self.generations.record_acks(&advanced, acked, stored, self.version);
     }

@@ -151,6 +151,11 @@ impl Members {
         &self.nodes.connected
     }
 
+    /// Returns since when no replica has served `node_id`, without reading the node.
+    pub fn get_offline_time(&self, node_id: NodeId) -> Option<ClusterTime> {
+        (!self.connected().contains(node_id.0)).then(|| self.nodes.offline_times[node_id])
+    }
+
     pub fn reachable(&self) -> &RoaringBitmap {
         &self.reachable
     }
@@ -254,7 +259,7 @@ impl Members {
         node.incarnation += 1;
         node.snapshot_generation = snapshot_generation;
         node.cut_off_at = node.cut_off_at.max(now + duration);
-        node.offline_since = now;
+        self.nodes.set_offline_since(node_id, now);
         self.nodes.acks[node_id].snapshot_generation = snapshot_generation;
         if self.is_resyncing(node_id) {
             self.nodes.resyncing.insert(node_id.0);
@@ -361,6 +366,7 @@ impl Members {
             ensure!(node.id() == id, "node_id={id} holds the record of node {}", node.id());
             ensure!(
                 self.get_target_address(id) == node.record.addresses.target()
+                    && self.nodes.offline_times[id] == node.offline_since
                     && self.get_untagged().contains(id.0) == node.record.identity.tags.is_empty()
                     && self.get_ack_state(id).snapshot_generation == node.snapshot_generation,
                 "a column is wrong for node_id={id}"

@@ -90,7 +90,7 @@ fn enroll_nodes(cluster: &mut Cluster, token_hashes: &[TokenHash]) {
                     Endpoints { direct: vec![address], ..Default::default() }.into(),
                 ),
                 Report::Ack { epoch: 0, generation: cluster.mesh.head().generation },
-                Report::RequestLease { request_id: u64::MAX },
+                Report::RequestLease { request_id: u64::MAX - u64::from(node_id.0) },
                 Report::Status(NodeStatus { is_forwarding: true, error: None }),
             ];
             let node_reports =
@@ -259,11 +259,12 @@ fn measure_changes(cluster: &mut Cluster) {
 
 /// Compares a renewal with the worst case for fences: every node loses power (R34).
 fn measure_leases(cluster: &mut Cluster) {
-    let request = || Report::RequestLease { request_id: u64::MAX };
+    let request = |id: NodeId| Report::RequestLease { request_id: u64::MAX - u64::from(id.0) };
     cluster.commit_all(|_, _| [Report::Lock(LockId(1))]);
-    cluster.measure_step("renew all leases", |cluster| _ = cluster.commit_all(|_, _| [request()]));
+    cluster
+        .measure_step("renew all leases", |cluster| _ = cluster.commit_all(|_, id| [request(id)]));
     cluster.measure_step("all lose power: leases", |cluster| {
-        cluster.commit_all(|_, _| [Report::Lock(LockId(2)), request()]);
+        cluster.commit_all(|_, id| [Report::Lock(LockId(2)), request(id)]);
     });
     cluster.measure_step("  fences", |cluster| {
         cluster.commit_all(|mesh, node_id| {

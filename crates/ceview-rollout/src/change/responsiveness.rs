@@ -48,7 +48,7 @@ fn list_overdue_candidates(ids: Range<u32>, common: &Common) -> RoaringBitmap {
     let (members, mut cohort) = (&common.members, RoaringBitmap::new());
     cohort.insert_range(ids);
     cohort &= members.active();
-    let emitted_by = common.now() - common.settings.step_timeout.max(MAX_REPORT_INTERVAL);
+    let emitted_by = common.now() - get_min_timeout(common);
     let resyncing = members.select_resyncing(&cohort);
     common.generations.list_late_candidates(&cohort, emitted_by)
         | resyncing
@@ -59,7 +59,12 @@ fn list_overdue_candidates(ids: Range<u32>, common: &Common) -> RoaringBitmap {
 /// The delays of a proxy that is too fast for its nodes to leave it must not add up to a cut-off.
 pub(super) fn get_response_timeout(node: &Node, common: &Common) -> Duration {
     let proxy_delay = node.path.proxy_id.map(|_| get_min_silence(common));
-    common.settings.step_timeout.max(MAX_REPORT_INTERVAL).max(proxy_delay.unwrap_or_default())
+    get_min_timeout(common).max(proxy_delay.unwrap_or_default())
+}
+
+/// Returns the response timeout of a node without a proxy.
+fn get_min_timeout(common: &Common) -> Duration {
+    common.settings.step_timeout.max(MAX_REPORT_INTERVAL)
 }
 
 /// Returns how long the current silence of a node must last for a cut-off. Until the node has had
@@ -73,19 +78,22 @@ impl Responsiveness {
     /// becoming unresponsive, but changes nothing for those that already are.
     pub fn update(&mut self, ids: Range<u32>, common: &Common) {
         let (now, grace) = (common.now(), common.settings.grace);
+        let max_timeout = get_min_timeout(common).max(get_min_silence(common));
         let get_status = |node_id: NodeId, status: Option<Status>| {
             if !common.members.active().contains(node_id.0) {
                 return None;
             }
-            let node = &common.members[node_id];
-            let is_overdue = |start| now >= start + get_response_timeout(node, common);
-            // This is nearly every candidate, and needs no search of its backlog.
+            // This is nearly every candidate, and neither its record nor its backlog is read.
             if matches!(status, Some(Status::Unresponsive { .. }))
-                && node.replica.is_none()
-                && is_overdue(node.offline_since)
+                && common
+                    .members
+                    .get_offline_time(node_id)
+                    .is_some_and(|it| now >= it + max_timeout)
             {
                 return status;
             }
+            let node = &common.members[node_id];
+            let is_overdue = |start| now >= start + get_response_timeout(node, common);
             let silence_start = get_silence_start(node, common);
             match status {
                 Some(Status::Unresponsive { since }) if !silence_start.is_some_and(is_overdue) => {

@@ -10,6 +10,7 @@ use std::ops::{Deref, Index, IndexMut};
 
 use ceview_model::{Generation, NodeId, NodeRecord};
 use roaring::RoaringBitmap;
+use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use triomphe::Arc;
 
@@ -45,6 +46,8 @@ pub(super) struct NodeTable {
     pub untagged: RoaringBitmap,
     /// Until this time, the failure of the node's controller explains its silence (R18).
     pub failover_ends: NodeMap<ClusterTime, 256>,
+    /// A copy of [`Node::offline_since`].
+    pub offline_times: NodeMap<ClusterTime, 256>,
     /// The nodes that have a [`Node::replica`], and those of each replica.
     pub connected: RoaringBitmap,
     by_replica: BTreeMap<ReplicaId, Arc<RoaringBitmap>>,
@@ -64,6 +67,7 @@ impl NodeTable {
         self.failover_ends.insert(node_id, std::mem::take(&mut node.encoded_failover_ends_at));
         self.resyncing.extend((acked < snapshot_generation).then_some(node_id.0));
         self.with_instances.extend(node.instances.has_others().then_some(node_id.0));
+        self.offline_times.insert(node_id, node.offline_since);
         if node.is_active() {
             self.cut_off_timers.schedule_node(node_id, node.cut_off_at);
         }
@@ -81,6 +85,10 @@ impl NodeTable {
         if self.nodes[node_id].instances.has_others() {
             self.with_instances.insert(node_id.0);
         }
+    }
+
+    pub fn set_offline_since(&mut self, node_id: NodeId, time: ClusterTime) {
+        (self.nodes[node_id].offline_since, self.offline_times[node_id]) = (time, time);
     }
 
     pub fn set_replica(&mut self, node_id: NodeId, replica: Option<ReplicaId>) {
@@ -117,6 +125,7 @@ impl NodeTable {
 
     pub fn remove(&mut self, node_id: NodeId) {
         self.acks.remove(node_id);
+        self.offline_times.remove(node_id);
         self.resyncing.remove(node_id.0);
         self.failover_ends.remove(node_id);
         self.target_addresses.remove(node_id);
@@ -164,8 +173,23 @@ impl Serialize for NodeTable {
 
 impl<'de> Deserialize<'de> for NodeTable {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut table = Self::default();
-        for (node_id, node) in Vec::<(NodeId, Node)>::deserialize(deserializer)? {
+        deserializer.deserialize_seq(TableVisitor)
+    }
+}
+
+/// Inserts each node as it is decoded, so that no second copy of the nodes is allocated.
+struct TableVisitor;
+
+impl<'de> Visitor<'de> for TableVisitor {
+    type Value = NodeTable;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a list of nodes with their IDs")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut nodes: A) -> Result<NodeTable, A::Error> {
+        let mut table = NodeTable::default();
+        while let Some((node_id, node)) = nodes.next_element()? {
             table.insert(node_id, node);
         }
         Ok(table)

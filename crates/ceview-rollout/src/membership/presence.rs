@@ -114,7 +114,7 @@ impl Members {
         }
         self.nodes.set_replica(node_id, replica);
         if replica.is_none() {
-            self.nodes[node_id].offline_since = now;
+            self.nodes.set_offline_since(node_id, now);
         }
         for (replica, increment) in [(previous, -1), (replica, 1)] {
             if let Some(presence) = replica.and_then(|replica| self.replicas.get_mut(&replica)) {
