@@ -1,6 +1,7 @@
 //! This replica's applied state, shared by Raft, the node connections and the API.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use ceview_model::control::ClusterInfo;
 use ceview_model::{Head, NodeId, UsageQuery};
@@ -23,6 +24,7 @@ pub struct SharedState {
     mesh: RwLock<Mesh>,
     dispatcher: Dispatcher,
     epoch: RwLock<u64>,
+    has_unenforced_change: AtomicBool,
     format_version: RwLock<FormatVersion>,
     cluster_info: RwLock<Arc<ClusterInfo>>,
     last_event_sequence: watch::Sender<u64>,
@@ -47,6 +49,7 @@ impl Default for SharedState {
             mesh: RwLock::default(),
             dispatcher: Dispatcher::new(fan_out.clone(), performance.clone()),
             epoch: RwLock::default(),
+            has_unenforced_change: false.into(),
             format_version: RwLock::default(),
             cluster_info: RwLock::default(),
             last_event_sequence: watch::Sender::default(),
@@ -158,6 +161,7 @@ impl SharedState {
     }
 
     fn publish_summary(&self, mesh: &Mesh) {
+        self.has_unenforced_change.store(mesh.has_unenforced_change(), Ordering::Relaxed);
         *self.epoch.write() = mesh.head().epoch;
         *self.format_version.write() = mesh.format_version();
         *self.cluster_info.write() = mesh.cluster().clone();
@@ -171,6 +175,11 @@ impl SharedState {
     /// Returns a head for which every notice is already in the mailboxes. The mesh can be ahead of it.
     pub fn head(&self) -> Head {
         self.dispatcher.head()
+    }
+
+    /// Does not wait for an entry that is being applied.
+    pub(crate) fn has_unenforced_change(&self) -> bool {
+        self.has_unenforced_change.load(Ordering::Relaxed)
     }
 
     /// Returns the recovery epoch. It does not wait for an entry that is being applied.

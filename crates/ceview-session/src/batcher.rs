@@ -2,7 +2,7 @@
 //! does not grow with the number of connections.
 //!
 //! One **ordered batch** is in flight at a time, because most reports overwrite earlier ones.
-//! Acknowledgements commute, so while that one commits they leave in batches of their own. An
+//! Acknowledgements commute, so while that one commits they can leave in batches of their own. An
 //! acknowledgement and another report of the same node keep their order, unless
 //! [`Report::commutes_with_acks`].
 
@@ -83,6 +83,7 @@ pub struct Batcher<Waiter> {
     next_sequence: u64,
     next_id: BatchId,
     version: FormatVersion,
+    are_acks_urgent: bool,
     items: ItemQueue<Waiter>,
     acks: AckLane,
     /// [`BatchItem::get_ordered_node`] of each item that has not committed.
@@ -106,6 +107,7 @@ impl<Waiter> Batcher<Waiter> {
             next_sequence: 0,
             next_id: BatchId(0),
             version: FormatVersion::V5,
+            are_acks_urgent: false,
             items: ItemQueue::new(),
             acks: AckLane::new(now),
             ordered_nodes: NodeCounts::default(),
@@ -124,6 +126,12 @@ impl<Waiter> Batcher<Waiter> {
     /// Sets the version of the replica's state, which decides the form of later batches.
     pub fn set_format_version(&mut self, version: FormatVersion) {
         self.version = version;
+    }
+
+    /// Call with [`ceview_rollout::Mesh::has_unenforced_change`]. Other acknowledgements, such as those of
+    /// new peerings, are not worth entries of their own, and lead the next ordered batch.
+    pub fn set_acks_urgent(&mut self, are_urgent: bool) {
+        self.are_acks_urgent = are_urgent;
     }
 
     /// Returns whether the queue fills the next ordered batch. That takes `MAX_ITEM_COUNT` of the
@@ -164,7 +172,7 @@ impl<Waiter> Batcher<Waiter> {
 
     /// With no ordered batch in flight, the acknowledgements lead the next one, which saves an entry.
     fn get_ack_timeout(&self) -> Option<Instant> {
-        self.in_flight.as_ref().and(self.acks.poll_timeout())
+        self.in_flight.as_ref().and(self.acks.poll_timeout()).filter(|_| self.are_acks_urgent)
     }
 
     fn get_ordered_timeout(&self) -> Option<Instant> {

@@ -34,12 +34,14 @@ struct Queue {
     batcher: Mutex<Batcher<Waiter>>,
     /// Signals that the batcher's timeout has changed, or that its next batch is full.
     timeout_change: Notify,
+    state: Arc<SharedState>,
 }
 
 impl Queue {
     fn edit_batcher<T>(&self, edit: impl FnOnce(&mut Batcher<Waiter>) -> T) -> T {
         let mut batcher = self.batcher.lock();
         let previous = (batcher.poll_timeout(), batcher.has_full_batch());
+        batcher.set_acks_urgent(self.state.has_unenforced_change());
         let result = edit(&mut batcher);
         if previous != (batcher.poll_timeout(), batcher.has_full_batch()) {
             self.timeout_change.notify_one();
@@ -62,7 +64,8 @@ impl Committer {
         replica_id: ReplicaId,
     ) -> (Self, impl Future<Output = ()>) {
         let batcher = Batcher::new(replica_id, Instant::now()).into();
-        let queue = Arc::new(Queue { batcher, timeout_change: Notify::new() });
+        let queue =
+            Arc::new(Queue { batcher, timeout_change: Notify::new(), state: state.clone() });
         let capacity = Arc::new(Semaphore::new(QUEUE_CAPACITY));
         let (health_sender, health) = watch::channel(Health::Stalled);
         let serve = commit_batches(replica, state, queue.clone(), health_sender);
@@ -129,6 +132,7 @@ async fn commit_batches(
         let (is_full, current, timeout) = {
             let mut batcher = queue.batcher.lock();
             batcher.set_format_version(state.get_format_version());
+            batcher.set_acks_urgent(state.has_unenforced_change());
             while let Some((id, command)) = batcher.poll_command(Instant::now()) {
                 if !matches!(command, Command::Acks(_)) {
                     slow_commits.set(replica.watch_slow_commits().fuse());

@@ -86,6 +86,10 @@ impl Enforcements {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.by_change.is_empty()
+    }
+
     /// Returns whether change `id` was being tracked.
     pub fn remove(&mut self, id: ChangeId) -> bool {
         self.backlogs.remove(&id);

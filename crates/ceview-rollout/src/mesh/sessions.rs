@@ -22,6 +22,11 @@ impl Mesh {
         self.are_peered(first, second) || is_dropped_as_idle() == Some(true)
     }
 
+    /// Returns whether a change has started and is not `enforced`, so that an operator waits for acks.
+    pub fn has_unenforced_change(&self) -> bool {
+        !self.enforcements.is_empty()
+    }
+
     /// Returns a clone with only the nodes, the settings and the cluster. While a whole clone exists,
     /// the next enrollment or key offer copies the key index, which has 74 MB at 400,000 nodes.
     pub fn clone_nodes(&self) -> Self {

@@ -9,6 +9,7 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 fn create_batcher(version: FormatVersion, now: Instant) -> Batcher<()> {
     let mut batcher = Batcher::new(ReplicaId(1), now);
     batcher.set_format_version(version);
+    batcher.set_acks_urgent(true);
     batcher
 }
 
@@ -86,6 +87,19 @@ fn an_ack_leaves_within_10_ms_while_bulk_reports_wait_and_nothing_commits() {
         let (_, command) = batcher.poll_command(now).unwrap();
         assert_eq!(list_reports(&command), [(node_id, build_ack(1))]);
     }
+}
+
+#[test]
+fn an_ack_for_which_no_change_waits_leads_the_next_ordered_batch() {
+    let start = Instant::now();
+    let (mut batcher, now) =
+        (create_batcher(FormatVersion::LATEST, start), start + 50 * MILLISECOND);
+    batcher.set_acks_urgent(false);
+    let (id, _) = batcher.poll_command(start).unwrap();
+    batcher.push_item(BatchItem::Report(NodeId(1), build_ack(1)), None);
+    assert!(batcher.poll_command(now).is_none());
+    batcher.handle_commit(id, Reply::Applied, now);
+    assert_eq!(list_reports(&batcher.poll_command(now).unwrap().1), [(NodeId(1), build_ack(1))]);
 }
 
 /// Commands commit in a random order, and each node reports a random mixture.

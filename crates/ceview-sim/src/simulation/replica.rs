@@ -179,6 +179,7 @@ impl Replica {
         self.verify_reports(environment, machines);
         self.advance_sockets(environment, machines, read_index)?;
         self.batcher.set_format_version(self.mesh.format_version());
+        self.batcher.set_acks_urgent(self.mesh.has_unenforced_change());
         while let Some((batch_id, command)) = self.batcher.poll_command(now) {
             let byte_count = Encoding::V2.encode(&command).len();
             let delay_ms = self.interface.send_raft_message(byte_count, now_ms);
