@@ -148,8 +148,9 @@ impl Twins {
 fn build_replay(mesh: &Mesh, node_id: NodeId, head: Head) -> Update {
     let hello = Hello { head: Some(head), ..Hello::default() };
     let request = AdmissionRequest::new(hello, make_keys(node_id).identity);
-    let Admission::Accept(_, output) = request.admit(mesh, get_replica(node_id)) else {
-        panic!("node_id={node_id} cannot replay from {head:?}");
+    let admission = request.admit(mesh, get_replica(node_id));
+    let Admission::Accept(_, output) = admission else {
+        panic!("node_id={node_id} cannot replay at {:?}: {admission:?}", mesh.format_version());
     };
     let to_update =
         |it| if let ControllerMessage::Update(update) = it { Some(update) } else { None };
@@ -159,15 +160,22 @@ fn build_replay(mesh: &Mesh, node_id: NodeId, head: Head) -> Update {
 #[test]
 fn each_node_replays_what_a_backlog_of_its_own_would_have() {
     let mut twins = Twins::new();
-    let mut heads = BTreeMap::from([(twins.mesh.head().generation, twins.mesh.head())]);
+    // The two versions hash a peering differently.
+    let mut heads = BTreeMap::new();
+    let mut record_heads = |twins: &Twins| {
+        for mesh in [&twins.mesh, &twins.reference] {
+            heads.insert((mesh.format_version(), mesh.head().generation), mesh.head());
+        }
+    };
+    record_heads(&twins);
     for round in 1..=6 {
         // The odd rounds concern every node, and the others two sites.
         twins.apply_policy(round + round % 2, round);
-        heads.insert(twins.mesh.head().generation, twins.mesh.head());
+        record_heads(&twins);
         let clients = iter_ids().skip(round.into()).step_by(2 * SITE_COUNT as usize).take(20);
         let hub = PeerTarget::Name("node-0".into());
         twins.report(clients, |_| Report::RequestPeering(hub.clone()));
-        heads.insert(twins.mesh.head().generation, twins.mesh.head());
+        record_heads(&twins);
         // One node in 23 falls behind, each in another round, and some others store nothing.
         let current = iter_ids().filter(|id| id.0 % 23 != 1 || id.0 % 7 >= u32::from(round));
         twins.acknowledge(current.clone().filter(|id| id.0 % 31 == 2), |_| 0);
@@ -178,10 +186,12 @@ fn each_node_replays_what_a_backlog_of_its_own_would_have() {
         }
     }
     let replay = |mesh: &Mesh, id| {
-        build_replay(mesh, id, *heads.range(mesh.get_stored(id)..).next().unwrap().1)
+        let (_, &head) =
+            heads.range((mesh.format_version(), mesh.get_stored(id))..).next().unwrap();
+        build_replay(mesh, id, head).deltas
     };
     // This node of site 1 has stored nothing: six rule changes and one peering.
-    assert_eq!(replay(&twins.mesh, NodeId(901)).deltas.len(), 7);
+    assert_eq!(replay(&twins.mesh, NodeId(901)).len(), 7);
     twins.assert_equal(|mesh, id| (mesh.get_acked(id), mesh.count_backlog(id), replay(mesh, id)));
 }
 
