@@ -1,8 +1,12 @@
 #!/usr/bin/env python3
-"""Prints the licence and the notices of each crate that the binary links."""
+"""Prints the licence and the notices of each crate that the binary links.
+
+Arguments, such as --no-default-features, go to `cargo tree`.
+"""
 
 import json
 import subprocess
+import sys
 from collections import defaultdict
 from pathlib import Path
 
@@ -21,7 +25,8 @@ def read_notices(directory: Path) -> set[str]:
 
 def main() -> None:
     tree = run_tool(
-        "cargo tree --locked --package ceview --edges normal,no-proc-macro --prefix none"
+        "cargo tree --locked --package ceview --edges normal,no-proc-macro --prefix none "
+        + " ".join(sys.argv[1:])
     )
     linked_crates = {" ".join(line.split()[:2]) for line in tree.splitlines()}
     target = run_tool("rustc --print host-tuple")

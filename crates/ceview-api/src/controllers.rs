@@ -4,6 +4,9 @@ use derive_more::Display;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// The settings in a controller's data directory.
+pub const CONFIG_FILE_NAME: &str = "controller.toml";
+
 /// The `host:port` at which others reach each listener of a controller.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+pub use ceview_api::controllers::CONFIG_FILE_NAME;
 use ceview_api::controllers::ControllerAddresses;
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,6 @@ use serde::{Deserialize, Serialize};
 pub use crate::api_certificate::CertificateFiles;
 use crate::raft::{CompactionLimits, ControllerId};
 
-pub const CONFIG_FILE_NAME: &str = "controller.toml";
 const FORMAT_VERSION: u32 = 1;
 const DEFAULT_ELECTION_TIMEOUT: Duration = Duration::from_millis(900);
 const DEFAULT_FORMATION_PERIOD: Duration = Duration::from_secs(3600);

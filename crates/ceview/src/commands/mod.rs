@@ -4,12 +4,15 @@ pub mod adopt;
 pub mod agent;
 pub mod change;
 pub mod completions;
+#[cfg(feature = "operator")]
 pub mod controller;
+#[cfg(feature = "operator")]
 pub mod demo;
 pub mod doctor;
 pub mod events;
 pub mod inventory;
 pub mod key;
+#[cfg(feature = "operator")]
 pub mod lab;
 pub mod node;
 pub mod overview;
@@ -19,4 +22,5 @@ pub mod range;
 pub mod renumber;
 pub mod settings;
 pub mod status;
+#[cfg(feature = "operator")]
 pub mod token;

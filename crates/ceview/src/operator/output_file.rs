@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use ceview_controller::config::CONFIG_FILE_NAME;
+use ceview_api::controllers::CONFIG_FILE_NAME;
 
 use crate::exit::Failure;
 
