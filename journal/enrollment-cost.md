@@ -29,21 +29,27 @@ Neither change was measured by itself.
 
 | after the fault | nodes | time |
 |---|---|---|
-| a fifth returns, until all are live | 40,000 full agents, 32 cores | 3.5 s |
-| a majority restarts, until the last node is connected | the same; the probes take about 20 cores | **8.6 s**, of which 1.7 s are the restart |
+| a fifth returns, until all are live | 40,000 full agents, 32 cores | 3.5 and 2.1 s |
+| a majority restarts, until the last node is connected | the same; the probes take about 20 cores | **8.6 and 8.9 s**, of which 1.7 and 1.1 s are the restart |
 | the same | 10,000 full agents, 16 cores, a fifth of the probes | 2.7 s |
 | a fifth returns, until all are live | 500,000, control-only, 16 busy cores, slow heartbeats | 7.1 s |
 | a majority restarts, until a rule change is enforced | the same | **79 s**, of which 38 s are the restart (`large-snapshots.md`) |
+| a fifth returns | 500,000, control-only, 32 idle cores, final build | 6.5 s |
+| a majority restarts | the same | **41 s**, of which 7 s are the restart |
 
-Each is one run. Five controllers and all nodes share those cores, and 500,000 handshakes take about 25 s of them.
+Five controllers and all nodes share the cores. The two surviving controllers take 220,000 sessions each, where an even share is 100,000. At 40,000 nodes the controllers had 23,000
+connections at the peak, so many nodes still return directly.
 
 ## The handshake
 
-ring's X25519 and Ed25519 are portable C on this path, and AWS-LC, which the tunnels already use, has assembly. rustls now gets its key exchange, its
+The profile of a handshake had ring's Ed25519 on top, and the tunnels already use AWS-LC. rustls now gets its key exchange, its
 verifier and the controller's signer from there. Enabling rustls's own AWS-LC provider would also have replaced the ciphers, and was not tried.
 
+`cargo bench -p ceview-proto`, alternating on an idle machine, gave 201, 208 and 192 µs for the controller's end before, and 136, 146 and 131 µs after.
+
 What remains is flat. The curves are about a fifth of a controller's samples in an enrollment, `apply` an eighth and Raft a sixth. Packets did not fall: with heartbeats
-an enrollment costs 5.0 at 250,000 nodes and 7.4 at 500,000, because the nodes that are already live send them for longer.
+an enrollment costs 5.0 at 250,000 nodes and 7.4 at 500,000, probably because the nodes that are already live send them for longer. The log
+fell from 234 to 190 B, which is the gain of sets in the log. At 500,000 nodes with heartbeats the controllers used 840 to 980 µs for each node, so no less than before.
 
 ## Tokens
 

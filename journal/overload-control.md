@@ -45,7 +45,7 @@ With 100,000 control-only nodes on two cores, the old build and the new one had 
 had one election there, because a majority had missed the leader's pongs.
 
 `freight-control-500000.toml` first passed on 32 idle cores with these changes, sets in the log and one frame for each proxy. No replica sent its nodes away. The
-leadership moved once for lag, and 15,842 sessions were lost for a cause that we did not trace.
+leadership moved once for lag, and 15,842 sessions were lost for a cause that we did not trace. With waves on credit as well, the leadership stayed, and 20 were lost.
 
 ## Uplinks
 

@@ -150,7 +150,7 @@ impl CertificateAuthority {
         let chain = std::iter::once(leaf.der().clone())
             .chain(self.cross_certificates.iter().cloned().map(CertificateDer::from))
             .collect();
-        // AWS-LC signs three times as fast as the provider.
+        // The provider would sign with ring, and this signs with AWS-LC.
         if let Some(signer) = IdentityKeyPair::from_pkcs8(key_pair.serialized_der()) {
             return Ok(CertifiedKey::new(chain, Arc::new(signer)));
         }

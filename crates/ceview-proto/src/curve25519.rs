@@ -1,5 +1,5 @@
-//! X25519 and Ed25519 of AWS-LC for rustls. They are most of a handshake's CPU time, and ring's take
-//! two to three times as long (`journal/enrollment-cost.md`).
+//! X25519 and Ed25519 of AWS-LC for rustls. With ring's, a handshake costs a controller half as much
+//! again (`journal/enrollment-cost.md`).
 
 use aws_lc_rs::{agreement, signature};
 use rustls::crypto::{
