@@ -11,7 +11,7 @@ use crate::Behavior;
 use crate::common::Common;
 use crate::node_map::iter_ids;
 
-/// The size of a wave that takes no credit, as every wave at state version 5.
+/// The nodes of a wave at state version 5, and of other work that one entry does for each node.
 pub(crate) const MAX_UNPACED_NODE_COUNT: usize = 8192;
 /// Bounds the time for which a wave delays other entries, in the time of one delivery.
 const MAX_WAVE_COST: usize = 250_000;

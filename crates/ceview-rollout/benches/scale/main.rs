@@ -116,8 +116,9 @@ fn acknowledge_all(cluster: &mut Cluster) -> bool {
 }
 
 fn reconcile_peerings(cluster: &mut Cluster) {
+    let mut responder = Responder::new(cluster);
     while cluster.mesh.is_reconciling_peerings() {
-        cluster.wait_for(SECOND);
+        responder.answer_steps(cluster);
     }
 }
 
@@ -150,6 +151,7 @@ fn measure_setup(cluster: &mut Cluster) {
             names.map(|name| Report::RequestPeering(PeerTarget::Name(name)))
         });
     });
+    measure_snapshot(&cluster.mesh);
     cluster.measure_step("  acks", |cluster| _ = acknowledge_all(cluster));
     let mesh = &cluster.mesh;
     let peer_counts = Vec::from_iter(mesh.iter_nodes().map(|it| mesh.iter_peers(it.id()).count()));
@@ -213,12 +215,27 @@ fn measure_failures(cluster: &mut Cluster) {
     (cluster.mesh, cluster.has_reader, cluster.dead_replica) = (original, false, None);
 }
 
+/// Measures the removal of many peerings in a rotation, and leaves the state as it was.
+fn measure_removals(cluster: &mut Cluster) {
+    let original = cluster.mesh.clone();
+    let id = original.iter_open_changes().next_back().unwrap().id;
+    cluster.measure_step("cut off all offline nodes", |cluster| {
+        cluster.submit_action(Action::SetDeadline { id, deadline: SECOND });
+        cluster.wait_for(SECOND * 3);
+    });
+    let revocation = Action::Revoke("central-0".into());
+    cluster.measure_step("revoke the largest hub", |cluster| cluster.submit_action(revocation));
+    cluster.measure_step("  other steps", |cluster| Responder::new(cluster).answer_steps(cluster));
+    cluster.mesh = original;
+}
+
 fn measure_changes(cluster: &mut Cluster) {
     let (fleet, mut responder) = (cluster.fleet, Responder::new(cluster));
     let rotation = Action::RotateKeys { selection: NodeSelection::All, deadline: None };
     cluster.measure_step("rotation: start", |cluster| cluster.submit_action(rotation));
     measure_transition(cluster, &mut responder, ChangeKind::KeyRotation);
     measure_snapshot(&cluster.mesh);
+    measure_removals(cluster);
     let renumber = Action::Renumber(RenumberRequest {
         range: NEW_RANGE.parse().unwrap(),
         explicit_addresses: BTreeMap::new(),
@@ -228,7 +245,6 @@ fn measure_changes(cluster: &mut Cluster) {
     });
     cluster.measure_step("renumber: start", |cluster| cluster.submit_action(renumber));
     cluster.measure_step("  a rule change", |cluster| apply_policy(cluster, 4));
-    cluster.measure_step("  check the peerings", reconcile_peerings);
     measure_snapshot(&cluster.mesh);
     measure_transition(cluster, &mut responder, ChangeKind::Renumber);
     cluster.measure_step("  address reports", |cluster| {

@@ -249,7 +249,7 @@ impl Mesh {
         let Some((state, nodes)) = wave else { return false };
         let build_operations = |node_id| [Operation::SetLegacyState(node_id, state)];
         let draft = Draft::from_step(&self.common.peerings, &nodes, build_operations);
-        self.common.publish(draft, observer);
+        self.common.publish_wave(draft, &mut self.wave_credit, observer);
         true
     }
 
@@ -260,7 +260,9 @@ impl Mesh {
     pub(super) fn advance_adoption(&mut self, observer: &mut dyn Observer) {
         if !self.adoption.is_idle() {
             self.retire_old_mesh_if_due();
-            self.publish_adoption_wave(observer);
+            if self.has_wave_credit() {
+                self.publish_adoption_wave(observer);
+            }
         }
         // A peering that is made after the wave has the state of a machine that has just enrolled.
         if self.common.legacy_peers.has_changed_pairs() {

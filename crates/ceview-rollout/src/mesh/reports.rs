@@ -54,6 +54,11 @@ impl Mesh {
         let mut peerings = PeeringDraft::default();
         let (mut resyncs, mut deferred_rotations) = (Draft::default(), Vec::new());
         for &(node_id, report) in reports {
+            // A watermark is the most frequent report of a rotation, and needs nothing of its node.
+            if let Report::ConfirmKeysThrough { generation, exceptions } = report {
+                self.rotations.confirm_keys_through(node_id, *generation, exceptions, &self.common);
+                continue;
+            }
             let Some(node) = self.common.members.get(node_id) else { continue };
             let has_moved = node.replica.is_some_and(|current| current != replica);
             match report {
@@ -62,8 +67,10 @@ impl Mesh {
                 }
                 // Resyncs have their own pass, since they change who receives a generation.
                 Report::Offline | Report::Resync(_) => {}
+                Report::ConfirmKeysThrough { .. } => unreachable!("it is applied above"),
                 Report::Return => self.rule_changes.barriers.remove_node(node_id),
                 Report::KeyOffers(offers) => {
+                    self.rotations.prefetch_offers(offers, &self.common);
                     for offer in offers.iter_offers() {
                         self.accept_offer(replica, offers.request, offer, observer);
                     }
@@ -150,9 +157,6 @@ impl Mesh {
                 Report::ConfirmKeys { generation, owners } => {
                     self.rotations.confirm_keys(node_id, *generation, owners, &self.common)
                 }
-                Report::ConfirmKeysThrough { generation, exceptions } => self
-                    .rotations
-                    .confirm_keys_through(node_id, *generation, exceptions, &self.common),
                 Report::RequestPeering(target) => match self.resolve_peer_target(node_id, target) {
                     Ok(peer) => self.add_peering(&mut peerings, node_id, peer),
                     Err(ceview_model::control::PeeringRefusal::NotEnrolled)

@@ -24,11 +24,10 @@ impl Mesh {
     pub fn has_unfinished_step(&self) -> bool {
         let has_due_wave = || {
             self.rotations.has_due_wave(&self.common)
+                || self.has_due_adoption_step()
                 || self.renumber.as_ref().is_some_and(|renumber| renumber.has_due_wave())
         };
-        self.rotations.has_unfinished_scan()
-            || self.has_due_adoption_step()
-            || self.has_wave_credit() && has_due_wave()
+        self.rotations.has_unfinished_scan() || self.has_wave_credit() && has_due_wave()
     }
 }
 

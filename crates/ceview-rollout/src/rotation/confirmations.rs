@@ -22,6 +22,7 @@ const MAX_SCAN_COST_PER_ENTRY: usize = 150_000;
 const SWITCH_COSTS: [usize; 2] = [6, 60];
 /// A scan delays the next one by a millisecond for this much cost, so scans take about 3% of a core.
 const SCAN_COST_PER_MS: usize = 3000;
+const PREFETCH_COUNT: usize = 256;
 const MAX_SCAN_PAUSE: Duration = Duration::from_secs(1);
 /// A switch lists its confirmers once its owner has confirmed, when few are left, or at this age.
 const MAX_UNLISTED_AGE: Duration = Duration::from_secs(2);
@@ -43,7 +44,7 @@ impl Watermark {
 /// Empty while no rotation is open, because every later switch is above every watermark.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Watermarks {
-    by_node: NodeMap<Watermark>,
+    by_node: NodeMap<Watermark, 256>,
     /// A confirmation has arrived since the last scan started.
     needs_scan: bool,
     /// The next owner of an interrupted scan, and its cost so far.
@@ -129,6 +130,7 @@ impl Rotations {
     ) {
         let previous = self.watermarks.by_node.get(confirmer);
         if self.open.is_empty()
+            || !common.members.active().contains(confirmer.0)
             || generation > common.generations.head().generation
             || previous.is_some_and(|previous| previous.generation > generation)
         {
@@ -182,8 +184,9 @@ impl Rotations {
         let Some(switch) = self.keys.get_phase(owner).get_switch() else { return false };
         let is_listed = match &switch.confirmed {
             Some(confirmed) => {
-                let peering = common.peerings.get(owner).get(&confirmer);
-                (owner == confirmer || peering.is_some_and(|it| { it.created } < switch.generation))
+                let find_peering = || common.peerings.get(owner).get(&confirmer);
+                (owner == confirmer
+                    || find_peering().is_some_and(|it| { it.created } < switch.generation))
                     && common.members.active().contains(confirmer.0)
                     && !confirmed.contains(confirmer.0)
             }
@@ -210,7 +213,12 @@ impl Rotations {
         let Some((first, earlier_cost)) = scan.take() else { return };
         let switched = self.open.values().map(|rotation| &rotation.switched).union();
         let mut cost = 0;
-        for owner in switched.range(first.0..).map(NodeId) {
+        let mut owners = switched.range(first.0..).map(NodeId);
+        for index in 0.. {
+            if index % PREFETCH_COUNT == 0 {
+                self.keys.prefetch_nodes(owners.clone().take(PREFETCH_COUNT));
+            }
+            let Some(owner) = owners.next() else { break };
             if cost >= MAX_SCAN_COST_PER_ENTRY {
                 self.watermarks.scan = Some((owner, earlier_cost + cost));
                 return;
