@@ -1,0 +1,33 @@
+# Passes over the peerings in slices
+
+## Problem
+
+A pass classified every node and read every peering in one entry: 150 to 340 ms at 500,000 nodes. It then stored up to a million edits, and made 12,000 every 100 ms whether
+or not the nodes kept up. Each `AddPeer` was hashed and stored once for each recipient, so a snapshot had a whole record for each unacknowledged end.
+
+## Options
+
+| option | result |
+|---|---|
+| The leader plans on a clone, and proposes the edits | Not built. The controller, the simulation and the model check would each need a planner, and a change can outdate a plan on its way |
+| Slices that classify both ends of each peering | Built, and replaced in "Classify each node once in a pass, not once in each slice". A pass took 6.5 s of `apply` and 26 s, because hubs are peers in every slice |
+| A first stage stores a digest of each node's class, and later slices classify one node for each digest | Kept. A pass takes 0.7 to 1.0 s of `apply` and 4 s |
+| Check only the nodes that a change concerns | Not built. A peering can be made under a rule that is added and removed between two passes |
+
+So bounded entries cost four to five times the work of one long entry, which took 0.18 s. A pass that follows only enrollments or revocations skips those stages, and
+reads just the groups that are peered ahead of use.
+
+A slice reads the current rules and makes its edits at once. No change restarts a pass, which would starve it under a steady stream of rule edits. A stale digest can hide an
+unrelated peering until the next pass, but cannot drop a related one, because each drop is checked against the two records.
+
+A slice takes credit like a wave (`wave-credit.md`), so peerings are made as fast as they are acknowledged, and backlogs stay short.
+
+## Other long entries
+
+| cause | before | after |
+|---|---|---|
+| The key index doubled its two tables. It now grows by one shard of 256 keys | 202 ms in an enrollment | 22 ms, which was then the sweep |
+| Forgetting the dropped peerings of a hub moved its vector once for each | not timed | one pass for 4,096 pairs |
+| The checks of `key_lifetime` and of old keys read every node, or 8,192 with their peers | not timed | 32,768 and 1,024 nodes a second |
+
+Selecting the groups to peer is still one entry, whose time grows with the number of rules.
