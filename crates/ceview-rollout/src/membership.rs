@@ -185,17 +185,8 @@ impl Members {
         self.nodes.remove(node_id);
     }
 
-    /// See [`NodeMap::prefetch`](crate::node_map::NodeMap::prefetch).
-    pub fn prefetch_records(&self, node_ids: impl Iterator<Item = NodeId>) {
-        self.nodes.prefetch_records(node_ids);
-    }
-
     pub fn edit_record(&mut self, operation: &Operation) {
         let node_id = operation.get_node_id().expect("a record edit names its node");
-        if let Operation::SetKeys(..) = operation {
-            // No column has the keys.
-            return operation.edit_record(&mut self.nodes[node_id].record);
-        }
         let record = &self.nodes[node_id].record;
         if let Operation::SetIdentity(_, identity) = operation {
             if identity.name != record.identity.name {

@@ -43,17 +43,6 @@ impl<T, const LEAF_LENGTH: usize> NodeMap<T, LEAF_LENGTH> {
         self.pages.get(page_index)?[leaf_index].as_ref()?[offset].as_ref()
     }
 
-    /// Loads what a write to each of `node_ids` reads, and what `read` reads of its value. The cache
-    /// misses of this short loop overlap, which those of a loop that does more work cannot.
-    pub fn prefetch(&self, node_ids: impl Iterator<Item = NodeId>, read: impl Fn(&T) -> usize) {
-        let load = |node_id| {
-            let (page_index, leaf_index, offset) = Self::split_index(node_id);
-            let leaf = self.pages.get(page_index)?[leaf_index].as_ref()?;
-            Some(Arc::count(leaf) ^ read(leaf[offset].as_ref()?))
-        };
-        std::hint::black_box(node_ids.filter_map(load).fold(0, |first, second| first ^ second));
-    }
-
     /// Returns the ID after the highest one that was inserted.
     pub fn get_next_id(&self) -> NodeId {
         NodeId(self.next_id)

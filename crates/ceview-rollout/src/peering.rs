@@ -60,15 +60,6 @@ impl Peerings {
         &self.by_node[node_id]
     }
 
-    /// See [`NodeMap::prefetch`].
-    pub fn prefetch(&self, node_ids: impl Iterator<Item = NodeId> + Clone) {
-        self.by_node.prefetch(node_ids.clone(), |peerings| peerings.len());
-        self.by_node.prefetch(node_ids, |peerings| {
-            let cache_lines = peerings.as_slice().iter().step_by(4).take(4);
-            cache_lines.fold(0, |sum, (peer, _)| sum ^ peer.0 as usize)
-        });
-    }
-
     pub fn contains_node(&self, node_id: NodeId) -> bool {
         self.by_node.get(node_id).is_some()
     }

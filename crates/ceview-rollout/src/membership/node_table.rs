@@ -111,14 +111,6 @@ impl NodeTable {
         self.by_replica.get(&replica).cloned().unwrap_or_default()
     }
 
-    pub fn prefetch_records(&self, node_ids: impl Iterator<Item = NodeId>) {
-        self.nodes.prefetch(node_ids, |Node { record, replica, key_dropped_in, .. }| {
-            let key_byte = record.keys.iter().fold(0, |byte, key| byte ^ key.0[0] ^ key.0[31]);
-            let address = record.addresses.target().to_bits() ^ u32::from(key_byte);
-            address as usize ^ key_dropped_in.0 as usize ^ usize::from(replica.is_some())
-        });
-    }
-
     pub fn edit_record(&mut self, node_id: NodeId, edit: impl FnOnce(&mut NodeRecord)) {
         let record = &mut self.nodes[node_id].record;
         edit(record);

@@ -70,7 +70,6 @@ impl Mesh {
                 Report::ConfirmKeysThrough { .. } => unreachable!("it is applied above"),
                 Report::Return => self.rule_changes.barriers.remove_node(node_id),
                 Report::KeyOffers(offers) => {
-                    self.rotations.prefetch_offers(offers, &self.common);
                     for offer in offers.iter_offers() {
                         self.accept_offer(replica, offers.request, offer, observer);
                     }

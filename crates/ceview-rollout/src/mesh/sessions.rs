@@ -28,7 +28,7 @@ impl Mesh {
     }
 
     /// Returns a clone with only the nodes, the settings and the cluster. While a whole clone exists,
-    /// the next enrollment or key offer copies the key index, which has 74 MB at 400,000 nodes.
+    /// each enrollment or key offer copies two shards of the key index.
     pub fn clone_nodes(&self) -> Self {
         Self { common: self.common.clone(), cluster: self.cluster.clone(), ..Self::default() }
     }

@@ -22,7 +22,6 @@ const MAX_SCAN_COST_PER_ENTRY: usize = 150_000;
 const SWITCH_COSTS: [usize; 2] = [6, 60];
 /// A scan delays the next one by a millisecond for this much cost, so scans take about 3% of a core.
 const SCAN_COST_PER_MS: usize = 3000;
-const PREFETCH_COUNT: usize = 256;
 const MAX_SCAN_PAUSE: Duration = Duration::from_secs(1);
 /// A switch lists its confirmers once its owner has confirmed, when few are left, or at this age.
 const MAX_UNLISTED_AGE: Duration = Duration::from_secs(2);
@@ -213,12 +212,7 @@ impl Rotations {
         let Some((first, earlier_cost)) = scan.take() else { return };
         let switched = self.open.values().map(|rotation| &rotation.switched).union();
         let mut cost = 0;
-        let mut owners = switched.range(first.0..).map(NodeId);
-        for index in 0.. {
-            if index % PREFETCH_COUNT == 0 {
-                self.keys.prefetch_nodes(owners.clone().take(PREFETCH_COUNT));
-            }
-            let Some(owner) = owners.next() else { break };
+        for owner in switched.range(first.0..).map(NodeId) {
             if cost >= MAX_SCAN_COST_PER_ENTRY {
                 self.watermarks.scan = Some((owner, earlier_cost + cost));
                 return;

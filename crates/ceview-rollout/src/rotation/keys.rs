@@ -185,20 +185,6 @@ impl KeyTable {
             && self.index.wireguard_keys.get(&keys.wireguard).is_none()
     }
 
-    /// See [`NodeMap::prefetch`].
-    pub(super) fn prefetch_nodes(&self, node_ids: impl Iterator<Item = NodeId>) {
-        self.nodes.prefetch(node_ids, |node| {
-            let bytes = node.iter().map(|keys| keys.wireguard.0[0] ^ keys.identity.0[31]);
-            bytes.fold(node.created_at.0 as usize, |sum, byte| sum ^ usize::from(byte))
-        });
-    }
-
-    pub(super) fn prefetch_index(&self, keys: impl Iterator<Item = PublicKeys>) {
-        let keys = Vec::from_iter(keys);
-        self.index.by_identity_key.prefetch(keys.iter().map(|keys| keys.identity));
-        self.index.wireguard_keys.prefetch(keys.iter().map(|keys| keys.wireguard));
-    }
-
     /// Sets or deletes the keys of `node_id`. Those that it no longer has stop authenticating.
     pub(super) fn replace(&mut self, node_id: NodeId, mut keys: Option<NodeKeys>) {
         if let (Some(previous), Some(keys)) = (self.nodes.get(node_id), &mut keys)

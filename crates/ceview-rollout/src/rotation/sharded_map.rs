@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
-use std::hint::black_box;
 
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
@@ -34,14 +33,6 @@ impl<K: Clone + Eq + Hash, V: Clone> ShardedMap<K, V> {
 
     pub fn get(&self, key: &K) -> Option<&V> {
         self.shards[self.get_shard_index(key)].get(key)
-    }
-
-    /// Looks up each of `keys` in short loops, whose cache misses overlap.
-    pub fn prefetch(&self, keys: impl Iterator<Item = K>) {
-        let entries =
-            Vec::from_iter(keys.map(|key| (&self.shards[self.get_shard_index(&key)], key)));
-        black_box(entries.iter().map(|(shard, _)| shard.len()).sum::<usize>());
-        black_box(entries.iter().filter(|(shard, key)| shard.contains_key(key)).count());
     }
 
     pub fn insert(&mut self, key: K, value: V) {

@@ -10,7 +10,7 @@ use crate::common::Common;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
 use crate::waves::{Wave, WaveMerger, take_request_wave, take_wave};
-use crate::{ClusterTime, KeyOffers, PublicKeys};
+use crate::{ClusterTime, PublicKeys};
 
 impl AcceptWave {
     fn is_ready(&self, common: &Common) -> bool {
@@ -98,7 +98,6 @@ impl Rotations {
             nodes: nodes.clone(),
             fill_percent,
         });
-        self.prefetch_wave(&nodes, common);
         Some(Draft::from_step(&common.peerings, &nodes, |node_id| {
             let new_keys = self.get_new_keys(node_id);
             let edit = self.advance_phase(node_id, KeyPhase::Accepting { rotation: id, new_keys });
@@ -127,8 +126,6 @@ impl Rotations {
             return None;
         }
         self.get_rotation_mut(id).switch_waves.push(generation);
-        common.peerings.prefetch(nodes.iter().map(NodeId));
-        self.prefetch_wave(&nodes, common);
         let mut confirmed = RoaringBitmap::new();
         let draft = Draft::from_step(&common.peerings, &nodes, |node_id| {
             let switch = KeySwitch::new(node_id, generation, common);
@@ -158,8 +155,6 @@ impl Rotations {
             later.retired_count += finished.len();
             later.queued -= finished;
         }
-        self.prefetch_wave(&nodes, common);
-        self.keys.prefetch_index(iter_ids(&nodes).map(|node_id| self.get_node_keys(node_id).keys));
         Some(Draft::from_step(&common.peerings, &nodes, |node_id| {
             self.set_keys(node_id, NodeKeys::new(self.get_new_keys(node_id), now));
             [self.build_key_edit(node_id)]
@@ -195,17 +190,6 @@ impl Rotations {
         let is_finished =
             rotation.iter_sets().all(RoaringBitmap::is_empty) && rotation.retire_waves.is_empty();
         is_finished && self.open.remove(&id).is_some()
-    }
-
-    fn prefetch_wave(&self, nodes: &RoaringBitmap, common: &Common) {
-        self.keys.prefetch_nodes(iter_ids(nodes));
-        common.members.prefetch_records(iter_ids(nodes));
-    }
-
-    pub fn prefetch_offers(&self, offers: &KeyOffers, common: &Common) {
-        self.keys.prefetch_nodes(offers.iter_offers().map(|(node_id, _)| node_id));
-        self.keys.prefetch_index(offers.iter_offers().map(|(_, keys)| keys));
-        common.members.prefetch_records(offers.iter_offers().map(|(node_id, _)| node_id));
     }
 
     fn get_new_keys(&self, node_id: NodeId) -> PublicKeys {

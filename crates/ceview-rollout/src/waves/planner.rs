@@ -62,8 +62,6 @@ impl<F: Fn(NodeId) -> bool> Planner<'_, F> {
 
     /// Moves `nodes` from `ready` to the wave, until that is full.
     fn add_nodes(&mut self, nodes: &RoaringBitmap, ready: &mut RoaringBitmap) {
-        let max_count = MAX_WAVE_COST.saturating_sub(self.cost) / OWNER_COST;
-        self.common.peerings.prefetch(nodes.iter().take(max_count).map(NodeId));
         for owner in iter_ids(nodes) {
             if self.get_fill_percent() >= 100 {
                 return;
