@@ -22,6 +22,10 @@ unrelated peering until the next pass, but cannot drop a related one, because ea
 
 A slice takes credit like a wave (`wave-credit.md`), so peerings are made as fast as they are acknowledged, and backlogs stay short.
 
+Hashing and storing a new peer once for each generation, with acknowledgements in the benchmark, took the 4.6 million peerings that are made ahead of use from 7.2 to 4.5-4.7 s of
+`apply`, and the longest entry from 203 to 27 ms, in runs side by side under load. A peering on demand still takes about 3 µs, most of it to resolve the name and the rules. With all 900,000
+of those unacknowledged, a snapshot has 388 MB in place of 282. We did not measure that before the change.
+
 ## Other long entries
 
 | cause | before | after |

@@ -110,8 +110,8 @@ changes = [
         ("first contact", [66.0, 2.0, 70.0]),
         ("warm-up", [5.0, 0.4, 0.0]),
         ("rule", [1.5, 0.25, 25.0]),
-        ("rotate", [122.0, 1.8, 90.0]),
-        ("renumber", [15.0, 0.8, 35.0]),
+        ("rotate", [75.0, 1.8, 90.0]),
+        ("renumber", [3.0, 0.8, 35.0]),
     ];
     for (name, base_limits) in test_cases {
         let cost = report["costs"].as_array().unwrap().iter().find(|cost| cost["name"] == name);
