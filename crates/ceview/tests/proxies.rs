@@ -107,7 +107,8 @@ fn a_node_enrolls_through_its_control_proxy_without_a_direct_connection() {
     cluster.wait_for_proxy(&["server"], Some("server"));
     let arguments = ["--control-proxy", &unused_address, "--control-proxy", &address];
     let scanner = cluster.start_agent("scanner", &arguments);
-    let status = scanner.wait_for_status(|status| status["proxy_name"] == "server");
+    cluster.wait_for_proxy(&["scanner"], Some("server"));
+    let status = scanner.get_status();
     assert_eq!(status["control"]["connection_count"], 1);
     assert_eq!(status["proxy"], address);
 }
