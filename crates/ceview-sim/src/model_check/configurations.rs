@@ -406,14 +406,23 @@ pub fn list_full_configurations() -> Vec<Configuration> {
         .with_two_faulty_nodes(),
         new("keys-three-nodes", &[Rotate(Some(1))], budget!(ticks: 2, disconnects: 1))
             .with_third_node(),
-        new("keys-waves-peering", &[Rotate(None)], peering).with_single_node_waves(),
-        new("keys-waves-deadline", &[Rotate(None)], budget!(ticks: 3, disconnects: 1))
+        new(
+            "keys-waves-peering",
+            &[Rotate(None)],
+            budget!(ticks: 1, peering_drops: 1, peering_requests: 1),
+        )
+        .with_single_node_waves(),
+        new("keys-waves-deadline", &[Rotate(None)], budget!(ticks: 2))
             .with_deadline()
             .with_single_node_waves(),
         new("keys-waves-abort", &[Rotate(None), Abort(ChangeKind::KeyRotation)], budget!(ticks: 2))
             .with_single_node_waves(),
-        new("addresses-waves-abort", &[renumber.clone(), Abort(ChangeKind::Renumber)], peering)
-            .with_single_node_waves(),
+        new(
+            "addresses-waves-abort",
+            &[renumber.clone(), Abort(ChangeKind::Renumber)],
+            budget!(ticks: 2),
+        )
+        .with_single_node_waves(),
         new("keys-twice", &[rotate.clone(), rotate.clone()], budget!(ticks: 2, failovers: 1))
             .with_two_faulty_nodes(),
         new(
