@@ -185,6 +185,8 @@ impl NodeCodec {
         body: &[u8],
     ) -> Result<impl Iterator<Item = ControllerMessage> + use<>, CodecError> {
         let error = CodecError::InvalidRecord { number: self.state.record_count };
+        // Only the two ends' counts of messages from the first announcement on are comparable.
+        let body = Some(body).filter(|_| self.is_enabled).ok_or(error)?;
         let (tag, sealed) = body.split_first_chunk::<TAG_BYTES>().ok_or(error)?;
         let key = self.state.apply_mask(tag, &blake3::hash(sealed));
         let payload = seal::open_payload(&key, sealed).ok_or(error)?;

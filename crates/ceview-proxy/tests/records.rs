@@ -197,6 +197,21 @@ fn a_node_opens_only_its_own_record_and_no_altered_one() {
 }
 
 /// The controller sends two records, a TLS message and a record. TLS itself keeps its messages in order.
+/// The controller's codec starts after the `Queued` messages, which only the node counts.
+#[test]
+fn a_record_does_not_overtake_the_first_announcement() {
+    let mut site = Site::start(1);
+    site.sessions[0] = (ControllerCodec::new(&[1; 32]), NodeCodec::new(&[1; 32]));
+    let withheld = site.send_in_tls(0, ControllerMessage::Heartbeat);
+    let delay = Some(Duration::ZERO);
+    assert!(site.sessions[0].0.send_record(None, delay, &mut site.sealer, |sealed, tag| {
+        site.controller.send_record(0, sealed, tag)
+    }));
+    site.deliver_messages(0, vec![ControllerMessage::Queued; withheld.len()]).unwrap();
+    let bodies = site.read_records(0);
+    assert_eq!(site.open_record(0, &bodies[0]), Err(CodecError::InvalidRecord { number: 0 }));
+}
+
 #[test]
 fn a_node_accepts_only_a_prefix_of_what_was_sent() {
     for order in

@@ -3,6 +3,7 @@
 use foldhash::HashSet;
 
 use super::Context;
+use super::skips::is_skipped;
 use crate::report::{Findings, Promise, to_millis};
 use crate::{ChangeKind, Cost, Event, History, Report};
 
@@ -13,12 +14,10 @@ pub(super) fn check_load(context: &Context, findings: &mut Findings, report: &mu
     let reported_node_count = history.nodes.iter().filter(|node| !node.reports.is_empty()).count();
     let changes = report.changes.iter().filter(|change| change.kind != ChangeKind::Revocation);
     // A queued change that a later one has skipped was saved too, and has no row in the report.
-    let skipped = context.changes.iter_kind(ChangeKind::Policy).filter(|change| {
-        change.requested_at >= history.steady
-            && change.is_aborted()
-            && change.generation.is_none()
-            && change.abort.is_none()
-    });
+    let skipped = context
+        .changes
+        .iter_kind(ChangeKind::Policy)
+        .filter(|change| change.requested_at >= history.steady && is_skipped(change));
     let minimums = [
         ("node_count", report.node_count, run.min_node_count),
         ("tunnel_count", report.tunnel_count, run.min_tunnel_count.max(1)),

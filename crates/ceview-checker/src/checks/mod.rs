@@ -12,6 +12,7 @@ mod load;
 mod progress;
 mod retirement;
 mod segments;
+mod skips;
 
 use std::collections::BTreeMap;
 
@@ -91,6 +92,7 @@ pub fn check_history(history: &History) -> Report {
     completion::check_completion(&context, &mut findings, &mut report);
     control_only::check_control_only(&context, &mut findings, &mut report);
     progress::check_progress(&context, &mut findings);
+    skips::check_skips(&context, &mut findings);
     load::check_load(&context, &mut findings, &mut report);
 
     findings.examples.sort_by_key(|violation| violation.promise);

@@ -38,6 +38,14 @@ fn lost_change_fails() {
 }
 
 #[test]
+fn rule_change_dropped_without_a_successor_fails() {
+    let mut fixture = Fixture::new();
+    fixture.add_request(5, 40_000, create_rule_change(Policy { grants: vec![] }, false));
+    fixture.add_read(5, 41_000, ChangeState::Aborted, None);
+    fixture.assert_fails(Promise::P1, "change=5 was dropped without an abort");
+}
+
+#[test]
 fn change_saved_twice_fails() {
     let mut fixture = Fixture::new();
     fixture.add_read(5, 40_000, ChangeState::Complete, Some(10));

@@ -1,0 +1,27 @@
+//! A saved rule change ends without having started only by an abort, or because a later one skips it (P1).
+
+use super::Context;
+use crate::ChangeKind;
+use crate::changes::Change;
+use crate::report::{Findings, Promise};
+
+/// Returns whether the rule change `change` has ended in the queue, and no operator aborted it.
+pub(super) fn is_skipped(change: &Change) -> bool {
+    change.is_aborted() && change.generation.is_none() && change.abort.is_none()
+}
+
+pub(super) fn check_skips(context: &Context, findings: &mut Findings) {
+    let iter_changes = || context.changes.iter_kind(ChangeKind::Policy);
+    for change in iter_changes().filter(|change| is_skipped(change)) {
+        let has_successor = iter_changes().any(|later| {
+            later.id > change.id
+                && later.generation.is_some()
+                && Some(later.requested_at) <= change.find_end()
+        });
+        if !has_successor {
+            findings.add(Promise::P1, || {
+                format!("change={} was dropped without an abort or a later rule change", change.id)
+            });
+        }
+    }
+}
