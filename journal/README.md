@@ -27,6 +27,12 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [late-proposals](late-proposals.md): enrollments and requests that commit late or twice
 - [transition-steps](transition-steps.md): the time spent applying a log entry
 - [fleet-scale-apply](fleet-scale-apply.md): the same at 400,000 nodes, and the bytes that nodes receive
+- [key-watermarks](key-watermarks.md): confirming every key up to a generation at once
+- [wave-credit](wave-credit.md): creating waves as fast as they are answered
+- [peering-slices](peering-slices.md): a pass over the peerings in bounded entries
+- [sets-in-the-log](sets-in-the-log.md): generations and reports as sets of nodes
+- [timers-by-cohort](timers-by-cohort.md): what replaced the sweep over all nodes
+- [adoption](adoption.md): moving a running WireGuard mesh to Ceview
 
 ## Policies and the API
 
@@ -40,6 +46,8 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [api-submission](api-submission.md): the path of a write, and dry runs
 - [api-failover](api-failover.md): finding a controller, and learning a write's outcome
 - [api-latency](api-latency.md): answering operators within a second
+- [incremental-compile](incremental-compile.md): parsing and testing only what an edit changes
+- [merged-edits](merged-edits.md): merging concurrent edits at the leader
 
 ## Controllers
 
@@ -54,6 +62,9 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [state-versions](state-versions.md): changing the state machine after a release
 - [frozen-state-machine](frozen-state-machine.md): replaying the logs of old releases
 - [message-evolution](message-evolution.md): adding fields and variants to messages
+- [failure-detection](failure-detection.md): pings between controllers, early elections and regions
+- [overload-control](overload-control.md): telling load from a failure
+- [large-snapshots](large-snapshots.md): restarts, catch-up and backups at 500,000 nodes
 
 ## The control connection
 
@@ -66,6 +77,8 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [fan-out](fan-out.md): the time from a commit to the last node
 - [fan-out-pacing](fan-out-pacing.md): how 0.2.0 paced updates
 - [reconnect-collapse](reconnect-collapse.md): a reconnect storm that never ended
+- [shared-frames](shared-frames.md): one frame for each proxy, and merged reports
+- [enrollment-cost](enrollment-cost.md): enrolling and returning through proxies
 
 ## Tunnels and relays
 
@@ -100,6 +113,9 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [kernel-configuration-thread](kernel-configuration-thread.md): keeping netlink off the packet path
 - [tun-interface](tun-interface.md): the optional kernel interface
 - [tun-isolation](tun-isolation.md): keeping that interface closed when other programs edit the network
+- [wireguard-clients](wireguard-clients.md): stock clients behind a gateway
+- [gateway-failover](gateway-failover.md): takeovers after a failed uplink, and without a controller
+- [agent-binary](agent-binary.md): getting a static agent under 10 MB
 
 ## Verification
 
@@ -123,3 +139,4 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [control-plane-baseline](control-plane-baseline.md): where the control plane breaks first as the fleet grows
 - [baseline](baseline.md): the first measured commit
 - [many-machines](many-machines.md): the freight workload on 100 and 1,000 machines
+- [half-a-million-agents](half-a-million-agents.md): 500,000 full agents on real machines

@@ -156,6 +156,8 @@ fn refused_or_aborted_policy_allows_nothing() {
     refused.add(40_001, Event::Replied { request: 5, outcome: Outcome::Refused("busy".into()) });
     let mut aborted = Fixture::new();
     aborted.add_request(5, 40_000, action());
+    aborted.add(41_900, Event::Requested { request: 6, action: Action::Abort(5).into() });
+    aborted.add(41_902, Event::Replied { request: 6, outcome: Outcome::Saved(Some(5)) });
     aborted.add_read(5, 42_000, ChangeState::Aborted, None);
     for mut fixture in [refused, aborted] {
         fixture.add_delivery(FORBIDDEN_FLOW, false, 41_000, 41_001);

@@ -209,7 +209,7 @@ function renderDetail(node, config) {
     config &&
       renderCard("WireGuard file", [
         renderNote("Add the client's PrivateKey under [Interface]."),
-        createElement("pre", config),
+        createElement("pre.note", config),
       ]),
     renderCard("Peers", [
       peers,

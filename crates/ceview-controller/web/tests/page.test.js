@@ -465,6 +465,7 @@ test("a device shows its link, and a WireGuard client its keys and its file", as
   await waitForText(key, findCard("phone-1"));
   await waitForText("AllowedIPs", findCard("WireGuard file"));
   await assertFitsPhone("client");
+  await openScreen("Overview");
 });
 
 test("without a majority the page shows local data and says so", async () => {
