@@ -76,7 +76,22 @@ One TCP stream between the spokes, in one run of each step on that machine (`ipe
 The first dry run listed an `icmp` flow from the hub that no program had opened. A hub sends redirects for what it forwards on the same interface, so
 the report now has only echo requests.
 
+## Gates and reports with offline nodes
+
+At first only peerings counted in R8, so a rule change was `complete` while an offline node still passed the removed flow to an unenrolled machine.
+Waiting for every lagging holder of a record would have held changes that remove nothing from it. The search for open flows now lists these pairs like
+peerings, and a pair with an end that never enrolled is behind while its other end is. That test reads the node, not the pair, so the flow stays open
+if the machine is removed meanwhile. The retirement likewise completed without an offline node, and now waits for its lease.
+
+A model that tested the guide found that the dry run reported the state in each node's record, also for nodes that were offline, stopped or revoked. The
+controllers cannot know what such a machine filters, so it is listed as `unknown`.
+
+## The first start
+
+Running UDP programs got `EPERM` and then `EACCES` for about 80 ms. The firewall was installed before the routes, and the range was prohibited until the
+node had stored it. Both protect a range that no program has used yet. On an old mesh the range is in use, so its routes now come first and are never prohibited.
+
 ## What remains
 
-- Rule changes count only peerings, so one can be `complete` while an offline node still passes the removed flow to an unenrolled machine.
+- `ceview0` has an MTU of 1,280, and WireGuard's default is 1,420. Keeping the larger one while a node uses the old mesh would only move the failure to the switch.
 - Kernel WireGuard and Tailscale are untested.

@@ -54,6 +54,18 @@ gateway reads and writes their UDP on its packet socket, with segmentation offlo
 The official apps send every DNS query to the tunnel's server. The server for LAN hosts refuses other domains, which would have cut a phone off from
 every website, so the one for clients forwards them.
 
+A model that tested the guide found that a standby accepted a retired key again after a takeover without a controller. The mirror now has the confirmed keys.
+
+## Handshakes around a key change
+
+The rotation test once had a gap of 5.2 s, which is a client's retry time. Reading the code showed two initiations that the gateway dropped. Which of them
+caused that gap is not known.
+
+- An initiation can arrive before the assignment that has its key. The gateway now keeps the last 256 with an unknown key, and tries those of the last 5 s
+  again with each assignment.
+- wireguard-go rounds its timestamps down to 2^24 ns, about 17 ms. A client that initiates twice in that time, as it can while `wg setconf` replaces its key and
+  its peer, had the second initiation refused as a replay. The gateway now tells a replay by its ephemeral key, which is authenticated.
+
 ## Throughput
 
 With two cores, a gateway carried 0.74 to 0.98 Gbit/s for a stock client, and wireguard-go 0.38 to 0.46: 1.7 to 2.2 times as much in the six pairs of runs.

@@ -123,6 +123,7 @@ export interface MeshNode {
     } | null;
     active_gateway: string | null;
     standby_gateways: string[];
+    offline_gateways: string[];
   };
 }
 
@@ -232,9 +233,11 @@ export interface AdoptionStatus {
   observing: NodeExamples;
   filtering: NodeExamples;
   switched: NodeExamples;
+  unknown: NodeExamples;
   outdated: NodeExamples;
   incomplete_reports: NodeExamples;
   unenforced_pair_count: number;
+  unknown_pair_count: number;
   denied_flows: { source: string; destination: string; service: string }[];
   denied_flow_count: number;
   fallbacks: { sender: string; receiver: string }[];

@@ -14,7 +14,7 @@ use crate::common::Common;
 use crate::invariant::ensure;
 use crate::node_map::iter_ids;
 use crate::waves::take_wave;
-use crate::{ClusterTime, Gate, InvariantError, PendingResponse};
+use crate::{ClusterTime, Gate, InvariantError, PendingResponse, ResponseKind};
 
 const STATES: [LegacyState; 4] =
     [LegacyState::Observing, LegacyState::Filtering, LegacyState::Switched, LegacyState::Retired];
@@ -171,9 +171,27 @@ impl Adoption {
         self.waves.iter().map(|&wave| common.generations.get_pending(wave)).union()
     }
 
+    /// Iterates over the nodes that may hold a lease without having acknowledged their state.
+    pub fn iter_lagging_machines(&self, common: &Common) -> impl Iterator<Item = NodeId> {
+        let members = &common.members;
+        // A node that is cut off has no backlog, and forwards on the old mesh until its lease ends.
+        let lagging = (self.list_unacked(common) & &self.machines)
+            | (&self.machines - members.active())
+            | members.select_resyncing(&(&self.machines & members.active()));
+        let lagging = lagging.into_iter().map(NodeId);
+        lagging.filter(|&node_id| members.may_hold_lease(&members[node_id], common.now()))
+    }
+
     pub fn list_pending_responses(&self, common: &Common) -> Vec<PendingResponse> {
         let acks = self.waves.iter().flat_map(|&it| common.generations.list_pending_acks(it, None));
         let is_final = self.is_retired || self.change.as_ref().is_some_and(|it| it.is_aborting);
+        let lagging = self.is_retired.then(|| self.iter_lagging_machines(common));
+        let cut_off = lagging.into_iter().flatten().map(|node_id| &common.members[node_id]);
+        let cut_off = cut_off.filter(|node| !node.is_active());
+        let acks = acks
+            .chain(cut_off.map(|node| {
+                PendingResponse::new(node.id(), ResponseKind::Ack, node.offline_since)
+            }));
         acks.map(|it| if is_final { it.exempt_from_deadline() } else { it }).collect()
     }
 

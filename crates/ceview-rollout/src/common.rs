@@ -121,6 +121,11 @@ impl Common {
         })
     }
 
+    /// Returns whether `node_id` never ran an agent, so that it enforces no generation (R35).
+    pub fn is_unenrolled(&self, node_id: NodeId) -> bool {
+        self.members.get(node_id).is_some_and(Node::has_never_enrolled)
+    }
+
     /// Returns since when `node` has been offline or has left a generation unacknowledged.
     pub fn get_silence_start(&self, node: &Node) -> Option<ClusterTime> {
         let oldest = self.find_oldest_unacked(node.id());

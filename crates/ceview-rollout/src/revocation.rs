@@ -25,7 +25,7 @@ pub(crate) struct Revocations {
     #[serde(with = "ceview_model::encoding::added")]
     stopped: BTreeSet<ChangeId>,
     /// The peers that may accept the keys of a revoked gateway's devices, each with the generation
-    /// that took those away.
+    /// that took those away. Also the nodes that may accept a revoked machine of an old mesh (R35).
     #[serde(with = "ceview_model::encoding::added")]
     device_peers: BTreeMap<(ChangeId, NodeId), Generation>,
 }
@@ -63,7 +63,7 @@ impl Revocations {
         self.revoked_peers.iter().map(|&(_, peer)| peer)
     }
 
-    /// Makes the revocation `id` of a gateway wait for `peer` to acknowledge `generation`.
+    /// Makes the revocation `id` wait for `peer`, which has no peering with its node, to acknowledge `generation`.
     pub fn await_device_peer(&mut self, id: ChangeId, peer: NodeId, generation: Generation) {
         if !self.stopped.contains(&id) {
             let awaited = self.device_peers.entry((id, peer)).or_default();

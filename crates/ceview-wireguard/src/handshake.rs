@@ -131,6 +131,8 @@ impl Initiator {
 /// initiation may be a replay.
 pub struct Responder {
     pub remote_key: WireguardKey,
+    /// It is authenticated and random, so only a replay repeats it.
+    pub remote_ephemeral_key: [u8; 32],
     pub timestamp: Timestamp,
     body: ResponseBody,
     keys: TransportKeys,
@@ -164,7 +166,14 @@ impl Responder {
             let body = ResponseBody { receiver_index, ephemeral_key, encrypted_nothing };
             let [receiving, sending] = &*symmetric.derive_transport_keys();
             let keys = TransportKeys::new(sending, receiving);
-            Some(Self { remote_key: WireguardKey(remote_key), timestamp, body, keys })
+            let remote_ephemeral_key = initiation.body.ephemeral_key;
+            Some(Self {
+                remote_key: WireguardKey(remote_key),
+                remote_ephemeral_key,
+                timestamp,
+                body,
+                keys,
+            })
         })
     }
 

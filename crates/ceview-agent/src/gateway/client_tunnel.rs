@@ -15,10 +15,11 @@ use super::frames::MacAddress;
 const REKEY_AFTER_TIME: Duration = Duration::from_secs(120);
 const REJECT_AFTER_TIME: Duration = Duration::from_secs(180);
 const REKEY_ATTEMPT_TIME: Duration = Duration::from_secs(90);
-const REKEY_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const REKEY_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The first retries come sooner than the specification's, because a takeover has 2 s.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_EQUAL_TIMESTAMP_COUNT: usize = 8;
 const MAX_QUEUED_PACKET_COUNT: usize = 16;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -66,7 +67,8 @@ pub(super) struct ClientTunnel {
     pub received_at: Option<Instant>,
     /// The one in use, its predecessor, and one on which the client has yet to send.
     sessions: [Option<Session>; 3],
-    newest_timestamps: Vec<(WireguardKey, Timestamp)>,
+    /// The initiations that have the newest timestamp of each key, with their ephemeral keys.
+    newest_initiations: Vec<(WireguardKey, Timestamp, [u8; 32])>,
     attempt: Option<Attempt>,
     queue: Vec<(Instant, Vec<u8>)>,
     keepalive_at: Option<Instant>,
@@ -78,6 +80,11 @@ const PREVIOUS: usize = 1;
 const UNCONFIRMED: usize = 2;
 
 impl ClientTunnel {
+    /// `path` and `confirmed_key` are what the previous gateway knew of the client.
+    pub fn new(path: Option<ClientPath>, confirmed_key: Option<WireguardKey>) -> Self {
+        Self { path, confirmed_key, ..Self::default() }
+    }
+
     pub fn set_configs(&mut self, configs: ClientConfigs) {
         self.configs = configs;
         if let Some(key) = self.confirmed_key.take() {
@@ -105,7 +112,7 @@ impl ClientTunnel {
     fn close_invalid_sessions(&mut self) {
         let is_valid = |key| self.configs.iter().any(|config| config.key == key);
         self.sessions.iter_mut().for_each(|it| _ = it.take_if(|session| !is_valid(session.key)));
-        self.newest_timestamps.retain(|&(key, _)| is_valid(key));
+        self.newest_initiations.retain(|&(key, ..)| is_valid(key));
     }
 
     pub fn has_index(&self, index: SessionIndex) -> bool {
@@ -128,11 +135,17 @@ impl ClientTunnel {
     ) -> Option<Response> {
         let (key, timestamp) = (responder.remote_key, responder.timestamp);
         self.configs.iter().find(|config| config.key == key)?;
-        match self.newest_timestamps.iter_mut().find(|(other, _)| *other == key) {
-            Some((_, newest)) if timestamp <= *newest => return None,
-            Some((_, newest)) => *newest = timestamp,
-            None => self.newest_timestamps.push((key, timestamp)),
+        // Clients round their timestamps down to 2^24 ns, and can send twice in that time while they load
+        // a file. They would repeat a refused initiation only after `REKEY_TIMEOUT`.
+        let (newest, ephemeral_key) =
+            (&mut self.newest_initiations, responder.remote_ephemeral_key);
+        newest.retain(|it| it.0 != key || it.1 >= timestamp);
+        if newest.iter().any(|it| it.0 == key && (it.1 > timestamp || it.2 == ephemeral_key))
+            || newest.iter().filter(|it| it.0 == key).count() >= MAX_EQUAL_TIMESTAMP_COUNT
+        {
+            return None;
         }
+        newest.push((key, timestamp, ephemeral_key));
         let (response, cipher) = responder.into_session(local_index);
         let session = Session { cipher, local_index, key, created_at: now, is_initiator: false };
         self.sessions[UNCONFIRMED] = Some(session);

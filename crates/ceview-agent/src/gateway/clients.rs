@@ -1,7 +1,7 @@
 //! Ends the tunnels of the stock WireGuard clients that this gateway is active for.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -17,7 +17,7 @@ use ceview_wireguard::{
 use parking_lot::{Mutex, RwLock};
 use tokio_util::sync::CancellationToken;
 
-use super::client_tunnel::{ClientPath, ClientTunnel};
+use super::client_tunnel::{ClientPath, ClientTunnel, REKEY_TIMEOUT};
 use super::device::Device;
 use super::lan::Lan;
 use crate::platform::{DatagramSocket, ReceiveBuffer};
@@ -26,12 +26,20 @@ const TIMER_INTERVAL: Duration = Duration::from_millis(50);
 const HANDSHAKE_QUEUE_LENGTH: usize = 4096;
 /// With more waiting handshakes, an initiation needs a cookie.
 const LOADED_HANDSHAKE_COUNT: usize = 512;
+const MAX_DEFERRED_COUNT: usize = 256;
 /// One system call sends at most this many datagrams, and fewer bytes than an IP packet holds.
 const MAX_SEGMENT_COUNT: usize = 48;
 const MAX_TRANSMIT_SIZE: usize = 65_000;
 
+#[derive(Clone, Copy)]
+struct ReceivedInitiation {
+    initiation: Initiation,
+    path: ClientPath,
+    received_at: Instant,
+}
+
 enum Handshake {
-    Initiation(Initiation, PrivateKey, ClientPath),
+    Initiation(ReceivedInitiation, PrivateKey),
     Response(Response),
 }
 
@@ -125,6 +133,9 @@ pub(super) struct ClientServer {
     pub is_serving: AtomicBool,
     table: RwLock<ClientTable>,
     by_index: RwLock<HashMap<SessionIndex, Weak<Client>>>,
+    /// The newest initiations with an unknown key. A client can load its file before the assignment
+    /// arrives. An insertion holds the lock of `table`, so that no new table misses it.
+    deferred: Mutex<VecDeque<ReceivedInitiation>>,
     handshakes: SyncSender<Handshake>,
     queued_handshake_count: AtomicUsize,
     cookie_issuer: CookieIssuer,
@@ -140,6 +151,7 @@ impl ClientServer {
             is_serving: AtomicBool::new(true),
             table: RwLock::default(),
             by_index: RwLock::default(),
+            deferred: Mutex::default(),
             handshakes,
             queued_handshake_count: AtomicUsize::new(0),
             cookie_issuer: CookieIssuer::new(rand::random()),
@@ -153,18 +165,22 @@ impl ClientServer {
         Ok(server)
     }
 
-    /// Serves exactly `clients`. A new one gets a handshake at once if `paths` has it.
+    /// Serves exactly `clients`. A new one gets a handshake at once if `paths` has it, and
+    /// starts without the key that precedes its entry in `confirmed_keys`.
     pub fn set_clients<'a>(
         &self,
         clients: impl Iterator<Item = &'a (NodeId, ClientConfigs)>,
         paths: &BTreeMap<NodeId, ClientPath>,
+        confirmed_keys: &BTreeMap<NodeId, WireguardKey>,
     ) {
         let mut table = self.table.write();
         let mut previous = std::mem::take(&mut *table);
         for (node_id, configs) in clients {
             let client = previous.by_id.remove(node_id).unwrap_or_else(|| {
-                let mut tunnel = ClientTunnel::default();
-                tunnel.path = paths.get(node_id).copied();
+                let mut tunnel = ClientTunnel::new(
+                    paths.get(node_id).copied(),
+                    confirmed_keys.get(node_id).copied(),
+                );
                 tunnel.request_session(Instant::now());
                 let (tunnel, sockets) = (Mutex::new(tunnel), self.sockets.clone());
                 Arc::new(Client { tunnel, device: RwLock::default(), sockets })
@@ -182,6 +198,18 @@ impl ClientServer {
         for client in previous.by_id.values() {
             client.tunnel.lock().set_configs(ClientConfigs::default());
         }
+        drop(table);
+        let deferred = std::mem::take(&mut *self.deferred.lock()).into_iter();
+        let awaited = deferred.filter(|it| it.received_at.elapsed() < REKEY_TIMEOUT);
+        awaited.for_each(|it| self.admit_initiation(it));
+    }
+
+    fn defer_initiation(&self, received: ReceivedInitiation) {
+        let mut deferred = self.deferred.lock();
+        if deferred.len() == MAX_DEFERRED_COUNT {
+            deferred.pop_front();
+        }
+        deferred.push_back(received);
     }
 
     pub fn get_client(&self, node_id: NodeId) -> Option<Arc<Client>> {
@@ -223,7 +251,10 @@ impl ClientServer {
                     self.handle_transports(receiver_index, run);
                     continue;
                 }
-                Some(Message::Initiation(initiation)) => self.admit_initiation(initiation, path),
+                Some(Message::Initiation(&initiation)) => {
+                    let received_at = Instant::now();
+                    self.admit_initiation(ReceivedInitiation { initiation, path, received_at });
+                }
                 Some(Message::Response(response)) => {
                     if self.find_client(response.body.receiver_index).is_some() {
                         self.queue_handshake(Handshake::Response(*response));
@@ -272,11 +303,11 @@ impl ClientServer {
         client.send_due_packets(now);
     }
 
-    fn admit_initiation(&self, initiation: &Initiation, path: ClientPath) {
-        let table = self.table.read();
+    fn admit_initiation(&self, received: ReceivedInitiation) {
+        let (table, initiation, path) = (self.table.read(), &received.initiation, received.path);
         let Some(key) = table.gateway_keys.values().find(|it| initiation.is_addressed_to(it))
         else {
-            return;
+            return self.defer_initiation(received);
         };
         if self.queued_handshake_count.load(Ordering::Relaxed) >= LOADED_HANDSHAKE_COUNT {
             let source: SocketAddr = path.get_address();
@@ -286,7 +317,7 @@ impl ClientServer {
                 return self.sockets.send_datagram(path, reply.as_datagram());
             }
         }
-        self.queue_handshake(Handshake::Initiation(*initiation, key.clone(), path));
+        self.queue_handshake(Handshake::Initiation(received, key.clone()));
     }
 
     fn queue_handshake(&self, handshake: Handshake) {
@@ -312,10 +343,15 @@ impl ClientServer {
 
     fn handle_handshake(&self, handshake: Handshake) -> Option<()> {
         match handshake {
-            Handshake::Initiation(initiation, key, path) => {
+            Handshake::Initiation(received @ ReceivedInitiation { initiation, path, .. }, key) => {
                 let responder = Responder::new(&key, &initiation, &EphemeralSource::System)?;
-                let entry = self.table.read().by_key.get(&responder.remote_key).cloned();
-                let (client, _) = entry.filter(|(_, expected)| *expected == key.public_key())?;
+                let table = self.table.read();
+                let entry = table.by_key.get(&responder.remote_key).cloned();
+                let Some((client, _)) = entry.filter(|(_, it)| *it == key.public_key()) else {
+                    self.defer_initiation(received);
+                    return None;
+                };
+                drop(table);
                 let index = self.allocate_index(&client);
                 let response =
                     client.tunnel.lock().accept_initiation(responder, index, Instant::now())?;

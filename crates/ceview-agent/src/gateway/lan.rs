@@ -10,25 +10,22 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4Header, Ipv4HeaderSlice, UdpHeader};
+use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4Header, UdpHeader};
 use ipnet::Ipv4Net;
 use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_int};
 use nix::sys::socket::{LinkAddr, SockaddrLike, SockaddrStorage, getsockname};
 use socket2::{Domain, SockFilter, Socket, Type};
-use tun_rs::{DeviceImpl, GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN, VirtioNetHdr};
+use tun_rs::{GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN, VirtioNetHdr};
 
 use super::frames::{BEACON_ETHER_TYPE, BEACON_MAC, MacAddress, derive_router_mac};
 use crate::PacketBatch;
+use crate::packet_socket::{MAX_FRAME_LENGTH, ReceiveBuffers, set_packet_option};
 
 /// Bounds the time until a thread notices that the gateway has stopped, or that a tick is due.
 const READ_TIMEOUT: Duration = Duration::from_millis(20);
 const SOCKET_BUFFER_SIZE: usize = 4 << 20;
-const MAX_LAN_MTU: usize = 9216;
-const HEADERS_LENGTH: usize = VIRTIO_NET_HDR_LEN + Ethernet2Header::LEN;
-const MAX_FRAME_LENGTH: usize = HEADERS_LENGTH + u16::MAX as usize;
 /// No valid offload header. A packet keeps it if it was merged into another one.
 const UNSENT_HEADER: [u8; VIRTIO_NET_HDR_LEN] = [0xff; VIRTIO_NET_HDR_LEN];
-const GSO_ECN_FLAG: u8 = 0x80;
 const GSO_UDP_TYPE: u8 = 5;
 const NEEDS_CHECKSUM_FLAG: u8 = 1;
 pub(super) const TIME_TO_LIVE: u8 = 64;
@@ -241,42 +238,10 @@ impl Lan {
         &self,
         buffers: &'a mut ReceiveBuffers,
     ) -> Option<(MacAddress, impl Iterator<Item = &'a mut [u8]> + use<'a>)> {
-        let ReceiveBuffers { frame, packets, lengths } = buffers;
-        let length = (&self.data_socket).read(frame).ok()?;
-        let (headers, packet) = frame[..length].split_at_mut_checked(HEADERS_LENGTH)?;
-        let mut offload = VirtioNetHdr::decode(headers).ok()?;
-        offload.gso_type &= !GSO_ECN_FLAG;
-        offload.csum_start = offload.csum_start.saturating_sub(Ethernet2Header::LEN as u16);
-        if offload.gso_type != 0 {
-            // A network card that merges segments reports no checksum position.
-            let header = Ipv4HeaderSlice::from_slice(packet).ok()?;
-            offload.csum_start = header.slice().len() as u16;
-            offload.csum_offset = if header.protocol() == IpNumber::TCP { 16 } else { 6 };
-        }
-        // The sender chooses the position if it is a virtual machine.
-        packet.get(usize::from(offload.csum_start) + usize::from(offload.csum_offset) + 1)?;
-        let count = DeviceImpl::handle_virtio_read(offload, packet, packets, lengths, 0).ok()?;
-        let source = Ethernet2Header::from_slice(&headers[VIRTIO_NET_HDR_LEN..]).ok()?.0.source;
-        Some((
-            source,
-            packets.iter_mut().zip(&lengths[..count]).map(|(bytes, &length)| &mut bytes[..length]),
-        ))
-    }
-}
-
-pub(super) struct ReceiveBuffers {
-    frame: Vec<u8>,
-    packets: Vec<Vec<u8>>,
-    lengths: [usize; IDEAL_BATCH_SIZE],
-}
-
-impl ReceiveBuffers {
-    pub fn new() -> Self {
-        Self {
-            frame: vec![0; MAX_FRAME_LENGTH],
-            packets: vec![vec![0; MAX_LAN_MTU]; IDEAL_BATCH_SIZE],
-            lengths: [0; IDEAL_BATCH_SIZE],
-        }
+        let length = (&self.data_socket).read(&mut buffers.frame).ok()?;
+        let frame = buffers.frame.get(VIRTIO_NET_HDR_LEN..length)?;
+        let source = Ethernet2Header::from_slice(frame).ok()?.0.source;
+        Some((source, buffers.split_frame(length, Ethernet2Header::LEN)?))
     }
 }
 
@@ -349,13 +314,5 @@ fn attach_socket(
     // SAFETY: the pointer is that of an initialized `sockaddr_ll`, which has the size of `LinkAddr`.
     let result =
         unsafe { libc::bind(socket.as_raw_fd(), (&raw const address).cast(), LinkAddr::size()) };
-    Ok(nix::errno::Errno::result(result).map(drop)?)
-}
-
-fn set_packet_option<T>(socket: &Socket, name: c_int, value: &T) -> io::Result<()> {
-    let (pointer, size) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
-    // SAFETY: the kernel reads at most `size` bytes from `pointer`, and they belong to `value`.
-    let result =
-        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_PACKET, name, pointer, size) };
     Ok(nix::errno::Errno::result(result).map(drop)?)
 }

@@ -1,7 +1,8 @@
 //! What a standby fetches from the active gateway of a group (`journal/gateway-failover.md`).
 //!
 //! It always has a mirror: the devices' private keys, so that a peer without a controller accepts it
-//! after a takeover, and the clients' endpoints. While neither gateway has a controller, it also has a
+//! after a takeover, and the clients' endpoints and confirmed keys.
+//! While neither gateway has a controller, it also has a
 //! copy of each node with its view and lease, with which it can take over by itself.
 
 use std::collections::BTreeMap;
@@ -36,6 +37,8 @@ pub(super) struct Mirror {
     /// The oldest pair of each node first.
     pub keys: BTreeMap<NodeId, Vec<KeyPair>>,
     pub paths: BTreeMap<NodeId, ClientPath>,
+    /// The clients' new keys whose first handshake the controllers have not recorded.
+    pub confirmed_keys: BTreeMap<NodeId, WireguardKey>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -17,9 +17,10 @@ use super::clients::ClientServer;
 use super::device::{Device, LastHop};
 use super::election::{Election, TICK_INTERVAL, TickInput};
 use super::frames::{Beacon, ControlFrame, MacAddress, build_arp_frame, build_beacon_frame};
-use super::lan::{Lan, ReceiveBuffers};
+use super::lan::Lan;
 use super::uplink::Uplink;
 use crate::log_limit::log_limited;
+use crate::packet_socket::ReceiveBuffers;
 
 /// The gateway counts as disconnected this long after its node last said otherwise.
 const CONNECTED_TIMEOUT: Duration = Duration::from_secs(1);

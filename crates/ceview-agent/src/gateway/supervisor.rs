@@ -54,6 +54,10 @@ pub(super) struct Supervisor {
     has_stored_handover: bool,
     /// Where each client was last heard, by this gateway or its predecessor.
     client_paths: BTreeMap<NodeId, ClientPath>,
+    /// The confirmed keys from a mirror, for the clients that the next update starts.
+    inherited_confirmations: BTreeMap<NodeId, ceview_model::WireguardKey>,
+    /// What this process last wrote to [`PATH_FILE_NAME`].
+    stored_paths: BTreeMap<NodeId, ClientPath>,
     stores_paths_at: Instant,
     is_connected: bool,
     /// What the node reports.
@@ -84,6 +88,8 @@ impl Supervisor {
             cluster: None,
             assignment: None,
             groups: BTreeMap::new(),
+            inherited_confirmations: BTreeMap::new(),
+            stored_paths: BTreeMap::new(),
             stores_paths_at: Instant::now(),
             is_connected: false,
             status: None,
@@ -212,10 +218,11 @@ impl Supervisor {
             self.election.lock().neighbors = neighbors;
         }
         let paths = BTreeMap::from_iter(context.clients.read_tunnels(|tunnel| tunnel.path));
-        if paths.is_empty() || paths == self.client_paths {
+        if paths.is_empty() || paths == self.stored_paths {
             return;
         }
         let (path, bytes) = (self.get_path(PATH_FILE_NAME), serde_json::to_vec(&paths));
+        self.stored_paths.clone_from(&paths);
         self.client_paths = paths;
         tokio::task::spawn_blocking(move || {
             if let Err(error) = ceview_proto::write_secret_file(&path, &bytes.unwrap_or_default()) {

@@ -77,8 +77,10 @@ pub struct Device {
     pub wireguard: Option<WireguardClient>,
     /// The gateway that carries its traffic. Null if none has claimed it.
     pub active_gateway: Option<String>,
-    /// The gateways that can take over.
+    /// The other gateways that have claimed it.
     pub standby_gateways: Vec<String>,
+    /// Those of its gateways that are not live. Such a standby may be unable to take over.
+    pub offline_gateways: Vec<String>,
 }
 
 /// The public keys of a stock WireGuard client.

@@ -72,8 +72,8 @@ fn list_denied_flows(mesh: &Mesh) -> BTreeSet<DeniedFlow> {
             service: Service::format_port(protocol, port),
         })
     };
-    let observing =
-        mesh.iter_legacy_nodes().filter(|it| it.0.record.legacy == LegacyState::Observing);
+    let is_filtering = mesh.build_filter_test();
+    let observing = mesh.iter_legacy_nodes().filter(|it| !is_filtering(it.0));
     let flows = observing.flat_map(|(node, report)| {
         report.into_iter().flat_map(|it| &it.denied_flows).map(move |flow| (node, flow))
     });
@@ -83,17 +83,28 @@ fn list_denied_flows(mesh: &Mesh) -> BTreeSet<DeniedFlow> {
 fn describe_adoption(mesh: &Mesh, limit: usize) -> AdoptionStatus {
     let change = mesh.get_open_adoption_id().map(|id| id.0);
     if mesh.is_old_mesh_retired() {
-        return AdoptionStatus { change, is_retired: true, ..AdoptionStatus::default() };
+        let unknown = list_examples(mesh.iter_lagging_machines().take_while(|_| change.is_some()));
+        return AdoptionStatus { change, is_retired: true, unknown, ..AdoptionStatus::default() };
     }
-    let is_filtering = mesh.build_filter_test();
+    let (is_filtering, is_unknown) = (mesh.build_filter_test(), mesh.build_unknown_state_test());
+    let should_filter =
+        |node: &Node| matches!(node.record.legacy, LegacyState::Filtering | LegacyState::Switched);
     let list_nodes = |is_included: &dyn Fn(&Node) -> bool| {
         list_examples(mesh.iter_legacy_nodes().map(|it| it.0).filter(|node| is_included(node)))
     };
-    let (unenrolled, observing) =
-        (list_examples(mesh.iter_unenrolled_machines()), list_nodes(&|node| !is_filtering(node)));
+    let (unenrolled, observing) = (
+        list_examples(mesh.iter_unenrolled_machines()),
+        list_nodes(&|node| !should_filter(node) && !is_unknown(node)),
+    );
     let unfiltered_count = unenrolled.count + observing.count;
+    let unknown = mesh.iter_legacy_nodes().map(|it| it.0).filter(|node| is_unknown(node));
+    let has_old_mesh = change.is_some() || mesh.iter_legacy_nodes().next().is_some();
+    let unknown =
+        list_examples(unknown.chain(mesh.iter_revoked_machines().take_while(|_| has_old_mesh)));
+    let count_pairs = |node_count: u64| node_count * node_count.saturating_sub(1) / 2;
+    let list_confirmed = |state| list_nodes(&|it| it.record.legacy == state && !is_unknown(it));
     let incomplete = mesh.iter_legacy_nodes().filter(|(node, report)| {
-        node.record.legacy == LegacyState::Observing
+        !is_filtering(node)
             && (report.is_none_or(|it| it.is_truncated)
                 || get_node_state(mesh, node) != NodeState::Live)
     });
@@ -112,11 +123,14 @@ fn describe_adoption(mesh: &Mesh, limit: usize) -> AdoptionStatus {
         is_retired: false,
         unenrolled,
         observing,
-        filtering: list_nodes(&|it| is_filtering(it) && it.record.legacy == LegacyState::Filtering),
-        switched: list_nodes(&|node| node.record.legacy == LegacyState::Switched),
-        unenforced_pair_count: unfiltered_count * unfiltered_count.saturating_sub(1) / 2,
+        filtering: list_confirmed(LegacyState::Filtering),
+        switched: list_confirmed(LegacyState::Switched),
+        unenforced_pair_count: count_pairs(unfiltered_count),
+        unknown_pair_count: count_pairs(unfiltered_count + unknown.count)
+            - count_pairs(unfiltered_count),
+        unknown,
         outdated: list_nodes(&|node| {
-            is_filtering(node) && (!node.is_active() || mesh.count_backlog(node.id()) > 0)
+            should_filter(node) && (!node.is_active() || mesh.count_backlog(node.id()) > 0)
         }),
         denied_flow_count: denied_flows.len() as u64,
         denied_flows: denied_flows.into_iter().take(limit).collect(),

@@ -1,7 +1,7 @@
 //! Converts devices between the API's types and the state machine's, and writes the files of
 //! WireGuard clients.
 
-use ceview_api::{Device, InventoryRow, ReadQuery, WireguardClient, WireguardConfig};
+use ceview_api::{Device, InventoryRow, NodeState, ReadQuery, WireguardClient, WireguardConfig};
 use ceview_model::{
     CLIENT_ADDRESS, CLIENT_DNS_ADDRESS, CLIENT_RANGE, DeviceLink, NodeId, WireguardKey,
 };
@@ -10,7 +10,7 @@ use ceview_tunnel::{DEFAULT_MTU, PrivateKey};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
-use super::convert::resolve_node;
+use super::convert::{get_node_state, resolve_node};
 use super::extract::Path;
 use super::reader::Reader;
 
@@ -31,7 +31,17 @@ async fn get_wireguard_config(
     reader.scan_to_json(move |mesh| build_config(mesh, resolve_node(mesh, &name)?)).await
 }
 
+fn ensure_not_revoked(mesh: &Mesh, node: &Node) -> Result<(), Refusal> {
+    let name = node.name();
+    if get_node_state(mesh, node) != NodeState::Revoked {
+        return Ok(());
+    }
+    Err(Refusal::conflict(format!("{name} is revoked"))
+        .with_help(format!("run `ceview node remove {name}`, and add it again")))
+}
+
 fn build_config(mesh: &Mesh, node: &Node) -> Result<WireguardConfig, Refusal> {
+    ensure_not_revoked(mesh, node)?;
     let name = node.name();
     let client = mesh.get_device(node.id()).map(|(device, _)| device);
     let client = (client.filter(|it| matches!(it.link, DeviceLink::Wireguard(_))))
@@ -81,12 +91,17 @@ pub fn describe_device(mesh: &Mesh, node: &Node) -> Option<Device> {
         }
     };
     let get_name = |&node_id: &NodeId| Some(mesh.get_node(node_id)?.name().to_string());
+    let gateways = group.active_gateway.iter().chain(&group.standby_gateways);
+    let offline_gateways = gateways.filter(|&&node_id| {
+        mesh.get_node(node_id).is_some_and(|it| get_node_state(mesh, it) != NodeState::Live)
+    });
     Some(Device {
         via: device.via.to_string(),
         lan_address,
         wireguard,
         active_gateway: group.active_gateway.as_ref().and_then(get_name),
         standby_gateways: group.standby_gateways.iter().filter_map(get_name).collect(),
+        offline_gateways: offline_gateways.filter_map(get_name).collect(),
     })
 }
 
@@ -101,10 +116,12 @@ fn to_device_row(mesh: &Mesh, row: &InventoryRow) -> Result<Option<DeviceRow>, R
     };
     let key = parse_key("wireguard_key", &row.wireguard_key)?;
     let new_key = parse_key("new_wireguard_key", &row.new_wireguard_key)?;
-    let via = row.via.as_ref().map(|via| via.to_ascii_lowercase().into());
+    let via: Option<smol_str::SmolStr> =
+        row.via.as_ref().map(|via| via.to_ascii_lowercase().into());
     let (via, link) = match (via, row.lan_address, key) {
         (None, None, None) if new_key.is_none() => return Ok(None),
         (None, None, None) => {
+            ensure_not_revoked(mesh, mesh.find_node(&row.name)?)?;
             let (device, _) =
                 mesh.get_device(mesh.find_node(&row.name)?.id()).ok_or_else(|| {
                     Refusal::invalid(format!(
@@ -123,6 +140,13 @@ fn to_device_row(mesh: &Mesh, row: &InventoryRow) -> Result<Option<DeviceRow>, R
             )));
         }
     };
+    if let Some(secret) = key.or(new_key).and_then(|_| mesh.find_gateway_secret(&via))
+        && [key, new_key].contains(&Some(PrivateKey::from_bytes(secret.0).public_key()))
+    {
+        let message = format!("the key of {:?} is the public key of its gateway", row.name);
+        return Err(Refusal::invalid(message)
+            .with_help("use the client's own public key, not the one under [Peer]"));
+    }
     Ok(Some(DeviceRow { name: row.name.to_ascii_lowercase().into(), via, link, new_key }))
 }
 

@@ -23,14 +23,15 @@ function renderNames({ names, count }) {
  * @param {AdoptionStatus} status
  */
 export function renderAdoption(status) {
-  const { unenrolled, observing, filtering, switched, outdated } = status;
-  if (observing.count + filtering.count + switched.count === 0) return null;
+  const { unenrolled, observing, filtering, switched, unknown, outdated } = status;
+  if (observing.count + filtering.count + switched.count + unknown.count === 0) return null;
   /** @type {[string, NodeExamples][]} */
   const groups = [
     ["Unenrolled", unenrolled],
     ["Observing", observing],
     ["Filtering", filtering],
     ["Switched", switched],
+    ["Unknown", unknown],
     ["Filtering by older rules", outdated],
     ["Flows may be missing", status.incomplete_reports],
   ];
@@ -47,12 +48,18 @@ export function renderAdoption(status) {
     renderNodeLink(receiver),
   ]);
   const pairs = formatQuantity(status.unenforced_pair_count, "pair");
+  const unknownPairs = formatQuantity(status.unknown_pair_count, "pair");
   const content = [
     renderTable(["State", ">Machines", "Names"], rows, ""),
     status.unenforced_pair_count > 0 &&
       createElement("p.cause", [
         createElement("b", `Nothing enforces the policy on ${pairs}`),
         ": both ends are unenrolled or observing.",
+      ]),
+    status.unknown_pair_count > 0 &&
+      createElement("p.cause", [
+        createElement("b", `The policy may not be enforced on ${unknownPairs}`),
+        ": no end is known to filter.",
       ]),
     flowRows.length > 0 && renderTable(["Would be denied from", "To", "Service"], flowRows, ""),
     renderOmissions(flowRows.length, status.denied_flow_count, "changes", {}),

@@ -100,9 +100,14 @@ function renderPath({ controller, proxy, device }) {
 /** @param {MeshNode} node */
 function renderGateways({ device }) {
   if (!device) return null;
-  const standbys = device.standby_gateways.map((name) => [" ", renderNodeLink(name)]);
+  /** @param {string} name */
+  const renderGateway = (name) => [
+    renderNodeLink(name),
+    device.offline_gateways.includes(name) ? " (offline)" : "",
+  ];
+  const standbys = device.standby_gateways.map((name) => [" ", renderGateway(name)]);
   return [
-    device.active_gateway ? renderNodeLink(device.active_gateway) : "none",
+    device.active_gateway ? renderGateway(device.active_gateway) : "none",
     standbys.length > 0 ? ["; standby:", standbys] : ", without a standby",
   ];
 }

@@ -1,6 +1,7 @@
 //! Which nodes have the record of an unenrolled machine, in order to filter their traffic with it.
 //!
 //! Such a pair is no peering, because the machine has no key, no lease and no acknowledgement.
+//! Only the holder can close a flow of it (R8).
 
 use std::ops::RangeInclusive;
 
@@ -31,6 +32,10 @@ impl LegacyPeers {
         Peer { record, endpoints: <_>::default() }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.by_machine.is_empty()
+    }
+
     /// Returns whether the pair is new.
     pub fn insert(&mut self, machine: NodeId, holder: NodeId) -> bool {
         self.by_holder.insert((holder, machine));
@@ -48,7 +53,7 @@ impl LegacyPeers {
         self.by_holder.range(get_range(holder)).map(|pair| pair.1)
     }
 
-    fn iter_holders(&self, machine: NodeId) -> impl Iterator<Item = NodeId> {
+    pub fn iter_holders(&self, machine: NodeId) -> impl Iterator<Item = NodeId> {
         self.by_machine.range(get_range(machine)).map(|pair| pair.1)
     }
 
@@ -82,7 +87,7 @@ impl LegacyPeers {
 
     /// Sends each new identity in `draft` to its holders, so that tags and rules change together (R7).
     pub fn forward_identities(&self, draft: &mut Draft) {
-        if self.by_machine.is_empty() {
+        if self.is_empty() {
             return;
         }
         let mut deliveries = Vec::new();

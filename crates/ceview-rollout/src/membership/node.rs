@@ -203,6 +203,13 @@ impl Node {
         }
     }
 
+    /// Returns whether the node is reserved, or was revoked or removed while it was.
+    pub(crate) fn has_never_enrolled(&self) -> bool {
+        !self.is_active()
+            && self.lease.epoch == 0
+            && self.record.keys == ceview_model::Keys::Single(ceview_model::WireguardKey([0; 32]))
+    }
+
     /// Gates wait for reachable nodes, a superset of the live ones: a node can start to forward
     /// before the status that says so is committed.
     pub(crate) fn is_reachable(&self, now: ClusterTime) -> bool {

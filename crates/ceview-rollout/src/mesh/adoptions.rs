@@ -15,8 +15,8 @@ use crate::membership::Membership;
 use crate::node_map::iter_ids;
 use crate::waves::MAX_UNPACED_NODE_COUNT;
 use crate::{
-    Behavior, ChangeKind, Gate, Hold, Mesh, Node, NodeSelection, Observer, Progress, Refusal,
-    StepProgress,
+    Behavior, ChangeKind, Gate, Hold, Mesh, Node, NodeSelection, NodeState, Observer, Progress,
+    Refusal, StepProgress,
 };
 
 impl Mesh {
@@ -43,10 +43,34 @@ impl Mesh {
     pub fn build_filter_test(&self) -> impl Fn(&Node) -> bool {
         let unacked = self.adoption.list_unacked(&self.common);
         move |node| match node.record.legacy {
+            // Its agent has stopped, and `remove-tun` may have opened the old mesh again.
+            _ if node.lease.is_released || !node.is_member() => false,
             LegacyState::Switched | LegacyState::Retired => true,
             LegacyState::Filtering => !unacked.contains(node.id().0) && node.is_active(),
             _ => false,
         }
+    }
+
+    /// Returns a function that tells whether a machine may have another state than its record, because
+    /// it lacks a step, or because no running agent vouches for its filter.
+    pub fn build_unknown_state_test(&self) -> impl Fn(&Node) -> bool {
+        let (unacked, now) = (self.adoption.list_unacked(&self.common), self.now());
+        move |node| {
+            unacked.contains(node.id().0)
+                || !matches!(node.record.legacy, LegacyState::Absent | LegacyState::Observing)
+                    && node.get_state(now) != NodeState::Live
+        }
+    }
+
+    /// Iterates over the revoked nodes whose machines may still be on the old mesh.
+    pub fn iter_revoked_machines(&self) -> impl Iterator<Item = &Node> {
+        let revoked = self.iter_nodes().filter(|node| node.membership == Membership::Revoked);
+        revoked.filter(|node| node.record.legacy.is_on_old_mesh() || node.has_never_enrolled())
+    }
+
+    /// Iterates over the nodes that may forward without having acknowledged their state.
+    pub fn iter_lagging_machines(&self) -> impl Iterator<Item = &Node> {
+        self.adoption.iter_lagging_machines(&self.common).map(|id| &self.common.members[id])
     }
 
     /// Returns whether the rules in force let `source` open a flow to `port` on `destination`.
@@ -194,6 +218,21 @@ impl Mesh {
         }
     }
 
+    /// Takes the record of the unenrolled `machine` from its holders, and makes the revocation `id` wait
+    /// for those that filter. The caller publishes `draft` as the next generation.
+    pub(super) fn revoke_legacy_peer(&mut self, draft: &mut Draft, id: ChangeId, machine: NodeId) {
+        let generation = self.common.generations.get_next_generation();
+        for holder in Vec::from_iter(self.common.legacy_peers.iter_holders(machine)) {
+            self.common.legacy_peers.remove(machine, holder);
+            if self.common.members.is_member(holder) {
+                draft.send(holder, Operation::RemovePeer(machine));
+                if self.common.members[holder].record.legacy != LegacyState::Observing {
+                    self.revocations.await_device_peer(id, holder, generation);
+                }
+            }
+        }
+    }
+
     /// Gives `holder` the record of `target`, a reserved node that the rules relate to it, if they
     /// can meet on the old mesh. Returns whether they can.
     pub(super) fn add_legacy_peer(
@@ -224,7 +263,7 @@ impl Mesh {
         machines.map(|node| (node.id(), LegacyPeers::build_peer(&node.record)))
     }
 
-    /// Replaces the records of machines that have enrolled by peerings, and removes those of revoked ones.
+    /// Replaces the records of machines that have enrolled by peerings, and forgets revoked holders.
     fn convert_legacy_peers(&mut self, observer: &mut dyn Observer) {
         let mut peerings = PeeringDraft::default();
         for _ in 0..MAX_UNPACED_NODE_COUNT {
@@ -273,9 +312,9 @@ impl Mesh {
         };
         if self.adoption.is_enforced(&self.common) {
             self.mark_enforced(id);
-            if (is_aborting || self.adoption.is_retired)
-                && self.common.members.recovery().is_finished()
-            {
+            let is_closed =
+                || self.adoption.is_retired && self.iter_lagging_machines().next().is_none();
+            if (is_aborting || is_closed()) && self.common.members.recovery().is_finished() {
                 self.edit_adoption().change = None;
                 self.mark_ended(id);
             }

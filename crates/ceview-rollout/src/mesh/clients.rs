@@ -13,7 +13,12 @@ use ipnet::Ipv4Net;
 use roaring::RoaringBitmap;
 use smol_str::SmolStr;
 
-use crate::{Mesh, Observer, PendingResponse, Refusal, ResponseKind};
+use crate::events::format_quantity;
+use crate::node_map::iter_ids;
+use crate::{
+    Action, Mesh, Observer, PendingResponse, Refusal, ResponseKind, format_duration,
+    format_examples,
+};
 
 impl Mesh {
     /// Returns the `host:port` for the files of the clients that have `via`.
@@ -25,6 +30,29 @@ impl Mesh {
             }
         };
         gateway.map(|it| &it.endpoint).filter(|endpoint| !endpoint.is_empty())
+    }
+
+    /// Returns the private key of the gateways in new files of the clients that have `via`.
+    pub fn find_gateway_secret(&self, via: &str) -> Option<GatewaySecret> {
+        self.devices.groups.get(via)?.gateway_secret
+    }
+
+    /// Returns a warning if `action` is a rotation whose deadline cuts off clients without a new file.
+    pub fn check_rotated_clients(&self, action: &Action) -> Option<String> {
+        let Action::RotateKeys { selection, deadline } = action else { return None };
+        let clients = self.devices.client_keys.values().map(|node_id| node_id.0);
+        let clients = Some(RoaringBitmap::from_iter(clients)).filter(|it| !it.is_empty())?;
+        let clients = clients & self.select_members(selection).ok()?.0;
+        let names = iter_ids(&clients).map(|node_id| self.common.members[node_id].name());
+        (!clients.is_empty()).then(|| {
+            format!(
+                "this rotation needs a new file on {} ({}), and cuts off each one that has not \
+                 used it after {}; write the files with `ceview node set-key NAME --write-config FILE`",
+                format_quantity(clients.len() as usize, "WireGuard client"),
+                format_examples(names, ", "),
+                format_duration(deadline.unwrap_or(self.settings().offline_deadline)),
+            )
+        })
     }
 
     /// Lists the addresses that a new file routes. It must not route the gateways' own endpoints.

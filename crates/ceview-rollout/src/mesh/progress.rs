@@ -97,7 +97,8 @@ impl Mesh {
             match blocker {
                 Blocker::Unsearched { generation } => _ = generations.insert(generation),
                 Blocker::RemovedFlow { pair, generation } => {
-                    ends.extend(pair.map(|end| end.0));
+                    let enrolled = pair.into_iter().filter(|&end| !self.common.is_unenrolled(end));
+                    ends.extend(enrolled.map(|end| end.0));
                     generations.insert(generation);
                 }
                 Blocker::LostHistory(node_id) => _ = unsynced.insert(node_id.0),
@@ -240,6 +241,9 @@ impl Mesh {
             ChangeKind::Adoption => self.adoption.list_pending_responses(&self.common),
             ChangeKind::Revocation => self.revocations.list_pending_responses(id, &self.common),
         };
+        if change.kind == ChangeKind::Policy {
+            responses.retain(|response| !self.common.is_unenrolled(response.node_id));
+        }
         for response in &mut responses {
             let node = &self.common.members[response.node_id];
             if self.get_key_grace_end(response).is_some() {

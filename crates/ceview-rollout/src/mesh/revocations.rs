@@ -65,6 +65,8 @@ impl Mesh {
         }
         self.revocations.keep_awaiting_peer(node_id, &self.common);
         self.deactivate_node(node_id, membership, observer);
+        let mut draft = Draft::default();
+        self.revoke_legacy_peer(&mut draft, id, node_id);
         self.record_legacy_membership(node_id);
         if membership == Membership::Removed {
             self.common.record_membership_change(node_id);
@@ -73,7 +75,6 @@ impl Mesh {
             let removed = self.common.members[node_id].name();
             self.tokens.revoke_replace_tokens(|name| name.eq_ignore_ascii_case(removed));
         }
-        let mut draft = Draft::default();
         self.repeat_unacked_drops(&mut draft, node_id);
         for peer in self.iter_peers(node_id).collect::<Vec<_>>() {
             self.drop_peering(&mut draft, node_id, peer);

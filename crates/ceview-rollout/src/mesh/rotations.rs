@@ -53,7 +53,7 @@ impl Mesh {
     }
 
     /// Like [`Self::select_nodes`], but returns only members, and reads no active node.
-    fn select_members<'a>(
+    pub(super) fn select_members<'a>(
         &self,
         selection: &'a NodeSelection,
     ) -> Result<(RoaringBitmap, &'a str), Refusal> {

@@ -84,7 +84,7 @@ impl OpenFlowIndex {
         for group in pairs.groups() {
             let mut pairs_by_index: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
             for (pair, first_index) in group.iter_open(common) {
-                if pair.into_iter().all(is_included) {
+                if pair.into_iter().all(|end| is_included(end) || common.is_unenrolled(end)) {
                     let needs_suspect =
                         |it: &Removal| !is_pair_known_behind(pair, it.generation, common);
                     let count = group.removals()[first_index..].partition_point(needs_suspect);

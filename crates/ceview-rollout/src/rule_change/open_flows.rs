@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{Generation, NodeId, RuleSet, Selector, Subject};
+use ceview_model::{Generation, LegacyState, NodeId, RuleSet, Selector, Subject};
 use foldhash::{HashMap, HashSet};
 use roaring::RoaringBitmap;
 
@@ -168,7 +168,7 @@ fn list_lagging_candidates(generation: Generation, common: &Common) -> RoaringBi
 }
 
 /// Lists both directions of each peering that has an end in `cover`, and whose ends may both be
-/// before `generation`. The list is sorted.
+/// before `generation`, and of each pair of such a node with an unenrolled machine. The list is sorted.
 fn list_lagging_pairs(
     generation: Generation,
     cover: Option<RoaringBitmap>,
@@ -185,7 +185,7 @@ fn list_lagging_pairs(
     let candidates = list_lagging_candidates(generation, common);
     let cover = cover.map_or_else(|| candidates.clone(), |cover| cover & &candidates);
     let cover = collect_sorted(cover.iter().filter(|&index| is_lagging(NodeId(index))));
-    if cover.is_empty() {
+    if cover.is_empty() && common.legacy_peers.is_empty() {
         return Vec::new();
     }
     // One pass in ID order costs less than reading the peers of a few hubs.
@@ -198,6 +198,15 @@ fn list_lagging_pairs(
                 pairs.push([node_id, peer]);
                 pairs.extend((!cover.contains(peer.0)).then_some([peer, node_id]));
             }
+        }
+    }
+    // An observing node enforces no rules, so its acknowledgement would close nothing.
+    let holders = iter_ids(&candidates).take_while(|_| !common.legacy_peers.is_empty());
+    for holder in holders.filter(|holder| flags[holder.0 as usize]) {
+        if common.members[holder].record.legacy != LegacyState::Observing {
+            let machines = common.legacy_peers.iter_machines(holder);
+            let machines = machines.filter(|&machine| common.is_unenrolled(machine));
+            pairs.extend(machines.flat_map(|machine| [[holder, machine], [machine, holder]]));
         }
     }
     pairs.sort_unstable_by_key(|[source, destination]| {

@@ -69,6 +69,9 @@ pub(super) struct SilentPairs {
 /// Returns whether `ends` may both forward under a generation before `generation`. One updated end
 /// closes a flow (R7), and so does an end that may not forward.
 pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
+    if let Some(holder) = find_sole_enforcer(ends, common) {
+        return common.members.may_all_enforce_older(&[holder], generation, common.now());
+    }
     // Version 4 forgot the peering of two revoked nodes without an acknowledgement from either.
     let are_both_revoked =
         || !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()));
@@ -79,9 +82,17 @@ pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common
 /// Like [`is_pair_behind`], without the instances that are only suspected (R33).
 pub(super) fn is_pair_known_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
     let (members, now) = (&common.members, common.now());
+    if let Some(holder) = find_sole_enforcer(ends, common) {
+        return members.are_all_lagging(&[holder], generation, now);
+    }
     members.are_all_lagging(&ends, generation, now)
         && is_pair_behind(ends, generation, common)
         && !common.peerings.is_only_suspected(ends[0], ends[1], members, now)
+}
+
+/// Returns the other end, if one of `ends` is an unenrolled machine of an old mesh (R35).
+fn find_sole_enforcer(ends: Pair, common: &Common) -> Option<NodeId> {
+    ends.iter().position(|&end| common.is_unenrolled(end)).map(|index| ends[1 - index])
 }
 
 impl PairGroup {

@@ -148,15 +148,72 @@ fn an_agent_of_the_previous_release_gets_no_state_of_its_peers() {
     }
 }
 
-/// A known issue: see `journal/adoption.md`.
-#[test]
-#[should_panic(expected = "the removed flow can still pass")]
-fn a_removal_waits_for_the_offline_peer_of_an_unenrolled_machine() {
+/// server-1 filters, has the record of the unenrolled scanner-3, and is offline.
+fn create_fleet_with_offline_holder() -> Fleet {
     let mut fleet = create_fleet();
     fleet.submit(Action::Adopt { is_staged: true });
     fleet.request_peering("server-1", "scanner-3");
     fleet.take_offline("server-1");
-    let id = fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:443")]);
+    fleet
+}
+
+fn assert_awaits_return(fleet: &mut Fleet, id: ChangeId, name: &str) {
     fleet.run_for(Duration::from_secs(5));
-    assert_ne!(fleet.get_state(id), ChangeState::Complete, "the removed flow can still pass");
+    assert_eq!(fleet.get_state(id), ChangeState::Enforced);
+    assert_eq!(fleet.list_awaited(id), [name]);
+    fleet.frozen.clear();
+    fleet.report(name, Report::Online);
+    fleet.run_for(Duration::from_secs(2));
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+}
+
+#[test]
+fn a_removal_waits_for_the_offline_peer_of_an_unenrolled_machine() {
+    for removes_machine in [false, true] {
+        let mut fleet = create_fleet_with_offline_holder();
+        let id = fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:443")]);
+        let expected = ["scanner-3", "server-1"].map(|name| fleet.get_id(name));
+        let flows = fleet.mesh.get_progress(id).open_flows;
+        assert!(flows.iter().any(|it| [it.source, it.destination] == expected), "{flows:?}");
+        if removes_machine {
+            fleet.submit(Action::Remove("scanner-3".into()));
+        }
+        assert_awaits_return(&mut fleet, id, "server-1");
+    }
+}
+
+#[test]
+fn the_revocation_of_an_unenrolled_machine_waits_for_its_offline_peer() {
+    for action in [Action::Revoke("scanner-3".into()), Action::Remove("scanner-3".into())] {
+        let mut fleet = create_fleet_with_offline_holder();
+        let id = fleet.submit(action);
+        assert_awaits_return(&mut fleet, id, "server-1");
+    }
+}
+
+#[test]
+fn an_adoption_is_complete_only_when_an_offline_node_has_retired_the_old_mesh() {
+    let mut fleet = create_fleet();
+    fleet.submit(Action::Remove("scanner-3".into()));
+    let id = fleet.submit(Action::Adopt { is_staged: true });
+    fleet.submit(Action::Advance { id, selection: NodeSelection::All });
+    fleet.run_for(Duration::from_secs(2));
+    fleet.take_offline("scanner-1");
+    fleet.submit(Action::ApproveRetire(id));
+    assert_awaits_return(&mut fleet, id, "scanner-1");
+}
+
+#[test]
+fn the_state_of_an_offline_or_revoked_machine_is_unknown() {
+    let mut fleet = create_fleet_with_offline_holder();
+    let list_unknown = |Fleet { mesh, .. }: &Fleet| {
+        let is_unknown = mesh.build_unknown_state_test();
+        let members = mesh.iter_legacy_nodes().map(|it| it.0).filter(|it| is_unknown(it));
+        Vec::from_iter(members.chain(mesh.iter_revoked_machines()).map(|it| it.name().to_string()))
+    };
+    assert_eq!(list_unknown(&fleet), ["server-1"]);
+    for name in ["scanner-1", "scanner-2", "scanner-3"] {
+        fleet.submit(Action::Revoke(name.into()));
+    }
+    assert_eq!(list_unknown(&fleet), ["server-1", "scanner-1", "scanner-3"]);
 }

@@ -43,6 +43,12 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
 }
 
 fn render_status(status: &AdoptionStatus) -> String {
+    if status.is_retired && status.unknown.count > 0 {
+        return format!(
+            "The old mesh is being retired. These nodes may accept it until they return or their leases end: {}",
+            render_names(&status.unknown)
+        );
+    }
     if status.is_retired {
         return "The old mesh is retired. Delete its interfaces, and remove --legacy-interface."
             .into();
@@ -52,6 +58,7 @@ fn render_status(status: &AdoptionStatus) -> String {
         ("observing", &status.observing),
         ("filtering", &status.filtering),
         ("switched", &status.switched),
+        ("unknown", &status.unknown),
     ];
     let rows =
         groups.map(|(state, nodes)| [state.into(), format_count(nodes.count), render_names(nodes)]);
@@ -65,9 +72,17 @@ fn render_status(status: &AdoptionStatus) -> String {
         }),
         format_table(["STATE", "MACHINES", "NAMES"], rows),
         match status.unenforced_pair_count {
+            0 if status.unknown_pair_count > 0 => String::new(),
             0 => "The policy is enforced on every pair.\n".into(),
             count => format!(
                 "Pairs that nothing enforces, because both ends are unenrolled or observing: {}\n",
+                format_count(count)
+            ),
+        },
+        match status.unknown_pair_count {
+            0 => String::new(),
+            count => format!(
+                "Pairs that may not be enforced, because an end is offline, revoked or lacks a step: {}\n",
                 format_count(count)
             ),
         },
@@ -85,7 +100,8 @@ fn render_denied_flows(status: &AdoptionStatus) -> String {
     let (flows, count) = (&status.denied_flows, status.denied_flow_count);
     if count == 0 {
         let text = "The policy allows every flow that the observing nodes have reported.\n";
-        return if status.observing.count > 0 { text.into() } else { String::new() };
+        let is_complete = status.observing.count > 0 && status.incomplete_reports.count == 0;
+        return if is_complete { text.into() } else { String::new() };
     }
     let rows = flows.iter().map(|it| [&it.source, &it.destination, &it.service].map(String::clone));
     let table = format_table(["SOURCE", "DESTINATION", "SERVICE"], rows)

@@ -3,12 +3,13 @@
 //! A dump has private and preshared keys, so no result, warning or error quotes any of its fields
 //! except an address.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
 use anyhow::{Context, bail, ensure};
 use ceview_policy::write_table;
-use ipnet::IpNet;
+use ipnet::{IpNet, Ipv4Net};
 use serde::Deserialize;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -34,7 +35,13 @@ pub fn convert_to_inventory(text: &str, format: MeshFormat) -> anyhow::Result<Co
         MeshFormat::WgDump => read_wireguard_dump(text, &mut warnings)?,
         MeshFormat::HeadscaleJson => read_headscale_nodes(text, &mut warnings)?,
     };
-    ensure!(!rows.is_empty(), "the file has no machine with an IPv4 address");
+    let help = match format {
+        MeshFormat::WgDump => {
+            "; a spoke's dump has only routes, so use `wg show all dump` of the hub"
+        }
+        MeshFormat::HeadscaleJson => "",
+    };
+    ensure!(!rows.is_empty(), "the file has no machine with an IPv4 address{help}");
     Ok(Conversion { csv: write_table(["name", "address", "tags", "user"], rows), warnings })
 }
 
@@ -42,19 +49,36 @@ fn is_public_key(field: &str) -> bool {
     field.len() == 44 && field.ends_with('=')
 }
 
-/// A peer's address is its first allowed IPv4 host. A dump has no names, so the address gives one.
+/// Returns the first of `hosts` that shares the longest prefix with one of `mesh_addresses`.
+fn select_address(hosts: &[Ipv4Net], mesh_addresses: &BTreeSet<Ipv4Addr>) -> Option<Ipv4Addr> {
+    hosts.iter().map(Ipv4Net::addr).min_by_key(|&host| {
+        let neighbors =
+            [mesh_addresses.range(..host).next_back(), mesh_addresses.range(host..).next()];
+        let lengths = neighbors
+            .into_iter()
+            .flatten()
+            .map(|it| (it.to_bits() ^ host.to_bits()).leading_zeros());
+        Reverse(lengths.max())
+    })
+}
+
+/// A peer's address is one of its allowed IPv4 hosts. A dump has no names, so the address gives one.
 fn read_wireguard_dump(text: &str, warnings: &mut Vec<String>) -> anyhow::Result<Vec<Row>> {
     let (mut owners, mut addressed_keys) = (BTreeMap::new(), BTreeSet::new());
     // The keys that may get no address, each with its line and the warning for that case.
     let (mut other_keys, mut interface_names) = (Vec::new(), BTreeSet::new());
+    let mut peers = Vec::new();
     for (line, number) in text.lines().zip(1_usize..) {
         let mut fields = Vec::from_iter(line.split_whitespace());
+        // A title, a comment or a shell prompt has neither a key nor a placeholder for one.
+        if !fields.iter().any(|&it| it == "(none)" || it.len() > 40 && it.contains('=')) {
+            continue;
+        }
         // Only `wg show all dump` starts each line with the name of the interface.
         if matches!(fields.len(), 5 | 9) {
             interface_names.insert(fields.remove(0));
         }
         let (key, allowed) = match fields[..] {
-            [] => continue,
             [_private_key, key, _port, _mark] if is_public_key(key) || key == "(none)" => {
                 other_keys.push((key, number, "the machine that made this dump"));
                 continue;
@@ -68,12 +92,17 @@ fn read_wireguard_dump(text: &str, warnings: &mut Vec<String>) -> anyhow::Result
         let networks = networks.collect::<Result<Vec<_>, _>>();
         let networks =
             networks.with_context(|| format!("line {number} has invalid allowed IPs"))?;
-        let (hosts, subnets): (Vec<ipnet::Ipv4Net>, Vec<_>) = (networks.into_iter())
+        let (hosts, subnets): (Vec<Ipv4Net>, Vec<_>) = (networks.into_iter())
             .filter_map(
                 |network| if let IpNet::V4(network) = network { Some(network) } else { None },
             )
             .partition(|network| network.prefix_len() == network.max_prefix_len());
-        let Some(address) = hosts.first().map(|host| host.addr()) else {
+        peers.push((key, number, hosts, subnets));
+    }
+    let single_hosts = peers.iter().filter(|(_, _, hosts, _)| hosts.len() == 1);
+    let mesh_addresses = BTreeSet::from_iter(single_hosts.map(|(_, _, hosts, _)| hosts[0].addr()));
+    for (key, number, hosts, subnets) in peers {
+        let Some(address) = select_address(&hosts, &mesh_addresses) else {
             other_keys.push((key, number, "this peer"));
             continue;
         };
@@ -83,7 +112,7 @@ fn read_wireguard_dump(text: &str, warnings: &mut Vec<String>) -> anyhow::Result
             "lines {first_number} and {number} give {address} to different peers"
         );
         addressed_keys.insert(key);
-        if let Some(other) = hosts[1..].iter().chain(&subnets).next() {
+        if let Some(other) = hosts.iter().filter(|it| it.addr() != address).chain(&subnets).next() {
             warnings.push(format!(
                 "line {number}: only {address} is imported for this peer, which also routes {other}; \
                  add the hosts behind it as devices"
@@ -208,6 +237,21 @@ mod tests {
         for text in [build_dump("", 'h', &peers), dump.replace('\t', "   "), windows_file] {
             assert_eq!(convert_to_inventory(&text, MeshFormat::WgDump).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn dump_may_have_a_title_and_a_lan_host_before_the_mesh_address() {
+        let peers = [('a', "192.168.7.7/32,10.10.0.21/32"), ('b', "10.10.0.2/32")];
+        let text = format!("$ wg show wg0 dump\n{}$\n", build_dump("", 'h', &peers));
+        let conversion = convert_to_inventory(&text, MeshFormat::WgDump).unwrap();
+        assert_eq!(
+            list_rows(&conversion),
+            ["wg-10-10-0-2,10.10.0.2,,", "wg-10-10-0-21,10.10.0.21,,"]
+        );
+        assert!(conversion.warnings[0].contains("also routes 192.168.7.7/32"));
+        let spoke = build_dump("", 'a', &[('h', "10.10.0.0/16")]);
+        let error = convert_to_inventory(&spoke, MeshFormat::WgDump).unwrap_err();
+        assert!(error.to_string().ends_with("of the hub"), "{error}");
     }
 
     #[test]

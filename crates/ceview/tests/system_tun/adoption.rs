@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use crate::app_support::{
     MAX_GAP, assert_streams_survive, connect_tcp, measure_max_gap, run_all_changes,
 };
+use crate::clients::StockClient;
 use crate::devices::{ROUTER_ADDRESS, Site, get_echo_address, run_tool};
 use crate::nat_support::Namespace;
 use crate::support::{Agent, exchange_echo, wait_until};
@@ -174,6 +175,12 @@ fn two_sites_move_to_ceview_and_through_all_changes_without_a_gap() {
     let OldMesh { sites, machines: [hub, north, south], testbed } = &mut start_old_mesh();
     let printers = [(&sites[0], "north-printer"), (&sites[1], "south-printer")]
         .map(|(site, name)| site.add_printer(testbed, name));
+    let scanners = [(&sites[0], "north"), (&sites[1], "south")].map(|(site, name)| {
+        let scanner = StockClient::new(site.add_host("192.168.1.60"));
+        let command = format!("add {name}-scanner --tag printer --via tag:{name}-gateway");
+        scanner.write_file(testbed, &command, "file");
+        (scanner, format!("{name}-scanner"))
+    });
     let pairs = [(&*north, &*south), (south, north), (north, hub), (hub, south)];
     let streams = pairs.map(|(client, server)| client.connect(server, 7));
     let (idle, bulk) = (south.connect(north, 7), north.connect(south, 7));
@@ -207,14 +214,29 @@ fn two_sites_move_to_ceview_and_through_all_changes_without_a_gap() {
             run_step("advance", "--tag north-gateway");
             agents.push(south.start_agent(testbed, &gateway));
             assert!(north.is_on_old_mesh(&bulk));
-            for (verb, is_expected) in [("advance", false), ("revert", true), ("advance", false)] {
-                run_step(verb, "--tag south-gateway");
-                assert_eq!(north.is_on_old_mesh(&bulk), is_expected, "verb={verb}");
-            }
-            run_step("advance", "--all");
-            run_step("approve-retire", "--wait complete");
+            let scanner_streams = [(&scanners[0], "south"), (&scanners[1], "north-scanner")].map(
+                |((scanner, name), server)| {
+                    scanner.write_file(testbed, &format!("config {name}"), "file");
+                    scanner.load_file("file");
+                    scanner.connect(server)
+                },
+            );
+            assert_streams_survive(&scanner_streams.each_ref(), || {
+                for (verb, is_expected) in
+                    [("advance", false), ("revert", true), ("advance", false)]
+                {
+                    run_step(verb, "--tag south-gateway");
+                    assert_eq!(north.is_on_old_mesh(&bulk), is_expected, "verb={verb}");
+                }
+                run_step("advance", "--all");
+                run_step("approve-retire", "--wait complete");
+            });
         });
     });
+    // A rotation of all nodes would wait for new files on these.
+    for (_, name) in &scanners {
+        testbed.run_json(&format!("node remove {name}"));
+    }
 
     let printer_streams = [(&south.namespace, "north-printer"), (&printers[0], "south-printer")]
         .map(|(client, name)| wait_for_echo(client, &get_echo_address(testbed, name).to_string()));
@@ -252,6 +274,55 @@ fn an_abort_and_a_restart_keep_the_old_mesh_and_a_stop_closes_it() {
     agent.kill();
     north.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
     exchange_echo(&stream).unwrap();
+}
+
+/// Fails if the first start of an agent makes `send` fail for datagrams of `size` bytes with DF.
+fn assert_sends_survive_start(size: usize) {
+    let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    let _server = south.namespace.run(|| UdpSocket::bind(("0.0.0.0", DENIED_PORT))).unwrap();
+    let client = north.namespace.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+    let discovery = rustix::net::sockopt::Ipv4PathMtuDiscovery::DO;
+    rustix::net::sockopt::set_ip_mtu_discover(&client, discovery).unwrap();
+    client.connect((std::net::Ipv4Addr::from(south.address), DENIED_PORT)).unwrap();
+    let (mut errors, mut agent) = (Vec::new(), None);
+    measure_max_gap(
+        || errors.extend(client.send(&vec![0; size]).err().map(|it| it.to_string())),
+        || agent = Some(north.start_agent(testbed, &[])),
+    );
+    errors.dedup();
+    assert!(errors.is_empty(), "errors={errors:?}");
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn the_first_start_fails_no_send_of_a_running_program() {
+    assert_sends_survive_start(100);
+}
+
+/// A known issue: see `journal/adoption.md`.
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+#[should_panic(expected = "Message too long")]
+fn an_observing_node_keeps_the_mtu_of_the_old_mesh() {
+    assert_sends_survive_start(1368);
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn a_filtering_node_without_an_agent_enforces_no_pair() {
+    let OldMesh { machines: [_hub, north, _south], testbed, sites: _sites } = &start_old_mesh();
+    let mut agent = north.start_agent(testbed, &[]);
+    testbed.run_json("adopt --staged");
+    wait_until(
+        || get_status(testbed),
+        |it| it["filtering"]["count"] == 1 && it["unknown_pair_count"] == 0,
+    );
+    agent.kill();
+    let status = wait_until(|| get_status(testbed), |it| it["filtering"]["count"] == 0);
+    assert_eq!(
+        (&status["unknown"]["names"], &status["unknown_pair_count"]),
+        (&json!(["north"]), &json!(2))
+    );
 }
 
 #[test]

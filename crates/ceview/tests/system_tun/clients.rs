@@ -20,7 +20,7 @@ use crate::tun_support::{Host, Testbed};
 use crate::{serve_echo, wait_for_echo};
 
 /// A machine that runs only `wg-quick`.
-struct StockClient {
+pub struct StockClient {
     namespace: Namespace,
     directory: tempfile::TempDir,
     /// wireguard-go has one directory of sockets for all namespaces.
@@ -28,7 +28,7 @@ struct StockClient {
 }
 
 impl StockClient {
-    fn new(namespace: Namespace) -> Self {
+    pub fn new(namespace: Namespace) -> Self {
         let directory = tempfile::tempdir().unwrap();
         // `wg-quick` hands the file's DNS line to this program, which must not edit the host's settings.
         let (program, record) = (directory.path().join("resolvconf"), directory.path().join("dns"));
@@ -55,7 +55,7 @@ impl StockClient {
     }
 
     /// Replaces the running configuration with the file `name`, as an app does.
-    fn load_file(&self, name: &str) {
+    pub fn load_file(&self, name: &str) {
         self.run_wg_quick("down");
         std::fs::copy(self.get_path(name), self.get_path(&format!("{}.conf", self.interface)))
             .unwrap();
@@ -64,7 +64,7 @@ impl StockClient {
     }
 
     /// Runs `ceview node COMMAND`, which writes the file `name`.
-    fn write_file(&self, testbed: &Testbed, command: &str, name: &str) {
+    pub fn write_file(&self, testbed: &Testbed, command: &str, name: &str) {
         testbed
             .run_json(&format!("node {command} --write-config {}", self.get_path(name).display()));
     }
@@ -81,7 +81,7 @@ impl StockClient {
         wait_until(|| run_tool(&self.namespace, &command).trim().parse(), Result::is_ok).unwrap()
     }
 
-    fn connect(&self, name: &str) -> TcpStream {
+    pub fn connect(&self, name: &str) -> TcpStream {
         wait_for_echo(&self.namespace, &format!("{}:7", self.resolve_name(name)))
     }
 
@@ -309,6 +309,13 @@ fn a_client_fails_over_between_two_gateways_within_two_seconds() {
         let endpoints =
             run_tool(&scanner.namespace, &format!("wg show {} endpoints", scanner.interface));
         assert!(endpoints.contains(&format!("{ROUTER_ADDRESS}:51820")), "endpoints={endpoints}");
+        // After a restart, only the stored endpoint lets the new gateway reach an idle client.
+        let name = ["second", "first"][active];
+        let path = testbed.cluster.get_path(name).join("devices/client-endpoints.json");
+        wait_until(
+            || std::fs::read_to_string(&path).unwrap_or_default(),
+            |it| it.contains("192.168.1.50"),
+        );
         gateways[active].power_on();
     }
 }

@@ -130,10 +130,16 @@ impl Interface {
             ..Collisions::find_all(&node, &expected, dependencies, &links.uplink_addresses)
         };
         let addresses = &installed.addresses | &expected.addresses;
-        self.protect_addresses(&addresses, &expected, &collisions, links)?;
+        // At the first start on an old mesh, programs already send to the range, and the firewall would
+        // fail their calls until the routes exist. The address is exposed no more than before the start.
+        let is_range_in_use =
+            installed.addresses.is_empty() && !machine.legacy_addresses.is_empty();
+        if !is_range_in_use {
+            self.protect_addresses(&addresses, &expected, &collisions, links)?;
+        }
         let result = self.routing.apply_difference(installed, &expected);
         result.context("cannot edit addresses and routes")?;
-        if addresses != expected.addresses {
+        if is_range_in_use || addresses != expected.addresses {
             self.protect_addresses(&expected.addresses, &expected, &collisions, links)?;
         }
         abort_lost_connections(installed, &expected);
@@ -222,14 +228,17 @@ impl Interface {
     fn plan_configuration(
         &mut self,
         node: &NodeSnapshot,
-        Machine { installed, dependencies, .. }: &Machine,
+        Machine { installed, dependencies, legacy_addresses, .. }: &Machine,
     ) -> anyhow::Result<Configuration> {
         let (own, is_peer) = (node.local.addresses, |address| node.find_peer(address).is_some());
         let exclusions = match &node.exclusions {
             Some(exclusions) => &exclusions.prefixes,
             None => &list_local_exceptions(&node.ranges, dependencies, &node.node_resolvers),
         };
-        let unstored_ranges = &node.storage.unstored_ranges;
+        // Programs have used the range of an old mesh before, and a reboot returns them to that mesh.
+        let mut unstored_ranges = node.storage.unstored_ranges.clone();
+        unstored_ranges.retain(|range| !legacy_addresses.iter().any(|it| range.contains(it)));
+        let unstored_ranges = &unstored_ranges;
         let space = AddressSpace { ranges: &node.ranges, unstored_ranges, exclusions };
         // At state version 5, the controllers' own traffic can depend on an address that a peer has.
         let peer_addresses = (node.peers.iter().map(|peer| peer.0))

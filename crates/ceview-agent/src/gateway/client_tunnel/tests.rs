@@ -22,12 +22,24 @@ fn build_configs(current: Option<u8>, next: Option<u8>) -> ClientConfigs {
 
 /// Returns the client's end of the session. `time` orders the initiations.
 fn open_session(tunnel: &mut ClientTunnel, number: u8, time: u8, now: Instant) -> Option<Cipher> {
+    send_initiation(tunnel, &build_initiator(number, time), now)
+}
+
+fn build_initiator(number: u8, time: u8) -> Initiator {
     let (gateway, source) = (PrivateKey::from_bytes(SECRET.0), EphemeralSource::System);
     let (index, timestamp) =
         (SessionIndex([time; 4]), Timestamp::from_unix_time(SECOND * time.into()));
-    let initiator =
-        Initiator::new(&get_key(number), gateway.public_key(), index, timestamp, &source)?;
-    let responder = Responder::new(&gateway, initiator.get_initiation(), &source)?;
+    Initiator::new(&get_key(number), gateway.public_key(), index, timestamp, &source).unwrap()
+}
+
+fn send_initiation(
+    tunnel: &mut ClientTunnel,
+    initiator: &Initiator,
+    now: Instant,
+) -> Option<Cipher> {
+    let (gateway, initiation) = (PrivateKey::from_bytes(SECRET.0), initiator.get_initiation());
+    let responder = Responder::new(&gateway, initiation, &EphemeralSource::System)?;
+    let index = initiation.sender_index;
     initiator.accept_response(&tunnel.accept_initiation(responder, index, now)?)
 }
 
@@ -68,8 +80,10 @@ fn the_old_key_works_until_a_packet_on_the_new_one_and_no_stale_assignment_resto
 fn replays_and_expired_sessions_are_refused() {
     let (mut tunnel, now) = (ClientTunnel::default(), Instant::now());
     tunnel.set_configs(build_configs(Some(1), None));
-    let mut cipher = open_session(&mut tunnel, 1, 5, now).unwrap();
-    assert!(open_session(&mut tunnel, 1, 5, now).is_none());
+    let initiator = build_initiator(1, 5);
+    let mut cipher = send_initiation(&mut tunnel, &initiator, now).unwrap();
+    assert!(send_initiation(&mut tunnel, &initiator, now).is_none());
+    assert!(open_session(&mut tunnel, 1, 4, now).is_none());
     let datagram = build_datagram(&mut cipher);
     assert!(
         is_accepted(&mut tunnel, datagram.clone(), now) && !is_accepted(&mut tunnel, datagram, now)
@@ -91,4 +105,61 @@ fn the_timers_send_a_keepalive_and_renew_a_session_that_gets_no_answer() {
     let keys =
         [24, 25, 26, 200].map(|it| tunnel.poll_initiation(now + it * SECOND).map(|it| it.key));
     assert_eq!(keys, [None, Some(1), Some(2), None].map(|it| Some(get_key(it?).public_key())));
+}
+
+#[test]
+fn a_second_initiation_with_the_same_timestamp_is_answered_and_neither_can_be_replayed() {
+    let (mut tunnel, now) = (ClientTunnel::default(), Instant::now());
+    tunnel.set_configs(build_configs(Some(1), None));
+    let initiators = [build_initiator(1, 5), build_initiator(1, 5)];
+    let [_, mut cipher] =
+        initiators.each_ref().map(|it| send_initiation(&mut tunnel, it, now).unwrap());
+    assert!(initiators.iter().all(|it| send_initiation(&mut tunnel, it, now).is_none()));
+    assert!(is_accepted(&mut tunnel, build_datagram(&mut cipher), now));
+}
+
+#[test]
+fn a_key_that_the_previous_gateway_has_retired_is_refused() {
+    let new_key = get_key(2).public_key();
+    let (mut tunnel, now) = (ClientTunnel::new(None, Some(new_key)), Instant::now());
+    tunnel.set_configs(build_configs(Some(1), Some(2)));
+    assert!(open_session(&mut tunnel, 1, 1, now).is_none());
+    assert_eq!(tunnel.get_confirmed_key(), Some(new_key));
+}
+
+#[tokio::test]
+async fn an_initiation_that_precedes_its_key_is_answered_when_the_key_arrives() {
+    use crate::gateway::clients::{ClientServer, ClientSockets};
+
+    let stop = tokio_util::sync::CancellationToken::new();
+    let _guard = stop.clone().drop_guard();
+    let server =
+        ClientServer::start(ClientSockets { socket: None, lan: None, port: 1 }, &stop).unwrap();
+    let node_id = ceview_model::NodeId(1);
+    let set_configs =
+        |configs| server.set_clients([(node_id, configs)].iter(), &<_>::default(), &<_>::default());
+    let send = |number| {
+        let initiator = build_initiator(number, 1);
+        server.handle_datagrams([(PATH, initiator.get_initiation().as_datagram())].into_iter());
+    };
+    let wait_for_answer = |number| {
+        let (key, deadline) = (get_key(number).public_key(), Instant::now() + 30 * SECOND);
+        while server.read_tunnels(|it| it.sessions[UNCONFIRMED].as_ref().map(|it| it.key))
+            != [(node_id, key)]
+        {
+            assert!(Instant::now() < deadline, "key number={number} got no response");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    };
+    // The gateway has no key of its own yet.
+    send(1);
+    set_configs(build_configs(Some(1), None));
+    wait_for_answer(1);
+    // Initiations are handled in order, so the answer to key 3 shows that key 2 was looked up.
+    set_configs(build_configs(Some(1), Some(3)));
+    send(2);
+    send(3);
+    wait_for_answer(3);
+    set_configs(build_configs(Some(1), Some(2)));
+    wait_for_answer(2);
 }

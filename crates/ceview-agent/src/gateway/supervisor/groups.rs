@@ -62,6 +62,11 @@ impl GroupState {
         state.lock().mirror.as_ref().map(|mirror| mirror.paths.clone()).unwrap_or_default()
     }
 
+    pub fn list_mirrored_confirmations(&self) -> BTreeMap<NodeId, ceview_model::WireguardKey> {
+        let Role::Standby { state, .. } = &self.role else { return BTreeMap::new() };
+        state.lock().mirror.as_ref().map(|it| it.confirmed_keys.clone()).unwrap_or_default()
+    }
+
     fn into_mirror(self) -> Mirror {
         match self.role {
             Role::Active { mirror: (_, mirror), .. } => mirror,
@@ -88,10 +93,11 @@ impl Supervisor {
             let mut state = match previous.remove(&group.via) {
                 Some(state) if state.term == group.term => state,
                 earlier => {
-                    let Mirror { keys, paths } =
+                    let Mirror { keys, paths, confirmed_keys } =
                         earlier.map(GroupState::into_mirror).unwrap_or_default();
                     inherited_keys.extend(keys);
                     self.client_paths.extend(paths);
+                    self.inherited_confirmations.extend(confirmed_keys);
                     let mut state = self.create_group_state(group, gateway_id);
                     match &mut state.role {
                         Role::Active { handover, .. } if is_start && self.has_stored_handover => {
@@ -157,13 +163,14 @@ impl Supervisor {
         GroupState { term: group.term, node_ids: BTreeSet::new(), role }
     }
 
-    pub(super) fn update_clients(&self) {
+    pub(super) fn update_clients(&mut self) {
+        let confirmed_keys = std::mem::take(&mut self.inherited_confirmations);
         let groups = self.iter_groups().filter(|(_, state)| state.is_carried());
         let clients = groups.flat_map(|(group, state)| match &state.role {
             Role::Active { .. } => &group.clients,
             Role::Standby { clients, .. } => clients,
         });
-        self.nodes.context.clients.set_clients(clients, &self.client_paths);
+        self.nodes.context.clients.set_clients(clients, &self.client_paths, &confirmed_keys);
     }
 
     pub(super) fn can_reach(&self, link: DeviceLink) -> bool {

@@ -80,6 +80,9 @@ impl Supervisor {
         let get_path = |node_id| nodes.context.clients.get_client(node_id)?.tunnel.lock().path;
         let paths = group.clients.iter().filter_map(|&(id, _)| Some((id, get_path(id)?))).collect();
         is_changed |= std::mem::replace(&mut mirror.paths, paths) != mirror.paths;
+        let get_key = |id| nodes.context.clients.get_client(id)?.tunnel.lock().get_confirmed_key();
+        let keys = group.clients.iter().filter_map(|&(id, _)| Some((id, get_key(id)?))).collect();
+        is_changed |= std::mem::replace(&mut mirror.confirmed_keys, keys) != mirror.confirmed_keys;
         *version += u64::from(is_changed);
         Some(versioned)
     }
@@ -96,11 +99,8 @@ impl Supervisor {
         });
         let nodes = Vec::from_iter(join_all(export).await.into_iter().flatten());
         tracing::warn!(via = %group.via, node_count = nodes.len(), "no controller; giving the standby a copy of the devices' nodes");
-        let clients = group.clients.iter().filter_map(|&(node_id, _)| {
-            let client = self.nodes.context.clients.get_client(node_id)?;
-            Some((node_id, client.tunnel.lock().get_configs().clone()))
-        });
-        Some(NodeCopies { nodes, clients: clients.collect() })
+        // The mirror in the same response has the keys that were confirmed since this assignment.
+        Some(NodeCopies { nodes, clients: group.clients.clone() })
     }
 
     /// Starts the copies of a group whose gateway has failed, and stops the nodes whose copies run.
@@ -135,6 +135,7 @@ impl Supervisor {
         self.write_handover_file().await?;
         let group_state = self.groups.get_mut(&group.via)?;
         self.client_paths.extend(group_state.list_mirrored_paths());
+        self.inherited_confirmations = group_state.list_mirrored_confirmations();
         let Role::Standby { state, clients, .. } = &mut group_state.role else { return None };
         let mut copies = {
             let mut state = Arc::as_ref(state).lock();

@@ -139,3 +139,16 @@ fn a_file_routes_the_range_without_its_exclusions_and_an_endpoint_cannot_add_a_l
         assert_eq!(!status.endpoint.is_empty(), is_valid, "endpoint={endpoint:?}");
     }
 }
+
+#[test]
+fn only_a_rotation_that_selects_a_client_warns_of_its_deadline() {
+    let (fleet, deadline) = (Fleet::with_client(), Some(Duration::from_secs(7200)));
+    let check =
+        |selection| fleet.mesh.check_rotated_clients(&Action::RotateKeys { selection, deadline });
+    let warning = check(NodeSelection::All).unwrap();
+    assert!(
+        warning.contains("1 WireGuard client (printer)") && warning.contains("after 2h"),
+        "{warning}"
+    );
+    assert_eq!(check(NodeSelection::Node("server-1".into())), None);
+}

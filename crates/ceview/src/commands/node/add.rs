@@ -65,11 +65,33 @@ pub fn describe_link(device: &Device) -> String {
 }
 
 pub fn describe_gateways(device: &Device) -> String {
-    let standbys = format_list(&device.standby_gateways);
-    match (&device.active_gateway, device.standby_gateways.is_empty()) {
+    let describe = |name: &String| match device.offline_gateways.contains(name) {
+        true => format!("{name} (offline)"),
+        false => name.clone(),
+    };
+    let standbys = format_list(device.standby_gateways.iter().map(describe));
+    match (device.active_gateway.as_ref().map(describe), device.standby_gateways.is_empty()) {
         (Some(active), true) => format!("{active}, without a standby"),
         (Some(active), false) => format!("{active}; standby: {standbys}"),
         (None, false) => format!("none; waiting for {standbys}"),
         (None, true) => format!("none; start an agent of {} with --gateway", device.via),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_offline_standby_is_marked() {
+        let device = Device {
+            via: "tag:gateway".into(),
+            lan_address: None,
+            wireguard: None,
+            active_gateway: Some("g2".into()),
+            standby_gateways: vec!["g1".into()],
+            offline_gateways: vec!["g1".into()],
+        };
+        assert_eq!(describe_gateways(&device), "g2; standby: g1 (offline)");
     }
 }
