@@ -81,7 +81,8 @@ the report now has only echo requests.
 At first only peerings counted in R8, so a rule change was `complete` while an offline node still passed the removed flow to an unenrolled machine.
 Waiting for every lagging holder of a record would have held changes that remove nothing from it. The search for open flows now lists these pairs like
 peerings, and a pair with an end that never enrolled is behind while its other end is. That test reads the node, not the pair, so the flow stays open
-if the machine is removed meanwhile. The retirement likewise completed without an offline node, and now waits for its lease.
+if the machine is removed meanwhile. If it enrolls and no rule relates the two any more, the pair becomes a dropped peering, for which a revocation waits.
+The retirement likewise completed without an offline node, and now waits for its lease.
 
 A model that tested the guide found that the dry run reported the state in each node's record, also for nodes that were offline, stopped or revoked. The
 controllers cannot know what such a machine filters, so it is listed as `unknown`.

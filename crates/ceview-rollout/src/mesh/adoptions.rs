@@ -276,7 +276,12 @@ impl Mesh {
             let target = members.is_member(machine).then(|| members[machine].name().clone());
             match target.map(|name| self.resolve_peer_target(holder, &PeerTarget::Name(name))) {
                 Some(Ok(_)) => self.add_peering(&mut peerings, holder, machine),
-                _ => peerings.draft.send(holder, Operation::RemovePeer(machine)),
+                // An offline holder keeps the record, and the gates know that only of a dropped peering.
+                Some(Err(_)) => {
+                    self.add_peering(&mut peerings, holder, machine);
+                    self.drop_peering(&mut peerings.draft, holder, machine);
+                }
+                None => peerings.draft.send(holder, Operation::RemovePeer(machine)),
             }
         }
         self.common.publish_unless_empty(peerings.draft, observer);

@@ -217,3 +217,19 @@ fn the_state_of_an_offline_or_revoked_machine_is_unknown() {
     }
     assert_eq!(list_unknown(&fleet), ["server-1", "scanner-1", "scanner-3"]);
 }
+
+#[test]
+fn a_revocation_waits_for_an_offline_node_with_a_record_from_before_the_enrollment() {
+    for is_related in [true, false] {
+        let mut fleet = create_fleet_with_offline_holder();
+        if !is_related {
+            fleet.apply_grants(&[("tag:server", "tag:server", "tcp:443")]);
+        }
+        fleet.enroll("scanner-3").unwrap();
+        fleet.run_for(Duration::from_secs(2));
+        assert_eq!(find_peer(&fleet, "scanner-3", "server-1").is_some(), is_related);
+        let id = fleet.submit(Action::Revoke("scanner-3".into()));
+        assert_awaits_return(&mut fleet, id, "server-1");
+        assert_eq!(find_peer(&fleet, "server-1", "scanner-3"), None);
+    }
+}

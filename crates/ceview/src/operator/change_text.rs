@@ -43,6 +43,10 @@ fn format_latency(change: &Change, unix_ms: Option<u64>) -> Option<String> {
 }
 
 pub fn render_headline(change: &Change) -> String {
+    // The time and the audience of an adoption are those of its first step, not of the latest one.
+    if change.kind == ceview_api::ChangeKind::Adoption {
+        return format!("change {} {}: {}", change.id, format_state(change), change.description);
+    }
     let reached_at =
         change.ended_unix_ms.or(change.enforced_unix_ms).filter(|_| !change.is_aborting);
     let latency =

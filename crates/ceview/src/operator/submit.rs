@@ -185,7 +185,9 @@ pub fn submit_change(
             return wait_for_advance_and_print(options, client, change, arguments.wait_timeout)
                 .await;
         }
-        if !matches!(operation, Operation::StartChange(_)) {
+        let is_later_step = change.kind == ceview_api::ChangeKind::Adoption
+            && !matches!(operation, Operation::Adopt(_));
+        if !is_later_step && !matches!(operation, Operation::StartChange(_)) {
             note_saved(&change);
         }
         wait_and_print(options, client, change, arguments.wait, arguments.wait_timeout).await

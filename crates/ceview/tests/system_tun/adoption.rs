@@ -267,7 +267,12 @@ fn an_abort_and_a_restart_keep_the_old_mesh_and_a_stop_closes_it() {
     exchange_echo(&stream).unwrap();
     assert!(!south.can_connect(north, DENIED_PORT));
 
-    testbed.run_json(&format!("change abort {id}"));
+    let output = testbed.cluster.run_command(&["change", "abort", &id.to_string()]);
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(
+        output.status.success() && !text.contains("saved") && !text.contains("affected"),
+        "{text}"
+    );
     assert!(south.can_connect(north, DENIED_PORT));
     exchange_echo(&stream).unwrap();
 
