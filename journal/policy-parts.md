@@ -1,78 +1,59 @@
-# Policy parts: a design that is not built
+# Policy parts
 
 ## Problem
 
-Teams share one file, one permission and one queue. [Exact blockers](queue-blockers.md) shorten the queue, but a removal that an isolated site holds
-still delays every other team.
+Teams shared one file, one permission and one queue. [Exact blockers](queue-blockers.md) shorten the queue, but a removal that an isolated site holds
+still delayed every other team.
 
 Rules only add access, so the policy can be a union of named parts. A flow that passes is then allowed by some part, and P2 holds for the union if
 each part has only its old and its new version in force. That is the argument for one queue for each part.
 
-## State
+## Started changes
 
-| table | content |
+| option | objection |
 |---|---|
-| `Mesh::policies`, `Mesh::rule_changes` | stay as they are, and are the part `main`. The encoding of version 5 is unchanged |
-| `parts: OrdMap<PartName, Part>`, an added field | a `PolicyStore` with its `RuleQueue`, a `RuleChanges`, and the destination selectors |
-| `rules: Arc<RuleSet>`, with a count for each rule | the union. Views, peerings, `HolderIndex` and usage read it instead of `policies.current().rules`. Two parts can hold the same rule, so a part's delta changes the union only where a count reaches or leaves zero |
-| `Change::part`, `PolicyRequest::part`, `WriteScope::PolicyPart(name)` | added fields, and one variant |
+| One list of started changes and one set of silent pairs for each part | The first design. Barriers, the identities from before a retag and the order of `enforced` belong to the whole mesh, and would have to move out. Not built |
+| One list and one set for the mesh, in which each change and each removal names its parts | Chosen. The search, the barriers and the lazy rule sets work on the union as they did on `main` |
 
-`RuleQueue::list_blockers` and `RuleChanges::count_startable` take the store and the started changes as arguments, so they work on one part unchanged.
-Three things in `RuleChanges` and `Enforcements` belong to the whole mesh and have to move out:
+A queue reads only the removals of its part. A flow that another part still allows is not removed, and that part's own search finds the pair later.
+The union keeps a count only for the rules that several parts have, and does not exist while `main` is alone. A log entry visits only the parts
+whose queue is not empty, and a held queue forces the early search only of its own part's changes.
 
-- `Barriers`, because a node has one session. A barrier's limit is what the union and the removals of all parts can pass.
-- The identities from before a retag, which the lazy search reads from later changes. The simplest way is to search every part before any retag starts.
-- The order of `enforced`. It stays global: generations are one sequence, and a node that has a generation has all earlier ones.
+Change IDs and generations no longer have the same order. `enforced` follows generations, and stays global: if two parts add the same rule, the second
+change has no audience, and would otherwise be enforced before any node had the rule.
 
-## What a part waits for
+## One store for each part
 
-A search compares the part's old rules with the *union* after the change. A flow that another part still allows is not removed, and holds nothing.
-If that other part removes it later, its own search finds the pair. When any part starts a change that adds rules, `forget_allowed_flows` runs for
-each part that has removals.
+About forty functions read "the policy": history, rollback, unseen changes, merges, dry runs. Passing a store to each would have touched all of them.
+`Mesh::select_part` instead returns a copy of the state in which the part's store is swapped with that of `main`, and `apply` swaps it in the same way.
+Merged edits were written at the same time without knowing of parts, and needed only the name of the part in a forwarded request.
 
-A part's queue waits only for its own removals, and for a restore. Changes complete in order within a part, and not across parts.
+The risk is code that reads `policies.current().rules` where it needs the union. The adoption of an old mesh did, and a search of the source found it.
+Such code has to call `get_rules_in_force`.
 
-A change to one part must not cost time for all 200. `RuleChanges::start_changes` now diffs two whole rule sets, and each unsearched change holds
-two. It has to take the delta of the union instead, and keep the part's rule sets only. `advance_rule_changes` visits only the parts that have an open
-change.
-
-## Commands
-
-| command | rule |
-|---|---|
-| `policy part create NAME --dst SELECTOR...` | admin only. Parts may share destinations |
-| `policy apply FILE --part NAME` | Each rule's destination must be one of the part's selectors, or a narrower network. The check is on selectors and not on today's nodes, so that an enrollment or a retag cannot take a rule out of bounds |
-| `policy part remove NAME` | refused until the part is empty and has no open change |
-| `policy get`, `history`, `diff`, `rollback`, with `--part` | each reads that part's store. `--if-match` and a file's base name a change of that part |
-| `token create --scope policy:NAME` | may apply, roll back, start and abort in that part, and may not retag |
-
-A part can use the `groups` and `hosts` of its own file only. Otherwise an edit of `main` would change the rules of other parts outside their queues.
-
-## Tests
-
-The `tests` of `main` run against the union. Parts start in any order relative to each other, so checking the saved versions is not enough:
-
-- A `deny` test has to hold for the union of every current and queued version. It holds for a union exactly if it holds for each member, so a new
-  version is tested alone, and edits of two parts never conflict. A new `deny` test runs against every current and queued version of each part.
-- An `accept` test can depend on any one part. It has to be met by a single part in all of that part's current and queued versions. Two removals in
-  different parts could each rely on the other, so such a request is conditional on the revisions of the parts that it relied on.
+A renumber adds a version to each part's history, but only that of `main` holds the plan. Otherwise a snapshot would have it once for each part.
 
 ## Retags
 
-A retag changes verdicts in every part that has a selector which the node gains or loses. It gets an entry in each of those queues, starts when it
-heads all of them and none has a blocker, and opens a `RuleChange` in each. Entries are in saved order in every queue, so two retags cannot wait for
-each other. A part that gains such a selector while the retag is queued has to get the entry too, ahead of the change that adds the selector.
+| option | objection |
+|---|---|
+| An entry in the queue of each part that the retag touches | A retag that one held part delays would delay all those parts. Not built |
+| It stays in the queue of `main`, and its gate also reads the parts that it touches when it would start | Chosen. Other parts overtake it, so a change to a part is tested with the tags from before and after the queued retags |
 
-A held part thus delays the retags that touch it, and those delay the other parts that they touch. That is the remaining coupling, and
-`change show` has to name it. `node revoke` stays the quarantine that never waits.
+Later changes of `main` still wait behind such a retag. Parts that are held in turn can delay it for longer than any one of them.
 
-## History and rollback
+A flow that a retag removes holds only the parts that allowed traffic of that pair, which takes one more comparison for each touched part. The first
+version passed that comparison one direction of each pair. It classifies only sources, found no part, and held them all.
 
-Each part has its own texts and versions, under one byte limit for all. Retags stay in the history of `main`. A rollback of `main` restores tags as
-it does today; a rollback of another part restores only its text. A renumber translates every part in one entry, and is refused if any part cannot be
-translated.
+## Tests of `main`
+
+Parts start in any order, so checking the newest saved versions is not enough. A `deny` holds for a union exactly if it holds for each rule, so a part
+runs it only on the rules that it adds, and depends on no other part. An `accept` runs on the rules that no queued change removes. Two parts could each
+remove a flow because the other has it, so a request that removes the service of an `accept` is conditional on all other parts. The controller prepares
+it again if one changed, and the operator sees no conflict.
 
 ## Checks
 
-The oracle and the history checker need one range of versions for each part, and accept a flow that any part's range allows. The gate to remove is
-the one that makes a retag wait for every part that it touches.
+The oracle and the history checker keep one range of versions for each part, and accept a flow that some part's range allows. The model check and the
+simulation report P2 without `Gate::PartQueue` and without `Gate::RetaggedParts`. The checker is tested on written histories: a flow that only another
+part's open change would excuse, and a change that waits for another part.

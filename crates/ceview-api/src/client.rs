@@ -45,6 +45,7 @@ pub struct Client {
     timeout: Duration,
     is_stale_allowed: bool,
     write_query: WriteQuery,
+    part: PartQuery,
     known_policy: Arc<Mutex<KnownPolicy>>,
     has_saved_write: Arc<AtomicBool>,
 }
@@ -61,6 +62,7 @@ impl Client {
             timeout: Self::DEFAULT_TIMEOUT,
             is_stale_allowed: false,
             write_query: WriteQuery::default(),
+            part: PartQuery::default(),
             known_policy: Arc::default(),
             has_saved_write: Arc::default(),
         })
@@ -79,6 +81,11 @@ impl Client {
     /// Sets the `message`, `force` and `max_ended` of each submitted or previewed operation.
     pub fn with_write_query(self, write_query: WriteQuery) -> Self {
         Self { write_query, ..self }
+    }
+
+    /// Makes each read of the policy, and each write, refer to the part `part`.
+    pub fn with_part(self, part: Option<String>) -> Self {
+        Self { part: PartQuery { part }, ..self }
     }
 
     /// Returns whether a controller has saved a write of this client or of a clone. An unchanged
@@ -128,7 +135,8 @@ impl Client {
         operation: &Operation,
         dry_run: bool,
     ) -> Result<Outcome, ClientError> {
-        let query = &WriteQuery { dry_run, ..self.write_query.clone() };
+        let query =
+            &WriteQuery { dry_run, part: self.part.part.clone(), ..self.write_query.clone() };
         let Operation::ApplyPolicy(request) = operation else {
             return self.send_write(operation.to_path_and_body(), query).await;
         };
@@ -230,13 +238,13 @@ impl Client {
 
     /// Returns the newest saved policy. The next submitted text is sent as a patch of it.
     pub async fn get_policy(&self) -> Result<PolicyText, ClientError> {
-        let policy: PolicyText = self.get("/v1/policy", &()).await?;
+        let policy: PolicyText = self.get("/v1/policy", &self.part).await?;
         self.set_known_policy(KnownPolicy { text: policy.text.as_str().into() });
         Ok(policy)
     }
 
     pub async fn get_policy_version(&self, id: u64) -> Result<PolicyText, ClientError> {
-        self.get(&format!("/v1/policy/versions/{id}"), &()).await
+        self.get(&format!("/v1/policy/versions/{id}"), &self.part).await
     }
 
     /// Lists up to `limit` retained policies, newest first.
@@ -244,15 +252,23 @@ impl Client {
         &self,
         limit: usize,
     ) -> Result<Vec<PolicyVersion>, ClientError> {
-        self.list("/v1/policy/versions", &(), limit).await
+        self.list("/v1/policy/versions", &self.part, limit).await
     }
 
     pub async fn get_policy_usage(&self) -> Result<PolicyUsage, ClientError> {
-        parse_json(&self.get_bytes("/v1/policy/usage", &[], SURVEY_DURATION).await?)
+        parse_json(
+            &self.get_bytes("/v1/policy/usage", &[to_query(&self.part)], SURVEY_DURATION).await?,
+        )
     }
 
     pub async fn diff_policies(&self, query: DiffQuery) -> Result<PolicyDiff, ClientError> {
-        self.get("/v1/policy/diff", &query).await
+        let queries = [to_query(&query), to_query(&self.part)];
+        parse_json(&self.get_bytes("/v1/policy/diff", &queries, Duration::ZERO).await?)
+    }
+
+    /// Lists the parts of the policy in name order, with `main` first.
+    pub async fn list_parts(&self) -> Result<Vec<PolicyPart>, ClientError> {
+        self.get("/v1/parts", &()).await
     }
 
     pub async fn explain_flow(&self, query: &ExplainQuery) -> Result<Explanation, ClientError> {

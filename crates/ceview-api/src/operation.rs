@@ -15,6 +15,9 @@ pub enum Operation {
     ApplyPolicy(PolicyRequest),
     EditPolicy(crate::PolicyEditRequest),
     RollBackPolicy(RollbackRequest),
+    CreatePart(crate::PartRequest),
+    SetPartDestinations(String, crate::DestinationsRequest),
+    RemovePart(String),
     Renumber(RenumberRequest),
     Adopt(crate::AdoptionRequest),
     ReleaseRange(ReleaseRangeRequest),
@@ -44,10 +47,16 @@ pub enum Operation {
 impl Operation {
     pub(crate) fn to_path_and_body(&self) -> (String, Vec<u8>) {
         let to_node_path = |name, verb| format!("/v1/nodes/{}/{verb}", encode_segment(name));
+        let to_part_path = |name, verb| format!("/v1/parts/{}/{verb}", encode_segment(name));
         match self {
             Self::ApplyPolicy(body) => ("/v1/policy".into(), to_json(body)),
             Self::EditPolicy(body) => ("/v1/policy/edit".into(), to_json(body)),
             Self::RollBackPolicy(body) => ("/v1/policy/rollback".into(), to_json(body)),
+            Self::CreatePart(body) => ("/v1/parts".into(), to_json(body)),
+            Self::SetPartDestinations(name, body) => {
+                (to_part_path(name, "destinations"), to_json(body))
+            }
+            Self::RemovePart(name) => (to_part_path(name, "remove"), Vec::new()),
             Self::Renumber(body) => ("/v1/renumber".into(), to_json(body)),
             Self::Adopt(body) => ("/v1/adoption".into(), to_json(body)),
             Self::ReleaseRange(body) => ("/v1/retired-ranges/release".into(), to_json(body)),

@@ -14,6 +14,8 @@ pub(crate) struct Change<'a> {
     pub id: ChangeId,
     pub request: RequestId,
     pub action: &'a Action,
+    /// The part of the policy that a rule change replaces. It is empty for `main`.
+    pub part: &'a str,
     pub requested_at: Timestamp,
     pub saved_at: Timestamp,
     /// When the request would have been sent, had the cluster not held up an earlier one.
@@ -40,6 +42,18 @@ impl Change<'_> {
             Action::RotateKeys { .. } => ChangeKind::KeyRotation,
             _ => ChangeKind::Revocation,
         }
+    }
+
+    pub fn has_retags(&self) -> bool {
+        matches!(self.action, Action::ApplyPolicy { retags, .. } if !retags.is_empty())
+    }
+
+    /// Returns whether the rule change `later` can have to wait for this one (R9).
+    pub fn may_hold(&self, later: &Change) -> bool {
+        self.part == later.part
+            || self.has_retags()
+            || later.has_retags()
+            || self.id == Restore::CHANGE_ID
     }
 
     pub fn get_last_state(&self) -> Option<ChangeState> {
@@ -135,7 +149,7 @@ impl<'a> Changes<'a> {
     fn add_requests(&mut self, history: &'a History, findings: &mut Findings) {
         let mut requests = BTreeMap::new();
         let (mut due_times, mut held_requests) = (BTreeMap::new(), BTreeSet::new());
-        let mut follow_ups = Vec::new();
+        let (mut follow_ups, mut parts) = (Vec::new(), BTreeMap::new());
         let (mut staged_requests, mut advances) =
             (BTreeSet::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
         for &(time, ref event) in &history.events {
@@ -144,6 +158,7 @@ impl<'a> Changes<'a> {
                     requests.entry(*request).or_insert((time, &**action, None));
                 }
                 Event::Due { request } => drop(due_times.insert(*request, time)),
+                Event::InPart { request, part } => drop(parts.insert(*request, &**part)),
                 Event::NeedsApproval { request } => drop(held_requests.insert(*request)),
                 Event::Staged { request } => drop(staged_requests.insert(*request)),
                 Event::Advanced { change, requested_at, nodes } => {
@@ -188,6 +203,7 @@ impl<'a> Changes<'a> {
                 id,
                 request,
                 action,
+                part: parts.get(&request).copied().unwrap_or_default(),
                 requested_at,
                 saved_at,
                 due_at: due_times.get(&request).copied().unwrap_or(requested_at),

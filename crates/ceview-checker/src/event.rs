@@ -166,6 +166,11 @@ pub enum Event {
     },
     /// Recorded once by each process with control-only nodes, at its end.
     ControlOnlySummary(Box<ControlOnlySummary>),
+    /// The rule change of `request` replaces only the rules of `part`. Any other is of the part `main`.
+    InPart {
+        request: RequestId,
+        part: Box<str>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

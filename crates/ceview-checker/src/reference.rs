@@ -1,8 +1,9 @@
 //! The reference model of the policy: which flows each version of the rules allows.
 //!
-//! Version 0 denies everything. Version `n` results from the `n`-th rule change in saved order.
+//! Version 0 denies everything. Version `n` results from the `n`-th rule change in saved order,
+//! or in the order of their generations if the policy has parts. It has the rules of all parts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use foldhash::{HashMap, HashSet};
@@ -44,6 +45,8 @@ pub(crate) struct Reference {
     pub verdicts: Vec<Verdicts>,
     /// By flow: whether a reply is allowed in its own right, as a flow to the source port.
     pub reverse_verdicts: Vec<Verdicts>,
+    /// By flow, if the policy has parts: the verdicts of each part that ever allows it.
+    pub part_verdicts: Vec<BTreeMap<String, Verdicts>>,
     /// By rule change.
     pub effects: Vec<RuleEffect>,
     /// By node: each group that it belonged to in some version.
@@ -80,6 +83,8 @@ struct Evaluator<'a> {
     /// By node: the groups that it belongs to whatever its tags, then those of its tags.
     memberships: Vec<[Vec<GroupId>; 2]>,
     rules: Rules,
+    /// Empty unless the policy has parts.
+    part_rules: BTreeMap<String, Rules>,
 }
 
 /// What one rule change adds and removes.
@@ -95,8 +100,12 @@ struct Difference {
 impl Reference {
     pub fn build(history: &History, rule_changes: &[&Change], plans: &AddressPlans) -> Self {
         let mut evaluator = Evaluator::new(history, plans);
+        if rule_changes.iter().any(|change| !change.part.is_empty()) {
+            evaluator.part_rules.insert(String::new(), Rules::default());
+        }
         let verdicts = vec![Verdicts::default(); history.flows.len()];
         let mut reference = Self {
+            part_verdicts: vec![BTreeMap::new(); history.flows.len()],
             reverse_verdicts: verdicts.clone(),
             verdicts,
             effects: Vec::new(),
@@ -163,6 +172,21 @@ impl Reference {
                         .set(version, evaluator.allows(source, destination, flow.protocol, port));
                 }
             };
+            let parts = evaluator.part_rules.iter();
+            for (part, rules) in parts.filter(|(part, _)| is_retagged || *part == change.part) {
+                let is_allowed = evaluator.allows_in(
+                    rules,
+                    [flow.source, flow.destination],
+                    flow.protocol,
+                    flow.port,
+                );
+                if is_allowed || self.part_verdicts[index].contains_key(part) {
+                    self.part_verdicts[index]
+                        .entry(part.clone())
+                        .or_default()
+                        .set(version, is_allowed);
+                }
+            }
             let verdicts = &mut self.verdicts[index];
             update(verdicts, flow.source, flow.destination, flow.port);
             if flow.protocol == Protocol::Udp {
@@ -189,8 +213,9 @@ impl Reference {
 
 impl<'a> Evaluator<'a> {
     fn new(history: &History, plans: &'a AddressPlans) -> Self {
-        let (group_ids, network_groups, rules) = Default::default();
-        let mut evaluator = Self { plans, group_ids, network_groups, memberships: vec![], rules };
+        let (group_ids, network_groups, rules, part_rules) = Default::default();
+        let mut evaluator =
+            Self { plans, group_ids, network_groups, memberships: vec![], rules, part_rules };
         for node in history.nodes.iter().map(|node| node.get_declaration()) {
             let groups = [Group::Any, Group::Name(node.name.clone())];
             let ids = groups.map(|group| evaluator.intern_group(group));
@@ -205,7 +230,8 @@ impl<'a> Evaluator<'a> {
             return Difference::default();
         };
         let valid_plans = self.plans.list_valid(change.requested_at, change.saved_at);
-        let difference = policy.as_ref().map(|policy| self.replace_rules(policy, &valid_plans));
+        let difference =
+            policy.as_ref().map(|policy| self.replace_rules(change.part, policy, &valid_plans));
         let retags = retags.iter().filter(|(node, tags)| self.replace_tags(*node, tags));
         Difference {
             retagged_nodes: retags.map(|retag| retag.0).collect(),
@@ -313,7 +339,7 @@ impl<'a> Evaluator<'a> {
         std::mem::replace(&mut self.memberships[node as usize][1], ids.clone()) != ids
     }
 
-    fn replace_rules(&mut self, policy: &Policy, valid_plans: &[usize]) -> Difference {
+    fn replace_rules(&mut self, part: &str, policy: &Policy, valid_plans: &[usize]) -> Difference {
         let mut rules = Rules::default();
         for grant in &policy.grants {
             let [sources, destinations] = [&grant.sources, &grant.destinations].map(|selectors| {
@@ -323,6 +349,12 @@ impl<'a> Evaluator<'a> {
                 for &destination in &destinations {
                     rules.entry((source, destination)).or_default().extend(&grant.services);
                 }
+            }
+        }
+        if !self.part_rules.is_empty() {
+            self.part_rules.insert(part.into(), std::mem::take(&mut rules));
+            for (pair, services) in self.part_rules.values().flatten() {
+                rules.entry(*pair).or_default().extend(services);
             }
         }
         let mut difference = Difference::default();
@@ -354,9 +386,19 @@ impl<'a> Evaluator<'a> {
         protocol: Protocol,
         port: u16,
     ) -> bool {
+        self.allows_in(&self.rules, [source, destination], protocol, port)
+    }
+
+    fn allows_in(
+        &self,
+        rules: &Rules,
+        [source, destination]: [NodeIndex; 2],
+        protocol: Protocol,
+        port: u16,
+    ) -> bool {
         self.iter_groups(source)
             .flat_map(|from| self.iter_groups(destination).map(move |to| (from, to)))
-            .filter_map(|pair| self.rules.get(&pair))
+            .filter_map(|pair| rules.get(&pair))
             .flatten()
             .any(|service| service.contains(protocol, port))
     }

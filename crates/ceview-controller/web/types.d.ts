@@ -48,6 +48,7 @@ export interface Change {
   is_aborting: boolean;
   is_provisional: boolean;
   skipped_by: number | null;
+  part: string | null;
   held_node_count: number;
   saved_unix_ms: number;
   enforced_unix_ms: number | null;
@@ -242,4 +243,13 @@ export interface AdoptionStatus {
   denied_flow_count: number;
   fallbacks: { sender: string; receiver: string }[];
   fallback_count: number;
+}
+
+export interface PolicyPart {
+  name: string;
+  destinations: string[];
+  policy_id: number;
+  rule_count: number;
+  open_count: number;
+  queued_count: number;
 }

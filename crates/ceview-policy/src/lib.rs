@@ -40,7 +40,7 @@ pub use limits::{
 pub use merge::{MergeConflict, merge_policy, merge_texts};
 pub use names::{find_similar, validate_name, validate_tag, validate_user};
 pub use node_classes::NodeTable;
-pub use policy::{CheckReport, Compiler, Explanation, Policy, PolicyEntry, RuleMatch};
+pub use policy::{CheckReport, Compiler, Explanation, Policy, PolicyEntry, RuleMatch, Verdict};
 pub use service::parse_probe;
 pub use table::{CsvError, write_table};
 pub use test_runner::TestedNodes;

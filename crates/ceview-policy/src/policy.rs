@@ -18,7 +18,7 @@ use crate::error::{Diagnostic, Diagnostics, Location, PolicyError, PolicyErrors}
 use crate::names::{normalize_name, quote};
 use crate::rewrite::rewrite_literals;
 use crate::statement::Statement;
-use crate::test_runner::{TestedNodes, run_assertions};
+use crate::test_runner::{Assertion, TestedNodes, run_assertions};
 
 #[derive(Clone, Debug)]
 pub struct Policy {
@@ -54,6 +54,13 @@ pub struct PolicyEntry {
     /// The start of its text, on one line.
     pub excerpt: String,
     pub rules: Vec<Rule>,
+}
+
+/// What one of the `tests` expects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Accept,
+    Deny,
 }
 
 /// Why a flow is allowed or denied.
@@ -191,9 +198,7 @@ impl Policy {
 
     /// Verifies that each node name in the policy is one of `nodes`, then runs the `tests`.
     pub fn check_nodes(&self, nodes: TestedNodes<'_>) -> Result<CheckReport, PolicyErrors> {
-        let mut diagnostics = Diagnostics::default();
-        validate_node_names(&self.document, nodes.subjects, &mut diagnostics);
-        diagnostics.into_result(&self.text)?;
+        self.check_node_names(nodes.subjects)?;
         self.run_tests(nodes)?;
         Ok(CheckReport {
             rule_count: self.rules.as_slice().len(),
@@ -208,6 +213,43 @@ impl Policy {
         let notes = Vec::from_iter(parts.map(|part| part.clone().locate(&self.text)));
         run_assertions(&self.document.assertions, &self.rules, nodes, &notes, &mut diagnostics);
         diagnostics.into_result(&self.text)
+    }
+
+    /// Verifies that each node name in the policy is one of `subjects`.
+    pub fn check_node_names(&self, subjects: &[Subject<'_>]) -> Result<(), PolicyErrors> {
+        let mut diagnostics = Diagnostics::default();
+        validate_node_names(&self.document, subjects, &mut diagnostics);
+        diagnostics.into_result(&self.text)
+    }
+
+    pub fn has_tests(&self) -> bool {
+        !self.document.assertions.is_empty()
+    }
+
+    /// Returns whether a test expects `verdict` for a service of one of `rules`.
+    pub fn has_test_of(&self, rules: &[Rule], verdict: Verdict) -> bool {
+        let services = HashSet::from_iter(rules.iter().map(|rule| rule.service));
+        self.iter_assertions(verdict).any(|Assertion { protocols, port, .. }| {
+            services.iter().any(|service| protocols.iter().any(|&it| service.contains(it, *port)))
+        })
+    }
+
+    /// Runs the `tests` that expect `verdict` on `rules`, which need not be the policy's own.
+    pub fn run_tests_on(
+        &self,
+        rules: &RuleSet,
+        verdict: Verdict,
+        nodes: TestedNodes<'_>,
+    ) -> Result<(), PolicyErrors> {
+        let mut diagnostics = Diagnostics::default();
+        let assertions = Vec::from_iter(self.iter_assertions(verdict).cloned());
+        run_assertions(&assertions, rules, nodes, &[], &mut diagnostics);
+        diagnostics.into_result(&self.text)
+    }
+
+    fn iter_assertions(&self, verdict: Verdict) -> impl Iterator<Item = &Assertion> {
+        let assertions = self.document.assertions.iter();
+        assertions.filter(move |it| it.is_allowed == (verdict == Verdict::Accept))
     }
 
     /// Returns the text with each address, CIDR and address range replaced by its translation, or

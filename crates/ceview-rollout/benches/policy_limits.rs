@@ -369,6 +369,70 @@ fn measure_history() {
     assert!(added_mb < 50 && *bench.mesh.get_current_policy().text == first_text);
 }
 
+/// Toggles one grant of one of 200 sites, with all sites in `main` or each in a part. `main` has a test
+/// of the toggled port if `has_tests` is set.
+fn measure_site_changes(mut bench: Bench, has_parts: bool, has_tests: bool) {
+    const SITE_COUNT: u32 = 200;
+    const CHANGE_COUNT: u32 = 100;
+    let list_grants = |site: u32, count: u32| {
+        let tag = format!("tag:site-{site}");
+        (0..count).map(move |index| format_grant(&tag, &tag, &format!("tcp:{}", 1000 + 2 * index)))
+    };
+    let tests = r#""tests": [{"src": "tag:site-1", "deny": ["tag:site-2:1050"]}],"#;
+    let tests = if has_tests { tests } else { "" };
+    let get_part = |site: u32| PartName::parse(&format!("site-{site}")).unwrap();
+    let build_text = |site: u32, count: u32| match has_parts {
+        true => (get_part(site), format_policy("", list_grants(site, count))),
+        false => {
+            let grants =
+                (0..SITE_COUNT).flat_map(|it| list_grants(it, if it == site { count } else { 25 }));
+            (PartName::MAIN, format_policy(tests, grants))
+        }
+    };
+    let prepare = |bench: &Bench, (part, text): &(PartName, String)| {
+        let mesh = bench.mesh.select_part(part).unwrap();
+        let action = Action::ApplyPolicy(mesh.plan_policy(text, Vec::new()).unwrap().0);
+        mesh.prepare_request(Request::new(bench.now_ms.into(), "bench", action)).unwrap()
+    };
+    bench.submit_text(&format_policy(tests, [])).unwrap();
+    bench
+        .submit(Action::SetSettings(Settings {
+            is_overlapping: true,
+            ..bench.mesh.settings().clone()
+        }))
+        .unwrap();
+    for site in 0..if has_parts { SITE_COUNT } else { 1 } {
+        if has_parts {
+            let destinations =
+                bench.mesh.parse_destinations(&[format!("tag:site-{site}")]).unwrap();
+            bench.submit(Action::CreatePart { name: get_part(site), destinations }).unwrap();
+        }
+        bench.propose(prepare(&bench, &build_text(site, 25))).unwrap();
+    }
+    bench.settle();
+    let mut times = [Vec::new(), Vec::new()];
+    for index in 0..CHANGE_COUNT {
+        let (text, started_at) = (build_text(index / 2, 26 - index % 2), Instant::now());
+        let request = prepare(&bench, &text);
+        let prepared_at = Instant::now();
+        bench.propose(request).unwrap();
+        times[1].push(prepared_at.elapsed());
+        times[0].push(prepared_at - started_at);
+        bench.settle();
+    }
+    let [prepare, apply] = times.map(|mut times| {
+        times.sort();
+        format!(
+            "median {:>8.2?}, p90 {:>8.2?}",
+            times[times.len() / 2],
+            times[times.len() * 9 / 10]
+        )
+    });
+    println!(
+        "  has_parts={has_parts:<5} has_tests={has_tests:<5}  prepare: {prepare}  apply: {apply}"
+    );
+}
+
 fn main() {
     let filter =
         std::env::args().skip(1).find(|argument| !argument.starts_with('-')).unwrap_or_default();
@@ -379,6 +443,11 @@ fn main() {
     let bench = Bench::new();
     for (_, generate) in list_policies().iter().filter(|(name, _)| is_selected(name)) {
         measure_policy(bench.clone(), &generate());
+    }
+    if is_selected("a change for one of 200 sites") {
+        for (has_parts, has_tests) in [(false, false), (true, false), (false, true), (true, true)] {
+            measure_site_changes(bench.clone(), has_parts, has_tests);
+        }
     }
     for selector in ["node-1", "10.0.0.1"] {
         if is_selected(&format!("queued policies of 20000 grants that name {selector}")) {

@@ -50,6 +50,8 @@ pub enum Behavior {
     PacedWaves,
     /// A pass over the peerings takes many entries, and a generation stores a new peer once (R23).
     SlicedPeeringPasses,
+    /// The policy is a union of parts, each with its own queue (R9).
+    PolicyParts,
 }
 
 impl FormatVersion {

@@ -18,7 +18,7 @@ pub(crate) use self::enforcement::Enforcements;
 pub(crate) use self::responsiveness::get_silence_start;
 use crate::common::Common;
 use crate::invariant::ensure;
-use crate::{ClusterTime, InvariantError, Refusal};
+use crate::{ClusterTime, InvariantError, PartName, Refusal};
 
 const MAX_CHANGE_COUNT: usize = 20_000;
 
@@ -84,6 +84,9 @@ pub struct Change {
     /// Set on a queued rule change that a later one skipped. It ends as `Aborted`.
     #[serde(with = "ceview_model::encoding::added")]
     pub skip: Option<Skip>,
+    /// The part whose queue and history have this rule change. It is `main` for the other kinds.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub part: PartName,
 }
 
 /// No node has had the rules of a change, because a later one left the queue in its place (R9).
@@ -184,6 +187,7 @@ impl ChangeLog {
             cut_off_nodes: BTreeSet::new(),
             message: None,
             skip: None,
+            part: PartName::MAIN,
         };
         self.all.insert(id, Arc::new(change));
         self.open.insert(id);
@@ -235,6 +239,10 @@ impl ChangeLog {
         for id in Vec::from_iter(self.all.range(first_id..).map(|(&id, _)| id)) {
             self.get_mut(id).message = Some(message.clone());
         }
+    }
+
+    pub fn set_part(&mut self, id: ChangeId, part: PartName) {
+        self.get_mut(id).part = part;
     }
 
     pub fn mark_skipped(&mut self, id: ChangeId, skip: Skip) {

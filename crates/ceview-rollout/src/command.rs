@@ -8,14 +8,14 @@ use std::time::Duration;
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{
     AddressReport, ChangeId, ControlPath, Endpoints, Generation, Identity, IdentityKey, InstanceId,
-    LockId, NodeId, ProxyListener, Release, RuleDelta, RuleSet, WireguardKey,
+    LockId, NodeId, ProxyListener, Release, RuleDelta, RuleSet, Selector, WireguardKey,
 };
 use ceview_policy::TextPatch;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{AckSets, ClusterTime, NodeSet, Refusal, Settings, Stamp, Token, TokenHash};
+use crate::{AckSets, ClusterTime, NodeSet, PartName, Refusal, Settings, Stamp, Token, TokenHash};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -352,6 +352,17 @@ pub enum Action {
     Adopt {
         is_staged: bool,
     },
+    /// Adds an empty part of the policy, which can grant access only to `destinations`.
+    CreatePart {
+        name: PartName,
+        destinations: Vec<Selector>,
+    },
+    SetPartDestinations {
+        name: PartName,
+        destinations: Vec<Selector>,
+    },
+    /// Removes a part that has no rules and no open change, with its history and its token scopes.
+    RemovePart(PartName),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -379,6 +390,21 @@ pub struct PolicyRequest {
     /// For a rollback: nodes from this ID on joined after its literals were checked (R22).
     #[serde(with = "ceview_model::encoding::added")]
     pub next_node_id: Option<NodeId>,
+    /// Set by `Mesh::prepare_request` to the selected part, as is `part_basis`.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub part: PartName,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub part_basis: Option<PartBasis>,
+}
+
+/// The state of the other parts against which the tests of `main` ran for a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartBasis {
+    pub(crate) main_revision: u64,
+    /// The newest saved change of `main`, if the request depends on tags.
+    pub(crate) main_id: Option<ChangeId>,
+    /// Set if a test depends on the rules of a part that is neither `main` nor the request's.
+    pub(crate) parts_revision: Option<u64>,
 }
 
 /// The state of the policy store on which a request was prepared.
@@ -387,6 +413,9 @@ pub struct PolicyBasis {
     pub(crate) revision: u64,
     /// A later rule change outdates the request only if it retags one of the same nodes.
     pub(crate) newest_id: ChangeId,
+    /// That of the parts other than `main`. Only a [`PartBasis`] makes a request depend on it.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) parts_revision: u64,
 }
 
 /// A policy, as its difference from an earlier one.
@@ -404,6 +433,11 @@ pub struct PolicyTranslation {
     /// Each literal and its translation. Nodes that join meanwhile can change the address plan.
     pub(crate) networks: BTreeMap<Ipv4Net, Ipv4Net>,
     pub(crate) edits: Vec<PolicyEdit>,
+    /// The same for the other parts. It omits those whose texts stay as they are.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) part_edits: BTreeMap<PartName, Vec<PolicyEdit>>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) parts_revision: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,10 @@ pub enum Gate {
     PreviousRuleChange,
     /// A change skips older queued ones only if it allows every removed flow that can pass (R9).
     SkippedRuleChanges,
+    /// A retag waits for each part whose verdicts it changes, and holds those that lose a flow (R9).
+    RetaggedParts,
+    /// The queue of a part other than `main` waits for the flows that this part removed (R9).
+    PartQueue,
     /// A node with a barrier receives no generation until its return is committed (R8).
     AdmissionBarrier,
     /// Only a node that has stopped is removed without its offline peers (R8).
@@ -87,10 +91,12 @@ pub enum Gate {
 
 impl Gate {
     /// Omits the two gates that only a mesh with devices has.
-    pub const ALL: [Self; 38] = [
+    pub const ALL: [Self; 40] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::SkippedRuleChanges,
+        Self::RetaggedParts,
+        Self::PartQueue,
         Self::AdmissionBarrier,
         Self::StoppedNode,
         Self::EnforcedBacklog,

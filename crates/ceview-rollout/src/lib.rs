@@ -27,6 +27,7 @@ mod node_bits;
 mod node_map;
 mod node_set;
 mod observer;
+mod parts;
 mod peering;
 mod policy_store;
 mod previous_release;
@@ -58,11 +59,12 @@ pub use generations::Publication;
 pub use invariant::InvariantError;
 pub use membership::{CutOffReason, Lease, Node, NodeState};
 pub use mesh::{
-    Admission, AdmissionRequest, DecodeError, FormatVersion, HostAddresses, Mesh, PolicySnapshot,
-    validate_tag_count,
+    Admission, AdmissionRequest, DecodeError, FormatVersion, HostAddresses, Mesh, PartSummary,
+    PolicySnapshot, validate_tag_count,
 };
 pub use node_set::NodeSet;
 pub use observer::{Notice, Observer};
+pub use parts::PartName;
 pub use peering::FormerPeerings;
 pub use policy_store::{PolicyStep, PolicyVersion, TextEdit, VersionEntry, VersionState};
 pub use progress::{

@@ -25,6 +25,7 @@ mod invariants;
 mod lost_history;
 mod new_addresses;
 mod open_flows;
+mod parts;
 mod peerings;
 mod policies;
 mod policy_history;
@@ -56,6 +57,7 @@ pub use self::controller_hosts::HostAddresses;
 pub use self::enrollment::validate_tag_count;
 pub use self::format::{DecodeError, FormatVersion};
 pub(crate) use self::lost_history::SkipOffset;
+pub use self::parts::PartSummary;
 pub use self::policy_history::PolicySnapshot;
 use crate::address_pool::AddressPool;
 use crate::address_reports::AddressReports;
@@ -84,6 +86,7 @@ pub struct Mesh {
     pub(crate) tokens: Tokens,
     pub(crate) token_cleanup: TokenCleanup,
     pub(crate) addresses: AddressPool,
+    /// That of the selected part, which is `main` in the replicated state.
     pub(crate) policies: PolicyStore,
 
     pub(crate) prepeering: Prepeering,
@@ -130,11 +133,14 @@ pub struct Mesh {
     pub(crate) adoption: Arc<crate::adoption::Adoption>,
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) wave_credit: crate::waves::WaveCredit,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) parts: crate::parts::Parts,
 }
 
 impl Mesh {
     /// Applies the next log entry, and then takes every step whose gate is open.
     pub fn apply(&mut self, entry: &Entry, observer: &mut impl Observer) -> Reply {
+        self.set_selected_part(&crate::PartName::MAIN);
         self.common.clock.advance(entry.stamp);
         let now = self.now();
         self.common.members.expire_reachable(now);
@@ -304,7 +310,7 @@ impl Mesh {
             head: self.head(),
             local: self.rotations.to_local_record(record),
             key_request: self.get_key_request(node_id),
-            rules: self.policies.select_rules(record.as_subject()),
+            rules: self.select_rules(record.as_subject()),
             peers: (peerings.map(|(&id, end)| (id, self.build_peer(id, end.created))))
                 .chain(self.iter_legacy_peers(node_id))
                 .collect(),

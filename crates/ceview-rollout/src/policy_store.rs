@@ -15,13 +15,13 @@ use serde::{Deserialize, Serialize};
 pub use self::edits::TextEdit;
 use self::history::Retag;
 pub use self::history::{PolicyVersion, VersionEntry, VersionState};
-use self::holder_index::HolderIndex;
+pub(crate) use self::holder_index::HolderIndex;
 pub(crate) use self::texts::{TextId, TextLog};
 use crate::common::Common;
 use crate::invariant::ensure;
 use crate::membership::Members;
 use crate::rule_change::RuleQueue;
-use crate::{Behavior, CompiledPolicy, InvariantError, PolicyEdit, Refusal};
+use crate::{Behavior, CompiledPolicy, InvariantError, PartName, PolicyEdit, Refusal};
 
 /// The text of a mesh that has no policy yet, which denies everything.
 pub const INITIAL_POLICY_TEXT: &str = "{\n  \"grants\": [],\n}\n";
@@ -77,6 +77,8 @@ pub(crate) struct PolicyStore {
     /// The increments of `revision` by starts, which keep the saved policy. 0 at state version 5.
     #[serde(with = "ceview_model::encoding::added")]
     start_count: u64,
+    #[serde(with = "ceview_model::encoding::added")]
+    part: PartName,
     /// That of the current rules. The first view that needs it builds it, outside `apply`.
     #[serde(skip)]
     holder_index: Arc<OnceLock<HolderIndex>>,
@@ -115,11 +117,23 @@ impl PolicyStore {
             first_position,
             version_bytes: 0,
             first_node_ids: imbl::OrdMap::new(),
+            part: PartName::MAIN,
             holder_index: Arc::default(),
             compiler: Arc::default(),
         };
         store.version_bytes = store.count_version_bytes();
         store
+    }
+
+    /// Returns the store of the new, empty `part`.
+    pub fn new_part(part: PartName, revision: u64, address_version: u64) -> Self {
+        let mut store = Self { part, revision, ..Self::default() };
+        store.current.address_version = address_version;
+        store
+    }
+
+    pub fn part(&self) -> &PartName {
+        &self.part
     }
 
     pub fn current(&self) -> &CompiledPolicy {

@@ -11,10 +11,10 @@ mod rule_edits;
 mod service_lookup;
 mod silent_pairs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Generation, Identity, NodeId, RuleSet, Subject};
+use ceview_model::{ChangeId, Generation, Identity, NodeId, RuleDelta, RuleSet, Subject};
 use serde::{Deserialize, Serialize};
 
 use self::barriers::Barriers;
@@ -23,7 +23,7 @@ use self::drafts::{changes_relations, draft_retags, draft_rule_edits};
 pub(crate) use self::flow_index::OpenFlowIndex;
 pub(crate) use self::forecast::list_offline_pairs;
 use self::queue::QueueReview;
-pub(crate) use self::queue::{Blocker, RuleQueue};
+pub(crate) use self::queue::{Blocker, QueueContext, RuleQueue};
 use self::rule_edits::draft_reclassified_rules;
 pub(crate) use self::rule_edits::list_holders;
 use self::silent_pairs::SilentPairs;
@@ -32,8 +32,9 @@ use crate::common::Common;
 use crate::generations::Draft;
 use crate::invariant::ensure;
 use crate::node_map::iter_ids;
+use crate::parts::PartSet;
 use crate::policy_store::QueuedRuleChange;
-use crate::{Behavior, Observer};
+use crate::{Behavior, Change, Observer, PartName};
 use crate::{ClusterTime, Gate, InvariantError, OpenFlow, PendingResponse, ResponseKind};
 
 type Identities = BTreeMap<NodeId, Arc<Identity>>;
@@ -48,6 +49,9 @@ pub(crate) struct RuleChange {
     /// Only a suspected instance can pass what this change or an earlier one removed (R33).
     #[serde(with = "ceview_model::encoding::added")]
     pub is_provisional: bool,
+    /// Its own part, and those whose verdicts its retags change.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub parts: PartSet,
 }
 
 /// The traffic that a change removed and that may still flow.
@@ -60,6 +64,9 @@ enum Exposure {
         /// The rules that the change led to, once a later change has replaced them.
         #[serde(with = "ceview_model::encoding::added")]
         rules: Option<Arc<RuleSet>>,
+        /// If the change has several parts, the previous rules of each, in the same order.
+        #[serde(with = "ceview_model::encoding::added")]
+        previous_part_rules: Vec<Arc<RuleSet>>,
     },
     /// The search has put the flows into [`SilentPairs`]. The list is always empty, and keeps the
     /// position of a field of release 0.2.0.
@@ -80,7 +87,19 @@ impl RuleChange {
     }
 }
 
-/// The rule changes that have started and are not complete, oldest first.
+/// A change that leaves the queue.
+pub(crate) struct RuleStart<'a> {
+    pub queued: &'a QueuedRuleChange,
+    pub parts: PartSet,
+    /// The rules of all parts before and after the change, and their difference.
+    pub previous_rules: Arc<RuleSet>,
+    pub rules: &'a RuleSet,
+    pub delta: RuleDelta,
+    /// As in [`Exposure::Unknown`].
+    pub previous_part_rules: Vec<Arc<RuleSet>>,
+}
+
+/// The rule changes of all parts that have started and are not complete, in the order of their generations.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RuleChanges {
     open: Vec<RuleChange>,
@@ -89,9 +108,12 @@ pub(crate) struct RuleChanges {
     #[serde(with = "ceview_model::encoding::added")]
     pub barriers: Barriers,
     #[serde(with = "ceview_model::encoding::added")]
-    review: Option<QueueReview>,
+    reviews: imbl::OrdMap<PartName, Arc<QueueReview>>,
     #[serde(with = "ceview_model::encoding::added")]
     next_provisional_check_at: ClusterTime,
+    /// Those of the rule changes that a node may lack, complete ones included.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub generations: imbl::OrdSet<Generation>,
 }
 
 impl RuleChanges {
@@ -99,16 +121,26 @@ impl RuleChanges {
         self.open.iter()
     }
 
-    /// Counts the changes before the oldest one of which a removed flow can pass (R8).
-    pub fn count_closed(&self) -> usize {
-        let oldest_removal = self.silent_pairs.find_oldest_removal();
-        let is_closed = |change: &&RuleChange| {
-            Gate::RemovedFlows.is_open(
-                change.is_searched()
-                    && oldest_removal.is_none_or(|oldest| change.generation < oldest),
-            )
+    pub fn has_unsearched_change(&self) -> bool {
+        !self.iter().all(RuleChange::is_searched)
+    }
+
+    /// Returns, for each change, whether no flow can pass that it or an earlier change removed from one of
+    /// its parts (R8).
+    pub fn list_closed(&self) -> Vec<bool> {
+        let mut held_parts = BTreeSet::new();
+        let check_change = |change| {
+            let &RuleChange { generation, ref parts, .. } = change;
+            for part in parts.iter() {
+                if !held_parts.contains(part)
+                    && (!change.is_searched() || self.silent_pairs.has_removal(part, generation))
+                {
+                    held_parts.insert(part);
+                }
+            }
+            Gate::RemovedFlows.is_open(parts.iter().all(|part| !held_parts.contains(part)))
         };
-        self.iter().take_while(is_closed).count()
+        self.open.iter().map(check_change).collect()
     }
 
     /// Marks the changes that have become provisional. That can read every pair, so it is done once in
@@ -120,32 +152,37 @@ impl RuleChanges {
             return;
         }
         self.next_provisional_check_at = common.now() + SWEEP_INTERVAL;
-        for change in self.open.iter_mut().skip_while(|change| change.is_provisional) {
-            let mut lagging = self.silent_pairs.iter_lagging_pairs(change.generation, common);
-            if !change.is_searched() || lagging.next().is_some() {
-                return;
+        let mut held_parts = BTreeSet::new();
+        for change in self.open.iter_mut().filter(|change| !change.is_provisional) {
+            for part in change.parts.chunks(1) {
+                let mut lagging =
+                    self.silent_pairs.iter_lagging_pairs(change.generation, part, common);
+                if !held_parts.contains(&part[0])
+                    && (!change.is_searched() || lagging.next().is_some())
+                {
+                    held_parts.insert(part[0].clone());
+                }
             }
-            change.is_provisional = true;
+            change.is_provisional = change.parts.iter().all(|part| !held_parts.contains(part));
         }
     }
 
-    pub fn find_open(&self, id: ChangeId) -> Option<&RuleChange> {
-        Some(&self.open[self.open.binary_search_by_key(&id, |change| change.id).ok()?])
+    pub fn find_open(&self, change: &Change) -> Option<&RuleChange> {
+        let index = self.open.binary_search_by_key(&change.generation?, |it| it.generation).ok()?;
+        Some(&self.open[index]).filter(|it| it.id == change.id)
     }
 
-    /// Opens the change `started`, which replaces `previous_rules` with `rules`, and publishes its
-    /// generation. The flag says whether it relates or separates nodes, so that peerings have to follow.
+    /// Opens the change of `start`, and publishes its generation. The flag says whether it relates or
+    /// separates nodes, so that peerings have to follow.
     pub fn start_change(
         &mut self,
-        started: &QueuedRuleChange,
-        previous_rules: Arc<RuleSet>,
-        rules: &RuleSet,
+        start: RuleStart<'_>,
         common: &mut Common,
         observer: &mut dyn Observer,
     ) -> (Generation, bool) {
+        let RuleStart { queued, parts, previous_rules, rules, delta, previous_part_rules } = start;
         let mut draft = Draft::default();
-        let identities = draft_retags(&mut draft, &started.retags, common);
-        let delta = previous_rules.diff(rules);
+        let identities = draft_retags(&mut draft, &queued.retags, common);
         let has_retags = !identities.is_empty();
         draft_rule_edits(&mut draft, &delta, common, identities.keys().copied());
         if has_retags {
@@ -170,42 +207,69 @@ impl RuleChanges {
         if let Some(RuleChange { exposure: Exposure::Unknown { rules, .. }, .. }) =
             self.open.last_mut()
         {
-            *rules = Some(previous_rules.clone());
+            rules.get_or_insert_with(|| previous_rules.clone());
         }
         let exposure = if delta.removed.is_empty() && !has_retags {
             Exposure::Flows(Arc::default())
         } else {
             let get_previous = |id| (id, common.members[id].record.identity.clone());
             let previous_identities = Arc::new(identities.into_keys().map(get_previous).collect());
-            Exposure::Unknown { previous_rules, previous_identities, rules: None }
+            Exposure::Unknown {
+                previous_rules,
+                previous_identities,
+                rules: None,
+                previous_part_rules,
+            }
         };
         let (generation, started_at) = (common.publish(draft, observer), common.now());
-        let id = started.id;
-        self.open.push(RuleChange { id, generation, started_at, exposure, is_provisional: false });
+        // The review of a queue is valid only for the removals of its parts, and for the current tags.
+        for part in parts.iter().chain([&PartName::MAIN]) {
+            self.reviews.remove(part);
+        }
+        if has_retags {
+            self.reviews.clear();
+        }
+        let id = queued.id;
+        self.open.push(RuleChange {
+            id,
+            generation,
+            started_at,
+            exposure,
+            is_provisional: false,
+            parts,
+        });
+        if common.version.supports(Behavior::EnforcedBacklogs) {
+            let oldest = common.generations.find_oldest_pending().unwrap_or(generation);
+            self.generations.insert(generation);
+            while self.generations.get_min().is_some_and(|&it| it < oldest) {
+                self.generations.remove_min();
+            }
+        }
         if has_retags || self.silent_pairs.has_service_of(&delta.added) {
             self.forget_allowed_flows(rules, common);
         }
         (generation, affects_peerings)
     }
 
-    pub fn remove_oldest(&mut self) {
-        self.open.remove(0);
+    pub fn remove(&mut self, id: ChangeId) {
+        self.open.remove(self.open.iter().position(|it| it.id == id).expect("the change is open"));
     }
 
-    /// Lists the ends of the flows that keep change `id` open, and the reachable nodes that have
+    /// Lists the ends of the flows that keep `change` open, and the reachable nodes that have
     /// not acknowledged it. `covers_earlier` extends its deadline to the flows of earlier changes.
     pub fn list_pending_responses(
         &self,
-        id: ChangeId,
+        change: &Change,
         flows: &OpenFlowIndex,
         covers_earlier: bool,
         common: &Common,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> Vec<PendingResponse> {
-        let Some(&RuleChange { generation, started_at, .. }) = self.find_open(id) else {
+        let Some(&RuleChange { generation, started_at, ref parts, .. }) = self.find_open(change)
+        else {
             return Vec::new();
         };
-        let covered_ends = flows.list_ends(generation, covers_earlier);
+        let covered_ends = flows.list_ends(generation, if covers_earlier { parts } else { &[] });
         let reachable = common.generations.get_pending(generation) & common.members.reachable();
         let build_response = |node_id: NodeId| {
             let response = PendingResponse::new(node_id, ResponseKind::Ack, started_at);
@@ -215,7 +279,7 @@ impl RuleChanges {
                 response.exempt_from_deadline()
             }
         };
-        let awaited = reachable | flows.list_all_ends(generation);
+        let awaited = reachable | flows.list_all_ends(generation, parts);
         iter_ids(&awaited).filter(|&id| is_included(id)).map(build_response).collect()
     }
 
@@ -223,7 +287,8 @@ impl RuleChanges {
         for (earlier, later) in self.iter().zip(self.iter().skip(1)) {
             let id = earlier.id;
             ensure!(
-                id < later.id && earlier.generation < later.generation,
+                earlier.generation < later.generation
+                    && (id < later.id || earlier.parts[0] != later.parts[0]),
                 "rule change {id} is out of order"
             );
             ensure!(

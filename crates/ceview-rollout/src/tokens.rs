@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::clock::Clock;
-use crate::{ClusterTime, Refusal};
+use crate::{ClusterTime, PartName, Refusal};
 
 /// The last admin token can be revoked only in favor of one that lasts this long, or outlasts it.
 const MIN_ADMIN_LIFETIME_DAYS: u64 = 7;
@@ -57,7 +57,7 @@ pub enum TokenScope {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display, Serialize, Deserialize)]
 #[display(rename_all = "snake_case")]
 pub enum WriteScope {
     Policy,
@@ -65,6 +65,9 @@ pub enum WriteScope {
     Enroll,
     Renumber,
     Keys,
+    /// `Policy`, for the rules of one part.
+    #[display("policy:{_0}")]
+    PolicyPart(PartName),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -141,6 +144,19 @@ impl Tokens {
         for (hash, token) in &self.by_hash.clone() {
             if matches!(&token.scope, TokenScope::Replace { name } if is_gone(name)) {
                 self.by_hash[hash].is_revoked = true;
+            }
+        }
+    }
+
+    /// Takes the part `name` out of every token's scopes, so that none can write to a later part of that name.
+    pub fn remove_part_scopes(&mut self, name: &PartName) {
+        let removed = WriteScope::PolicyPart(name.clone());
+        for (hash, mut token) in self.by_hash.clone() {
+            if let TokenScope::Operator { scopes, .. } = &mut token.scope
+                && scopes.contains(&removed)
+            {
+                scopes.retain(|scope| *scope != removed);
+                self.by_hash[&hash] = token;
             }
         }
     }

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use ceview_sim::simulation::{Coverage, run_seed};
+use ceview_sim::simulation::{Coverage, run_seed, run_seed_with_parts};
 use clap::Parser;
 
 #[global_allocator]
@@ -21,10 +21,14 @@ struct Arguments {
     /// Prints every event to stderr. Use it with `--seed-count 1`.
     #[arg(long)]
     trace: bool,
+    /// Spreads the rule changes over several parts of the policy.
+    #[arg(long)]
+    parts: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, thread_count, trace } = Arguments::parse();
+    let Arguments { first_seed, seed_count, thread_count, trace, parts } = Arguments::parse();
+    let run_seed = if parts { run_seed_with_parts } else { run_seed };
     let (next_index, failure_count, started_at) =
         (AtomicU64::new(0), AtomicU64::new(0), Instant::now());
     let run_index = |index: u64| {

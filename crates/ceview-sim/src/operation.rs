@@ -7,12 +7,12 @@ use ceview_model::control::IdentityProof;
 use ceview_model::{AddressReport, Addresses, Binding, InterfaceReport, Listener, TCP};
 use ceview_node::KeyPair;
 use ceview_rollout::{
-    Action, ChangeKind, Command, Mesh, NodeSelection, PolicyRequest, RenumberRequest, Report,
-    Request, Settings, Token, TokenHash, TokenScope,
+    Action, ChangeKind, Command, Mesh, NodeSelection, PartName, PolicyRequest, RenumberRequest,
+    Report, Request, Settings, Token, TokenHash, TokenScope,
 };
 use ipnet::Ipv4Net;
 
-use crate::policy::{TAG_COUNT, format_name, format_tag};
+use crate::policy::{TAG_COUNT, format_name, format_part, format_tag};
 use crate::{RuleChange, Slot};
 
 pub(crate) const INITIAL_RANGE: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(10, 10, 0, 0), 16);
@@ -96,6 +96,10 @@ impl Operation {
         Self::Other(Action::CreateToken { hash: TokenHash::from_secret(&secret), token })
     }
 
+    pub fn create_part(name: PartName) -> Self {
+        Self::Other(Action::CreatePart { name, destinations: vec![ceview_model::Selector::Any] })
+    }
+
     pub(crate) fn get_rule_change(&self) -> Option<&RuleChange> {
         match self {
             Self::ChangeRules(change) => Some(change),
@@ -104,6 +108,7 @@ impl Operation {
     }
 
     /// Builds the command as the API would. Returns `None` if `mesh` already shows it to be invalid.
+    /// A rule change of a part that does not exist only creates that part.
     pub(crate) fn to_command(
         &self,
         mesh: &Mesh,
@@ -124,6 +129,10 @@ impl Operation {
                 .find(|it| it.kind == ChangeKind::Renumber)
                 .map(|it| it.id)
                 .or(mesh.get_open_adoption_id())
+        };
+        let part = format_part(self.get_rule_change().map_or(0, |change| change.part));
+        let Ok(mesh) = &mesh.select_part(&part) else {
+            return Self::create_part(part).to_command(mesh, idempotency_key, deadline);
         };
         let action = match self {
             Self::ChangeRules(change) => {

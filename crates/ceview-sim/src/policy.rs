@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use ceview_model::{Identity, NodeRecord};
+use ceview_rollout::PartName;
 use ipnet::Ipv4Net;
 use smol_str::{SmolStr, format_smolstr};
 
@@ -11,6 +12,17 @@ pub type Slot = usize;
 
 /// The UDP ports that grants and probes use.
 pub const PORTS: Range<u16> = 1..3;
+
+/// The parts of the policy, `main` included.
+pub const PART_COUNT: usize = 3;
+
+pub(crate) fn format_part(part: usize) -> PartName {
+    if part == 0 {
+        PartName::MAIN
+    } else {
+        PartName::parse(&format!("p{part}")).expect("the name is valid")
+    }
+}
 
 pub(crate) fn format_name(slot: Slot) -> SmolStr {
     format_smolstr!("n{slot}")
@@ -71,6 +83,8 @@ impl Grant {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RuleChange {
+    /// The index of the part. 0 is `main`, the only one that can retag.
+    pub part: usize,
     /// `None` keeps the rules.
     pub grants: Option<Vec<Grant>>,
     /// The new tag of each retagged slot.
@@ -105,7 +119,7 @@ impl RuleChange {
 /// The rules and tags that result from a sequence of rule changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Rules {
-    grants: Vec<Grant>,
+    grants: [Vec<Grant>; PART_COUNT],
     /// The last entry for a slot counts.
     retags: Vec<(Slot, u8)>,
 }
@@ -119,20 +133,25 @@ pub(crate) fn get_initial_tag(slot: Slot) -> u8 {
 
 impl Rules {
     pub fn apply_change(&self, change: &RuleChange) -> Self {
-        let grants = change.grants.as_ref().unwrap_or(&self.grants).clone();
+        let mut grants = self.grants.clone();
+        change.grants.iter().for_each(|it| grants[change.part] = it.clone());
         Self { grants, retags: [&self.retags[..], &change.retags].concat() }
     }
 
     pub fn allows(&self, source: Slot, destination: Slot, port: u16) -> bool {
-        self.grants.iter().any(|grant| {
+        (0..PART_COUNT).any(|part| self.part_allows(part, (source, destination, port)))
+    }
+
+    pub fn part_allows(&self, part: usize, (source, destination, port): (Slot, Slot, u16)) -> bool {
+        self.grants[part].iter().any(|grant| {
             grant.port == port
                 && self.selects(&grant.source, source)
                 && self.selects(&grant.destination, destination)
         })
     }
 
-    pub fn list_grants(&self) -> &[Grant] {
-        &self.grants
+    pub fn iter_grants(&self) -> impl Iterator<Item = &Grant> {
+        self.grants.iter().flatten()
     }
 
     fn selects(&self, selector: &Selector, slot: Slot) -> bool {

@@ -25,6 +25,8 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::RemovedFlows => ("rules", "P2"),
             Gate::PreviousRuleChange => ("rules-serial", "P2"),
             Gate::SkippedRuleChanges => ("rules-queued-rollback", "P2"),
+            Gate::PartQueue => ("parts", "P2"),
+            Gate::RetaggedParts => ("parts-retag", "P2"),
             Gate::AdmissionBarrier => ("rules-unreceived", "passes both ends"),
             Gate::StoppedNode => ("remove", "accepts the revoked"),
             Gate::EnforcedBacklog => ("rules-backlog", "P5"),

@@ -1,10 +1,11 @@
 //! The quick set of seeds. `examples/simulate.rs` runs larger sets.
 
 use ceview_rollout::Gate;
-use ceview_sim::simulation::{Coverage, run_seed};
+use ceview_sim::simulation::{Coverage, run_seed, run_seed_with_parts};
 
 const THREAD_COUNT: u64 = 8;
 const SEED_COUNT: u64 = 400;
+const PART_SEED_COUNT: u64 = 80;
 
 fn check_seed(seed: u64) -> Coverage {
     run_seed(seed, false).unwrap_or_else(|error| panic!("seed={seed}: {error:#}"))
@@ -48,4 +49,13 @@ fn quick_seeds_notice_a_removed_gate() {
         Gate::set_removed(Some(gate));
         assert!((0..SEED_COUNT).any(|seed| run_seed(seed, false).is_err()), "gate={gate:?}");
     }
+}
+
+#[test]
+fn seeds_with_parts_keep_the_promises() {
+    let check_seed = |seed| {
+        run_seed_with_parts(seed, false).unwrap_or_else(|error| panic!("seed={seed}: {error:#}"))
+    };
+    let coverage: Coverage = (0..PART_SEED_COUNT).map(check_seed).sum();
+    assert!(coverage.rule_change_count >= 2 * PART_SEED_COUNT, "{coverage:?}");
 }

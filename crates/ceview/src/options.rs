@@ -29,6 +29,9 @@ pub struct GlobalOptions {
     /// The format of log records; CEVIEW_LOG sets the level
     #[arg(long, global = true, env = "CEVIEW_LOG_FORMAT", value_enum, default_value_t)]
     pub log_format: LogFormat,
+    /// The part of the policy to which the command refers.
+    #[arg(skip)]
+    pub part: Option<String>,
 }
 
 pub fn get_default_config_path() -> Option<PathBuf> {
@@ -70,7 +73,8 @@ impl GlobalOptions {
         let cache = MembershipCache::load(&self.get_config_path()?, &mut config);
         let client = Client::new(&config)?
             .with_timeout(self.timeout.unwrap_or(Client::DEFAULT_TIMEOUT))
-            .with_stale_reads(self.stale);
+            .with_stale_reads(self.stale)
+            .with_part(self.part.clone());
         if let Some(cache) = cache {
             // The directory of the configuration can be read-only.
             client.set_membership_callback(move |membership| _ = cache.save(membership));

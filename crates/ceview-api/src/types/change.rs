@@ -71,6 +71,9 @@ pub struct Change {
     /// The change that skipped this one lacks a rule that it added, or has one that it removed.
     #[serde(default)]
     pub is_undone: bool,
+    /// The part of the policy that has this rule change. Null for `main`, and for the other kinds.
+    #[serde(default)]
+    pub part: Option<String>,
     pub saved_unix_ms: u64,
     pub started_unix_ms: Option<u64>,
     /// A rule change that completes past a silent node gets this time later, once that node has

@@ -9,6 +9,7 @@ mod change;
 mod cluster;
 mod event;
 mod node;
+mod part;
 mod performance;
 mod policy;
 mod preview;
@@ -21,6 +22,7 @@ pub use change::*;
 pub use cluster::*;
 pub use event::*;
 pub use node::*;
+pub use part::*;
 pub use performance::*;
 pub use policy::*;
 pub use preview::*;
@@ -127,6 +129,8 @@ pub struct WriteQuery {
     pub max_opened: Option<u64>,
     /// The most pairs of nodes that a dry run names in each group of its `impact`; 5 by default.
     pub max_examples: Option<usize>,
+    /// For a write to `/v1/policy`: the part of the policy, `main` by default.
+    pub part: Option<String>,
 }
 
 /// The response to a write.

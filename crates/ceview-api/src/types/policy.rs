@@ -161,7 +161,7 @@ pub struct Explanation {
     pub source: String,
     pub destination: String,
     pub service: String,
-    /// The first rule that allows the flow or, for a denied one, the rules between the same nodes.
+    /// The first rule of each part that allows the flow or, for a denied one, the rules between the same nodes.
     pub rules: Vec<RuleLocation>,
     /// Reasons besides the policy for which the flow may not pass.
     pub notes: Vec<String>,
@@ -169,6 +169,9 @@ pub struct Explanation {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RuleLocation {
+    /// The part whose text has the rule. Null for `main`.
+    #[serde(default)]
+    pub part: Option<String>,
     pub line: u64,
     pub text: String,
 }

@@ -28,9 +28,12 @@ pub enum TokenScope {
     Operator {
         name: String,
         read_only: bool,
-        /// Limits what the token may change. With neither this nor `read_only`, it is an admin.
+        /// Limits what the token may change. Without this, `policy_parts` and `read_only`, it is an admin.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         scopes: Option<Vec<WriteScope>>,
+        /// The parts of the policy that the token may change, in addition to its `scopes`.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        policy_parts: Vec<String>,
     },
 }
 
@@ -45,7 +48,7 @@ impl TokenScope {
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
 pub enum WriteScope {
-    /// Apply and roll back rules.
+    /// Apply and roll back rules, in every part of the policy.
     Policy,
     /// Import, retag, rename, revoke and remove nodes, and confirm that they are down.
     Nodes,

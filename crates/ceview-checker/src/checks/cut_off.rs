@@ -63,7 +63,11 @@ fn can_be_late(context: &Context, change: &Change, node: NodeIndex, fault: &Faul
     };
     let keeps_earlier_flow = || {
         let deadline = change.get_deadline(context.history.run.offline_deadline);
-        let mut earlier = context.versions.rule_changes.iter().take_while(|it| it.id < change.id);
+        let mut earlier = context
+            .versions
+            .rule_changes
+            .iter()
+            .filter(|it| it.id < change.id && it.may_hold(change));
         covers_earlier_removals(change)
             && earlier.any(|it| is_gating(it) && it.find_end().is_none_or(|end| end > deadline))
     };
@@ -212,13 +216,14 @@ fn check_lease_ends(context: &Context, findings: &mut Findings) {
 fn check_rule_deadlines(context: &Context, findings: &mut Findings) {
     let history = context.history;
     let removals = context.versions.rule_changes.iter().zip(&context.reference.effects);
-    let mut later_due_at = Timestamp::MAX;
+    let mut later_due_times = std::collections::BTreeMap::new();
     for (change, effect) in removals.rev() {
         let Some(started_at) = change.find_time_of(ChangeState::Running) else { continue };
         let due_at = get_cut_off_limit(context, change, started_at) + history.run.recovery_timeout;
-        let due_at = due_at.min(later_due_at);
+        let later_due_at = later_due_times.entry(change.part).or_insert(Timestamp::MAX);
+        let due_at = due_at.min(*later_due_at);
         if covers_earlier_removals(change) {
-            later_due_at = due_at;
+            *later_due_at = due_at;
         }
         let open_until = change.find_end().unwrap_or(history.draining);
         for ends in effect.closed_pairs.iter().take_while(|_| due_at < open_until) {

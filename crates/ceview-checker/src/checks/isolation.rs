@@ -49,8 +49,8 @@ pub(super) fn check_isolation(context: &Context, findings: &mut Findings, report
     let mut open_flows = OpenFlows::new();
     for (time, event) in &context.history.events {
         if let Event::OpenFlows { change, pairs } = event
-            && let Ok(index) =
-                context.versions.rule_changes.binary_search_by_key(change, |it| it.id)
+            && let Some(index) =
+                context.versions.rule_changes.iter().position(|it| it.id == *change)
         {
             let list = pairs.as_ref().map(|pairs| (*time, pairs.iter().copied().collect()));
             open_flows.entry(index + 1).or_default().extend(list);
@@ -191,6 +191,17 @@ fn check_rules(
     // One acknowledged end completes a change (R8). That binds only an end that runs its filter.
     if !allows(if flow.is_hostile { 0 } else { oldest }..=newest) {
         return Err((Promise::P2, format!("rule versions {oldest} to {newest} all deny it")));
+    }
+    // A part that is held keeps no old version of another part in force.
+    let is_allowed_by_part = |(part, verdicts): (&String, &Verdicts)| {
+        verdicts.allows_any(versions.find_oldest_of_part(part, from).min(newest)..=newest)
+    };
+    let is_allowed_in_parts = || {
+        reference.part_verdicts[flow.flow as usize].iter().any(is_allowed_by_part)
+            || is_reply && reverse_verdicts.allows_any(oldest..=newest)
+    };
+    if versions.has_parts() && !flow.is_hostile && !is_allowed_in_parts() {
+        return Err((Promise::P2, "the old and the new rules of each part deny it".into()));
     }
     let (sender, receiver) =
         if is_reply { (flow.destination, flow.source) } else { (flow.source, flow.destination) };

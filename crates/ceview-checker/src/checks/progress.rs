@@ -1,6 +1,7 @@
 //! P6 and R18: a change stays open only while something excuses that, and never long past its
 //! deadline.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -27,15 +28,20 @@ pub(super) fn check_progress(context: &Context, findings: &mut Findings) {
 /// Checks that rule changes start and complete in time (R8, R9).
 fn check_rule_progress(context: &Context, findings: &mut Findings) {
     let history = context.history;
-    // Until when an earlier change was open, and until when one was queued.
-    let [mut held_until, mut queued_until] = [Timestamp::MIN; 2];
+    // For the newest change of each part, and of those that concern all parts: until when it or an earlier
+    // one was open, and until when one was queued.
+    let mut holds: BTreeMap<Option<&str>, (&Change, [Timestamp; 2])> = BTreeMap::new();
     for (change, effect) in context.versions.rule_changes.iter().zip(&context.reference.effects) {
+        let earlier = holds.values().filter(|hold| hold.0.may_hold(change)).map(|hold| hold.1);
+        let [held_until, queued_until] =
+            earlier.fold([Timestamp::MIN; 2], |max, it| [max[0].max(it[0]), max[1].max(it[1])]);
         if change.id == Restore::CHANGE_ID {
             // Nothing is complete while any node may still run the lost history (R21).
             let nodes = 0..history.nodes.len() as NodeIndex;
-            held_until = nodes
+            let held_until = nodes
                 .map(|node| find_release(context, node, change.saved_at))
                 .fold(change.saved_at, Timestamp::max);
+            holds = [(None, (*change, [held_until, queued_until]))].into();
             continue;
         }
         let queued_at = change.get_last_time_before(ChangeState::Running);
@@ -60,8 +66,9 @@ fn check_rule_progress(context: &Context, findings: &mut Findings) {
         let pair_releases = effect.removals.iter().map(|ends| find_last_pair(ends, get_release));
         let released_at = pair_releases.fold(held_until, Timestamp::max);
         check_excuses(context, change, Vec::from_iter([Timestamp::MIN..released_at]), findings);
-        held_until = held_until.max(change.find_end().unwrap_or(Timestamp::MAX));
-        queued_until = queued_until.max(started_at);
+        let held_until = held_until.max(change.find_end().unwrap_or(Timestamp::MAX));
+        let key = (!change.has_retags()).then_some(change.part);
+        holds.insert(key, (change, [held_until, queued_until.max(started_at)]));
     }
 }
 

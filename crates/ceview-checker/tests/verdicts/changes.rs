@@ -284,3 +284,46 @@ fn durations_of_minutes_stay_in_separate_columns() {
     report.changes[0].node_max_ms = Some(118_560.3);
     assert!(report.to_string().contains(" 2 118006.5 ms 118560.3 ms "), "{report}");
 }
+
+/// The part `other` allows the scanner port 9 from change 5 on. Change 6 of `main`
+/// stays open, and change 7 removes port 9 from `other` and is complete at 38 s.
+fn create_two_parts() -> Fixture {
+    let mut fixture = Fixture::new();
+    let grants = create_policy(9, "100.64.2.0/24").grants[1..2].to_vec();
+    for (id, ms, grants, generation) in [(5, 35_200, grants, 10), (7, 37_950, Vec::new(), 12)] {
+        fixture.add(ms, Event::InPart { request: id as RequestId, part: "other".into() });
+        fixture.add_rule_change(id, ms, create_rule_change(Policy { grants }, false), generation);
+    }
+    fixture.add_request(6, 36_000, create_rule_change(create_policy(80, "100.64.2.0/24"), false));
+    ALL_NODES.into_iter().for_each(|node| fixture.add_generation(36_010, node, 11));
+    fixture.add_read(6, 36_050, ChangeState::Enforced, Some(11));
+    fixture
+}
+
+#[test]
+fn an_open_change_excuses_no_flow_that_another_part_has_closed() {
+    for (ms, is_violation) in [(37_000, false), (40_000, true)] {
+        let mut fixture = create_two_parts();
+        fixture.add_delivery(FORBIDDEN_FLOW, false, ms, ms + 1);
+        let report = fixture.check().to_string();
+        assert_eq!(report.contains("rules of each part deny it"), is_violation, "{report}");
+        assert!(!report.contains("still open after a later one"), "{report}");
+    }
+}
+
+#[test]
+fn a_change_may_wait_only_for_its_own_part() {
+    for (part, is_stuck) in [("", false), ("other", true)] {
+        let mut fixture = create_open_removal(None);
+        fixture.add_fault(FaultKind::ControlPartition, &[SCANNER, SERVER], 35_500..END_MS);
+        fixture.add(37_000, Event::InPart { request: 6, part: part.into() });
+        fixture.add_request(
+            6,
+            37_000,
+            create_rule_change(create_policy(81, "100.64.2.0/24"), false),
+        );
+        fixture.add_read(6, 59_000, ChangeState::Queued, None);
+        let report = fixture.check().to_string();
+        assert_eq!(report.contains("change=6 is still queued"), is_stuck, "{report}");
+    }
+}

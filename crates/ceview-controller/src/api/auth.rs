@@ -7,13 +7,13 @@ use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use ceview_api::{ProblemCode, ReadQuery};
-use ceview_rollout::{Action, Mesh, TokenHash, TokenScope, WriteScope};
+use ceview_rollout::{Action, Mesh, PartName, TokenHash, TokenScope, WriteScope};
 use smol_str::SmolStr;
 
 use super::connections::Connection;
 use super::context::{Api, get_unix_ms};
 use super::error::ApiError;
-use super::scopes::{list_required_scopes, list_route_scopes};
+use super::scopes::{has_scope, list_required_scopes, list_route_scopes};
 
 const MAX_POLL_DURATION: Duration = Duration::from_secs(60);
 
@@ -98,22 +98,27 @@ impl Caller {
     }
 
     /// Refuses a token that can submit nothing to `path`, before its request is prepared.
-    pub fn authorize_route(&self, path: &str) -> Result<(), ApiError> {
-        self.require_scopes(Some(list_route_scopes(path)))
+    pub fn authorize_route(&self, path: &str, part: &PartName) -> Result<(), ApiError> {
+        self.require_scopes(Some(&list_route_scopes(path, part)))
     }
 
     pub fn authorize_action(&self, api: &Api, action: &Action) -> Result<(), ApiError> {
         match self.scopes {
             None => Ok(()),
-            Some(_) => self.require_scopes(list_required_scopes(&api.read_state(), action)),
+            Some(_) => {
+                self.require_scopes(list_required_scopes(&api.read_state(), action).as_deref())
+            }
         }
     }
 
     fn require_scopes(&self, required: Option<&[WriteScope]>) -> Result<(), ApiError> {
         let Some(scopes) = &self.scopes else { return Ok(()) };
-        let problem = match required.map(|all| all.iter().find(|it| !scopes.contains(it))) {
+        let problem = match required.map(|all| all.iter().find(|it| !has_scope(scopes, it))) {
             _ if scopes.is_empty() => "is read-only".into(),
             Some(None) => return Ok(()),
+            Some(Some(WriteScope::PolicyPart(part))) if part.is_main() => {
+                "lacks the scope policy".into()
+            }
             Some(Some(missing)) => format!("lacks the scope {missing}"),
             None => "is not an admin token".into(),
         };

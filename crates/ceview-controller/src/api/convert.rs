@@ -87,6 +87,7 @@ pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
         is_provisional: mesh.is_provisional(change),
         skipped_by: change.skip.map(|it| it.successor_id.0),
         is_undone: change.skip.is_some_and(|it| it.is_undone),
+        part: super::parts::to_part_field(&change.part),
         saved_unix_ms: change.saved_unix_ms,
         started_unix_ms: change.started_unix_ms,
         enforced_unix_ms: change.enforced_unix_ms,

@@ -55,7 +55,7 @@ pub fn summarize_mesh(mesh: &Mesh) -> Overview {
         generation: mesh.head().generation.0,
         policy_id: policy_id.0,
         rule_count: policy.rules.as_slice().len() as u64,
-        in_force_rule_count: Some(mesh.get_current_policy().rules.as_slice().len() as u64),
+        in_force_rule_count: Some(mesh.get_rules_in_force().as_slice().len() as u64),
         in_force_version_id: mesh
             .iter_policy_versions()
             .find(|entry| entry.state == ceview_rollout::VersionState::InForce)

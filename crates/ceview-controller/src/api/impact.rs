@@ -123,7 +123,7 @@ fn find_denials<'a>(
     steps: &'a [PolicyStep],
     accesses: &[Access<'_>],
 ) -> Vec<Option<&'a PolicyStep>> {
-    let (mut rules, mut identities) = (mesh.get_current_policy().rules.clone(), BTreeMap::new());
+    let (mut rules, mut identities) = (mesh.get_rules_in_force().clone(), BTreeMap::new());
     let mut denials = vec![None; accesses.len()];
     for step in steps.iter().take_while(|_| !accesses.is_empty()) {
         Arc::make_mut(&mut rules).apply_delta(&step.rules);
@@ -199,7 +199,7 @@ fn count_unknown_pairs(
     let accesses = Vec::from_iter(groups.values().map(|(ids, _)| {
         let ends = ids.map(|node_id| get_known_node(mesh, node_id));
         let [source, destination] = ends.map(|end| end.record.as_subject());
-        (ends, mesh.get_current_policy().rules.list_services(source, destination))
+        (ends, mesh.get_rules_in_force().list_services(source, destination))
     }));
     let denied = groups.values().zip(find_denials(mesh, steps, &accesses));
     let counts = denied.filter_map(|((_, counts), denial)| denial.map(|_| *counts));
@@ -247,7 +247,7 @@ fn build_impact(
     for ((ends, key, usage), denial) in denied {
         let Some(step) = denial else { continue };
         let [source, destination] = ends.map(|end| end.record.as_subject());
-        mesh.get_current_policy().rules.any_rule(source, destination, |rule| {
+        mesh.get_rules_in_force().any_rule(source, destination, |rule| {
             let is_match = rule.service.contains(key.protocol, key.port);
             if is_match {
                 flows_by_rule

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use ceview_api::controllers::ReplicaStatus;
-use ceview_api::{Change, ChangeKind, ChangeState, NodeState, Performance};
+use ceview_api::{Change, ChangeKind, ChangeState, NodeState, Performance, PolicyPart};
 use ceview_rollout::Mesh;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
@@ -191,7 +191,22 @@ fn collect_mesh_metrics(mesh: &Mesh) -> Registry {
         proxy_counts,
     );
     add_change_metrics(&mut registry, mesh, &overview.open_changes);
+    add_part_metrics(&mut registry, &super::parts::describe_parts(mesh));
     registry
+}
+
+fn add_part_metrics(registry: &mut Registry, parts: &[PolicyPart]) {
+    let mut add = |name, help, get_count: fn(&PolicyPart) -> u64| {
+        let values = parts.iter().map(|part| (&part.name, get_count(part) as f64));
+        add_gauges(registry, (name, help), "part", values);
+    };
+    add("part_rules", "Rules in force in each part of the policy", |part| part.rule_count);
+    add("part_open_changes", "Rule changes of each part that have not ended", |part| {
+        part.open_count
+    });
+    add("part_queued_changes", "Rule changes of each part that have not started", |part| {
+        part.queued_count
+    });
 }
 
 fn add_change_metrics(registry: &mut Registry, mesh: &Mesh, open_changes: &[Change]) {

@@ -29,6 +29,7 @@ mod nodes;
 mod old_addresses;
 mod openapi;
 mod paging;
+mod parts;
 mod paths;
 mod policy;
 mod policy_queries;
@@ -90,6 +91,7 @@ fn build_router(api: Api) -> Router {
         .merge(metrics::build_routes())
         .merge(nodes::build_routes())
         .merge(devices::build_routes())
+        .merge(parts::build_routes())
         .merge(policy::build_routes())
         .merge(policy_queries::build_routes())
         .merge(policy_usage::build_routes())

@@ -158,6 +158,9 @@ fn build_request(
 
 fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<Proposal, Refusal> {
     let PolicyRequest { text, inventory, options } = body;
+    if !inventory.is_empty() && !mesh.get_selected_part().is_main() {
+        return Err(Refusal::invalid("an inventory can only be applied with the part main"));
+    }
     let mut request = build_request(mesh, *options, !inventory.is_empty())?;
     let (plan, mut warnings) = mesh.plan_policy(text, list_retags(mesh, inventory)?)?;
     (request.retags, request.if_match) = (plan.retags, request.if_match.or(plan.if_match));
@@ -209,7 +212,8 @@ fn describe_unseen_changes(
         message += &format!("\n  and {} earlier", unseen.descriptions.len() - MAX_LISTED_COUNT);
     }
     let mut help = format!(
-        "merge it into your file, or edit the result of `ceview policy get > FILE`; to undo it on purpose, give --if-match {newest_id} or --force"
+        "merge it into your file, or edit the result of `ceview policy get{} > FILE`; to undo it on purpose, give --if-match {newest_id} or --force",
+        mesh.get_selected_part().format_option()
     );
     for (index, line) in diff.lines().take(MAX_DIFF_LINE_COUNT + 1).enumerate() {
         let line = if index == MAX_DIFF_LINE_COUNT { "..." } else { line };
@@ -232,8 +236,12 @@ fn describe_kept_access(mesh: &Mesh, previous: Subject<'_>, identity: &Identity)
             && selector.matches(previous)
             && selector.matches(Subject { identity, ..previous })
     };
-    let rules = mesh.get_saved_policy().1.rules.as_slice().iter();
-    let mut kept = rules.filter(|it| is_kept(&it.source) || is_kept(&it.destination)).peekable();
+    let rules = mesh.build_saved_rules();
+    let mut kept = rules
+        .as_slice()
+        .iter()
+        .filter(|it| is_kept(&it.source) || is_kept(&it.destination))
+        .peekable();
     kept.peek()?;
     let (name, rules) = (&identity.name, format_examples(kept, "; "));
     Some(format!("{name} keeps the access of the rules that select it without a tag: {rules}"))
@@ -302,7 +310,7 @@ fn check_tests_after_retag(
     let run_tests = |retags, required_end| -> Result<_, Refusal> {
         let identities = mesh.list_future_identities(retags)?;
         let (subjects, range) = (&mesh.list_subjects(&identities), mesh.get_range());
-        Ok(policy.run_tests(TestedNodes { subjects, range, required_end }))
+        Ok(mesh.run_policy_tests(&policy, TestedNodes { subjects, range, required_end }))
     };
     let retags = std::slice::from_ref(identity);
     let mut result = run_tests(retags, None)?;

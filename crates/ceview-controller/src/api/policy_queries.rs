@@ -11,6 +11,7 @@ use utoipa_axum::routes;
 use super::context::{JsonResult, Routes};
 use super::convert::{get_node_state, resolve_node};
 use super::extract::Query;
+use super::parts::to_part_field;
 use super::progress::list_flow_notes;
 use super::reader::Reader;
 
@@ -56,7 +57,7 @@ fn to_flow_change(change: &policy::FlowChange) -> FlowChange {
     }
 }
 
-/// Name the rule that decides a flow, in the policy of the newest started rule change
+/// Name the rule that decides a flow, in the policy in force of each part
 #[utoipa::path(get, path = "/v1/policy/explain", tag = "policy", params(ExplainQuery, ReadQuery),
     responses((status = OK, body = Explanation)))]
 async fn explain_flow(
@@ -90,19 +91,29 @@ fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, R
     let policy = parse_saved_policy(&mesh.get_current_policy().text)?;
     let source = resolve_end(mesh, &policy, &query.source)?;
     let destination = resolve_end(mesh, &policy, &query.destination)?;
-    let (is_allowed, rules) = match policy.explain(
-        source.record.as_subject(),
-        destination.record.as_subject(),
-        protocol,
-        port,
-    ) {
-        policy::Explanation::Allowed(rule) => (true, vec![rule]),
-        policy::Explanation::Denied(rules) => (false, rules),
-    };
-    let to_location = |RuleMatch { location, rule }| RuleLocation {
-        line: location.line as u64,
-        text: rule.to_string(),
-    };
+    let [from, to] = [source, destination].map(|node| node.record.as_subject());
+    let (mut is_allowed, mut rules) = (false, Vec::new());
+    for part in mesh.iter_parts().filter(|part| part.current.rules.any_rule(from, to, |_| true)) {
+        let parsed =
+            (!part.name.is_main()).then(|| parse_saved_policy(&part.current.text)).transpose()?;
+        let to_location = |RuleMatch { location, rule }| RuleLocation {
+            part: to_part_field(part.name),
+            line: location.line as u64,
+            text: rule.to_string(),
+        };
+        match parsed.as_ref().unwrap_or(&policy).explain(from, to, protocol, port) {
+            policy::Explanation::Allowed(rule) => {
+                if !std::mem::replace(&mut is_allowed, true) {
+                    rules.clear();
+                }
+                rules.push(to_location(rule));
+            }
+            policy::Explanation::Denied(_) if is_allowed => {}
+            policy::Explanation::Denied(related) => {
+                rules.extend(related.into_iter().map(to_location))
+            }
+        }
+    }
     let states = [source, destination].map(|node| (node.name(), get_node_state(mesh, node)));
     let absent = states.into_iter().filter(|&(_, state)| state != NodeState::Live);
     let notes = absent.map(|(name, state)| format!("{name} is {state}"));
@@ -112,7 +123,7 @@ fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, R
         source: source.name().to_string(),
         destination: destination.name().to_string(),
         service: Service::format_port(protocol, port),
-        rules: rules.into_iter().map(to_location).collect(),
+        rules,
         notes: notes.collect(),
     })
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::extract::State;
-use ceview_api::{PolicyUsage, ReadQuery, RuleUsage};
+use ceview_api::{PartQuery, PolicyUsage, ReadQuery, RuleUsage};
 use ceview_model::{Identity, NodeId, Rule, RuleSet, Selector, Subject, UsageQuery};
 use ceview_rollout::{Mesh, Node, Refusal};
 use foldhash::HashMap;
@@ -11,6 +11,7 @@ use roaring::RoaringBitmap;
 use utoipa_axum::routes;
 
 use super::context::{Api, JsonResult, Routes, get_unix_ms};
+use super::extract::Query;
 use super::impact::{list_names, to_unix_ms};
 use super::policy_queries::parse_saved_policy;
 use super::reader::Reader;
@@ -21,8 +22,13 @@ pub fn build_routes() -> Routes {
 }
 
 /// Ask the nodes when each grant and acl of the policy in force was last used
-#[utoipa::path(get, path = "/v1/policy/usage", tag = "policy", params(ReadQuery), responses((status = OK, body = PolicyUsage)))]
-async fn get_policy_usage(State(api): State<Api>, reader: Reader) -> JsonResult<PolicyUsage> {
+#[utoipa::path(get, path = "/v1/policy/usage", tag = "policy", params(PartQuery, ReadQuery), responses((status = OK, body = PolicyUsage)))]
+async fn get_policy_usage(
+    State(api): State<Api>,
+    mut reader: Reader,
+    Query(part): Query<PartQuery>,
+) -> JsonResult<PolicyUsage> {
+    reader.mesh = super::parts::select_part(&reader.mesh, &part, None)?.into_owned();
     let (mesh, rules) = (&reader.mesh, reader.mesh.get_current_policy().rules.as_slice());
     let (scope, former) = tokio::task::block_in_place(|| {
         let mut scope = Scope::new(mesh, rules, RoaringBitmap::new(), UsageQuery::MAX_AGE);

@@ -1,7 +1,8 @@
 //! Reads the versions of the policy: their texts, states and differences.
 
 use ceview_api::{
-    DiffQuery, Page, PageQuery, PolicyDiff, PolicyState, PolicyText, PolicyVersion, ReadQuery,
+    DiffQuery, Page, PageQuery, PartQuery, PolicyDiff, PolicyState, PolicyText, PolicyVersion,
+    ReadQuery,
 };
 use ceview_model::ChangeId;
 use ceview_policy::diff_texts;
@@ -12,6 +13,7 @@ use super::context::{JsonResult, Routes};
 use super::convert::{to_change, to_change_kind};
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page};
+use super::parts::select_part;
 use super::policy_queries::{diff_flows, iter_unrevoked_nodes, parse_saved_policy};
 use super::reader::Reader;
 
@@ -24,9 +26,10 @@ pub fn build_routes() -> Routes {
 }
 
 /// Get the newest saved policy
-#[utoipa::path(get, path = "/v1/policy", tag = "policy", params(ReadQuery), responses((status = OK, body = PolicyText)))]
-async fn get_policy(reader: Reader) -> JsonResult<PolicyText> {
-    let read = |mesh: &Mesh| {
+#[utoipa::path(get, path = "/v1/policy", tag = "policy", params(PartQuery, ReadQuery), responses((status = OK, body = PolicyText)))]
+async fn get_policy(reader: Reader, Query(part): Query<PartQuery>) -> JsonResult<PolicyText> {
+    let read = move |mesh: &Mesh| {
+        let mesh = &*select_part(mesh, &part, None)?;
         let (id, policy) = mesh.get_saved_policy();
         let is_queued =
             mesh.iter_policy_versions().next().is_some_and(|it| it.state == VersionState::Queued);
@@ -37,13 +40,15 @@ async fn get_policy(reader: Reader) -> JsonResult<PolicyText> {
 }
 
 /// List the retained versions, newest first: rule changes, and renumbers that rewrote the text
-#[utoipa::path(get, path = "/v1/policy/versions", tag = "policy", params(PageQuery, ReadQuery),
+#[utoipa::path(get, path = "/v1/policy/versions", tag = "policy", params(PartQuery, PageQuery, ReadQuery),
     responses((status = OK, body = Page<PolicyVersion>)))]
 async fn list_policy_versions(
     reader: Reader,
+    Query(part): Query<PartQuery>,
     Query(paging): Query<PageQuery>,
 ) -> JsonResult<Page<PolicyVersion>> {
     let read = move |mesh: &Mesh| {
+        let mesh = &*select_part(mesh, &part, None)?;
         let entries = mesh.iter_policy_versions().map(|entry| (entry.position, entry));
         build_page(&paging, Order::Descending, entries, |entry| to_version(mesh, entry))
     };
@@ -51,10 +56,15 @@ async fn list_policy_versions(
 }
 
 /// Get the text of one version
-#[utoipa::path(get, path = "/v1/policy/versions/{id}", tag = "policy", params(("id" = u64, Path), ReadQuery),
+#[utoipa::path(get, path = "/v1/policy/versions/{id}", tag = "policy", params(("id" = u64, Path), PartQuery, ReadQuery),
     responses((status = OK, body = PolicyText)))]
-async fn get_policy_version(reader: Reader, Path(id): Path<ChangeId>) -> JsonResult<PolicyText> {
+async fn get_policy_version(
+    reader: Reader,
+    Path(id): Path<ChangeId>,
+    Query(part): Query<PartQuery>,
+) -> JsonResult<PolicyText> {
     let read = move |mesh: &Mesh| {
+        let mesh = &*select_part(mesh, &part, Some(id))?;
         let text = mesh.get_policy_after(id)?.text.to_string();
         let entry = mesh.find_policy_version(id).ok();
         let state = match entry {
@@ -71,10 +81,17 @@ async fn get_policy_version(reader: Reader, Path(id): Path<ChangeId>) -> JsonRes
 }
 
 /// Compare two versions, each with the tags and addresses of its time
-#[utoipa::path(get, path = "/v1/policy/diff", tag = "policy", params(DiffQuery, ReadQuery),
+///
+/// The flows are those of the one part, whatever the others allow.
+#[utoipa::path(get, path = "/v1/policy/diff", tag = "policy", params(DiffQuery, PartQuery, ReadQuery),
     responses((status = OK, body = PolicyDiff)))]
-async fn diff_policies(reader: Reader, Query(query): Query<DiffQuery>) -> JsonResult<PolicyDiff> {
-    reader.scan_to_json(move |mesh| build_diff(mesh, query)).await
+async fn diff_policies(
+    reader: Reader,
+    Query(query): Query<DiffQuery>,
+    Query(part): Query<PartQuery>,
+) -> JsonResult<PolicyDiff> {
+    let id = query.to.or(query.from).map(ChangeId);
+    reader.scan_to_json(move |mesh| build_diff(&*select_part(mesh, &part, id)?, query)).await
 }
 
 fn build_diff(mesh: &Mesh, query: DiffQuery) -> Result<PolicyDiff, Refusal> {

@@ -42,7 +42,7 @@ fn diff_requested_flows(mesh: &Mesh, change: &PolicyRequest) -> Result<FlowDiff,
     let [old_subjects, new_subjects] = identities.each_ref().map(|identities| {
         Vec::from_iter(iter_unrevoked_nodes(mesh).map(|node| node.to_subject(identities)))
     });
-    let old_rules = &mesh.get_saved_policy().1.rules;
+    let old_rules = &mesh.build_saved_rules();
     Ok(diff_flows((old_rules, &old_subjects), (&mesh.build_rules_after(change), &new_subjects)))
 }
 
@@ -81,9 +81,9 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
     let mut events = after.iter_events_after(before.last_event_sequence());
     preview.description = events.next().map_or("change nothing".into(), |it| it.message.clone());
     drop(events);
-    let (old_text, new_text) =
-        (&before.get_saved_policy().1.text, &after.get_saved_policy().1.text);
-    preview.text_diff = (old_text != new_text).then(|| diff_texts(old_text, new_text));
+    let old_text = &before.get_saved_policy().1.text;
+    let new_text = after.select_part(before.get_selected_part())?.get_saved_policy().1.text.clone();
+    preview.text_diff = (*old_text != new_text).then(|| diff_texts(old_text, &new_text));
     preview.released_changes = list_released_changes(before, &after);
     let Some(id) = change_id else { return Ok(preview) };
 
@@ -194,19 +194,18 @@ fn apply_to_copy(mesh: &Mesh, request: Request) -> Result<(Mesh, Option<ChangeId
         Reply::Applied | Reply::Enrolled(_) => None,
     };
     // One entry starts only a part of a long queue.
-    let mut previous_id = None;
-    while let oldest_id @ Some(_) = find_oldest_queued_id(&copy)
-        && oldest_id != previous_id
+    let mut previous_count = 0;
+    while let count @ 1.. = count_queued_changes(&copy)
+        && count != previous_count
     {
-        previous_id = oldest_id;
+        previous_count = count;
         apply_command(&mut copy, Command::Tick);
     }
     Ok((copy, change_id))
 }
 
-fn find_oldest_queued_id(mesh: &Mesh) -> Option<ChangeId> {
-    let mut queued = mesh.iter_open_changes().filter(|it| it.state == ChangeState::Queued);
-    queued.find(|change| change.kind == ChangeKind::Policy).map(|change| change.id)
+fn count_queued_changes(mesh: &Mesh) -> usize {
+    mesh.iter_parts().map(|part| part.queued_count).sum()
 }
 
 /// Returns whether a rollback to version `target_id` would start at once, and leave no flow that

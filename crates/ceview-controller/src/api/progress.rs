@@ -115,7 +115,10 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
         ),
         rollout::Hold::EarlierChange(earlier) => {
             let awaited = list_awaited_nodes(mesh, earlier, &mesh.get_progress(earlier));
-            let message = format!("change {earlier} is still open");
+            let part =
+                mesh.get_change(earlier).ok().and_then(|it| super::parts::to_part_field(&it.part));
+            let owner = part.map(|name| format!(" of part {name}")).unwrap_or_default();
+            let message = format!("change {earlier}{owner} is still open");
             Hold {
                 change: Some(earlier.0),
                 until_unix_ms: describe_stragglers(mesh, awaited, 0)

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use ceview_api::{Change, ChangeKind, ChangeState, Hold, HoldKind, NodeState, Remedy};
+use ceview_model::ChangeId;
 use ceview_rollout::{self as rollout, Behavior, Mesh, Node, OpenFlow};
 
 use super::convert::get_node_state;
@@ -123,21 +124,25 @@ fn list_queue_remedies(
     if !is_queued && !flows.iter().any(holds_queue) {
         return Vec::new();
     }
-    let rule_changes =
-        || mesh.iter_changes().rev().filter(|it| it.kind == rollout::ChangeKind::Policy);
+    let select_part_of = |id| mesh.select_part(&mesh.get_change(ChangeId(id)).ok()?.part).ok();
     let mut remedies = Vec::new();
     let removal_id = hold.and_then(|hold| hold.change).or((!is_queued).then_some(change.id));
     if let Some(removal_id) = removal_id
-        && let Some(previous) =
-            rule_changes().find(|it| it.id.0 < removal_id && it.generation.is_some())
-        && predict_rollback_release(mesh, previous.id).unwrap_or(false)
+        && let Some(selected) = select_part_of(removal_id)
+        && let part = selected.get_selected_part()
+        && let Some(previous) = mesh.iter_changes().rfind(|it| {
+            (it.kind, &it.part) == (rollout::ChangeKind::Policy, part)
+                && it.id.0 < removal_id
+                && it.generation.is_some()
+        })
+        && predict_rollback_release(&selected, previous.id).unwrap_or(false)
     {
         remedies.push(build_remedy(
-            format!("ceview policy rollback {}", previous.id),
+            format!("ceview policy rollback {}{}", previous.id, part.format_option()),
             format!("allow those flows again; this undoes change {removal_id} and every later one"),
         ));
     }
-    let newest_id = mesh.get_saved_policy().0;
+    let newest_id = select_part_of(change.id).map_or(ChangeId(0), |it| it.get_saved_policy().0);
     if mesh.get_change(newest_id).is_ok_and(|newest| newest.state == rollout::ChangeState::Queued) {
         let id = if is_queued { change.id } else { newest_id.0 };
         let risk = match flows.is_empty() {

@@ -1,40 +1,42 @@
 //! Decides which scopes an operator token needs for an action.
 
-use ceview_rollout::{Action, ChangeKind, Mesh, Token, TokenScope, WriteScope};
+use ceview_rollout::{Action, ChangeKind, Mesh, PartName, Token, TokenScope, WriteScope};
 
 /// Returns scopes that every action from the route `path` needs. It lists the routes whose
 /// preparation grows with the policy or the fleet.
-pub fn list_route_scopes(path: &str) -> &'static [WriteScope] {
+pub fn list_route_scopes(path: &str, part: &PartName) -> Vec<WriteScope> {
     match path.split('/').nth(2) {
-        Some("policy") => &[WriteScope::Policy],
-        Some("nodes" | "inventory") => &[WriteScope::Nodes],
-        Some("renumber" | "adoption") => &[WriteScope::Renumber],
-        _ => &[],
+        Some("policy") => vec![WriteScope::PolicyPart(part.clone())],
+        Some("nodes" | "inventory") => vec![WriteScope::Nodes],
+        Some("renumber" | "adoption") => vec![WriteScope::Renumber],
+        _ => vec![],
     }
 }
 
 /// Returns `None` if only an admin may submit `action`, which is the default for a new one.
-pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [WriteScope]> {
-    use WriteScope::{Enroll, Keys, Nodes, Policy, Renumber};
+pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<Vec<WriteScope>> {
+    use WriteScope::{Enroll, Keys, Nodes, PolicyPart, Renumber};
     let list_for_token = |token: &Token| match token.scope {
-        TokenScope::Enroll { .. } => Some(&[Enroll][..]),
-        TokenScope::Replace { .. } => Some(&[Enroll, Nodes][..]),
+        TokenScope::Enroll { .. } => Some(vec![Enroll]),
+        TokenScope::Replace { .. } => Some(vec![Enroll, Nodes]),
         TokenScope::Operator { .. } => None,
     };
     Some(match action {
-        Action::ApplyPolicy(request) if request.retags.is_empty() => &[Policy],
-        Action::ApplyPolicy(request) if request.policy.is_none() && request.edit.is_none() => {
-            &[Nodes]
+        Action::ApplyPolicy(request) if request.retags.is_empty() => {
+            vec![PolicyPart(request.part.clone())]
         }
-        Action::ApplyPolicy(_) => &[Policy, Nodes],
+        Action::ApplyPolicy(request) if request.policy.is_none() && request.edit.is_none() => {
+            vec![Nodes]
+        }
+        Action::ApplyPolicy(request) => vec![PolicyPart(request.part.clone()), Nodes],
         // It lets a gateway enroll nodes with any tags.
-        Action::ImportDevices { .. } => &[Enroll, Nodes],
+        Action::ImportDevices { .. } => vec![Enroll, Nodes],
         Action::ImportInventory(_)
         | Action::RenameNode { .. }
         | Action::ConfirmDown(_)
         | Action::ConfirmAllDown(_)
         | Action::Revoke(_)
-        | Action::Remove(_) => &[Nodes],
+        | Action::Remove(_) => vec![Nodes],
         Action::Renumber(_)
         | Action::Adopt { .. }
         | Action::ReleaseRange(_)
@@ -42,19 +44,24 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
         | Action::WithdrawExclusions(_)
         | Action::Advance { .. }
         | Action::Revert { .. }
-        | Action::ApproveRetire(_) => &[Renumber],
-        Action::RotateKeys { .. } => &[Keys],
+        | Action::ApproveRetire(_) => vec![Renumber],
+        Action::RotateKeys { .. } => vec![Keys],
         Action::Abort(id) | Action::StartChange(id) | Action::SetDeadline { id, .. } => {
-            match mesh.get_change(*id).ok()?.kind {
-                ChangeKind::Policy if mesh.is_queued_retag(*id) => &[Nodes],
+            let change = mesh.get_change(*id).ok()?;
+            let policy = PolicyPart(change.part.clone());
+            match change.kind {
+                ChangeKind::Policy if mesh.is_queued_retag(*id) => vec![Nodes],
                 // Otherwise a token for rules could cancel a queued quarantine.
-                ChangeKind::Policy if !mesh.list_future_identities(&[]).ok()?.is_empty() => {
-                    &[Policy, Nodes]
+                ChangeKind::Policy
+                    if change.part.is_main()
+                        && !mesh.list_future_identities(&[]).ok()?.is_empty() =>
+                {
+                    vec![policy, Nodes]
                 }
-                ChangeKind::Policy => &[Policy],
-                ChangeKind::Renumber | ChangeKind::Adoption => &[Renumber],
-                ChangeKind::KeyRotation => &[Keys],
-                ChangeKind::Revocation => &[Nodes],
+                ChangeKind::Policy => vec![policy],
+                ChangeKind::Renumber | ChangeKind::Adoption => vec![Renumber],
+                ChangeKind::KeyRotation => vec![Keys],
+                ChangeKind::Revocation => vec![Nodes],
             }
         }
         Action::CreateToken { token, .. } => list_for_token(token)?,
@@ -63,4 +70,10 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
         }
         _ => return None,
     })
+}
+
+/// Returns whether `scopes` include `required`. The scope `policy` covers every part.
+pub fn has_scope(scopes: &[WriteScope], required: &WriteScope) -> bool {
+    scopes.contains(required)
+        || matches!(required, WriteScope::PolicyPart(_)) && scopes.contains(&WriteScope::Policy)
 }

@@ -3,6 +3,7 @@
 
 mod forwarding;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use axum::Json;
@@ -16,7 +17,7 @@ use ceview_api::{
 };
 use ceview_model::ChangeId;
 use ceview_rollout::{
-    Action, Command, Mesh, PolicyBasis, Refusal, RefusalKind, Reply, Request, Settings,
+    Action, Command, Mesh, PartName, PolicyBasis, Refusal, RefusalKind, Reply, Request, Settings,
 };
 use futures::future::OptionFuture;
 use serde::de::DeserializeOwned;
@@ -124,6 +125,8 @@ pub struct Submission<const MAX_BYTES: usize = MAX_BODY_BYTES> {
     idempotency_key: u128,
     is_final_attempt: bool,
     query: WriteQuery,
+    /// The part on which the request is prepared.
+    part: PartName,
     body: RequestBody,
     /// A revocation takes no time to prepare, and must not wait for the requests that it is to stop.
     is_revocation: bool,
@@ -149,16 +152,21 @@ impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
             Err(_) => MAX_BYTES.min(MAX_READ_ONLY_BODY_BYTES),
         };
         let body = RequestBody::read(request, max_bytes).await?;
-        if !query.dry_run {
-            caller.authorize_route(parts.uri.path())?;
+        let part = query.part.as_deref().map(PartName::parse).transpose()?.unwrap_or_default();
+        if query.part.is_some() && !parts.uri.path().starts_with("/v1/policy") {
+            return Err(ApiError::invalid("the parameter `part` applies only to /v1/policy"));
         }
-        let idempotency_key = derive_idempotency_key(&caller, &parts, body.as_bytes());
+        if !query.dry_run {
+            caller.authorize_route(parts.uri.path(), &part)?;
+        }
+        let idempotency_key = derive_idempotency_key(&caller, &parts, &part, body.as_bytes());
         Ok(Self {
             api: api.clone(),
             caller,
             idempotency_key,
             is_final_attempt,
             query,
+            part,
             body,
             stages,
             is_revocation: false,
@@ -168,12 +176,18 @@ impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
 }
 
 /// Returns a key that only the retries of one request share. It is random if the client sent none.
-fn derive_idempotency_key(caller: &Caller, parts: &Parts, body: &[u8]) -> u128 {
+fn derive_idempotency_key(
+    caller: &Caller,
+    parts: &Parts,
+    policy_part: &PartName,
+    body: &[u8],
+) -> u128 {
     let Some(client_key) = parts.headers.get(IDEMPOTENCY_KEY_HEADER) else {
         return rand::random();
     };
     let mut hasher = blake3::Hasher::new();
-    for part in [&caller.token_hash.0, client_key.as_bytes(), parts.uri.path().as_bytes(), body] {
+    let target = parts.uri.path().to_owned() + &policy_part.format_option();
+    for part in [&caller.token_hash.0, client_key.as_bytes(), target.as_bytes(), body] {
         hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
     }
     u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
@@ -231,8 +245,9 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         let (key, actor) = (self.idempotency_key, self.caller.name.clone());
         let message =
             self.query.message.as_deref().filter(|it| !it.trim().is_empty()).map(Into::into);
-        let max_opened = self.query.max_opened;
+        let (max_opened, part) = (self.query.max_opened, self.part.clone());
         let prepare = move |mesh: &Mesh| {
+            let mesh = &*mesh.select_part(&part)?;
             let Proposal { action, mut warnings } = prepare(mesh)?;
             warnings.extend(mesh.check_deadline_against_leases(&action));
             warnings.extend(mesh.check_rotated_clients(&action));
@@ -268,8 +283,12 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
     ) -> Result<(Result<(Request, Vec<String>), Refusal>, Reader), ApiError> {
         self.api.replica.ensure_linearizable().await?;
         let kind = if self.query.dry_run { ScanKind::DryRun } else { ScanKind::Read };
-        let reader = Reader::open(&self.api, kind).await;
+        let mut reader = Reader::open(&self.api, kind).await;
         self.caller.revalidate(&reader.mesh)?;
+        // `prepare` refuses a part that does not exist.
+        if let Ok(Cow::Owned(selected)) = reader.mesh.select_part(&self.part) {
+            reader.mesh = selected;
+        }
         Ok(tokio::task::spawn_blocking(move || (prepare(&reader.mesh), reader)).await?)
     }
 

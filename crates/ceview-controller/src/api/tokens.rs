@@ -120,7 +120,12 @@ fn to_stored_scope(scope: TokenScope) -> Result<rollout::TokenScope, ApiError> {
         TokenScope::Operator { read_only: true, scopes: Some(_), .. } => {
             return Err(ApiError::invalid("read_only=true excludes `scopes`"));
         }
-        TokenScope::Operator { name, read_only, scopes } => {
+        TokenScope::Operator { read_only: true, policy_parts, .. } if !policy_parts.is_empty() => {
+            return Err(ApiError::invalid("read_only=true excludes `policy_parts`"));
+        }
+        TokenScope::Operator { name, read_only, scopes, policy_parts } => {
+            let parts = policy_parts.iter().map(|name| rollout::PartName::parse(name));
+            let parts: std::collections::BTreeSet<_> = parts.collect::<Result<_, _>>()?;
             let is_valid_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"@._+-".contains(&byte);
             if !(1..=MAX_OPERATOR_NAME_BYTES).contains(&name.len())
                 || !name.bytes().all(is_valid_byte)
@@ -131,11 +136,12 @@ fn to_stored_scope(scope: TokenScope) -> Result<rollout::TokenScope, ApiError> {
             }
             rollout::TokenScope::Operator {
                 name: name.into(),
-                is_restricted: read_only || scopes.is_some(),
+                is_restricted: read_only || scopes.is_some() || !parts.is_empty(),
                 scopes: SCOPES
                     .iter()
                     .filter(|it| scopes.iter().flatten().any(|scope| *scope == it.0))
-                    .map(|it| it.1)
+                    .map(|it| it.1.clone())
+                    .chain(parts.into_iter().map(rollout::WriteScope::PolicyPart))
                     .collect(),
             }
         }
@@ -160,6 +166,10 @@ fn describe_token(hash: TokenHash, token: &rollout::Token) -> Token {
                 name: name.to_string(),
                 read_only: *is_restricted && scopes.is_empty(),
                 scopes: (!scopes.is_empty()).then(|| granted.collect()),
+                policy_parts: Vec::from_iter(scopes.iter().filter_map(|scope| match scope {
+                    rollout::WriteScope::PolicyPart(name) => Some(name.to_string()),
+                    _ => None,
+                })),
             }
         }
     };

@@ -85,11 +85,12 @@ export async function fetchJson(path, parameters = {}) {
  * @param {string} path
  * @param {object} body
  * @param {number} maxExamples
+ * @param {string | null} part
  * @returns {Promise<import("../types.d.ts").Outcome>}
  */
-export async function fetchPreview(path, body, maxExamples) {
+export async function fetchPreview(path, body, maxExamples, part) {
   const options = { method: "POST", body: JSON.stringify(body) };
-  const query = formatQuery({ dry_run: true, force: true, max_examples: maxExamples });
+  const query = formatQuery({ dry_run: true, force: true, max_examples: maxExamples, part });
   return readJson(await sendRequest(path + query, options));
 }
 

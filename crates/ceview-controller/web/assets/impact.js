@@ -35,7 +35,7 @@ function readDraft() {
 
 /** @type {View} */
 export async function renderImpact(parameters, overview) {
-  const rollbackId = parameters.get("rollback");
+  const [rollbackId, part] = [parameters.get("rollback"), parameters.get("part")];
   if (rollbackId === null && (!isDraftSubmitted || readDraft() === "")) {
     return createElement(
       "section.card",
@@ -44,13 +44,14 @@ export async function renderImpact(parameters, overview) {
   }
   const limit = Number(parameters.get("limit")) || DEFAULT_EXAMPLE_COUNT;
   const queuedCount = overview.open_changes.filter(({ state }) => state === "queued").length;
-  const { epoch, policy_id, in_force_version_id } = overview;
+  const { epoch, policy_id, in_force_version_id, generation } = overview;
+  const partKey = part && `${part}/${generation}`;
   const { result, unixMs } = await fetchCachedPreview(
-    [rollbackId, epoch, policy_id, in_force_version_id, queuedCount, limit].join("/"),
+    [rollbackId, epoch, policy_id, in_force_version_id, queuedCount, limit, partKey].join("/"),
     () =>
       rollbackId === null
-        ? fetchPreview("policy", { text: (checkedText = readDraft()) }, limit)
-        : fetchPreview("policy/rollback", { id: Number(rollbackId) }, limit),
+        ? fetchPreview("policy", { text: (checkedText = readDraft()) }, limit, part)
+        : fetchPreview("policy/rollback", { id: Number(rollbackId) }, limit, part),
   );
   const editNote =
     rollbackId === null &&
@@ -58,6 +59,7 @@ export async function renderImpact(parameters, overview) {
     createElement("p.card.cause", "The text has been edited since this check.");
   if (result instanceof ApiError)
     return [editNote, renderCard("Refused", createElement("pre.note.error", result.message))];
+  const target = { rollback: rollbackId, part };
   const { impact, flows } = result.preview;
   const subject = rollbackId === null ? "this policy" : `a rollback to #${rollbackId}`;
   return [
@@ -65,7 +67,7 @@ export async function renderImpact(parameters, overview) {
     result.warnings.map((warning) => createElement("p.card.cause", warning)),
     renderCard(
       `Connections that ${subject} would end`,
-      impact ? renderConnections(impact, rollbackId) : renderNote("The nodes were not asked."),
+      impact ? renderConnections(impact, target) : renderNote("The nodes were not asked."),
       renderCheckTime(unixMs),
     ),
     impact && renderQueuedConnections(impact),
@@ -105,9 +107,9 @@ function renderGroups(groups) {
 
 /**
  * @param {Impact} impact
- * @param {string | null} rollback
+ * @param {{rollback: string | null, part: string | null}} target
  */
-function renderConnections(impact, rollback) {
+function renderConnections(impact, target) {
   const ownGroups = impact.groups.filter((group) => group.queued_change === null);
   const shownCount = impact.groups.reduce((sum, group) => sum + group.examples.length, 0);
   const pairCount = impact.groups.reduce((sum, group) => sum + group.pair_count, 0);
@@ -121,7 +123,7 @@ function renderConnections(impact, rollback) {
         ", of which neither end reported the whole 24 h",
       ]),
     (ownGroups.length > 0 || unknownCount === 0) && renderGroups(ownGroups),
-    renderOmissions(shownCount, pairCount, "impact", { rollback }),
+    renderOmissions(shownCount, pairCount, "impact", target),
     omittedCount > 0 && renderNote(`${formatQuantity(omittedCount, "smaller group")} not shown.`),
   ];
 }

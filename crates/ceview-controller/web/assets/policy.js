@@ -8,12 +8,14 @@ import {
   renderLink,
   renderNote,
   renderPager,
+  renderTable,
   renderTime,
 } from "./components.js";
 import { renderFlowDiff, renderTextDiff } from "./diff.js";
 import { createElement } from "./dom.js";
+import { formatCount } from "./format.js";
 
-/** @import { Page, PolicyDiff, PolicyVersion, View } from "../types.d.ts" */
+/** @import { Page, PolicyDiff, PolicyPart, PolicyVersion, View } from "../types.d.ts" */
 
 const VERSION_PAGE_SIZE = 15;
 
@@ -22,14 +24,36 @@ const fetchCachedDiff = createCache(30_000);
 
 /** @type {View} */
 export async function renderPolicy(parameters, overview) {
-  const after = parameters.get("after");
+  /** @type {PolicyPart[]} */
+  const parts = await fetchJson("parts");
+  const versions = await renderVersions(parameters, overview.epoch);
+  return [versions, parts.length > 1 && renderParts(parts)];
+}
+
+/** @param {PolicyPart[]} parts */
+function renderParts(parts) {
+  const rows = parts.map((part) => [
+    renderLink(part.name, "policy", { part: part.name }),
+    createElement("code", part.destinations.join(" ")),
+    formatCount(part.rule_count),
+    formatCount(part.open_count),
+    formatCount(part.queued_count),
+  ]);
+  const headings = ["Part", "Destinations", ">Rules", ">Open changes", ">Queued"];
+  return renderCard("Parts", renderTable(headings, rows, ""));
+}
+
+/**
+ * @param {URLSearchParams} parameters
+ * @param {number} epoch
+ */
+async function renderVersions(parameters, epoch) {
+  const [after, part] = [parameters.get("after"), parameters.get("part")];
   /** @type {Page<PolicyVersion>} */
-  const page = await fetchJson("policy/versions", { limit: VERSION_PAGE_SIZE, after });
+  const page = await fetchJson("policy/versions", { limit: VERSION_PAGE_SIZE, after, part });
   if (page.items.length === 0) {
-    return renderCard(
-      "Policy",
-      renderNote("No policy has been applied, so all traffic is denied."),
-    );
+    const text = `No policy has been applied to the part ${part ?? "main"}, so it allows no traffic.`;
+    return renderCard("Policy", renderNote(text));
   }
   const initial = page.items.find(({ state }) => state === "in_force") ?? page.items[0];
   const selectedId = Number(parameters.get("id") ?? initial.id);
@@ -41,36 +65,41 @@ export async function renderPolicy(parameters, overview) {
         createElement("span.muted", [`${actor}, `, renderTime(saved_unix_ms)]),
       ],
       "policy",
-      { id, after },
+      { id, after, part },
       { class: "version", "aria-current": String(id === selectedId) },
     ),
   );
   const selected =
-    page.items.find(({ id }) => id === selectedId) ?? (await fetchVersion(selectedId));
+    page.items.find(({ id }) => id === selectedId) ?? (await fetchVersion(selectedId, part));
   return createElement("div.sidebar-layout", [
-    renderCard("Versions", [versions, renderPager(page, "policy", parameters)]),
-    createElement("div.stack", await renderVersion(selected, overview.epoch)),
+    renderCard("Versions", [versions, renderPager(page, "policy", parameters)], part),
+    createElement("div.stack", await renderVersion(selected, epoch, part)),
   ]);
 }
 
-/** @param {number} id 0 is the initial policy, which nobody saved. */
-async function fetchVersion(id) {
+/**
+ * @param {number} id 0 is the initial policy, which nobody saved.
+ * @param {string | null} part
+ */
+async function fetchVersion(id, part) {
   /** @type {{state: string, version?: PolicyVersion}} */
-  const { state, version } = await fetchJson(`policy/versions/${id}`);
+  const { state, version } = await fetchJson(`policy/versions/${id}`, { part });
   return version ?? { id, state };
 }
 
 /**
  * @param {Pick<PolicyVersion, "id" | "state"> & Partial<PolicyVersion>} version
  * @param {number} epoch A restore from backup reuses IDs in a new epoch.
+ * @param {string | null} part
  */
-async function renderVersion({ id, state, description, message, actor, saved_unix_ms }, epoch) {
-  const { result: diff } = await fetchCachedDiff(`${epoch}/${id}/${saved_unix_ms}`, () =>
-    fetchJson("policy/diff", { to: id }),
+async function renderVersion(version, epoch, part) {
+  const { id, state, description, message, actor, saved_unix_ms } = version;
+  const { result: diff } = await fetchCachedDiff(`${epoch}/${part}/${id}/${saved_unix_ms}`, () =>
+    fetchJson("policy/diff", { to: id, part }),
   );
   const title = [`Policy #${id}`, renderBadge(state)];
   const aside =
-    state === "superseded" && renderLink("Impact of a rollback", "impact", { rollback: id });
+    state === "superseded" && renderLink("Impact of a rollback", "impact", { rollback: id, part });
   const fields = description
     ? renderFields([
         ["Change", description],

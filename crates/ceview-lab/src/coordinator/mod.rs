@@ -16,6 +16,7 @@ mod merged_edits;
 mod observations;
 mod operations;
 mod operators;
+mod parts;
 mod proxies;
 mod restore;
 mod setup;

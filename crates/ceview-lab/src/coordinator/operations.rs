@@ -35,7 +35,7 @@ pub struct IntendedMesh {
 }
 
 /// A request and, if the checker models it, its description.
-type Request = (Operation, Option<RecordedAction>);
+pub type Request = (Operation, Option<RecordedAction>);
 
 impl IntendedMesh {
     pub fn new(plan: &Plan) -> Self {
@@ -106,13 +106,26 @@ impl IntendedMesh {
                 });
             }
         }
-        let policy =
-            self.translate_policy(plan, plan.rules.build_policy(&self.grant_flags), u64::MAX);
-        let recorded = plan.rules.build_recorded_policy(&self.grant_flags);
+        Ok(self.build_policy_request(plan, edit, None, (retags, inventory)))
+    }
+
+    /// Returns the request that submits the intended rules of `part`, where `None` is `main`.
+    pub fn build_policy_request(
+        &self,
+        plan: &Plan,
+        edit: &PolicyEdit,
+        part: Option<&str>,
+        (retags, inventory): (Vec<(u32, Vec<String>)>, Vec<InventoryRow>),
+    ) -> Request {
+        let flags = self.grant_flags.iter().zip(&plan.rules.parts);
+        let flags = Vec::from_iter(flags.map(|(&flag, owner)| flag && owner.as_deref() == part));
+        let policy = self.translate_policy(plan, plan.rules.build_policy(&flags), u64::MAX);
+        let recorded = plan.rules.build_recorded_policy(&flags);
         let (is_overlapping, deadline) =
             (edit.overlap.unwrap_or(self.is_overlapping), edit.deadline);
         // An identical text would save no change, and the checker expects one for each request.
-        let text = render_policy(&policy, &self.declared_tags, &plan.policy_tests)
+        let tests = if part.is_none() { &plan.policy_tests[..] } else { &[] };
+        let text = render_policy(&policy, &self.declared_tags, tests)
             + &format!("\n// Follows change {}.\n", self.policy_id);
         let request = PolicyRequest {
             text,
@@ -124,7 +137,7 @@ impl IntendedMesh {
                 deadline,
             },
         };
-        Ok((
+        (
             Operation::ApplyPolicy(request),
             Some(RecordedAction::ApplyPolicy {
                 policy: Some(self.translate_policy(plan, recorded, u64::MAX)),
@@ -132,7 +145,7 @@ impl IntendedMesh {
                 is_overlapping,
                 deadline,
             }),
-        ))
+        )
     }
 
     fn select_nodes(
@@ -182,6 +195,11 @@ impl Coordinator {
                 .advance_renumber(self.find_change_id(change)?, tags)
                 .await
                 .map(|()| Vec::new());
+        }
+        if let Action::Policy(edit) = action
+            && self.plan.rules.parts.iter().any(Option::is_some)
+        {
+            return self.submit_part_edits(edit, repetition).await;
         }
         if let Action::Policy(edit) = action
             && self.plan.scenario.has_operators()

@@ -67,7 +67,12 @@ impl Coordinator {
         let Some(name) = name else { return Ok(self.get_client().clone()) };
         let mut clients = self.operator_clients.lock().await;
         if !clients.contains_key(name) {
-            let scope = TokenScope::Operator { name: name.into(), read_only: false, scopes: None };
+            let scope = TokenScope::Operator {
+                name: name.into(),
+                read_only: false,
+                scopes: None,
+                policy_parts: Vec::new(),
+            };
             let mut config = self.get_config().clone();
             config.token = self.get_client().create_token(scope, None).await?.token;
             clients.insert(

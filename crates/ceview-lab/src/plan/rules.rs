@@ -19,6 +19,8 @@ pub struct RuleCatalog {
     /// For each grant, whether the first policy contains it.
     pub initial_flags: Vec<bool>,
     filler_flags: Vec<bool>,
+    /// For each grant, its part of the policy. `None` is `main`.
+    pub parts: Vec<Option<String>>,
     /// The indexes of each rule's grants, by site for a per-site rule and else by repetition.
     instances: BTreeMap<String, Vec<Vec<usize>>>,
 }
@@ -88,6 +90,8 @@ impl RuleCatalog {
             instances[site.unwrap_or(index)].push(self.grants.len());
             self.initial_flags.push(template.enabled);
             self.filler_flags.push(template.filler);
+            let part = template.part.as_ref().map(|name| fill_template(name, &[("{site}", site)]));
+            self.parts.push(part.transpose()?);
             self.grants.push(Grant {
                 sources: parse_selectors(&template.src)?,
                 destinations: parse_selectors(&template.dst)?,

@@ -355,6 +355,8 @@ pub struct RuleTemplate {
     /// Only makes the policy long. The checker does not learn of it, so no flow may depend on it.
     #[serde(default)]
     pub filler: bool,
+    /// The part of the policy that has the rule. It may contain `{site}`.
+    pub part: Option<String>,
 }
 
 /// Flows between pairs of nodes. The policy, not the scenario, decides which are forbidden.

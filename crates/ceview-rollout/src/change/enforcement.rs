@@ -67,18 +67,20 @@ impl Enforcements {
     }
 
     /// Makes the rule change `id`, which has just started, wait for the reachable nodes that lack an
-    /// earlier one.
-    pub fn insert_backlog(&mut self, id: ChangeId, changes: &ChangeLog, common: &Common) {
+    /// earlier one. `earlier` has the generations of those, newest first.
+    pub fn insert_backlog(
+        &mut self,
+        id: ChangeId,
+        earlier: impl Iterator<Item = Generation>,
+        common: &Common,
+    ) {
         let oldest_pending = common.generations.find_oldest_pending();
         let Some(oldest) =
             oldest_pending.filter(|_| common.version.supports(Behavior::EnforcedBacklogs))
         else {
             return;
         };
-        let earlier = changes.iter().rev().filter(|it| it.id < id && it.kind == ChangeKind::Policy);
-        let generations = Vec::from_iter(
-            earlier.filter_map(|change| change.generation).take_while(|&it| it >= oldest),
-        );
+        let generations = Vec::from_iter(earlier.take_while(|&it| it >= oldest));
         let pending = generations.iter().map(|&it| common.generations.get_pending(it));
         let nodes = pending.union() & common.members.reachable();
         if !Gate::EnforcedBacklog.is_open(nodes.is_empty()) {
@@ -151,7 +153,9 @@ impl Enforcements {
     ) -> bool {
         let change = changes.get(id);
         let generation = change.generation.expect("the change has started");
-        let mut earlier = self.by_change.range(..id).map(|(&id, _)| changes.get(id));
+        // The changes of different parts do not start in the order of their IDs.
+        let unenforced = self.by_change.keys().map(|&id| changes.get(id));
+        let mut earlier = unenforced.filter(|it| it.generation < change.generation);
 
         self.have_awaited_nodes_acked(id, generation, common)
             && is_previous_enforced

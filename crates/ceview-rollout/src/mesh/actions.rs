@@ -64,7 +64,9 @@ impl Mesh {
         // An action that saves a change returns early, because saving writes the audit entry.
         let (change, message) = match action {
             Action::ApplyPolicy(change) => {
-                return self.queue_rule_change(change, request).map(Some);
+                self.check_part_exists(&change.part)?;
+                let queue = |mesh: &mut Self| mesh.queue_rule_change(change, request);
+                return self.edit_part(&change.part, queue).map(Some);
             }
             Action::Renumber(renumber) => {
                 return self.start_renumber(renumber, request, observer).map(Some);
@@ -138,6 +140,13 @@ impl Mesh {
                 self.requests.mark_unchanged(request.idempotency_key);
                 return Ok(Some(id));
             }
+            Action::CreatePart { name, destinations } => {
+                (None, self.create_part(name, destinations)?)
+            }
+            Action::SetPartDestinations { name, destinations } => {
+                (None, self.set_part_destinations(name, destinations)?)
+            }
+            Action::RemovePart(name) => (None, self.remove_part(name)?),
             Action::Audit(message) => (None, message.clone()),
             Action::Abort(id) => {
                 self.abort_change(*id, request, observer)?;
@@ -283,7 +292,9 @@ impl Mesh {
             return Ok(());
         }
         match change.kind {
-            ChangeKind::Policy => self.abort_rule_change(id),
+            ChangeKind::Policy => {
+                self.edit_part(&change.part.clone(), |it| it.abort_rule_change(id))
+            }
             ChangeKind::Renumber => self.abort_renumber(request, observer),
             ChangeKind::Adoption => self.abort_adoption(),
             ChangeKind::KeyRotation => self.abort_rotation(id, observer),

@@ -17,7 +17,7 @@ impl Mesh {
         self.address_reports.list_collisions(
             plan,
             &self.cluster,
-            &self.policies.current().rules,
+            self.get_rules_in_force(),
             &self.common,
         )
     }

@@ -190,7 +190,7 @@ impl Mesh {
             // Thousands of rule changes can wait for one site, so none builds its list of responses.
             // All of its ends have the change's deadline, so only their grace periods differ.
             Some(generation) => {
-                let mut ends = sweep.flows.list_ends(generation, self.deadlines.is_explicit(id));
+                let mut ends = self.list_deadline_ends(change, generation, &sweep.flows);
                 self.remove_earlier_instances(id, &sweep.duplicated, &mut ends);
                 late = &ends & &sweep.past_grace;
                 ends

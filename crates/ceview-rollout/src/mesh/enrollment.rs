@@ -96,13 +96,15 @@ impl Mesh {
     }
 
     pub(super) fn list_named_nodes(&self) -> NamedNodes {
-        let rules = self.policies.iter_saved_rules();
+        let rules = self.iter_saved_rules();
+        let destinations = self.parts.by_name.values().flat_map(|part| part.destinations.iter());
         let mut named = NamedNodes::default();
         let min_prefix_length = match self.get_range() {
             Some(range) => range.prefix_len() + 1,
             None => 32,
         };
-        for selector in rules.flat_map(|rule| [&rule.source, &rule.destination]) {
+        for selector in rules.flat_map(|rule| [&rule.source, &rule.destination]).chain(destinations)
+        {
             match selector {
                 Selector::Network(network) if network.prefix_len() >= min_prefix_length => {
                     named.networks.push(*network);

@@ -17,6 +17,7 @@ impl Mesh {
         }
         self.addresses.check_invariants(&self.common.members)?;
         self.policies.check_invariants()?;
+        self.check_part_invariants()?;
         self.changes.check_invariants()?;
         self.enforcements.check_invariants(&self.changes)?;
         self.deadlines.check_invariants(&self.changes)?;
@@ -32,9 +33,10 @@ impl Mesh {
                 ensure!(are_single, "a node is moving without a renumber");
             }
         }
-        let queued = self.policies.queue().iter().map(|queued| queued.id);
-        let rule_changes = self.rule_changes.iter().map(|change| change.id).chain(queued);
-        self.check_open_changes(ChangeKind::Policy, rule_changes)?;
+        let queued = self.iter_stores().flat_map(|store| store.queue().iter().map(|it| it.id));
+        let mut ids = Vec::from_iter(self.rule_changes.iter().map(|it| it.id).chain(queued));
+        ids.sort();
+        self.check_open_changes(ChangeKind::Policy, ids.into_iter())?;
         self.check_open_changes(ChangeKind::Renumber, self.renumber.iter().map(Renumber::id))?;
         self.adoption.check_invariants(&self.common)?;
         self.check_open_changes(ChangeKind::Adoption, self.get_open_adoption_id().into_iter())?;

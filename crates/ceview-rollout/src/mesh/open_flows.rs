@@ -5,10 +5,11 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ceview_model::{ChangeId, Generation, NodeId};
-use roaring::MultiOps;
+use roaring::{MultiOps, RoaringBitmap};
 
 use crate::events::format_quantity;
 use crate::node_map::iter_ids;
+use crate::parts::PartSet;
 use crate::rule_change::{OpenFlowIndex, list_offline_pairs};
 use crate::{
     Action, Change, ChangeKind, ChangeState, Mesh, Node, OpenFlow, format_duration, format_examples,
@@ -39,11 +40,15 @@ impl Mesh {
         let pairs = Some(list_offline_pairs(&self.common)).filter(|it| !it.is_empty())?;
         let old_retags = Vec::from_iter(self.list_queued_identities());
         let new_retags = Vec::from_iter(self.list_future_identities(&request.retags).ok()?);
-        let (old_rules, new_rules) =
-            (&self.get_saved_policy().1.rules, self.build_rules_after(request));
-        let versions = [(&**old_rules, &old_retags[..]), (&*new_rules, &new_retags[..])];
-        let pairs =
-            self.rule_changes.select_losing_pairs(pairs, versions, &self.policies, &self.common);
+        let (old_rules, new_rules) = (self.build_saved_rules(), self.build_rules_after(request));
+        let versions = [(&*old_rules, &old_retags[..]), (&*new_rules, &new_retags[..])];
+        let pairs = self.rule_changes.select_losing_pairs(
+            pairs,
+            versions,
+            self.policies.queue(),
+            self.get_rules_in_force(),
+            &self.common,
+        );
         let pairs =
             Vec::from_iter(pairs.iter().map(|pair| pair.map(|end| &self.common.members[end])));
         let end = pairs
@@ -51,8 +56,13 @@ impl Mesh {
             .map(|ends| ends[0].lease.expires_at.min(ends[1].lease.expires_at))
             .max()?;
         let names = pairs.iter().map(|[from, to]| format!("{} -> {}", from.name(), to.name()));
+        let scope = if request.part.is_main() {
+            String::new()
+        } else {
+            format!(" of part {}", request.part)
+        };
         Some(format!(
-            "this change holds the queue for up to {}: it removes a flow between {} of offline nodes \
+            "this change holds the queue{scope} for up to {}: it removes a flow between {} of offline nodes \
              ({}), and later rule changes wait until one end of each returns",
             format_duration(Duration::from_mins(
                 end.duration_since(self.now()).as_secs().div_ceil(60)
@@ -82,8 +92,9 @@ impl Mesh {
         let get_pending = |it: &Change| Some(self.common.generations.get_pending(it.generation?));
         let nodes = match change.kind {
             ChangeKind::Policy if change.generation.is_some() => {
-                let changes =
-                    self.iter_changes().filter(|it| it.kind == change.kind && it.id <= id);
+                let changes = self
+                    .iter_changes()
+                    .filter(|it| it.kind == change.kind && it.generation <= change.generation);
                 changes.filter_map(get_pending).union()
             }
             ChangeKind::Policy | ChangeKind::Revocation => get_pending(change).union(),
@@ -106,7 +117,12 @@ impl Mesh {
             }
         };
         let revoked_pairs = BTreeSet::from_iter(flows.iter().map(|it| (it.source, it.destination)));
-        let removed = index.list_flows(generation, &self.common, &self.policies.current().rules);
+        let removed = index.list_flows(
+            generation,
+            &self.list_change_parts(change),
+            &self.common,
+            self.get_rules_in_force(),
+        );
         let is_new = |flow: &OpenFlow| !revoked_pairs.contains(&(flow.source, flow.destination));
         flows.extend(removed.into_iter().filter(is_new));
         flows
@@ -123,6 +139,35 @@ impl Mesh {
             .or(self.deadlines.is_explicit(change.id).then_some(self.head().generation))
     }
 
+    /// Returns the parts whose removals the rule change `change` waits for.
+    fn list_change_parts(&self, change: &Change) -> PartSet {
+        match self.rule_changes.find_open(change) {
+            Some(started) => started.parts.clone(),
+            None if change.state == ChangeState::Queued => {
+                self.rule_changes.get_gating_parts(self.get_store(&change.part))
+            }
+            None => PartSet::from_iter([change.part.clone()]),
+        }
+    }
+
+    /// Returns the ends of `flows` to which the deadline of the rule change `change` applies. `generation`
+    /// is its [`Self::get_awaited_generation`].
+    pub(super) fn list_deadline_ends(
+        &self,
+        change: &Change,
+        generation: Generation,
+        flows: &OpenFlowIndex,
+    ) -> RoaringBitmap {
+        match (self.deadlines.is_explicit(change.id), change.generation) {
+            (false, _) => flows.list_ends(generation, &[]),
+            (true, Some(_)) => flows.list_ends(generation, &self.list_change_parts(change)),
+            // The generation is not this change's own, so it can be that of another part.
+            (true, None) => {
+                flows.list_ends(Generation(generation.0 + 1), &self.list_change_parts(change))
+            }
+        }
+    }
+
     pub(super) fn index_flows_of(
         &self,
         change: &Change,
@@ -137,7 +182,7 @@ impl Mesh {
         generations: RangeInclusive<Generation>,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> OpenFlowIndex {
-        let rules = &self.policies.current().rules;
+        let rules = self.get_rules_in_force();
         self.rule_changes.index_open_flows(generations, &self.common, rules, is_included)
     }
 }

@@ -69,7 +69,7 @@ impl Mesh {
         target: &PeerTarget,
     ) -> Result<NodeId, PeeringRefusal> {
         let node = self.get_node(requester).ok_or(PeeringRefusal::DeniedByPolicy)?;
-        let rules = &self.policies.current().rules;
+        let rules = self.get_rules_in_force();
         let node_id = match target {
             PeerTarget::Name(name) => self.find_node(name).ok().map(|node| node.id()),
             PeerTarget::Address(address) => self.addresses.get_owner(*address),
@@ -195,14 +195,14 @@ impl Mesh {
     }
 
     pub(super) fn reconcile_peerings(&mut self, observer: &mut dyn Observer) {
-        let rules = &self.policies.current().rules;
+        let rules = &self.get_rules_in_force().clone();
         if let Some(plan) = self.prepeering.take_edits(&self.common, rules) {
             self.edit_peerings(plan, observer);
         }
     }
 
     pub(super) fn advance_peering_pass(&mut self, observer: &mut dyn Observer) {
-        let rules = &self.policies.current().rules;
+        let rules = &self.get_rules_in_force().clone();
         if self.has_wave_credit()
             && let Some(plan) = self.prepeering.take_slice(&self.common, &self.addresses, rules)
         {

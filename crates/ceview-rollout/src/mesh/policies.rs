@@ -24,11 +24,13 @@ impl Mesh {
         let Some(expected) = expected.filter(|&expected| expected != newest_id) else {
             return Ok(());
         };
+        let option = self.get_selected_part().format_option();
         let message = format!("the newest saved rule change is {newest_id}, not {expected}");
-        Err(Refusal::conflict(message).with_help("merge it from `ceview policy get`"))
+        Err(Refusal::conflict(message)
+            .with_help(format!("merge it from `ceview policy get{option}`")))
     }
 
-    /// Returns the policy of the newest rule change that has started.
+    /// Returns the selected part's policy of the newest rule change that has started.
     pub fn get_current_policy(&self) -> &CompiledPolicy {
         self.policies.current()
     }
@@ -38,13 +40,13 @@ impl Mesh {
         self.policies.get_saved()
     }
 
-    /// Returns the rules that the saved changes and then `request` leave.
+    /// Returns the rules of all parts after the saved changes of the selected one, and then `request`.
     pub fn build_rules_after(&self, request: &PolicyRequest) -> Arc<RuleSet> {
         let policy = request.policy.as_ref().unwrap_or(self.get_saved_policy().1);
-        match &request.edit {
+        self.build_union_with(&match &request.edit {
             Some(edit) => policy.apply_edit(Arc::default(), &edit.rules).rules,
             None => policy.rules.clone(),
-        }
+        })
     }
 
     /// Returns the new identity of each node that a queued change or `retags` would retag.
@@ -59,25 +61,33 @@ impl Mesh {
 
     /// Returns whether change `id` is queued, retags a node, and keeps the policy.
     pub fn is_queued_retag(&self, id: ChangeId) -> bool {
-        let mut queue = self.policies.queue().iter();
+        let mut queue = self.get_main_store().queue().iter();
         queue.any(|queued| queued.id == id && queued.rules.is_none() && !queued.retags.is_empty())
     }
 
     /// Returns the new identity of each node that a queued change retags.
     pub fn list_queued_identities(&self) -> BTreeMap<NodeId, Arc<Identity>> {
-        self.policies.queue().iter().flat_map(|queued| queued.retags.iter().cloned()).collect()
+        self.get_main_store()
+            .queue()
+            .iter()
+            .flat_map(|queued| queued.retags.iter().cloned())
+            .collect()
     }
 
     /// Lists each queued change, and then the prepared `request`, in the order in which they start.
     pub fn list_pending_steps(&self, request: &PolicyRequest) -> Result<Vec<PolicyStep>, Refusal> {
         let queued = self.policies.queue().iter().map(|queued| PolicyStep {
             queued_id: Some(queued.id),
-            rules: queued.rules.clone().unwrap_or_default(),
+            rules: queued.rules.as_ref().map(|it| self.to_union_delta(it)).unwrap_or_default(),
             retags: queued.retags.clone(),
         });
         let requested = PolicyStep {
             queued_id: None,
-            rules: request.edit.as_ref().map(|edit| edit.rules.clone()).unwrap_or_default(),
+            rules: request
+                .edit
+                .as_ref()
+                .map(|it| self.to_union_delta(&it.rules))
+                .unwrap_or_default(),
             retags: self.resolve_retags(&request.retags)?.into(),
         };
         Ok(queued.chain([requested]).collect())
@@ -90,11 +100,12 @@ impl Mesh {
         if !self.common.version.supports(Behavior::RepeatedChanges) {
             return None;
         }
-        let (id, saved) = self.get_saved_policy();
+        let store = self.get_store(&request.part);
+        let (id, saved) = store.get_saved();
         let newest = self.get_change(id).ok()?;
         // A queued change can be aborted. It stands only for the same text from the same operator, and
         // only if no abort of a retag can make the two differ.
-        let queue = self.policies.queue();
+        let queue = store.queue();
         let needs_queue_entry = queue.back().is_some_and(|queued| {
             request.is_overlapping
                 || queued.rules.is_none()
@@ -109,7 +120,7 @@ impl Mesh {
         }
         let keeps_policy = request.edit.as_ref().is_none_or(|edit| {
             edit.rules.is_empty()
-                && self.policies.patch_texts(Some(edit)).is_ok_and(|it| *it.newest() == saved.text)
+                && store.patch_texts(Some(edit)).is_ok_and(|it| *it.newest() == saved.text)
         });
         let keeps_identity = |(node_id, identity): &(NodeId, Arc<Identity>)| {
             self.common.members[*node_id].record.identity == *identity
@@ -174,21 +185,28 @@ impl Mesh {
         retags: Vec<Identity>,
     ) -> Result<(PolicyRequest, Vec<String>), Refusal> {
         let identities = self.list_future_identities(&retags)?;
-        let nodes = Subjects { members: &self.common.members, identities: &identities };
-        self.policies
-            .compiler
-            .check_nodes(&policy, &nodes, self.get_range())
-            .map_err(to_invalid)?;
-        debug_assert!(
-            !policy.needs_subjects()
-                || policy
-                    .check_nodes(TestedNodes::new(
-                        &self.list_subjects(&identities),
-                        self.get_range()
-                    ))
-                    .is_ok(),
-            "a change to the nodes did not renew subject_version"
-        );
+        if self.tests_other_parts(&policy) {
+            let subjects = self.list_subjects(&identities);
+            policy.check_node_names(&subjects).map_err(to_invalid)?;
+            self.run_policy_tests(&policy, TestedNodes::new(&subjects, self.get_range()))
+                .map_err(to_invalid)?;
+        } else {
+            let nodes = Subjects { members: &self.common.members, identities: &identities };
+            self.policies
+                .compiler
+                .check_nodes(&policy, &nodes, self.get_range())
+                .map_err(to_invalid)?;
+            debug_assert!(
+                !policy.needs_subjects()
+                    || policy
+                        .check_nodes(TestedNodes::new(
+                            &self.list_subjects(&identities),
+                            self.get_range()
+                        ))
+                        .is_ok(),
+                "a change to the nodes did not renew subject_version"
+            );
+        }
         let if_match = policy.needs_subjects().then_some(self.get_saved_policy().0);
         let mut warnings = policy.warnings();
         if self.get_range().is_some() {
@@ -203,7 +221,7 @@ impl Mesh {
     }
 
     /// Translates the literals in `text` that an open renumber moves, and refuses retired ones.
-    fn translate_for_saving(&self, policy: Arc<Policy>) -> Result<Arc<Policy>, Refusal> {
+    pub(super) fn translate_for_saving(&self, policy: Arc<Policy>) -> Result<Arc<Policy>, Refusal> {
         let open_plan = self.renumber.as_ref().and_then(|renumber| renumber.get_unretired_plan());
         // A move rewrites the saved policies, so an address that they name is that of a later owner.
         let named = std::cell::LazyCell::new(|| {

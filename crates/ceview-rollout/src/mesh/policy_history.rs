@@ -18,8 +18,6 @@ use crate::{
     VersionEntry, VersionState,
 };
 
-const HISTORY_HELP: &str = "`ceview policy history` prints the IDs";
-
 /// The policy text, and the nodes' tags and addresses, at one point in the history.
 pub struct PolicySnapshot<'a> {
     pub text: Arc<str>,
@@ -59,10 +57,15 @@ impl Mesh {
                 Ok(Change { kind, .. }) if *kind != ChangeKind::Policy => {
                     Refusal::invalid(format!("change {id} is a {kind}, not a rule change"))
                 }
+                Ok(Change { part, .. }) if part != self.get_selected_part() => {
+                    let selected = self.get_selected_part();
+                    Refusal::invalid(format!("change {id} belongs to part {part}, not {selected}"))
+                }
                 Err(refusal) if id > self.get_saved_policy().0 => refusal,
                 _ => Refusal::not_found(format!("no policy is retained for change {id}")),
             };
-            refusal.with_help(HISTORY_HELP)
+            let option = self.get_selected_part().format_option();
+            refusal.with_help(format!("`ceview policy history{option}` prints the IDs"))
         })
     }
 
@@ -121,7 +124,9 @@ impl Mesh {
             .map_err(refuse)?;
         let policy = follow_renumbers(&snapshot).map_err(|errors| refuse(errors.to_string()))?;
         let queued = self.list_future_identities(&[])?;
-        let retags = self.iter_nodes().filter_map(|node| {
+        // Only the history of `main` has tags.
+        let nodes = self.iter_nodes().take_while(|_| self.get_selected_part().is_main());
+        let retags = nodes.filter_map(|node| {
             let then = snapshot.get_subject(node).identity;
             let saved = queued.get(&node.id()).unwrap_or(&node.record.identity);
             let is_changed = (&then.tags, &then.user) != (&saved.tags, &saved.user);
@@ -169,6 +174,20 @@ impl Mesh {
     fn check_reversible(&self, entry: VersionEntry<'_>, text: &str) -> Result<(), String> {
         if entry.state == VersionState::Aborted {
             return Err("it was aborted, and never in force".into());
+        }
+        let has_lost_plan = |it: &&PolicyVersion| {
+            it.kind == ChangeKind::Renumber
+                && !it.is_irreversible
+                && self.get_main_store().find_plan(it).is_none()
+        };
+        if ceview_policy::may_have_literals(text)
+            && let Some(renumber) =
+                self.policies.iter_started_from(entry.position + 1).find(has_lost_plan)
+        {
+            return Err(format!(
+                "the addresses that change {} replaced are not retained",
+                renumber.id
+            ));
         }
         let mut irreversible =
             self.policies.iter_started_from(entry.position + 1).filter(|it| it.is_irreversible);
@@ -218,7 +237,8 @@ impl Mesh {
             literal => matches!(literal, Selector::Node(_)),
         }));
         let prefix_lengths = literals.iter().fold(0, |bits, it| bits | it.prefix_length_bit());
-        let is_later = |node: &&Node| self.policies.get_first_node_id(node.id()) >= next_node_id;
+        let is_later =
+            |node: &&Node| self.get_main_store().get_first_node_id(node.id()) >= next_node_id;
         for node in self.iter_nodes().filter(is_later) {
             let selectors = node.record.as_subject().list_selectors(prefix_lengths);
             if let Some(literal) = selectors.iter().rfind(|it| literals.contains(it)) {
@@ -239,7 +259,7 @@ impl Mesh {
             plans: self
                 .policies
                 .iter_started_from(position)
-                .filter_map(|it| it.plan.as_deref())
+                .filter_map(|it| self.get_main_store().find_plan(it))
                 .collect(),
         }
     }

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use ceview_model::{Identity, NodeId, Rule, RuleDelta, RuleSet, Selector, Subject};
 use ceview_policy::{Policy, PolicyErrors, TextPatch};
 use foldhash::{HashMap, HashSet};
+use ipnet::Ipv4Net;
 
+use crate::policy_store::PolicyStore;
 use crate::rule_change::list_holders;
 use crate::{
-    Action, AddressPlan, Mesh, PolicyBasis, PolicyEdit, PolicyRequest, PolicyTranslation, Refusal,
-    Request,
+    Action, AddressPlan, Mesh, PartName, PolicyBasis, PolicyEdit, PolicyRequest, PolicyTranslation,
+    Refusal, Request,
 };
 
 const MAX_MESSAGE_BYTES: usize = 1000;
@@ -54,6 +56,7 @@ impl Mesh {
         PolicyBasis {
             revision: self.policies.get_saved_revision(),
             newest_id: self.get_saved_policy().0,
+            parts_revision: self.parts.revision,
         }
     }
 
@@ -66,11 +69,22 @@ impl Mesh {
     pub fn is_outdated(&self, request: &Request) -> bool {
         match (&request.action, &request.translation) {
             (Action::ApplyPolicy(change), _) => {
-                change.basis.is_some_and(|basis| basis != self.get_policy_basis())
+                self.check_part_exists(&change.part).is_ok()
+                    && change.basis.is_some_and(|basis| {
+                        let store = self.get_store(&change.part);
+                        (basis.revision, basis.newest_id)
+                            != (store.get_saved_revision(), store.get_saved().0)
+                            || !self.is_part_basis_current(change)
+                    })
             }
-            (_, Some(translation)) => translation.revision != self.policies.revision(),
+            (_, Some(translation)) => !self.is_translation_current(translation),
             (_, None) => false,
         }
+    }
+
+    pub(super) fn is_translation_current(&self, translation: &PolicyTranslation) -> bool {
+        (translation.revision, translation.parts_revision)
+            == (self.policies.revision(), self.parts.revision)
     }
 
     fn prepare_rule_change(&self, request: &mut PolicyRequest) -> Result<(), Refusal> {
@@ -84,13 +98,18 @@ impl Mesh {
         let gained = self.list_new_selectors(&mut self.list_future_identities(&[])?, &retags);
         let is_gained = |rule: &&Rule| list_holders(rule).any(|it| gained.contains(it));
         let candidates = if gained.is_empty() { &[] } else { rules.as_slice() };
-        let gained_count = candidates.iter().filter(is_gained).count();
+        let others = self.iter_stores().skip(1).take_while(|_| !gained.is_empty());
+        let others = others.flat_map(PolicyStore::iter_saved_rules);
+        let gained_count = candidates.iter().chain(others).filter(is_gained).count();
         self.check_pending_rules(delta.added.len().max(gained_count))?;
         request.edit = policy.map(|policy| PolicyEdit {
             text: TextPatch::compute(self.policies.texts().newest(), &policy.text),
             rules: Arc::new(delta),
         });
         request.basis = Some(self.get_policy_basis());
+        request.part = self.get_selected_part().clone();
+        self.check_part_bounds(request)?;
+        request.part_basis = self.check_against_main(request)?;
         Ok(())
     }
 
@@ -98,11 +117,12 @@ impl Mesh {
     fn check_fleet_cost(
         &self,
         request: &PolicyRequest,
-        saved: &RuleSet,
-        rules: &RuleSet,
+        saved: &Arc<RuleSet>,
+        rules: &Arc<RuleSet>,
         delta: &RuleDelta,
     ) -> Result<(), Refusal> {
-        let rule_bytes = count_rule_bytes(rules.as_slice());
+        let others = self.iter_stores().skip(1).map(|store| &store.get_saved().1.rules);
+        let rule_bytes: u64 = others.chain([rules]).map(|it| count_rule_bytes(it.as_slice())).sum();
         if rule_bytes > MAX_RULE_BYTES && !delta.added.is_empty() {
             return Err(Refusal::invalid(format!(
                 "the compiled rules take {rule_bytes} bytes, over the limit of {MAX_RULE_BYTES}"
@@ -117,7 +137,10 @@ impl Mesh {
         }
         let measure = |rules, retags| -> Result<u64, Refusal> {
             let identities: BTreeMap<_, _> = self.list_future_identities(retags)?;
-            Ok(count_fleet_rule_bytes(rules, &self.list_subjects(&identities)))
+            Ok(count_fleet_rule_bytes(
+                &self.build_union_with(rules),
+                &self.list_subjects(&identities),
+            ))
         };
         let fleet_bytes = measure(rules, &request.retags)?;
         if fleet_bytes <= MAX_FLEET_RULE_BYTES || fleet_bytes <= measure(saved, &[])? {
@@ -154,12 +177,12 @@ impl Mesh {
     /// Estimates how many rules the queued retags will give their nodes.
     fn count_rules_of_queued_retags(&self) -> usize {
         let (mut identities, mut retag_counts) = (BTreeMap::new(), HashMap::default());
-        for queued in self.policies.queue().iter() {
+        for queued in self.get_main_store().queue().iter() {
             for selector in self.list_new_selectors(&mut identities, &queued.retags) {
                 *retag_counts.entry(selector).or_insert(0) += 1;
             }
         }
-        let holders = self.policies.iter_saved_rules().flat_map(list_holders);
+        let holders = self.iter_saved_rules().flat_map(list_holders);
         holders.filter_map(|holder| retag_counts.get(holder)).sum()
     }
 
@@ -169,7 +192,8 @@ impl Mesh {
             return Ok(());
         }
         let undelivered = self.common.generations.list_rule_edits();
-        let deltas = self.policies.iter_queued_deltas().chain(undelivered);
+        let deltas =
+            self.iter_stores().flat_map(PolicyStore::iter_queued_deltas).chain(undelivered);
         let rule_count = deltas.map(|it| it.added.len() + it.removed.len()).sum::<usize>()
             + self.count_rules_of_queued_retags();
         if rule_count <= MAX_PENDING_RULE_COUNT {
@@ -185,51 +209,65 @@ impl Mesh {
     }
 
     fn prepare_translation(&self, plan: &AddressPlan) -> Result<PolicyTranslation, Refusal> {
-        let mut translation = PolicyTranslation {
+        let (mut networks, mut part_edits, mut translated_bytes) =
+            (BTreeMap::new(), BTreeMap::new(), 0);
+        let has_literals = |store: &&PolicyStore| {
+            store.iter_saved_texts().any(|(_, text)| ceview_policy::may_have_literals(&text))
+        };
+        let mut translator = None;
+        for store in self.iter_stores().filter(has_literals) {
+            let translate_exactly = translator.get_or_insert_with(|| plan.build_exact_translator());
+            let translate = |network| {
+                translate_exactly(network).inspect(|&new| _ = networks.insert(network, new))
+            };
+            let edits = translate_store(store, translate, &mut translated_bytes)?;
+            part_edits.extend((!edits.is_empty()).then(|| (store.part().clone(), edits)));
+        }
+        Ok(PolicyTranslation {
             revision: self.policies.revision(),
-            networks: BTreeMap::new(),
-            edits: Vec::new(),
-        };
-        if !self
-            .policies
-            .iter_saved_texts()
-            .any(|(_, text)| ceview_policy::may_have_literals(&text))
-        {
-            return Ok(translation);
-        }
-        let mut translate_exactly = plan.build_exact_translator();
-        let mut translate = |network| {
-            translate_exactly(network).inspect(|&new| _ = translation.networks.insert(network, new))
-        };
-        let mut previous_text = self.policies.texts().newest().clone();
-        let mut previous_rules = self.policies.current().rules.clone();
-        let (mut translated_bytes, mut is_changed) = (0, false);
-        for (id, mut text) in self.policies.iter_saved_texts() {
-            if translated_bytes > MAX_TRANSLATED_BYTES {
-                return Err(Refusal::conflict(format!(
-                    "the {} queued rule changes have over {} MiB of policies to translate",
-                    self.policies.queue().len(),
-                    MAX_TRANSLATED_BYTES >> 20
-                ))
-                .with_help("abort them, or release them with a rule change that has --overlap"));
-            }
-            let to_refusal = |errors| describe_untranslatable(id, errors);
-            let mut policy = Policy::parse_saved(&text).map_err(to_refusal)?;
-            if let Some(rewritten) = policy.rewrite_networks(&mut translate).map_err(to_refusal)? {
-                policy = Policy::parse_saved(&rewritten).map_err(to_refusal)?;
-                (text, is_changed) = (rewritten.into(), true);
-            }
-            let rules = Arc::new(policy.into_rules());
-            translated_bytes += text.len() as u64 + count_rule_bytes(rules.as_slice());
-            translation.edits.push(PolicyEdit {
-                text: TextPatch::compute(&previous_text, &text),
-                rules: Arc::new(previous_rules.diff(&rules)),
-            });
-            (previous_text, previous_rules) = (text, rules);
-        }
-        translation.edits.retain(|_| is_changed);
-        Ok(translation)
+            networks,
+            edits: part_edits.remove(&PartName::MAIN).unwrap_or_default(),
+            part_edits,
+            parts_revision: self.parts.revision,
+        })
     }
+}
+
+/// Returns an edit for each saved text of `store`, or none if `translate` changes no literal. Adds their
+/// sizes to `translated_bytes`.
+fn translate_store(
+    store: &PolicyStore,
+    mut translate: impl FnMut(Ipv4Net) -> Result<Ipv4Net, String>,
+    translated_bytes: &mut u64,
+) -> Result<Vec<PolicyEdit>, Refusal> {
+    let mut previous_text = store.texts().newest().clone();
+    let mut previous_rules = store.current().rules.clone();
+    let (mut edits, mut is_changed) = (Vec::new(), false);
+    for (id, mut text) in store.iter_saved_texts() {
+        if *translated_bytes > MAX_TRANSLATED_BYTES {
+            return Err(Refusal::conflict(format!(
+                "the {} queued rule changes have over {} MiB of policies to translate",
+                store.queue().len(),
+                MAX_TRANSLATED_BYTES >> 20
+            ))
+            .with_help("abort them, or release them with a rule change that has --overlap"));
+        }
+        let to_refusal = |errors| describe_untranslatable(id, errors);
+        let mut policy = Policy::parse_saved(&text).map_err(to_refusal)?;
+        if let Some(rewritten) = policy.rewrite_networks(&mut translate).map_err(to_refusal)? {
+            policy = Policy::parse_saved(&rewritten).map_err(to_refusal)?;
+            (text, is_changed) = (rewritten.into(), true);
+        }
+        let rules = Arc::new(policy.into_rules());
+        *translated_bytes += text.len() as u64 + count_rule_bytes(rules.as_slice());
+        edits.push(PolicyEdit {
+            text: TextPatch::compute(&previous_text, &text),
+            rules: Arc::new(previous_rules.diff(&rules)),
+        });
+        (previous_text, previous_rules) = (text, rules);
+    }
+    edits.retain(|_| is_changed);
+    Ok(edits)
 }
 
 impl PolicyTranslation {

@@ -8,7 +8,7 @@ use roaring::RoaringBitmap;
 use crate::node_map::iter_ids;
 use crate::rule_change::{Blocker, OpenFlowIndex};
 use crate::{
-    Change, ChangeKind, ChangeState, Hold, Mesh, PendingResponse, Progress, ResponseKind,
+    Change, ChangeKind, ChangeState, Hold, Mesh, PartName, PendingResponse, Progress, ResponseKind,
     StepProgress,
 };
 
@@ -39,11 +39,14 @@ impl Mesh {
         match change.kind {
             ChangeKind::Policy if change.state == ChangeState::Queued => {
                 progress.steps = enforce_step();
-                unsynced = self.add_queue_blockers(&mut progress);
+                unsynced = self.add_queue_blockers(&change.part, &mut progress);
             }
             ChangeKind::Policy => {
                 progress.steps = enforce_step();
-                let oldest = self.rule_changes.iter().next().filter(|it| it.id < id);
+                let own = self.rule_changes.find_open(change);
+                let mut earlier = self.rule_changes.iter().take_while(|it| it.id != id);
+                let oldest =
+                    earlier.find(|it| own.is_some_and(|own| own.parts.intersects(&it.parts)));
                 progress.hold = oldest.map(|it| Hold::EarlierChange(it.id));
             }
             ChangeKind::Renumber => {
@@ -88,12 +91,11 @@ impl Mesh {
         progress
     }
 
-    /// Adds what keeps the rule changes queued, and returns the nodes that do so because of a restore.
-    fn add_queue_blockers(&self, progress: &mut Progress) -> RoaringBitmap {
-        let queue = self.policies.queue();
+    /// Adds what keeps the rule changes of `part` queued, and returns the nodes that do so because of a restore.
+    fn add_queue_blockers(&self, part: &PartName, progress: &mut Progress) -> RoaringBitmap {
         let (mut ends, mut unsynced, mut generations) =
             (RoaringBitmap::new(), RoaringBitmap::new(), BTreeSet::new());
-        for blocker in queue.list_blockers(&self.rule_changes, &self.common) {
+        for blocker in self.read_queue(part, |it| self.rule_changes.list_blockers(it)) {
             match blocker {
                 Blocker::Unsearched { generation } => _ = generations.insert(generation),
                 Blocker::RemovedFlow { pair, generation } => {
@@ -109,12 +111,12 @@ impl Mesh {
             }
         }
         let Some(&last) = generations.last() else { return unsynced };
-        let flows = queue.index_blocking_flows(&self.rule_changes, &self.common);
+        let (flows, parts) = self.read_queue(part, |it| self.rule_changes.index_blocking_flows(it));
         // No pair of a blocker is behind a later removal than `last`.
-        progress.open_flows = flows.list_flows(last, &self.common, &RuleSet::default());
+        progress.open_flows = flows.list_flows(last, &parts, &self.common, &RuleSet::default());
         progress.open_flows.retain(|flow| !flow.is_suspected);
         let mut started = self.rule_changes.iter();
-        let cause = started.find(|it| !flows.list_ends(it.generation, false).is_empty());
+        let cause = started.find(|it| !flows.list_ends(it.generation, &[]).is_empty());
         progress.hold = cause.map(|it| Hold::EarlierChange(it.id)).or(progress.hold);
         let since = cause.map_or(self.now(), |it| it.started_at);
         progress.pending_responses.extend(
@@ -136,8 +138,8 @@ impl Mesh {
             removal_hold.take_if(|_| !is_started_removal(change));
         } else {
             let mut awaits_lost_nodes = false;
-            let blockers = self.policies.queue().list_blockers(&self.rule_changes, &self.common);
-            for blocker in blockers.take_while(|_| change.kind == ChangeKind::Policy) {
+            let blockers = self.read_queue(&change.part, |it| self.rule_changes.list_blockers(it));
+            for blocker in blockers.into_iter().take_while(|_| change.kind == ChangeKind::Policy) {
                 node_count += u64::from(matches!(blocker, Blocker::LostHistory(_)));
                 awaits_lost_nodes |= blocker == Blocker::LostNodes;
             }
@@ -158,7 +160,7 @@ impl Mesh {
             && self.has_lost_history_ended()
             && match change.kind {
                 ChangeKind::Policy => {
-                    self.rule_changes.find_open(change.id).is_some_and(|it| it.is_provisional)
+                    self.rule_changes.find_open(change).is_some_and(|it| it.is_provisional)
                 }
                 ChangeKind::Revocation => {
                     self.revocations.awaits_only_suspects(change.id, &self.common)
@@ -217,12 +219,14 @@ impl Mesh {
         let mut responses = match change.kind {
             ChangeKind::Policy if change.generation.is_none() => {
                 let since = change.deadline - self.deadlines.get_duration(id);
-                let ends = self.get_awaited_generation(change).map(|it| flows.list_ends(it, true));
+                let ends = self
+                    .get_awaited_generation(change)
+                    .map(|it| self.list_deadline_ends(change, it, flows));
                 let to_response = |end| PendingResponse::new(end, ResponseKind::Ack, since);
                 iter_ids(&ends.unwrap_or_default()).map(to_response).collect()
             }
             ChangeKind::Policy => self.rule_changes.list_pending_responses(
-                id,
+                change,
                 flows,
                 self.deadlines.is_explicit(id),
                 &self.common,

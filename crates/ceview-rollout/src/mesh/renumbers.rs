@@ -9,6 +9,7 @@ use ipnet::Ipv4Net;
 
 use crate::events::format_quantity;
 use crate::generations::Draft;
+use crate::parts::Parts;
 use crate::policy_store::PolicyStore;
 use crate::renumber::Renumber;
 use crate::rule_change::draft_readdressed_rules;
@@ -36,7 +37,7 @@ impl Mesh {
             &plan,
             &self.addresses,
             &self.cluster,
-            &self.policies.iter_saved_rules().cloned().collect(),
+            &self.iter_saved_rules().cloned().collect(),
             &self.common,
         )?;
         self.validate_captured_networks(&plan)?;
@@ -59,7 +60,7 @@ impl Mesh {
             &plan,
             &self.addresses,
             &cluster,
-            &self.policies.current().rules,
+            self.get_rules_in_force(),
             &self.common,
         )
     }
@@ -324,16 +325,16 @@ impl Mesh {
         self.renumber.as_ref().expect("an open renumber has state")
     }
 
-    /// Returns the store with the translation of `origin` applied, as a version of change `id`.
+    /// Returns the store of `main` and the other parts with the translation of `origin` applied, as a version of change `id`.
     fn translate_policies(
         &self,
         plan: &Arc<AddressPlan>,
         id: ChangeId,
         description: &str,
         origin: &Request,
-    ) -> Result<PolicyStore, Refusal> {
+    ) -> Result<(PolicyStore, Parts), Refusal> {
         let is_current = |translation: &&PolicyTranslation| {
-            translation.revision == self.policies.revision() && translation.is_valid_for(plan)
+            self.is_translation_current(translation) && translation.is_valid_for(plan)
         };
         let Some(translation) = origin.translation.as_ref().filter(is_current) else {
             let message = "the policy or the nodes changed while the renumber was prepared";
@@ -344,21 +345,27 @@ impl Mesh {
             message: origin.message.clone(),
             ..PolicyVersion::new(id, ChangeKind::Renumber, &origin.actor, description, &self.common)
         };
-        self.policies.translate(&translation.edits, version)
+        // The other parts find the plan in the history of `main`, so that a snapshot has it once.
+        let parts = self.translate_parts(plan, |store| {
+            let edits = translation.part_edits.get(store.part()).map_or(&[][..], Vec::as_slice);
+            store.translate(edits, PolicyVersion { plan: None, ..version.clone() })
+        })?;
+        Ok((self.policies.translate(&translation.edits, version)?, parts))
     }
 
     /// Changes target addresses and the rules that match them in one generation (R10).
     fn publish_target_addresses(
         &mut self,
         mut draft: Draft,
-        policies: PolicyStore,
+        policies: (PolicyStore, Parts),
         observer: &mut dyn Observer,
     ) -> Generation {
-        let previous_rules = self.policies.current().rules.clone();
-        self.rule_changes.search_open_flows(&self.common, &previous_rules);
-        self.policies = policies;
+        let previous_rules = self.get_rules_in_force().clone();
+        self.search_open_flows();
+        (self.policies, self.parts) = policies;
+        self.rebuild_union();
         self.set_target_range(self.get_open_renumber().plan().new_range);
-        let rules = &self.policies.current().rules;
+        let rules = self.get_rules_in_force();
         if previous_rules != *rules {
             draft_readdressed_rules(&mut draft, [&previous_rules, rules], &self.common.members);
             self.prepeering.clear(self.now());

@@ -59,7 +59,7 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> ChangeId {
         let id = self.save_change(ChangeKind::Revocation, actor, description, deadline);
-        self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
+        self.search_open_flows();
         if membership == Membership::Removed && self.has_stopped_cleanly(node_id) {
             self.revocations.mark_stopped(id);
         }

@@ -1,4 +1,4 @@
-//! Queues rule changes, and starts and completes them in saved order (R6, R9).
+//! Queues rule changes, and starts and completes those of each part in saved order (R6, R9).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,9 +8,10 @@ use ceview_model::{ChangeId, Identity, NodeId};
 use crate::events::{format_examples, format_quantity};
 use crate::membership::Membership;
 use crate::policy_store::QueuedRuleChange;
+use crate::rule_change::{QueueContext, RuleStart};
 use crate::{
-    ChangeKind, ClusterTime, Gate, Mesh, Observer, PolicyBasis, PolicyRequest, PolicyVersion,
-    Refusal, Request, Skip,
+    ChangeKind, ChangeState, ClusterTime, Gate, Mesh, Observer, PartName, PolicyBasis,
+    PolicyRequest, PolicyVersion, Refusal, Request, Skip,
 };
 
 const MAX_QUEUE_LENGTH: usize = 512;
@@ -32,6 +33,12 @@ impl Mesh {
                 Refusal::conflict(message).with_help("`ceview change show` names the cause")
             );
         }
+        self.check_part_bounds(request)?;
+        if !self.is_part_basis_current(request) {
+            let message =
+                "another part changed while this one was checked against the tests of main";
+            return Err(Refusal::conflict(message).with_help("submit it again"));
+        }
         let retags = self.resolve_retags(&request.retags)?;
         request.basis.map(|basis| self.check_basis(basis, &retags)).transpose()?;
         self.enqueue_rule_change(request, retags, origin, |count| describe_request(request, count))
@@ -51,8 +58,13 @@ impl Mesh {
         let rules = edit.map(|edit| edit.rules);
         let saved_count = self.get_saved_policy().1.rules.as_slice().len();
         let rule_count = rules.as_ref().map(|it| saved_count + it.added.len() - it.removed.len());
-        let (actor, description) = (&origin.actor, describe(rule_count));
+        let (actor, mut description) = (&origin.actor, describe(rule_count));
+        let part = self.get_selected_part().clone();
+        if !part.is_main() {
+            description += &format!(" in part {part}");
+        }
         let id = self.save_change(ChangeKind::Policy, actor, description.clone(), request.deadline);
+        self.changes.set_part(id, part);
 
         let version = Arc::new(PolicyVersion {
             message: origin.message.clone(),
@@ -135,6 +147,7 @@ impl Mesh {
             return Err(Refusal::conflict(format!("change {id} has already reached nodes"))
                 .with_help("`ceview policy rollback ID` submits an earlier policy again"));
         }
+        self.rule_changes.set_review(self.policies.part(), None);
         self.changes.mark_aborting(id);
         self.mark_ended(id);
         Ok(())
@@ -142,7 +155,8 @@ impl Mesh {
 
     pub(super) fn release_rule_change(&mut self, id: ChangeId) -> Result<(), Refusal> {
         let change = self.changes.find(id)?;
-        if self.policies.release_queued(id) {
+        if (change.kind, change.state) == (ChangeKind::Policy, ChangeState::Queued) {
+            self.edit_part(&change.part.clone(), |mesh| mesh.policies.release_queued(id));
             return Ok(());
         }
         Err(Refusal::conflict(match change.kind {
@@ -157,26 +171,63 @@ impl Mesh {
             .is_open(!self.rule_changes.barriers.contains_node(node_id, &self.common))
     }
 
+    /// Searches every started change for the flows that it removed.
+    pub(super) fn search_open_flows(&mut self) {
+        let rules = self.get_rules_in_force().clone();
+        self.rule_changes.search_open_flows(&self.common, &rules);
+    }
+
+    /// Calls `read` with the context of the queue of `part`.
+    pub(super) fn read_queue<T>(
+        &self,
+        part: &PartName,
+        read: impl FnOnce(&QueueContext<'_>) -> T,
+    ) -> T {
+        read(&QueueContext {
+            store: self.get_store(part),
+            common: &self.common,
+            list_parts: &|queued| self.list_parts_of(part, queued),
+            // Only `main` has retags, and it is selected whenever a queue is reviewed.
+            build_union: &|rules| self.build_union_with(rules),
+        })
+    }
+
     pub(super) fn advance_rule_changes(&mut self, observer: &mut dyn Observer) {
         let mut cost = 0;
         loop {
-            let (queue, rules) = (self.policies.queue(), &self.policies.current().rules);
-            if !queue.is_empty() && !queue.may_overlap(&self.common) {
-                self.rule_changes.search_open_flows(&self.common, rules);
-            } else {
-                self.rule_changes.search_due_changes(&self.common, rules);
-            }
+            let main = (!self.policies.queue().is_empty()).then_some(PartName::MAIN);
+            let queued_parts = Vec::from_iter(main.into_iter().chain(self.parts.queued.clone()));
+            let rules = self.get_rules_in_force().clone();
+            let urgent_parts = self.list_gated_parts(&queued_parts);
+            self.rule_changes.search_due_changes(&urgent_parts, &self.common, &rules);
             self.settle_rule_changes();
             if cost >= MAX_START_COST {
                 return;
             }
-            match self.rule_changes.count_startable(&self.policies, &self.common) {
-                0 => return,
-                count => self.start_rule_changes(count, observer),
-            }
-            cost += self.policies.current().rules.as_slice().len()
-                + self.common.members.by_name().len();
+            let Some((part, count)) = queued_parts.into_iter().find_map(|part| {
+                let (count, review) =
+                    self.read_queue(&part, |it| self.rule_changes.count_startable(it));
+                self.rule_changes.set_review(&part, review);
+                (count > 0).then_some((part, count))
+            }) else {
+                return;
+            };
+            self.edit_part(&part, |mesh| mesh.start_rule_changes(count, observer));
+            cost +=
+                self.get_rules_in_force().as_slice().len() + self.common.members.by_name().len();
         }
+    }
+
+    /// Lists the parts whose removals can hold the queues of `queued_parts`. A retag can touch any.
+    fn list_gated_parts(&self, queued_parts: &[PartName]) -> Vec<PartName> {
+        let is_gated = |part: &&PartName| !self.get_store(part).queue().may_overlap(&self.common);
+        let mut parts = Vec::from_iter(queued_parts.iter().filter(is_gated).cloned());
+        let oldest =
+            self.policies.queue().front().filter(|_| parts.first() == Some(&PartName::MAIN));
+        if let Some(oldest) = oldest.filter(|_| self.rule_changes.has_unsearched_change()) {
+            parts.extend(self.list_retagged_parts(&oldest.retags).cloned());
+        }
+        parts
     }
 
     /// Forgets closed flows, and advances the state of each running change.
@@ -184,9 +235,10 @@ impl Mesh {
         self.rule_changes.forget_closed_flows(&self.common);
         let (mut is_enforced, mut has_newly_enforced) = (true, false);
         let mut may_complete = self.has_lost_history_ended();
-        let closed_count = self.rule_changes.count_closed();
         let changes = Vec::from_iter(self.rule_changes.iter().map(|it| (it.id, it.started_at)));
-        for (index, (id, started_at)) in changes.into_iter().enumerate() {
+        for ((id, started_at), is_closed) in
+            changes.into_iter().zip(self.rule_changes.list_closed())
+        {
             if self.changes.get(id).enforced_unix_ms.is_none()
                 && self.enforcements.are_rules_enforced(
                     id,
@@ -199,10 +251,12 @@ impl Mesh {
                 has_newly_enforced = true;
             }
             is_enforced = self.changes.get(id).enforced_unix_ms.is_some();
-            may_complete &=
-                index < closed_count && (is_enforced || self.may_skip_silent_nodes(started_at));
+            if !is_closed {
+                continue;
+            }
+            may_complete &= is_enforced || self.may_skip_silent_nodes(started_at);
             if may_complete {
-                self.rule_changes.remove_oldest();
+                self.rule_changes.remove(id);
                 self.mark_ended(id);
             }
         }
@@ -220,8 +274,13 @@ impl Mesh {
             && members.find_oldest_report().is_none_or(|it| it >= due_at && it > started_at)
     }
 
+    /// Takes `count` changes from the queue of the selected part, and starts the last of them.
     fn start_rule_changes(&mut self, count: usize, observer: &mut dyn Observer) {
-        let previous_rules = self.policies.current().rules.clone();
+        let previous_rules = self.get_rules_in_force().clone();
+        let previous_own_rules = self.policies.current().rules.clone();
+        let parts = self.list_parts_of(self.get_selected_part(), &self.policies.queue()[count - 1]);
+        let stores = parts.iter().filter(|_| parts.len() > 1).map(|part| self.get_store(part));
+        let previous_part_rules = stores.map(|store| store.current().rules.clone()).collect();
         let started = self.policies.start_oldest(count, &self.common);
         // A retag is how an operator corrects an imported row.
         for (node_id, identity) in started.iter().flat_map(|queued| queued.retags.iter()) {
@@ -229,18 +288,25 @@ impl Mesh {
                 self.tokens.record_import(identity);
             }
         }
-        let rules = &self.policies.current().rules;
+        let own_rules = self.policies.current().rules.clone();
+        let mut delta = previous_own_rules.diff(&own_rules);
+        if let Some(union) = &mut self.parts.union {
+            delta = union.apply_part_delta(&delta);
+        }
         let (last, skipped) = started.split_last().expect("a change starts");
+        let rules = &self.get_rules_in_force().clone();
+        let start =
+            RuleStart { queued: last, parts, previous_rules, rules, delta, previous_part_rules };
         let (generation, affects_peerings) =
-            self.rule_changes.start_change(last, previous_rules, rules, &mut self.common, observer);
-        for (queued, is_undone) in
-            Vec::from_iter(skipped.iter().map(|it| (it, it.is_undone_by(rules))))
-        {
+            self.rule_changes.start_change(start, &mut self.common, observer);
+        for queued in skipped {
+            let is_undone = queued.is_undone_by(&own_rules);
             self.changes.mark_skipped(queued.id, Skip { successor_id: last.id, is_undone });
             self.mark_ended(queued.id);
         }
         self.mark_started(last.id, generation);
-        self.enforcements.insert_backlog(last.id, &self.changes, &self.common);
+        let earlier = self.rule_changes.generations.iter().rev().filter(|&&it| it < generation);
+        self.enforcements.insert_backlog(last.id, earlier.copied(), &self.common);
         if affects_peerings {
             self.prepeering.invalidate(self.now());
         }

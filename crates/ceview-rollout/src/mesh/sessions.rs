@@ -11,7 +11,7 @@ impl Mesh {
     pub fn may_exchange_packets(&self, first: NodeId, second: NodeId) -> bool {
         let is_dropped_as_idle = || {
             let (node, peer) = self.get_node(first).zip(self.get_node(second))?;
-            let rules = &self.policies.current().rules;
+            let rules = self.get_rules_in_force();
             Some(
                 node.is_member()
                     && peer.is_member()

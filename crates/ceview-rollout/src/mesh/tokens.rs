@@ -22,7 +22,12 @@ impl Mesh {
         match &token.scope {
             TokenScope::Enroll { tags, user, .. } => validate_attributes(tags, user.as_ref())?,
             TokenScope::Replace { name } => drop(self.find_node(name)?),
-            TokenScope::Operator { .. } => {}
+            TokenScope::Operator { scopes, .. } => {
+                scopes.iter().try_for_each(|scope| match scope {
+                    crate::WriteScope::PolicyPart(name) => self.check_part_exists(name),
+                    _ => Ok(()),
+                })?
+            }
         }
         self.tokens.insert(hash, token)
     }

@@ -37,6 +37,8 @@ impl Mesh {
     /// have its state from release 0.4.0.
     fn convert_to_version_6(&mut self, observer: &mut dyn Observer) {
         self.create_upgrade_exclusions(observer);
+        let rule_changes = self.changes.iter().filter(|it| it.kind == crate::ChangeKind::Policy);
+        self.rule_changes.generations = rule_changes.filter_map(|it| it.generation).collect();
 
         // A new `Welcome` announces the capabilities that version 5 withholds, and makes a node
         // repeat the reports that version 5 drops.

@@ -124,7 +124,7 @@ impl Mesh {
         for change in changes {
             let responses = match self.get_awaited_generation(change) {
                 Some(generation) => {
-                    let ends = flows.list_ends(generation, self.deadlines.is_explicit(change.id));
+                    let ends = self.list_deadline_ends(change, generation, &flows);
                     let mut ends = ends & &unseen;
                     self.remove_earlier_instances(change.id, &ends.clone(), &mut ends);
                     unseen -= &ends;

@@ -15,6 +15,8 @@ use crate::{AddressPlan, ChangeKind};
 const MAX_VERSION_COUNT: usize = 50_000;
 /// The limit for text patches, and also the one for tags and address plans.
 const MAX_HISTORY_BYTES: usize = 32 << 20;
+/// A part other than `main` has limits that are smaller by this factor.
+const PART_LIMIT_DIVISOR: usize = 16;
 
 /// A rule change, or the translation of the policy by a renumber or its abort.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,6 +136,18 @@ impl PolicyStore {
             .filter(move |entry| is_listed(entry.version))
     }
 
+    /// Returns the plan of the renumber or abort `version`, which can be from the history of another part.
+    pub fn find_plan<'a>(&'a self, version: &'a PolicyVersion) -> Option<&'a AddressPlan> {
+        if version.plan.is_some() || version.kind != ChangeKind::Renumber {
+            return version.plan.as_deref();
+        }
+        let mut history = self.history.iter().rev();
+        history
+            .find(|it| it.id == version.id && it.description == version.description)?
+            .plan
+            .as_deref()
+    }
+
     /// Returns whether the history reaches back to the initial policy.
     pub fn has_whole_history(&self) -> bool {
         self.first_position == 0
@@ -171,10 +185,11 @@ impl PolicyStore {
     pub(super) fn append_version(&mut self, version: PolicyVersion) {
         self.version_bytes += version.count_bytes();
         self.history.push_back(Arc::new(version));
-        let mut max_count = MAX_VERSION_COUNT;
-        if self.texts.patch_bytes() > MAX_HISTORY_BYTES {
+        let divisor = if self.part.is_main() { 1 } else { PART_LIMIT_DIVISOR };
+        let (mut max_count, max_bytes) = (MAX_VERSION_COUNT / divisor, MAX_HISTORY_BYTES / divisor);
+        if self.texts.patch_bytes() > max_bytes {
             // Forgetting an eighth at once amortizes the scan of the versions.
-            while self.texts.patch_bytes() > MAX_HISTORY_BYTES / 8 * 7
+            while self.texts.patch_bytes() > max_bytes / 8 * 7
                 && self.texts.oldest_id() < self.current_text
             {
                 self.texts.forget_oldest();
@@ -182,7 +197,7 @@ impl PolicyStore {
             let has_texts = |it: &&Arc<PolicyVersion>| it.previous_text >= self.texts.oldest_id();
             max_count = max_count.min(self.history.iter().rev().take_while(has_texts).count());
         }
-        while self.history.len() > max_count || self.version_bytes > MAX_HISTORY_BYTES {
+        while self.history.len() > max_count || self.version_bytes > max_bytes {
             let oldest = self.history.pop_front().expect("an empty history is within its limits");
             self.version_bytes -= oldest.count_bytes();
             self.first_position += 1;

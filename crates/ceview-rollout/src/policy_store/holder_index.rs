@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use crate::rule_change::list_holders;
 
 #[derive(Debug, Default, PartialEq)]
-pub(super) struct HolderIndex {
+pub(crate) struct HolderIndex {
     /// The indexes of the rules that the nodes of each selector hold.
     by_selector: HashMap<Selector, Vec<u32>>,
     prefix_lengths: u64,

@@ -9,12 +9,12 @@ use roaring::RoaringBitmap;
 
 use super::RuleChanges;
 use super::silent_pairs::{Pair, Removal, SilentPairs, is_pair_known_behind};
-use crate::OpenFlow;
 use crate::classes::MAX_LISTED_COUNT;
 use crate::common::Common;
+use crate::{OpenFlow, PartName};
 
 /// Pairs that are behind the same removals.
-struct Part {
+struct PairClass {
     removals: Arc<Vec<Removal>>,
     /// The pairs are not behind the removals before this index.
     first_index: usize,
@@ -24,7 +24,7 @@ struct Part {
     ends: RoaringBitmap,
 }
 
-impl Part {
+impl PairClass {
     fn new(
         removals: Arc<Vec<Removal>>,
         [first_index, first_known_index]: [usize; 2],
@@ -35,16 +35,22 @@ impl Part {
     }
 }
 
-/// Returns those of `removals` that precede `generation`, and that of `generation`.
-fn split_removals(removals: &[Removal], generation: Generation) -> (&[Removal], Option<&Removal>) {
+/// Returns those of `removals` from one of `parts` that precede `generation`, and that of `generation`.
+fn split_removals<'a>(
+    removals: &'a [Removal],
+    generation: Generation,
+    parts: &'a [PartName],
+) -> (impl DoubleEndedIterator<Item = &'a Removal> + Clone, Option<&'a Removal>) {
     let (earlier, rest) =
         removals.split_at(removals.partition_point(|it| it.generation < generation));
-    (earlier, rest.first().filter(|removal| removal.generation == generation))
+    let earlier = earlier.iter().take(if parts.is_empty() { 0 } else { usize::MAX });
+    let own = rest.first().filter(|removal| removal.generation == generation);
+    (earlier.filter(|removal| removal.parts.intersects(parts)), own)
 }
 
 /// The open flows at one moment. Building it reads each pair once, however many changes are open.
 #[derive(Default)]
-pub(crate) struct OpenFlowIndex(Vec<Part>);
+pub(crate) struct OpenFlowIndex(Vec<PairClass>);
 
 impl RuleChanges {
     /// Covers at least the changes of `generations`, among the nodes that `is_included`
@@ -56,7 +62,8 @@ impl RuleChanges {
         rules: &RuleSet,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> OpenFlowIndex {
-        let OpenFlowIndex(mut parts) = OpenFlowIndex::new(&self.silent_pairs, common, is_included);
+        let OpenFlowIndex(mut classes) =
+            OpenFlowIndex::new(&self.silent_pairs, common, is_included);
         let changes = self.iter().enumerate();
         for (index, change) in changes.filter(|(_, it)| generations.contains(&it.generation)) {
             let mut pairs_by_services: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
@@ -65,12 +72,14 @@ impl RuleChanges {
                     usize::from(!is_pair_known_behind(pair, change.generation, common));
                 pairs_by_services.entry((services, known_index)).or_default().push(pair);
             }
-            parts.extend(pairs_by_services.into_iter().map(|((services, known_index), pairs)| {
-                let removal = Removal::new(change.generation, services);
-                Part::new(Arc::new(vec![removal]), [0, known_index], pairs)
-            }));
+            classes.extend(pairs_by_services.into_iter().map(
+                |((services, known_index), pairs)| {
+                    let removal = Removal::new(change.generation, services);
+                    PairClass::new(Arc::new(vec![removal]), [0, known_index], pairs)
+                },
+            ));
         }
-        OpenFlowIndex(parts)
+        OpenFlowIndex(classes)
     }
 }
 
@@ -80,7 +89,7 @@ impl OpenFlowIndex {
         common: &Common,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> Self {
-        let mut parts = Vec::new();
+        let mut classes = Vec::new();
         for group in pairs.groups() {
             let mut pairs_by_index: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
             for (pair, first_index) in group.iter_open(common) {
@@ -94,56 +103,62 @@ impl OpenFlowIndex {
                         .push(pair);
                 }
             }
-            let to_part = |(index, pairs)| Part::new(group.removals().clone(), index, pairs);
-            parts.extend(pairs_by_index.into_iter().map(to_part));
+            let to_class = |(index, pairs)| PairClass::new(group.removals().clone(), index, pairs);
+            classes.extend(pairs_by_index.into_iter().map(to_class));
         }
-        Self(parts)
+        Self(classes)
     }
 
-    /// Returns the ends of the flows that `generation` removed, and if `includes_earlier` is set,
-    /// also of those that earlier generations removed. Omits a flow that needs a suspected instance,
+    /// Returns the ends of the flows that `generation` removed, and of those that earlier
+    /// generations removed from `parts`. Omits a flow that needs a suspected instance,
     /// which no cut-off would stop (R33).
-    pub fn list_ends(&self, generation: Generation, includes_earlier: bool) -> RoaringBitmap {
+    pub fn list_ends(&self, generation: Generation, parts: &[PartName]) -> RoaringBitmap {
         let mut ends = RoaringBitmap::new();
-        for part in &self.0 {
-            let (earlier, own) =
-                split_removals(&part.removals[part.first_known_index..], generation);
-            if own.is_some() || includes_earlier && !earlier.is_empty() {
-                ends |= &part.ends;
+        for class in &self.0 {
+            let (mut earlier, own) =
+                split_removals(&class.removals[class.first_known_index..], generation, parts);
+            if own.is_some() || earlier.next().is_some() {
+                ends |= &class.ends;
             }
         }
         ends
     }
 
-    /// Returns the ends of every flow that a generation up to `generation` removed.
-    pub fn list_all_ends(&self, generation: Generation) -> RoaringBitmap {
-        let parts = self.0.iter().filter(|it| it.removals[it.first_index].generation <= generation);
-        parts.fold(RoaringBitmap::new(), |ends, part| ends | &part.ends)
+    /// Returns the ends of every flow that a generation up to `generation` removed from `parts`.
+    pub fn list_all_ends(&self, generation: Generation, parts: &[PartName]) -> RoaringBitmap {
+        let classes = self.0.iter().filter(|class| {
+            let removals = class.removals[class.first_index..].iter();
+            removals
+                .take_while(|it| it.generation <= generation)
+                .any(|it| it.parts.intersects(parts))
+        });
+        classes.fold(RoaringBitmap::new(), |ends, class| ends | &class.ends)
     }
 
-    /// Lists what `generation` removed, and what earlier ones removed unless the current `rules`
+    /// Lists what `generation` removed, and what earlier ones removed from `parts` unless the current `rules`
     /// allow it again, in the order of the pairs. What needs a suspected instance is a flow of its own.
     pub fn list_flows(
         &self,
         generation: Generation,
+        parts: &[PartName],
         common: &Common,
         rules: &RuleSet,
     ) -> Vec<OpenFlow> {
         let mut flows: BTreeMap<(Pair, bool), (Vec<Service>, Generation)> = BTreeMap::new();
-        for part in &self.0 {
-            let suspected = &part.removals[part.first_index..part.first_known_index];
-            let known = &part.removals[part.first_known_index..];
+        for class in &self.0 {
+            let suspected = &class.removals[class.first_index..class.first_known_index];
+            let known = &class.removals[class.first_known_index..];
             for (removals, is_suspected) in [(known, false), (suspected, true)] {
-                let (earlier, own) = split_removals(removals, generation);
-                let Some(newest) = own.or(earlier.last()) else { continue };
+                let (earlier, own) = split_removals(removals, generation, parts);
+                let Some(newest) = own.or(earlier.clone().next_back()) else { continue };
                 // A list that was cut short cannot show that all of its services are allowed again.
                 let mut is_truncated =
-                    earlier.iter().any(|it| it.services.len() >= MAX_LISTED_COUNT);
-                let earlier = earlier.iter().flat_map(|removal| removal.services.iter().copied());
+                    earlier.clone().any(|it| it.services.len() >= MAX_LISTED_COUNT);
+                let earlier = earlier.flat_map(|removal| removal.services.iter().copied());
                 let earlier = merge_services(earlier.collect());
                 is_truncated |= earlier.len() >= MAX_LISTED_COUNT;
                 let own = own.into_iter().flat_map(|it| it.services.iter().take(MAX_LISTED_COUNT));
-                for &pair in &part.pairs {
+                for &pair in &class.pairs {
                     let mut services = earlier.clone();
                     if !services.is_empty() {
                         let [from, to] = pair.map(|end| common.members[end].record.as_subject());

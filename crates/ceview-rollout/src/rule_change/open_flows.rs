@@ -14,7 +14,8 @@ use crate::classes::{Classifier, MAX_LISTED_COUNT, Relations, ServiceSets, SetId
 use crate::common::Common;
 use crate::membership::Members;
 use crate::node_map::{collect_sorted, iter_ids};
-use crate::{Behavior, Node};
+use crate::parts::PartSet;
+use crate::{Behavior, Node, PartName};
 
 /// How long the search waits for live nodes, whose acks each shorten it.
 const SEARCH_DELAY: Duration = Duration::from_millis(500);
@@ -45,18 +46,28 @@ fn is_spreading(change: &RuleChange, common: &Common) -> bool {
 
 impl RuleChanges {
     /// Searches the changes for which more acknowledgements would not shorten the search much.
-    /// `rules` are the current ones.
-    pub fn search_due_changes(&mut self, common: &Common, rules: &RuleSet) {
+    /// It also searches those of `urgent_parts`, for which a queue waits. `rules` are the current ones.
+    pub fn search_due_changes(
+        &mut self,
+        urgent_parts: &[PartName],
+        common: &Common,
+        rules: &RuleSet,
+    ) {
+        let urgent =
+            self.iter().filter(|it| !it.is_searched() && it.parts.intersects(urgent_parts));
+        let last_urgent = urgent.last().map(|change| change.generation);
         let mut remaining_count = self.iter().filter(|it| !it.is_searched()).count();
         let oldest = self.iter().find(|change| !change.is_searched());
-        if remaining_count <= MAX_UNSEARCHED_COUNT
+        if last_urgent.is_none()
+            && remaining_count <= MAX_UNSEARCHED_COUNT
             && oldest.is_some_and(|it| is_spreading(it, common))
         {
             return;
         }
         self.search_while(common, rules, |change| {
             remaining_count -= 1;
-            remaining_count >= MAX_UNSEARCHED_COUNT
+            Some(change.generation) <= last_urgent
+                || remaining_count >= MAX_UNSEARCHED_COUNT
                 || common.is_enforced(change.generation)
                 || common.now() >= change.started_at + SEARCH_DELAY
         });
@@ -84,8 +95,10 @@ impl RuleChanges {
             }
             let flows = self.list_unshared_flows(index, common, rules, &|_| true);
             self.silent_pairs.insert(self.open[index].generation, &flows, common);
-            self.open[index].exposure = Exposure::Flows(Arc::default());
-            is_replaced |= !flows.is_empty() && index + 1 < self.open.len();
+            let exposure =
+                std::mem::replace(&mut self.open[index].exposure, Exposure::Flows(Arc::default()));
+            is_replaced |=
+                !flows.is_empty() && matches!(exposure, Exposure::Unknown { rules: Some(_), .. });
         }
         if is_replaced {
             self.forget_allowed_flows(rules, common);
@@ -98,7 +111,11 @@ impl RuleChanges {
             && !self.silent_pairs.groups().is_empty()
         {
             let lookup = ServiceLookup::new(rules, &[], common);
-            self.silent_pairs = self.silent_pairs.subtract_allowed(lookup, common);
+            let remaining = self.silent_pairs.subtract_allowed(lookup, common);
+            if remaining != self.silent_pairs {
+                self.reviews.clear();
+            }
+            self.silent_pairs = remaining;
         }
     }
 
@@ -118,15 +135,50 @@ impl RuleChanges {
         let generation = self.open[index].generation;
         match &self.open[index].exposure {
             Exposure::Flows(_) => Vec::new(),
-            Exposure::Unknown { previous_rules, rules, .. } => {
+            Exposure::Unknown { previous_rules, rules, previous_part_rules, .. } => {
                 let rule_sets = [previous_rules, rules.as_deref().unwrap_or(current_rules)];
                 let cover = find_cover(&self.open[index..], rule_sets, &common.members);
                 let pairs = list_lagging_pairs(generation, cover, common, is_included);
                 let mut flows = compare_verdicts(pairs, &self.open[index..], rule_sets, common);
                 self.barriers.restrict_flows(&mut flows, common);
+                if !previous_part_rules.is_empty() {
+                    assign_parts(
+                        &mut flows,
+                        &self.open[index..],
+                        previous_part_rules,
+                        rule_sets[1],
+                        common,
+                    );
+                }
                 flows
             }
         }
+    }
+}
+
+/// Narrows the parts of each of `flows`, which the first of `changes` removed, to those that allowed it.
+fn assign_parts(
+    flows: &mut [(Pair, RemovedServices)],
+    changes: &[RuleChange],
+    previous_part_rules: &[Arc<RuleSet>],
+    rules: &RuleSet,
+    common: &Common,
+) {
+    let pairs = flows
+        .iter()
+        .flat_map(|&([source, destination], _)| [[source, destination], [destination, source]]);
+    let pairs = Vec::from_iter(std::collections::BTreeSet::from_iter(pairs));
+    let mut parts_by_pair: HashMap<Pair, Vec<&PartName>> = HashMap::default();
+    for (part, previous_rules) in changes[0].parts.iter().zip(previous_part_rules) {
+        for (pair, _) in compare_verdicts(pairs.clone(), changes, [previous_rules, rules], common) {
+            parts_by_pair.entry(pair).or_default().push(part);
+        }
+    }
+    let mut sets = HashMap::default();
+    for (pair, removed) in flows {
+        let Some(parts) = parts_by_pair.get(pair) else { continue };
+        let build_set = || PartSet::from_iter(parts.iter().copied().cloned());
+        removed.parts = sets.entry(parts).or_insert_with(build_set).clone();
     }
 }
 
@@ -215,7 +267,8 @@ fn list_lagging_pairs(
     pairs
 }
 
-/// Lists what the first of `changes` removed from `pairs`. The others are the later changes.
+/// Lists what the first of `changes` removed from `pairs`, which has both directions of each. The others
+/// are the later changes.
 fn compare_verdicts(
     pairs: Vec<[NodeId; 2]>,
     changes: &[RuleChange],
@@ -258,7 +311,11 @@ fn compare_verdicts(
             let is_exact = common.version.supports(Behavior::ExactRemovedFlows);
             let max_count = if is_exact { MAX_STORED_RANGE_COUNT } else { MAX_LISTED_COUNT };
             let (services, is_complete) = sets.list_removed(previous, current, max_count);
-            RemovedServices { services: services.into(), is_complete: is_exact && is_complete }
+            RemovedServices {
+                services: services.into(),
+                is_complete: is_exact && is_complete,
+                parts: changes[0].parts.clone(),
+            }
         });
         services.clone()
     };

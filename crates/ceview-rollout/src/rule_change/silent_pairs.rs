@@ -11,8 +11,9 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::service_lookup::ServiceLookup;
-use crate::Gate;
 use crate::common::Common;
+use crate::parts::PartSet;
+use crate::{Gate, PartName};
 
 /// A source and a destination.
 pub(crate) type Pair = [NodeId; 2];
@@ -24,6 +25,8 @@ pub(super) struct RemovedServices {
     /// Otherwise the pair may have lost further services, so the flow closes only by an
     /// acknowledgement or the end of a lease.
     pub is_complete: bool,
+    /// The parts that allowed them, whose queues they hold.
+    pub parts: PartSet,
 }
 
 /// What one rule change took from a pair, and no later one gave back.
@@ -34,11 +37,14 @@ pub(super) struct Removal {
     /// As in [`RemovedServices`].
     #[serde(with = "ceview_model::encoding::added")]
     pub is_complete: bool,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub parts: PartSet,
 }
 
 impl Removal {
     pub fn new(generation: Generation, removed: RemovedServices) -> Self {
-        Self { generation, services: removed.services, is_complete: removed.is_complete }
+        let RemovedServices { services, is_complete, parts } = removed;
+        Self { generation, services, is_complete, parts }
     }
 
     /// Returns what is left of this removal once `allowed` is allowed again.
@@ -47,7 +53,7 @@ impl Removal {
             return Some(self.clone());
         }
         let services = subtract_services(self.services.to_vec(), allowed.to_vec());
-        (!services.is_empty()).then(|| Self { services: services.into(), ..*self })
+        (!services.is_empty()).then(|| Self { services: services.into(), ..self.clone() })
     }
 }
 
@@ -138,24 +144,41 @@ impl SilentPairs {
         &self.groups
     }
 
-    /// Returns the generation of the oldest removal that a pair was behind at the last
+    /// Returns whether a pair was behind a removal from `part` up to generation `last`, at the last
     /// [`Self::forget_closed`].
-    pub fn find_oldest_removal(&self) -> Option<Generation> {
-        self.groups.iter().map(|group| group.removals[0].generation).min()
+    pub fn has_removal(&self, part: &PartName, last: Generation) -> bool {
+        self.groups.iter().any(|group| {
+            let mut removals = group.removals.iter().take_while(|it| it.generation <= last);
+            removals.any(|removal| removal.parts.contains(part))
+        })
     }
 
-    /// Iterates over the pairs that are behind a removal up to `last` without any suspected instance
-    /// (R33), each with the generation of the newest such removal.
+    /// Iterates over the pairs that are behind a removal from one of `parts` up to `last` without any
+    /// suspected instance (R33), each with the generation of the newest such removal.
     pub fn iter_lagging_pairs(
         &self,
         last: Generation,
+        parts: &[PartName],
         common: &Common,
     ) -> impl Iterator<Item = (Pair, Generation)> {
         self.groups.iter().flat_map(move |PairGroup { removals, pairs, .. }| {
-            let newest = removals.iter().map(|it| it.generation).rfind(|&it| it <= last);
+            let newest =
+                removals.iter().rfind(|it| it.generation <= last && it.parts.intersects(parts));
+            let newest = newest.map(|removal| removal.generation);
             let pairs = newest.into_iter().flat_map(|it| pairs.iter().map(move |&pair| (pair, it)));
             pairs.filter(|&(pair, generation)| is_pair_known_behind(pair, generation, common))
         })
+    }
+
+    /// Returns these pairs with only the removals from one of `parts`.
+    pub fn select_parts(&self, parts: &[PartName]) -> Self {
+        let select = |group: &PairGroup| {
+            let removals = group.removals.iter().filter(|it| it.parts.intersects(parts));
+            let removals = Some(Vec::from_iter(removals.cloned())).filter(|it| !it.is_empty())?;
+            let (pairs, candidate_count) = (group.pairs.clone(), group.pairs.len());
+            Some(PairGroup { removals: Arc::new(removals), pairs, candidate_count })
+        };
+        Self { groups: self.groups.iter().filter_map(select).collect() }
     }
 
     /// Returns whether one of `rules` has a service that some pair has lost.

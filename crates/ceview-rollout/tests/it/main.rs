@@ -13,6 +13,7 @@ mod large_fleet;
 mod late_proposals;
 mod merged_edits;
 mod open_flows;
+mod parts;
 mod peering;
 mod policy_store;
 mod queue_blockers;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ceview_rollout::{Action, ChangeKind, Settings};
 use ipnet::Ipv4Net;
 
-use crate::policy::{format_name, format_tag, get_initial_tag};
+use crate::policy::{format_name, format_part, format_tag, get_initial_tag};
 use crate::{Grant, Operation, RuleChange, Selector, ServiceState, Slot};
 
 /// How often each kind of optional step can occur in one schedule.
@@ -173,6 +173,18 @@ fn roll_back_queue() -> [Operation; 4] {
     [&[][..], &[], &[2], &[1, 2]].map(allow_ports)
 }
 
+/// Sets the ports that `part` allows from the nodes with tag 0 to slot 1.
+fn allow_in_part(part: usize, ports: &[u16]) -> Operation {
+    let to_grant = |&port| Grant { source: Selector::Tag(0), destination: Selector::Name(1), port };
+    let change = RuleChange::from_grants(Vec::from_iter(ports.iter().map(to_grant)));
+    Operation::ChangeRules(RuleChange { part, ..change })
+}
+
+/// Creates part 1 and gives it port 2, before `script`.
+fn prepend_part(script: &[Operation]) -> Vec<Operation> {
+    [&[Operation::create_part(format_part(1)), allow_in_part(1, &[2])], script].concat()
+}
+
 /// Closes the flows of slot 0, and then opens one from slot 2 to the same hub.
 fn move_access() -> [Operation; 2] {
     [1, 2].map(|port| Operation::ChangeRules(RuleChange::from_grants([Grant::between(2, 1, port)])))
@@ -215,6 +227,32 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         )
         .with_two_faulty_nodes(),
         new("rules-rollback", &roll_back_removal(), budget!()).with_serial_order(),
+        new(
+            "parts",
+            &prepend_part(&[allow_in_part(1, &[]), allow_in_part(1, &[1]), allow_ports(&[])]),
+            budget!(),
+        )
+        .with_one_port()
+        .with_serial_order(),
+        // Port 2 moves from one part to the other, and is then removed.
+        new(
+            "parts-shared-flow",
+            &prepend_part(&[
+                allow_ports(&[1]),
+                allow_in_part(1, &[]),
+                allow_ports(&[1, 2]),
+                allow_ports(&[]),
+            ]),
+            budget!(),
+        )
+        .with_serial_order(),
+        new(
+            "parts-retag",
+            &prepend_part(&[retag_first.clone(), allow_in_part(1, &[1])]),
+            budget!(),
+        )
+        .with_one_port()
+        .with_serial_order(),
         new("rules-queued-rollback", &roll_back_queue(), budget!()).with_serial_order(),
         new(
             "rules-unreceived",

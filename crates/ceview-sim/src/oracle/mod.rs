@@ -23,14 +23,16 @@ use self::holds::Holds;
 use self::instances::{Instances, Restore};
 pub(crate) use self::nodes::{RunningNode, check_projection, is_member};
 use self::rotations::ExposedKeys;
-use crate::policy::Rules;
-use crate::{Operation, RuleChange, Slot};
+use crate::policy::{PART_COUNT, Rules, get_slot};
+use crate::{Operation, PORTS, RuleChange, Slot};
 
 #[derive(Clone, Debug, Hash)]
 struct Version {
     id: ChangeId,
     generation: Generation,
     rules: Rc<Rules>,
+    /// Set for the part of the change, and for each one whose verdicts it changes.
+    is_part_changed: [bool; PART_COUNT],
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -64,8 +66,8 @@ pub(crate) struct Oracle {
     queued: Vec<(ChangeId, RuleChange)>,
     /// The empty rule set, then the result of each started rule change.
     versions: Vec<Version>,
-    /// The index of the oldest version whose traffic may still flow.
-    oldest_version: usize,
+    /// For each part, the index of the oldest version whose traffic may still flow.
+    oldest_versions: [usize; PART_COUNT],
     /// The changes that were open after the last entry.
     open_states: BTreeMap<ChangeId, ChangeState>,
     /// The rule changes without an `enforced` time, complete ones included.
@@ -86,11 +88,16 @@ pub(crate) struct Oracle {
 
 impl Default for Oracle {
     fn default() -> Self {
-        let empty = Version { id: ChangeId(0), generation: Generation(0), rules: Rc::default() };
+        let empty = Version {
+            id: ChangeId(0),
+            generation: Generation(0),
+            rules: Rc::default(),
+            is_part_changed: Default::default(),
+        };
         Self {
             queued: Vec::new(),
             versions: vec![empty],
-            oldest_version: 0,
+            oldest_versions: Default::default(),
             open_states: BTreeMap::new(),
             unenforced: Vec::new(),
             newly_enforced: Vec::new(),
@@ -193,14 +200,24 @@ impl Oracle {
         self.open_states.extend(new_changes.map(|change| (change.id, ChangeState::Queued)));
         self.last_change = mesh.iter_changes().next_back().map_or(ChangeId(0), |change| change.id);
         self.forget_aborted_changes(mesh)?;
-        while let Some(&(id, _)) = self.queued.first()
-            && let Some(generation) = mesh.get_change(id)?.generation
+        let get_generation = |it: &(ChangeId, _)| mesh.get_change(it.0).ok()?.generation;
+        while let Some((generation, index)) = self
+            .queued
+            .iter()
+            .enumerate()
+            .filter_map(|(index, it)| Some((get_generation(it)?, index)))
+            .min()
         {
+            let (id, RuleChange { part, is_serial, .. }) = self.queued[index];
             let previous = self.versions[self.get_newest_version()].generation;
-            ensure!(generation > previous, "P1: change={id} did not start after an earlier one");
-            let is_released = mesh.settings().is_overlapping && !self.queued[0].1.is_serial
-                || self.queued.iter().any(|queued| queued.1.is_overlapping);
-            self.start_rule_change(mesh, generation, is_released);
+            let mut queue = self.queued.iter().filter(|queued| queued.1.part == part).peekable();
+            ensure!(
+                generation > previous && queue.peek().is_some_and(|oldest| oldest.0 == id),
+                "P1: change={id} did not start after an earlier one"
+            );
+            let is_released = mesh.settings().is_overlapping && !is_serial
+                || queue.any(|queued| queued.1.is_overlapping);
+            self.start_rule_change(mesh, index, generation, is_released);
         }
         self.follow_enforcement(mesh);
         for (id, previous) in std::mem::take(&mut self.open_states) {
@@ -224,15 +241,29 @@ impl Oracle {
             let index = self.versions.iter().rposition(|version| version.id == id);
             ensure!(index.is_some(), "P1: change={id} started before an earlier one");
             if change.state == ChangeState::Complete {
-                self.oldest_version = self.oldest_version.max(index.unwrap_or(0));
+                self.expire_versions(index.unwrap_or(0), index.unwrap_or(0));
             }
+        }
+        // A version that leaves a part as it is makes no older one of that part current.
+        for (part, oldest) in self.oldest_versions.iter_mut().enumerate() {
+            *oldest += self.versions[*oldest + 1..]
+                .iter()
+                .take_while(|it| !it.is_part_changed[part])
+                .count();
         }
         Ok(())
     }
 
+    /// Ends the versions before `oldest_version` in each part that `version` changes.
+    fn expire_versions(&mut self, version: usize, oldest_version: usize) {
+        for part in (0..PART_COUNT).filter(|&part| self.versions[version].is_part_changed[part]) {
+            self.oldest_versions[part] = self.oldest_versions[part].max(oldest_version);
+        }
+    }
+
     /// A skipped change passes its grants on to a next one that has none (R9).
     fn forget_aborted_changes(&mut self, mesh: &Mesh) -> Result<()> {
-        let mut skipped_grants = None;
+        let mut skipped_grants: [Option<_>; PART_COUNT] = Default::default();
         for (id, mut queued) in std::mem::take(&mut self.queued) {
             let change = mesh.get_change(id)?;
             if let Some(skip) = change.skip {
@@ -241,12 +272,13 @@ impl Oracle {
                     (change.state, change.generation) == (ChangeState::Aborted, None)
                         && queued.retags.is_empty()
                         && successor.id > id
+                        && successor.part == change.part
                         && successor.generation.is_some(),
                     "P1: {change:?} cannot have been skipped"
                 );
-                skipped_grants = queued.grants.or(skipped_grants);
+                skipped_grants[queued.part] = queued.grants.or(skipped_grants[queued.part].take());
             } else if change.state != ChangeState::Aborted {
-                queued.grants = queued.grants.or(skipped_grants.take());
+                queued.grants = queued.grants.or(skipped_grants[queued.part].take());
                 self.queued.push((id, queued));
             }
         }
@@ -272,14 +304,30 @@ impl Oracle {
         !self.newly_enforced.is_empty()
     }
 
-    fn start_rule_change(&mut self, mesh: &Mesh, generation: Generation, is_released: bool) {
-        let (id, change) = self.queued.remove(0);
-        let previous = &self.versions[self.get_newest_version()];
-        let rules = Rc::new(previous.rules.apply_change(&change));
+    fn start_rule_change(
+        &mut self,
+        mesh: &Mesh,
+        index: usize,
+        generation: Generation,
+        is_released: bool,
+    ) {
+        let (id, change) = self.queued.remove(index);
+        let previous_version = self.get_newest_version();
+        let previous = &self.versions[previous_version].rules;
+        let rules = Rc::new(previous.apply_change(&change));
+        let slots = Vec::from_iter(mesh.iter_nodes().map(|node| get_slot(&node.record)));
+        let is_part_changed = std::array::from_fn(|part| {
+            let retagged = change.retags.iter().map(|it| it.0).filter(|slot| slots.contains(slot));
+            let pairs = retagged
+                .flat_map(|slot| slots.iter().flat_map(move |&it| [(slot, it), (it, slot)]));
+            let mut flows = pairs.flat_map(|(from, to)| PORTS.map(move |port| (from, to, port)));
+            part == change.part
+                || flows.any(|it| previous.part_allows(part, it) != rules.part_allows(part, it))
+        });
+        self.versions.push(Version { id, generation, rules, is_part_changed });
         if !is_released {
-            self.oldest_version = self.get_newest_version();
+            self.expire_versions(previous_version + 1, previous_version);
         }
-        self.versions.push(Version { id, generation, rules });
         self.unenforced.push(EnforcementClaim {
             version: self.get_newest_version(),
             exempts_from_ms: (mesh.now() + mesh.settings().step_timeout).0,
@@ -336,7 +384,7 @@ impl Oracle {
     /// Returns whether the newest started policy or a queued one selects `slot` by its name.
     pub fn is_named(&self, slot: Slot) -> bool {
         let queued = self.queued.iter().flat_map(|(_, change)| change.grants.iter().flatten());
-        let started = self.versions[self.get_newest_version()].rules.list_grants();
+        let started = self.versions[self.get_newest_version()].rules.iter_grants();
         queued.chain(started).any(|grant| grant.has_name(slot))
     }
 
@@ -344,20 +392,25 @@ impl Oracle {
         self.versions.len() - 1
     }
 
-    /// Returns the versions that count as old or new now (P2).
+    /// Returns the versions that count as old or new now in any part (P2).
     pub fn get_versions_in_force(&self) -> RangeInclusive<usize> {
-        self.oldest_version..=self.get_newest_version()
+        self.oldest_versions.into_iter().min().unwrap_or(0)..=self.get_newest_version()
     }
 
-    /// Returns the versions that count for a pair: once either end has acknowledged a generation,
+    /// Returns the versions of `part` that count for a pair: once either end has acknowledged a generation,
     /// only its version and later ones.
-    fn get_versions_of_pair(&self, mesh: &Mesh, ends: [&RunningNode; 2]) -> RangeInclusive<usize> {
+    fn get_versions_of_pair(
+        &self,
+        mesh: &Mesh,
+        ends: [&RunningNode; 2],
+        part: usize,
+    ) -> RangeInclusive<usize> {
         let acked = ends.iter().map(|end| self.instances.get_acked(mesh, end));
         let acked_version = self.get_version_at(acked.max().unwrap_or_default());
         // Two revoked nodes are bound only by the changes that started while one was a member.
         let bound_version =
             ends.map(|end| self.members[&end.view.local.id].last_version).into_iter().max();
-        self.oldest_version.min(bound_version.unwrap_or(0)).max(acked_version)
+        self.oldest_versions[part].min(bound_version.unwrap_or(0)).max(acked_version)
             ..=self.get_newest_version()
     }
 

@@ -9,7 +9,7 @@ use ceview_node::ControlClient;
 use ceview_rollout::{Mesh, NodeState, OpenFlow};
 
 use super::{Oracle, Version};
-use crate::policy::get_slot;
+use crate::policy::{PART_COUNT, get_slot};
 use crate::{PORTS, Slot};
 
 /// A node that has a view, at one moment.
@@ -179,21 +179,28 @@ impl Oracle {
         local: &NodeRecord,
     ) -> Result<Vec<(Slot, Slot, u16)>> {
         let (from, to) = (source.view, destination.view);
-        let versions = self.get_versions_of_pair(mesh, [source, destination]);
+        let versions: [_; PART_COUNT] = std::array::from_fn(|part| {
+            self.get_versions_of_pair(mesh, [source, destination], part)
+        });
         let mut flows = Vec::new();
         for port in PORTS {
             let passes = from.rules.allows(from.local.as_subject(), remote.as_subject(), UDP, port)
                 && to.rules.allows(local.as_subject(), to.local.as_subject(), UDP, port);
             let flow = (get_slot(local), get_slot(remote), port);
+            let is_allowing = |&part: &usize| {
+                self.versions[versions[part].clone()]
+                    .iter()
+                    .any(|it| it.rules.part_allows(part, flow))
+            };
             ensure!(
-                !passes || self.iter_verdicts(versions.clone(), flow).any(|is_allowed| is_allowed),
+                !passes || (0..PART_COUNT).any(|part| is_allowing(&part)),
                 "P2: flow={flow:?} passes both ends, and versions={versions:?} deny it"
             );
             let newest = &self.versions[self.get_newest_version()];
             // An older version counts only between two nodes that were revoked before the change.
             if passes
                 && !newest.rules.allows(flow.0, flow.1, port)
-                && *versions.start() >= self.oldest_version
+                && (0..PART_COUNT).all(|part| *versions[part].start() >= self.oldest_versions[part])
             {
                 let is_named = |it: &OpenFlow| match it.is_from_revoked_node() {
                     true => [[local.id, remote.id], [remote.id, local.id]]
@@ -203,10 +210,13 @@ impl Oracle {
                             && it.services.iter().any(|service| service.contains(UDP, port))
                     }
                 };
+                let parts = (0..PART_COUNT).filter(is_allowing);
+                let ids = Vec::from_iter(parts.filter_map(|part| {
+                    Some(self.versions.iter().rfind(|it| it.is_part_changed[part])?.id)
+                }));
                 ensure!(
-                    mesh.get_progress(newest.id).open_flows.iter().any(is_named),
-                    "R9: flow={flow:?} passes both ends, and change={} does not name it",
-                    newest.id
+                    ids.iter().any(|&id| mesh.get_progress(id).open_flows.iter().any(is_named)),
+                    "R9: flow={flow:?} passes both ends, and changes={ids:?} do not name it"
                 );
             }
             flows.extend(passes.then_some(flow));

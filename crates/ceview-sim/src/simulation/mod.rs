@@ -40,7 +40,7 @@ use self::proxy::{Proxy, Servers};
 use self::removals::Removals;
 use self::replica::Replica;
 pub use self::replica::{PacketCounts, PacketKind, ReportCounts};
-pub use self::schedule::{Coverage, run_seed};
+pub use self::schedule::{Coverage, run_seed, run_seed_with_parts};
 pub use self::traffic::Flow;
 pub use self::underlay::{AddressFamily, Attachment};
 use self::underlay::{REPLICA_COUNT, describe_cluster};

@@ -1,6 +1,6 @@
 //! What holds the queue while the scanner and the server reach each other and no controller (R9).
 
-use ceview_rollout::Gate;
+use ceview_rollout::{Gate, PartName};
 
 use super::*;
 
@@ -61,6 +61,56 @@ fn a_removal_is_held_only_if_the_site_can_have_received_the_rule() {
         set_site_isolated(&mut simulation, false)?;
         set_site_isolated(&mut simulation, true)?;
         assert_eq!(allow_ports(&mut simulation, &[1])?, ChangeState::Enforced);
+        set_site_isolated(&mut simulation, false)?;
+        simulation.converge(MINUTE)
+    });
+}
+
+/// Returns the state of the change after a few seconds.
+fn submit_to_part(simulation: &mut Simulation, change: RuleChange) -> Result<ChangeState> {
+    let id = simulation.operate(Operation::ChangeRules(change), None)?.expect("a change is saved");
+    simulation.run_for(3 * SECOND)?;
+    Ok(get_state(simulation, id))
+}
+
+/// Returns a change that lets the scanner's tag reach `ports` of every node, in part 1.
+fn build_part_change(ports: &[u16]) -> RuleChange {
+    let source = Selector::Tag(SCANNER as u8);
+    let grants =
+        ports.iter().map(|&port| Grant { source: source.clone(), ..Grant::allow_all(port) });
+    RuleChange { part: 1, ..RuleChange::from_grants(Vec::from_iter(grants)) }
+}
+
+/// Returns an isolated site for which only part 1 allows port 2.
+fn start_isolated_site_with_part() -> Result<Simulation> {
+    let mut simulation = start_mesh()?;
+    simulation.operate(Operation::create_part(PartName::parse("p1")?), None)?;
+    submit_to_part(&mut simulation, build_part_change(&[2]))?;
+    allow_ports(&mut simulation, &[1])?;
+    set_site_isolated(&mut simulation, true)?;
+    Ok(simulation)
+}
+
+#[test]
+fn a_held_part_delays_only_its_own_changes() {
+    assert_needs_gate(Gate::PartQueue, "P2", || {
+        let mut simulation = start_isolated_site_with_part()?;
+        assert_eq!(submit_to_part(&mut simulation, build_part_change(&[]))?, ChangeState::Enforced);
+        assert_eq!(submit_to_part(&mut simulation, build_part_change(&[1]))?, ChangeState::Queued);
+        assert_eq!(allow_ports(&mut simulation, &[1])?, ChangeState::Complete);
+        set_site_isolated(&mut simulation, false)?;
+        simulation.converge(MINUTE)
+    });
+}
+
+#[test]
+fn a_retag_holds_the_part_that_loses_a_flow() {
+    assert_needs_gate(Gate::RetaggedParts, "P2", || {
+        let mut simulation = start_isolated_site_with_part()?;
+        let retag = RuleChange { retags: vec![(SCANNER, SERVER as u8)], ..RuleChange::default() };
+        assert_eq!(submit_to_part(&mut simulation, retag)?, ChangeState::Enforced);
+        assert_eq!(submit_to_part(&mut simulation, build_part_change(&[1]))?, ChangeState::Queued);
+        assert_eq!(allow_ports(&mut simulation, &[1])?, ChangeState::Complete);
         set_site_isolated(&mut simulation, false)?;
         simulation.converge(MINUTE)
     });

@@ -1,6 +1,7 @@
 //! `ceview policy`.
 
 mod edit;
+mod part;
 
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
@@ -26,6 +27,13 @@ use crate::operator::usage_text::render_usage;
 use crate::options::GlobalOptions;
 use crate::output::{note, print_bytes, print_result, warn};
 
+#[derive(clap::Args)]
+pub struct PartArgument {
+    /// The part of the policy [default: main]
+    #[arg(long, value_name = "NAME")]
+    part: Option<String>,
+}
+
 #[derive(clap::Subcommand)]
 pub enum Arguments {
     /// Submit a policy file as a rule change
@@ -45,10 +53,14 @@ pub enum Arguments {
         #[arg(long, value_name = "ID", requires = "merge")]
         base: Option<u64>,
         #[command(flatten)]
+        part: PartArgument,
+        #[command(flatten)]
         change: RuleChangeArguments,
     },
     /// Edit the newest saved policy in $VISUAL or $EDITOR, and merge the edit with later changes
     Edit {
+        #[command(flatten)]
+        part: PartArgument,
         #[command(flatten)]
         change: RuleChangeArguments,
     },
@@ -56,11 +68,15 @@ pub enum Arguments {
     Get {
         /// The rule change that saved it
         id: Option<u64>,
+        #[command(flatten)]
+        part: PartArgument,
     },
     /// Restore the text and tags of an earlier version
     Rollback {
         /// The rule change that saved it
         id: u64,
+        #[command(flatten)]
+        part: PartArgument,
         #[command(flatten)]
         change: RuleChangeArguments,
     },
@@ -70,6 +86,8 @@ pub enum Arguments {
         /// Test against the nodes in this CSV, without a cluster
         #[arg(long, value_name = "CSV")]
         inventory: Option<PathBuf>,
+        #[command(flatten)]
+        part: PartArgument,
     },
     /// Name the rule that allows a flow, or say that none does
     Explain {
@@ -90,26 +108,53 @@ pub enum Arguments {
         /// The newer rule change [default: the newest]
         #[arg(long, value_name = "ID")]
         to: Option<u64>,
+        #[command(flatten)]
+        part: PartArgument,
     },
     /// List the versions of the policy, newest first
     History {
         #[arg(long, default_value_t = 50)]
         limit: usize,
+        #[command(flatten)]
+        part: PartArgument,
     },
     /// Ask the nodes when each rule was last used
     Usage {
         /// List only the rules that no node has used
         #[arg(long)]
         unused: bool,
+        #[command(flatten)]
+        part: PartArgument,
     },
+    /// Split the policy into parts that teams change independently
+    #[command(subcommand)]
+    Part(part::Arguments),
+}
+
+impl Arguments {
+    fn get_part(&self) -> Option<&String> {
+        match self {
+            Self::Apply { part, .. }
+            | Self::Edit { part, .. }
+            | Self::Get { part, .. }
+            | Self::Rollback { part, .. }
+            | Self::Check { part, .. }
+            | Self::Diff { part, .. }
+            | Self::History { part, .. }
+            | Self::Usage { part, .. } => part.part.as_ref(),
+            Self::Explain { .. } | Self::Part(_) => None,
+        }
+    }
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let options = &GlobalOptions { part: arguments.get_part().cloned(), ..options.clone() };
     match arguments {
         Arguments::Apply { file, force, merge: true, base, change, .. } => {
             edit::merge_file(options, file, base, change, force)
         }
-        Arguments::Edit { change } => edit::edit_interactively(options, change),
+        Arguments::Edit { change, .. } => edit::edit_interactively(options, change),
+        Arguments::Part(arguments) => part::run(arguments, options),
         Arguments::Apply { file, inventory, force, change, .. } => {
             let inventory =
                 inventory.as_deref().map(read_inventory_rows).transpose()?.unwrap_or_default();
@@ -122,12 +167,14 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             arguments.policy_file = Some(file);
             submit_change(options, &Operation::ApplyPolicy(request), arguments)
         }
-        Arguments::Get { id } => print_policy(options, id),
-        Arguments::Rollback { id, change } => {
+        Arguments::Get { id, .. } => print_policy(options, id),
+        Arguments::Rollback { id, change, .. } => {
             let request = RollbackRequest { id, options: change.to_options() };
             submit_change(options, &Operation::RollBackPolicy(request), change.into_submit(false))
         }
-        Arguments::Check { file, inventory } => check_policy(options, &file, inventory.as_deref()),
+        Arguments::Check { file, inventory, .. } => {
+            check_policy(options, &file, inventory.as_deref())
+        }
         Arguments::Explain { source, destination, port } => {
             options.run_with_client(async |client| {
                 let query = ExplainQuery { source, destination, service: port };
@@ -143,7 +190,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
                 render_diff("saved", &file.to_string_lossy(), &text_diff, &flows)
             })
         }
-        Arguments::Diff { file: None, from, to } => options.run_with_client(async |client| {
+        Arguments::Diff { file: None, from, to, .. } => options.run_with_client(async |client| {
             print_result(
                 options.json,
                 &client.diff_policies(DiffQuery { from, to }).await?,
@@ -153,12 +200,12 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
                 },
             )
         }),
-        Arguments::Usage { unused } => options.run_with_client(async |client| {
+        Arguments::Usage { unused, .. } => options.run_with_client(async |client| {
             let mut usage = client.get_policy_usage().await?;
             usage.rules.retain(|rule| !unused || rule.is_unused());
             print_result(options.json, &usage, render_usage)
         }),
-        Arguments::History { limit } => options.run_with_client(async |client| {
+        Arguments::History { limit, .. } => options.run_with_client(async |client| {
             let versions = client.list_policy_versions(limit).await?;
             print_result(options.json, &versions, |versions| render_history(versions))
         }),
@@ -250,12 +297,15 @@ fn check_policy(
 fn render_explanation(explanation: &Explanation) -> String {
     let Explanation { is_allowed, source, destination, service, rules, notes } = explanation;
     let (verdict, reason) = match (is_allowed, rules.is_empty()) {
+        (true, _) if rules.len() > 1 => ("allowed", "by each of these rules:"),
         (true, _) => ("allowed", "by this rule:"),
         (false, true) => ("denied", "because no rule leads from one node to the other"),
         (false, false) => ("denied", "because the rules between these nodes allow only:"),
     };
-    let rules =
-        format_columns(rules.iter().map(|rule| [format!("line {}", rule.line), rule.text.clone()]));
+    let rules = format_columns(rules.iter().map(|rule| {
+        let part = rule.part.as_ref().map(|name| format!("part {name}, ")).unwrap_or_default();
+        [format!("{part}line {}", rule.line), rule.text.clone()]
+    }));
     let notes: String = notes.iter().flat_map(|note| ["note: ", note, "\n"]).collect();
     format!("{verdict}: {source} -> {destination} {service}, {reason}\n{}{notes}", indent(&rules))
 }

@@ -59,13 +59,28 @@ pub struct CreateArguments {
     /// Allow the operator only reads and dry runs
     #[arg(long, requires = "operator", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace"])]
     read_only: bool,
-    /// Allow the operator only these changes: policy, nodes, enroll, renumber or keys
-    #[arg(long = "scope", value_name = "SCOPE", value_delimiter = ',', num_args = 1.., value_parser = parse_keyword::<WriteScope>)]
+    /// Allow the operator only these changes: policy, policy:PART, nodes, enroll, renumber or keys
+    #[arg(long = "scope", value_name = "SCOPE", value_delimiter = ',', num_args = 1.., value_parser = parse_scope)]
     #[arg(requires = "operator", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace", "read_only"])]
-    scopes: Option<Vec<WriteScope>>,
+    scopes: Option<Vec<Scope>>,
     /// Write the operator a configuration file with the token, instead of printing it
     #[arg(long, value_name = "FILE", requires = "operator", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace"])]
     write_config: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+enum Scope {
+    Kind(WriteScope),
+    PolicyPart(String),
+}
+
+fn parse_scope(text: &str) -> Result<Scope, serde_json::Error> {
+    match text.split_once(':') {
+        Some((kind, part)) if kind.eq_ignore_ascii_case("policy") => {
+            Ok(Scope::PolicyPart(part.into()))
+        }
+        _ => parse_keyword(text).map(Scope::Kind),
+    }
 }
 
 /// `None` never expires.
@@ -122,7 +137,16 @@ fn create_token(options: &GlobalOptions, arguments: CreateArguments) -> anyhow::
     } = arguments;
     write_config.as_deref().map(validate_config_path).transpose()?;
     let scope = match (operator, replace) {
-        (Some(name), _) => TokenScope::Operator { name, read_only, scopes },
+        (Some(name), _) => {
+            let (mut kinds, mut policy_parts) = (Vec::new(), Vec::new());
+            for scope in scopes.iter().flatten().cloned() {
+                match scope {
+                    Scope::Kind(kind) => kinds.push(kind),
+                    Scope::PolicyPart(part) => policy_parts.push(part),
+                }
+            }
+            TokenScope::Operator { name, read_only, scopes: scopes.map(|_| kinds), policy_parts }
+        }
         (None, Some(name)) => TokenScope::Replace { name },
         (None, None) => {
             TokenScope::Enroll { tags, user, reusable, remaining_uses: uses, allow_other_names }
@@ -178,7 +202,9 @@ fn describe_scope(scope: &TokenScope) -> String {
             format!("enrolls {nodes} as {attributes}")
         }
         TokenScope::Replace { name } => format!("replaces {name}"),
-        TokenScope::Operator { name, scopes: Some(scopes), .. } => {
+        TokenScope::Operator { name, scopes: Some(scopes), policy_parts, .. } => {
+            let parts = policy_parts.iter().map(|part| format!("policy:{part}"));
+            let scopes = scopes.iter().map(ToString::to_string).chain(parts);
             format!("operator {name} with scopes {}", format_list(scopes))
         }
         TokenScope::Operator { name, read_only: true, .. } => format!("read-only operator {name}"),

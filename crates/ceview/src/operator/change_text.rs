@@ -69,6 +69,7 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
         |unix_ms| format_latency(change, unix_ms).map(|it| format!("{it} after saving"));
     let fields = format_fields([
         ("kind", Some(change.kind.to_string())),
+        ("part", change.part.clone()),
         ("message", change.message.clone()),
         ("state", Some(format_state(change))),
         ("saved", Some(format!("{} by {}", format_time(change.saved_unix_ms), change.actor))),

@@ -2,7 +2,7 @@
 //!
 //! A file's base is the version that `policy get` wrote into it, or that `policy apply` last saved
 //! from it. Without the cache, `policy apply` sends the whole text, and its base is the operator's
-//! last apply.
+//! last apply. Each part of the policy has a cache of its own.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -48,7 +48,11 @@ impl PolicyCache {
         let config_path = options.get_config_path().ok().filter(|path| path.is_file())?;
         let token_hash =
             blake3::hash(Config::load(&config_path).ok()?.token.as_bytes()).to_string();
-        let path = config_path.with_added_extension("policy");
+        // The controller validates the name, so it can be anything here.
+        let part = options.part.as_deref().map(str::to_ascii_lowercase).filter(|it| it != "main");
+        let suffix = part.map(|name| format!("-{}", &blake3::hash(name.as_bytes()).to_hex()[..12]));
+        let path =
+            config_path.with_added_extension(format!("policy{}", suffix.unwrap_or_default()));
         let stored = std::fs::read(&path)
             .ok()
             .and_then(|bytes| serde_json::from_slice::<CacheFile>(&bytes).ok())

@@ -51,7 +51,12 @@ fn a_controller_of_another_cluster_is_refused() {
 #[test]
 fn a_read_only_token_sees_the_status_and_nothing_more() {
     let cluster = Cluster::start(1);
-    let scope = TokenScope::Operator { name: "viewer".into(), read_only: true, scopes: None };
+    let scope = TokenScope::Operator {
+        name: "viewer".into(),
+        read_only: true,
+        scopes: None,
+        policy_parts: Vec::new(),
+    };
     let mut config: Config = cluster.load_config();
     config.token = cluster
         .runtime

@@ -8,6 +8,7 @@ mod history;
 mod http;
 mod impact;
 mod nodes;
+mod parts;
 mod policy;
 mod refusals;
 #[path = "../support/mod.rs"]

@@ -277,7 +277,7 @@ fn a_queued_change_names_the_pairs_that_hold_it_and_the_commands_that_release_it
     assert_eq!(notes, json!(["scanner is offline", "server is offline"]));
 }
 
-/// Queues `queued_services` behind a held change from tcp:443 to tcp:80, and asserts that a rollback
+/// Queues `queued_services`, or a retag if there are none, behind a held change from tcp:443 to tcp:80, and asserts that a rollback
 /// is listed as a remedy, and releases the queue, exactly if `is_released`.
 fn assert_rollback_remedy(queued_services: &[&'static str], is_released: bool) {
     let cluster = Cluster::start_with_nodes();
@@ -286,7 +286,11 @@ fn assert_rollback_remedy(queued_services: &[&'static str], is_released: bool) {
     cluster.apply_grants(&[build_grant("tcp:80")], "");
     assert_contains(&cluster.run_expecting_success("change show 2"), &["policy rollback 1"]);
     let grants = Vec::from_iter(queued_services.iter().copied().map(build_grant));
-    assert_eq!(cluster.apply_grants(&grants, "--wait saved")["state"], "queued");
+    let queued = match grants.is_empty() {
+        true => cluster.get_json("node tag scanner spare --wait saved"),
+        false => cluster.apply_grants(&grants, "--wait saved"),
+    };
+    assert_eq!(queued["state"], "queued");
     for id in [2, 3] {
         let text = cluster.run_expecting_success(&format!("change show {id}"));
         assert_eq!(text.contains("policy rollback 1"), is_released, "{text}");
@@ -301,8 +305,13 @@ fn a_rollback_that_releases_the_queue_is_a_remedy() {
 }
 
 #[test]
-fn a_rollback_behind_the_removal_of_what_the_held_change_added_is_no_remedy() {
-    assert_rollback_remedy(&["tcp:81"], false);
+fn a_rollback_behind_the_removal_of_what_the_held_change_added_is_a_remedy() {
+    assert_rollback_remedy(&["tcp:81"], true);
+}
+
+#[test]
+fn a_rollback_behind_a_queued_retag_is_no_remedy() {
+    assert_rollback_remedy(&[], false);
 }
 
 #[test]

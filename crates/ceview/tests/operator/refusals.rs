@@ -25,6 +25,7 @@ fn build_body(template: &str) -> Value {
         | "nodes/{name}/confirm-down"
         | "nodes/{name}/remove"
         | "nodes/{name}/revoke"
+        | "parts/{name}/remove"
         | "tokens/{id}/revoke"
         | "adoption"
         | "upgrade/finalize" => json!({}),
@@ -44,6 +45,8 @@ fn build_body(template: &str) -> Value {
         "keys/rotate" => json!({ "nodes": selection }),
         "nodes/{name}/rename" => json!({ "new_name": "other" }),
         "nodes/{name}/tags" => json!({ "add": ["tag:a"] }),
+        "parts" => json!({ "name": "main", "destinations": ["tag:a"] }),
+        "parts/{name}/destinations" => json!({ "destinations": ["tag:a"] }),
         "policy" => json!({ "text": "{}", "options": { "if_match": 99 } }),
         "policy/edit" => json!({ "base_id": 99, "base_crc32": 0, "splices": [] }),
         "policy/patch" => json!({ "base_sha256": "00", "splices": [] }),

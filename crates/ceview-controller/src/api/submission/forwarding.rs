@@ -6,7 +6,7 @@
 use axum::Json;
 use bytes::Bytes;
 use ceview_api::{Outcome, PolicyEditRequest, ProblemCode, Stage, WriteQuery};
-use ceview_rollout::{Behavior, TokenHash};
+use ceview_rollout::{Behavior, PartName, TokenHash};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
@@ -97,6 +97,7 @@ async fn submit_forwarded_edit(api: Api, bytes: &[u8]) -> EditResult {
         api,
         idempotency_key,
         is_final_attempt,
+        part: query.part.as_deref().map(PartName::parse).transpose()?.unwrap_or_default(),
         query,
         body: RequestBody::default(),
         is_revocation: false,

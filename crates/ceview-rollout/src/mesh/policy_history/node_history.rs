@@ -12,7 +12,7 @@ impl Mesh {
     pub fn build_successor_lookup<'a>(&'a self) -> impl Fn(NodeId) -> Option<&'a Node> {
         let replacements = self.iter_nodes().filter(|node| self.is_replacement(node));
         let by_first_node_id = HashMap::from_iter(
-            replacements.map(|it| (self.policies.get_first_node_id(it.id()), it)),
+            replacements.map(|it| (self.get_main_store().get_first_node_id(it.id()), it)),
         );
         move |node_id| {
             let successor = by_first_node_id.get(&node_id).copied();
@@ -24,13 +24,13 @@ impl Mesh {
     pub(crate) fn find_successor_by_name(&self, node_id: NodeId) -> Option<&Node> {
         let node = self.get_node(node_id).filter(|it| !it.is_member())?;
         let owner = self.find_node(node.name()).ok()?;
-        (self.policies.get_first_node_id(owner.id())..owner.id())
+        (self.get_main_store().get_first_node_id(owner.id())..owner.id())
             .contains(&node_id)
             .then_some(owner)
     }
 
     pub fn is_replacement(&self, node: &Node) -> bool {
-        self.policies.get_first_node_id(node.id()) != node.id()
+        self.get_main_store().get_first_node_id(node.id()) != node.id()
     }
 
     /// Returns when `node` enrolled, which is known until its first rotation.
@@ -45,7 +45,8 @@ impl Mesh {
         since_unix_ms: u64,
     ) -> BTreeMap<NodeId, Vec<(Identity, u64)>> {
         let (find_node, mut identities) = (self.build_successor_lookup(), BTreeMap::new());
-        let entries = self.policies.iter_versions().filter(|it| it.state != VersionState::Aborted);
+        let entries =
+            self.get_main_store().iter_versions().filter(|it| it.state != VersionState::Aborted);
         for version in entries.map(|entry| entry.version).filter(|it| !it.retags.is_empty()) {
             let until_unix_ms = self.changes.find(version.id).map_or(version.saved_unix_ms, |it| {
                 it.ended_unix_ms.unwrap_or(self.common.clock.unix_ms())

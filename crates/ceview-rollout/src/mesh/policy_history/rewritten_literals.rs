@@ -24,7 +24,7 @@ impl Mesh {
     /// renumber does. The literal would no longer select the nodes that it was written for.
     pub fn check_rewritten_literals(&self, policy: &CompiledPolicy) -> Result<(), Refusal> {
         let versions = self.policies.iter_versions().map(|entry| entry.version);
-        let plans = versions.filter_map(|version| Some((version.id, version.plan.as_deref()?)));
+        let plans = versions.filter_map(|it| Some((it.id, self.get_main_store().find_plan(it)?)));
         let plans = Vec::from_iter(plans.take(MAX_FOLLOWED_PLAN_COUNT));
         if plans.is_empty() || !ceview_policy::may_have_literals(&policy.text) {
             return Ok(());

@@ -9,14 +9,14 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use ceview_model::control::Rejection;
 use ceview_node::StoredNode;
-use ceview_rollout::{ChangeKind, ChangeState, Hold, Settings};
+use ceview_rollout::{Action, ChangeKind, ChangeState, Hold, Settings};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::Cluster;
 use super::{AddressFamily, Flow, Machine, RECOVERY_TIMEOUT_MS, Simulation};
 use crate::oracle::is_member;
-use crate::policy::{TAG_COUNT, format_tag};
+use crate::policy::{PART_COUNT, TAG_COUNT, format_part, format_tag};
 use crate::{Grant, Operation, PORTS, RuleChange, Slot};
 
 const FAULT_PHASE_MS: u64 = 25_000;
@@ -55,6 +55,8 @@ struct Schedule {
     has_removals: bool,
     /// Proxies can have faults, and a node can lose the route to one replica.
     has_path_faults: bool,
+    /// Rule changes go to every part of the policy.
+    has_parts: bool,
     /// The kinds of operation and of fault that this run uses. Runs that lack some kinds reach
     /// deeper into the others.
     operation_mask: u64,
@@ -70,7 +72,23 @@ struct Schedule {
 
 /// Runs the simulation of `seed`. The same seed gives the same run on every machine.
 pub fn run_seed(seed: u64, is_tracing: bool) -> Result<Coverage> {
-    let mut schedule = Schedule::new(seed)?;
+    run_schedule(Schedule::new(seed)?, is_tracing)
+}
+
+/// Like [`run_seed`], with rule changes in several parts, which wait in their queues.
+pub fn run_seed_with_parts(seed: u64, is_tracing: bool) -> Result<Coverage> {
+    let mut schedule = Schedule { has_parts: true, ..Schedule::new(seed)? };
+    schedule.operation_mask |= operations::RULE_CHANGE_MASK;
+    let settings =
+        Settings { is_overlapping: false, ..schedule.simulation.mesh().settings().clone() };
+    let parts = (1..PART_COUNT).map(|part| Operation::create_part(format_part(part)));
+    for operation in parts.chain([Operation::Other(Action::SetSettings(settings))]) {
+        schedule.simulation.operate(operation, None)?;
+    }
+    run_schedule(schedule, is_tracing)
+}
+
+fn run_schedule(mut schedule: Schedule, is_tracing: bool) -> Result<Coverage> {
     schedule.simulation.environment.is_tracing = is_tracing;
     let allow_all = RuleChange::from_grants([Grant::allow_all(PORTS.start)]);
     schedule.simulation.operate(Operation::ChangeRules(allow_all), None)?;
@@ -176,6 +194,7 @@ impl Schedule {
             has_offline_start: !settings.offline_start_tags.is_empty(),
             has_removals,
             has_path_faults,
+            has_parts: false,
             operation_mask: draw_mask(),
             fault_mask: draw_mask(),
             backups: vec![StoredNode::default(); node_count],

@@ -7,7 +7,9 @@ use ipnet::Ipv4Net;
 
 use super::{MAX_FAULT_MS, Schedule};
 use crate::operation::INITIAL_RANGE;
-use crate::policy::{TAG_COUNT, create_identity, format_name, get_initial_tag, get_slot};
+use crate::policy::{
+    PART_COUNT, TAG_COUNT, create_identity, format_name, get_initial_tag, get_slot,
+};
 use crate::{Grant, Operation, PORTS, RuleChange, Selector};
 
 const RANGES: [Ipv4Net; 3] = [
@@ -34,6 +36,9 @@ enum Kind {
     Remove,
     Reserve,
 }
+
+/// The bits of `Kind::ChangeRules` in `Schedule::operation_mask`.
+pub(super) const RULE_CHANGE_MASK: u64 = 0b11111;
 
 /// A repeated kind is drawn more often. Each entry has a bit in `Schedule::operation_mask`.
 const KINDS: [Kind; 24] = [
@@ -122,7 +127,9 @@ impl Schedule {
         retags.retain(|retag| !self.has_removals || retag.0 + 1 < self.simulation.machines.len());
         let grants = (retags.is_empty() || self.sample_range(2) > 0).then_some(grants);
         let order = self.sample_range(5);
-        RuleChange { grants, retags, is_overlapping: order == 0, is_serial: order == 1 }
+        let part =
+            if self.has_parts && retags.is_empty() { self.draw_index(PART_COUNT) } else { 0 };
+        RuleChange { part, grants, retags, is_overlapping: order == 0, is_serial: order == 1 }
     }
 
     fn draw_selector(&mut self) -> Selector {

@@ -1,0 +1,152 @@
+//! Makes the `tests` of `main` hold for the union of all parts, in whichever order their queues start.
+//!
+//! A `deny` test holds for a union exactly if it holds for each rule, so it runs on every rule that is in
+//! force or queued. An `accept` test runs on the rules that no queued change of another part removes.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ceview_model::{RuleDelta, RuleSet};
+use ceview_policy::{Policy, PolicyErrors, TestedNodes, Verdict};
+
+use crate::{Mesh, PartBasis, PolicyRequest, Refusal};
+
+impl Mesh {
+    /// Runs the tests of `policy`, which is a version of the selected part. Those of `main` also see the
+    /// rules of the other parts.
+    pub fn run_policy_tests(
+        &self,
+        policy: &Policy,
+        nodes: TestedNodes<'_>,
+    ) -> Result<(), PolicyErrors> {
+        if !self.tests_other_parts(policy) {
+            return policy.run_tests(nodes);
+        }
+        let others = self.iter_stores().skip(1).flat_map(|store| store.iter_saved_rules());
+        let possible = policy.rules().as_slice().iter().chain(others).cloned().collect();
+        policy.run_tests_on(&possible, Verdict::Deny, nodes)?;
+        policy.run_tests_on(&self.build_certain_rules(policy.rules()), Verdict::Accept, nodes)
+    }
+
+    /// Returns whether `policy`, a version of the selected part, has tests that bind other parts.
+    pub(in crate::mesh) fn tests_other_parts(&self, policy: &Policy) -> bool {
+        self.parts.union.is_some() && self.get_selected_part().is_main() && policy.has_tests()
+    }
+
+    /// Returns `rules` of the selected part, and those that another part has in each saved version.
+    fn build_certain_rules(&self, rules: &RuleSet) -> RuleSet {
+        let mut certain = rules.as_slice().to_vec();
+        for store in self.iter_stores().skip(1) {
+            let mut rules = Cow::Borrowed(&*store.current().rules);
+            for RuleDelta { removed, .. } in store.iter_queued_deltas() {
+                rules
+                    .to_mut()
+                    .apply_delta(&RuleDelta { removed: removed.clone(), added: Vec::new() });
+            }
+            certain.extend_from_slice(rules.as_slice());
+        }
+        certain.into()
+    }
+
+    /// Refuses the prepared `request` of the selected part if it makes a test of `main` fail. Returns
+    /// what that verdict depends on.
+    pub(in crate::mesh) fn check_against_main(
+        &self,
+        request: &PolicyRequest,
+    ) -> Result<Option<PartBasis>, Refusal> {
+        if self.parts.union.is_none() {
+            return Ok(None);
+        }
+        let main = self.get_main_store();
+        let mut basis = PartBasis {
+            main_revision: main.get_saved_revision(),
+            main_id: None,
+            parts_revision: None,
+        };
+        if self.get_selected_part().is_main() {
+            // Only a request that read the nodes can have run tests.
+            basis.parts_revision = request.if_match.map(|_| self.parts.revision);
+            return Ok(Some(basis));
+        }
+        let mut policies = self.parse_main_policies()?;
+        policies.retain(|policy| policy.has_tests());
+        basis.main_id =
+            (!policies.is_empty() || request.if_match.is_some()).then(|| main.get_saved().0);
+        let Some(edit) = request.edit.as_ref().filter(|_| !policies.is_empty()) else {
+            return Ok(Some(basis));
+        };
+        // The change can start before or after each queued retag.
+        let queued = self.list_queued_identities();
+        let identity_sets =
+            (!queued.is_empty()).then_some(queued).into_iter().chain([BTreeMap::new()]);
+        for identities in identity_sets {
+            let subjects = std::cell::LazyCell::new(|| self.list_subjects(&identities));
+            let get_nodes = || TestedNodes::new(&subjects, self.get_range());
+            for policy in &policies {
+                if policy.has_test_of(&edit.rules.added, Verdict::Deny) {
+                    let added = edit.rules.added.iter().cloned().collect();
+                    policy
+                        .run_tests_on(&added, Verdict::Deny, get_nodes())
+                        .map_err(describe_failure)?;
+                }
+                if policy.has_test_of(&edit.rules.removed, Verdict::Accept) {
+                    basis.parts_revision = Some(self.parts.revision);
+                    self.check_accept_tests(policy, &edit.rules, get_nodes())?;
+                }
+            }
+        }
+        Ok(Some(basis))
+    }
+
+    /// A test that fails without `delta` too, such as for a node that enrolled later, refuses nothing.
+    fn check_accept_tests(
+        &self,
+        policy: &Policy,
+        delta: &RuleDelta,
+        nodes: TestedNodes<'_>,
+    ) -> Result<(), Refusal> {
+        let saved = self.get_saved_policy().1;
+        let run_tests =
+            |rules| policy.run_tests_on(&self.build_certain_rules(rules), Verdict::Accept, nodes);
+        let edited = saved.apply_edit(Arc::default(), delta);
+        let Err(mut errors) = run_tests(&edited.rules) else { return Ok(()) };
+        if let Err(earlier) = run_tests(&saved.rules).map_err(|it| it.errors)
+            && !errors.is_truncated
+        {
+            errors.errors.retain(|error| earlier.iter().all(|it| it.location != error.location));
+        }
+        if errors.errors.is_empty() { Ok(()) } else { Err(describe_failure(errors)) }
+    }
+
+    /// Returns the policy in force of `main` and its newest saved one, which an abort can drop.
+    fn parse_main_policies(&self) -> Result<Vec<Arc<Policy>>, Refusal> {
+        let main = self.get_main_store();
+        let mut texts = vec![&main.current().text, &main.get_saved().1.text];
+        texts.dedup();
+        let mut cache = self.parts.parsed_main.lock().unwrap_or_else(|it| it.into_inner());
+        let parse = |text: &Arc<str>| match cache.iter().find(|it| it.text() == &**text) {
+            Some(policy) => Ok(policy.clone()),
+            None => Policy::parse_saved(text).map(Arc::new).map_err(|errors| {
+                Refusal::conflict(format!("cannot parse the policy of the part main: {errors}"))
+            }),
+        };
+        *cache = texts.into_iter().map(parse).collect::<Result<_, _>>()?;
+        Ok(cache.clone())
+    }
+
+    /// Returns whether no part has changed in a way that `request` was not checked against.
+    pub(in crate::mesh) fn is_part_basis_current(&self, request: &PolicyRequest) -> bool {
+        let main = self.get_main_store();
+        request.part_basis.map_or(self.parts.union.is_none() || request.basis.is_none(), |basis| {
+            basis.main_revision == main.get_saved_revision()
+                && basis.main_id.is_none_or(|id| id == main.get_saved().0)
+                && basis.parts_revision.is_none_or(|it| it == self.parts.revision)
+        })
+    }
+}
+
+fn describe_failure(errors: PolicyErrors) -> Refusal {
+    Refusal::invalid(format!("a test of the part main would fail: {errors}"))
+        .with_help("`ceview policy get` prints that part")
+}

@@ -1,0 +1,160 @@
+//! Teams change their own parts of the policy.
+
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, assert_contains, render_policy};
+
+const SSH: (&str, &str, &str) = ("tag:scanner", "tag:server", "tcp:22");
+const SQL: (&str, &str, &str) = ("tag:app", "tag:db", "tcp:5432");
+
+/// Creates the parts `site` and `data`, each with a token in `NAME.toml`, and empties `main`.
+fn create_parts(cluster: &Cluster) {
+    for (name, destination) in [("site", "tag:server"), ("data", "tag:db")] {
+        cluster.run_expecting_success(&format!("policy part create {name} --dst {destination}"));
+        cluster.run_expecting_success(&format!(
+            "token create --operator ci-{name} --scope policy:{name} --write-config {name}.toml"
+        ));
+    }
+    cluster.apply_grants(&[], "--wait complete");
+}
+
+fn apply_part(cluster: &Cluster, name: &str, grants: &[(&str, &str, &str)], wait: &str) -> Value {
+    cluster.apply_grants(grants, &format!("--part {name} --config {name}.toml --wait {wait}"))
+}
+
+#[test]
+fn a_part_has_its_own_text_history_and_rollback() {
+    let cluster = Cluster::start_with_inventory();
+    create_parts(&cluster);
+    let first = apply_part(&cluster, "site", &[SSH], "complete")["id"].clone();
+    apply_part(&cluster, "data", &[SQL], "complete");
+    assert_eq!(apply_part(&cluster, "data", &[SQL], "complete")["is_unchanged"], true);
+    let explanation = cluster.run_expecting_success("policy explain scanner server 22");
+    assert_contains(&explanation, &["allowed", "part site, line 3"]);
+    assert_eq!(cluster.get_json("policy usage --part data")["rules"].as_array().unwrap().len(), 1);
+
+    let preview = cluster.apply_grants(&[], "--part site --dry-run");
+    assert_eq!(preview["flows"]["closed_count"], 1);
+    assert_contains(preview["text_diff"].as_str().unwrap(), &["tcp:22"]);
+    let second = apply_part(&cluster, "site", &[], "complete");
+    assert_eq!(second["part"], "site");
+    let history = cluster.get_json("policy history --part SITE");
+    let ids = Vec::from_iter(history.as_array().unwrap().iter().map(|it| &it["id"]));
+    assert_eq!(ids, [&second["id"], &first]);
+    assert_eq!(cluster.get_json("policy diff --part site")["from"], first);
+    assert_eq!(
+        cluster.run_expecting_success(&format!("policy get {first}")),
+        render_policy(&[SSH])
+    );
+
+    cluster.refuse(&format!("policy rollback {first}"), 1, "belongs to part site, not main");
+    cluster
+        .run_expecting_success(&format!("policy rollback {first} --part site --config site.toml"));
+    for (name, grants) in [("site", &[SSH][..]), ("data", &[SQL]), ("main", &[])] {
+        let text = cluster.run_expecting_success(&format!("policy get --part {name}"));
+        assert_eq!(text, render_policy(grants));
+    }
+    // `main` has the same rule, so its removal from the part closes nothing.
+    cluster.apply_grants(&[SSH], "");
+    assert_eq!(
+        cluster.apply_grants(&[], "--part site --dry-run --force")["flows"]["closed_count"],
+        0
+    );
+}
+
+#[test]
+fn a_token_for_a_part_changes_nothing_else() {
+    let cluster = Cluster::start_with_inventory();
+    create_parts(&cluster);
+    cluster.write_file("ssh.hujson", render_policy(&[SSH]));
+    cluster.write_file("sql.hujson", render_policy(&[SQL]));
+    cluster.write_file(
+        "tests.hujson",
+        r#"{"tests": [{"src": "tag:scanner", "deny": ["tag:server:22"]}]}"#,
+    );
+    cluster.run_expecting_success("policy apply tests.hujson --force");
+    for (line, message) in [
+        ("policy apply ssh.hujson", "lacks the scope policy"),
+        ("policy apply sql.hujson --part data", "lacks the scope policy:data"),
+        ("policy apply sql.hujson --part site", "is outside part site"),
+        ("policy apply ssh.hujson --part site", "a test of the part main would fail"),
+        ("policy check ssh.hujson --part site", "a test of the part main would fail"),
+        ("policy part set site --dst tag:db", "not an admin"),
+        ("policy part remove site", "not an admin"),
+        ("node tag scanner server", "lacks the scope nodes"),
+    ] {
+        cluster.refuse(&format!("{line} --config site.toml"), 1, message);
+    }
+    assert_contains(
+        &cluster.run_expecting_success("token list"),
+        &["ci-site with scopes policy:site"],
+    );
+    cluster.run_expecting_success("policy part remove site");
+    cluster.run_expecting_success("policy part create site --dst tag:db");
+    cluster.refuse("policy apply sql.hujson --part site --config site.toml", 1, "is read-only");
+}
+
+#[test]
+fn an_invalid_part_is_refused_with_the_cause() {
+    let cluster = Cluster::start_with_inventory();
+    create_parts(&cluster);
+    for (line, message) in [
+        ("policy part create site --dst tag:a", "a part named site exists"),
+        ("policy part create Main --dst tag:a", "always exists"),
+        ("policy part create a/b --dst tag:a", "not a valid name"),
+        ("policy part create a --dst 10.0.0.0/33", "the destination \"10.0.0.0/33\" is invalid"),
+        ("policy part create a --dst nobody", "nobody"),
+        ("policy part set other --dst tag:a", "there is no part other"),
+        ("policy get --part other", "there is no part other"),
+        ("policy apply policy.hujson --part other", "there is no part other"),
+        ("token create --operator ci --scope policy:other", "there is no part other"),
+    ] {
+        cluster.refuse(line, 1, message);
+    }
+}
+
+#[test]
+fn a_held_part_names_its_own_remedies_and_delays_no_other() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.run_expecting_success("policy part create site --dst tag:server");
+    let first = cluster.apply_grants(&[SSH], "--part site")["id"].clone();
+    cluster.run_expecting_success("policy part create data --dst tag:db");
+    cluster.apply_grants(&[], "--wait complete");
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+    let removal = cluster.apply_grants(&[], "--part site")["id"].clone();
+    let queued =
+        cluster.apply_grants(&[("tag:a", "tag:server", "tcp:1")], "--part site --wait saved");
+    assert_eq!(cluster.apply_grants(&[SQL], "--part data --wait complete")["state"], "complete");
+
+    let text = cluster.run_expecting_success(&format!("change show {}", queued["id"]));
+    let cause = format!("change {removal} of part site is still open");
+    assert_contains(&text, &[&cause, &format!("ceview policy rollback {first} --part site")]);
+    let parts = cluster.get_json("policy part list");
+    let rows = parts
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| [&it["name"], &it["open_count"], &it["queued_count"]]);
+    assert_eq!(
+        json!(Vec::from_iter(rows)),
+        json!([["main", 0, 0], ["data", 0, 0], ["site", 2, 1]])
+    );
+    assert_contains(&cluster.scrape_metrics(), &["ceview_part_queued_changes{part=\"site\"} 1"]);
+}
+
+#[test]
+fn an_edit_is_merged_with_later_changes_of_its_own_part() {
+    let cluster = Cluster::start_with_inventory();
+    create_parts(&cluster);
+    let [web, mail] = ["tcp:80", "tcp:25"].map(|service| ("tag:scanner", "tag:server", service));
+    let base = apply_part(&cluster, "site", &[SSH], "complete")["id"].clone();
+    apply_part(&cluster, "site", &[SSH, web], "complete");
+    apply_part(&cluster, "data", &[SQL], "complete");
+    cluster.write_file("edit.hujson", render_policy(&[mail, SSH]));
+    cluster.run_expecting_success(&format!(
+        "policy apply edit.hujson --merge --base {base} --part site --config site.toml"
+    ));
+    let text = cluster.run_expecting_success("policy get --part site");
+    assert_eq!(text, render_policy(&[mail, SSH, web]));
+    assert_eq!(cluster.run_expecting_success("policy get"), render_policy(&[]));
+}
