@@ -57,3 +57,17 @@ it again if one changed, and the operator sees no conflict.
 The oracle and the history checker keep one range of versions for each part, and accept a flow that some part's range allows. The model check and the
 simulation report P2 without `Gate::PartQueue` and without `Gate::RetaggedParts`. The checker is tested on written histories: a flow that only another
 part's open change would excuse, and a change that waits for another part.
+
+## Cost
+
+The case "200 sites" of the `policy_limits` benchmark toggles one of 5,000 grants at 40,000 nodes. These are the medians of three concurrent runs of a
+development build, at a load average of 16 to 21. A release build was not measured.
+
+| | one policy | 200 parts |
+|---|---|---|
+| prepare | 0.37-0.43 ms | 0.46-0.48 ms |
+| apply | 1.42-1.48 ms | 1.23-1.45 ms |
+
+With a test of the toggled port in `main`, a part takes 23-27 ms to prepare, because it lists every node and does not use the compiler's cached node
+classes. The one policy took 31-37 ms, but that includes a debug assertion which repeats the tests without the cache, so in a release build the part is
+probably the slower one.

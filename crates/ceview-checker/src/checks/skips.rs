@@ -15,6 +15,7 @@ pub(super) fn check_skips(context: &Context, findings: &mut Findings) {
     for change in iter_changes().filter(|change| is_skipped(change)) {
         let has_successor = iter_changes().any(|later| {
             later.id > change.id
+                && later.part == change.part
                 && later.generation.is_some()
                 && Some(later.requested_at) <= change.find_end()
         });
