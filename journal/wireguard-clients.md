@@ -55,6 +55,7 @@ The official apps send every DNS query to the tunnel's server. The server for LA
 every website, so the one for clients forwards them.
 
 A model that tested the guide found that a standby accepted a retired key again after a takeover without a controller. The mirror now has the confirmed keys.
+Each gateway also stores them until an assignment has the new key as the current one, because a restart during the outage lost them too.
 
 ## Handshakes around a key change
 

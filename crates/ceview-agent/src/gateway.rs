@@ -5,6 +5,7 @@
 //! beacons, and claim the group when they stop.
 
 mod channel;
+mod client_history;
 mod client_tunnel;
 mod clients;
 mod device;

@@ -9,9 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::control::ClusterInfo;
-use ceview_model::{
-    DeviceGroup, DeviceLink, GatewayAssignment, GatewayReport, GatewayStatus, NodeId,
-};
+use ceview_model::{DeviceGroup, DeviceLink, GatewayAssignment, GatewayReport, GatewayStatus};
 use ceview_node::Node;
 use ceview_proto::EnrollmentToken;
 use ceview_wireguard::PrivateKey;
@@ -23,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::groups::{GroupState, Role};
 use super::SupervisorRequest;
+use super::client_history::ClientHistory;
 use super::client_tunnel::ClientPath;
 use super::device_nodes::{DeviceContext, DeviceNodes};
 use super::election::Election;
@@ -30,11 +29,9 @@ use super::handover::Handover;
 use super::state::{GatewayState, GroupReport, GroupRole, describe_device};
 use super::uplink::Uplink;
 use crate::NodeHandle;
-use crate::log_limit::log_limited;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const PATH_INTERVAL: Duration = Duration::from_secs(1);
-const PATH_FILE_NAME: &str = "client-endpoints.json";
 const MAX_CONFIRMATION_COUNT: usize = 1024;
 
 pub(super) struct Supervisor {
@@ -52,12 +49,7 @@ pub(super) struct Supervisor {
     groups: BTreeMap<SmolStr, GroupState>,
     /// The nodes on disk may be copies, or may have copies on a standby.
     has_stored_handover: bool,
-    /// Where each client was last heard, by this gateway or its predecessor.
-    client_paths: BTreeMap<NodeId, ClientPath>,
-    /// The confirmed keys from a mirror, for the clients that the next update starts.
-    inherited_confirmations: BTreeMap<NodeId, ceview_model::WireguardKey>,
-    /// What this process last wrote to [`PATH_FILE_NAME`].
-    stored_paths: BTreeMap<NodeId, ClientPath>,
+    client_history: ClientHistory,
     stores_paths_at: Instant,
     is_connected: bool,
     /// What the node reports.
@@ -74,10 +66,9 @@ impl Supervisor {
         endpoint: SmolStr,
     ) -> Self {
         let directory = context.host.data_directory();
-        let paths = std::fs::read(directory.join(PATH_FILE_NAME)).unwrap_or_default();
         Self {
             has_stored_handover: directory.join(standbys::HANDOVER_FILE_NAME).exists(),
-            client_paths: serde_json::from_slice(&paths).unwrap_or_default(),
+            client_history: ClientHistory::load(directory),
             node,
             nodes: DeviceNodes::new(context),
             election,
@@ -88,8 +79,6 @@ impl Supervisor {
             cluster: None,
             assignment: None,
             groups: BTreeMap::new(),
-            inherited_confirmations: BTreeMap::new(),
-            stored_paths: BTreeMap::new(),
             stores_paths_at: Instant::now(),
             is_connected: false,
             status: None,
@@ -118,6 +107,10 @@ impl Supervisor {
             }
         }
         self.nodes.suspend_nodes().await;
+        self.store_client_paths();
+        self.store_confirmed_keys();
+        self.client_history.confirmed_keys.flush().await;
+        self.client_history.paths.flush().await;
     }
 
     fn get_path(&self, file_name: &str) -> PathBuf {
@@ -162,6 +155,7 @@ impl Supervisor {
             self.set_assignment(assignment).await;
         }
         self.follow_election().await;
+        self.store_confirmed_keys();
         if self.election.lock().take_heartbeat_request() {
             self.node.request_heartbeat().await;
         }
@@ -172,7 +166,7 @@ impl Supervisor {
         }
         if Instant::now() >= self.stores_paths_at {
             self.stores_paths_at = Instant::now() + PATH_INTERVAL;
-            self.store_client_paths().await;
+            self.store_client_paths();
         }
     }
 
@@ -203,7 +197,7 @@ impl Supervisor {
     }
 
     /// Keeps the clients' endpoints for the next process, which has to open their sessions.
-    async fn store_client_paths(&mut self) {
+    fn store_client_paths(&mut self) {
         let context = self.nodes.context.clone();
         if let Some(router) = &context.router
             && self.iter_groups().any(|(group, _)| !group.clients.is_empty())
@@ -218,17 +212,19 @@ impl Supervisor {
             self.election.lock().neighbors = neighbors;
         }
         let paths = BTreeMap::from_iter(context.clients.read_tunnels(|tunnel| tunnel.path));
-        if paths.is_empty() || paths == self.stored_paths {
-            return;
+        if !paths.is_empty() {
+            self.client_history.paths.values = paths;
         }
-        let (path, bytes) = (self.get_path(PATH_FILE_NAME), serde_json::to_vec(&paths));
-        self.stored_paths.clone_from(&paths);
-        self.client_paths = paths;
-        tokio::task::spawn_blocking(move || {
-            if let Err(error) = ceview_proto::write_secret_file(&path, &bytes.unwrap_or_default()) {
-                log_limited!(warn, ?path, %error, "cannot store the endpoints of the WireGuard clients");
-            }
-        });
+        self.client_history.paths.start_write();
+    }
+
+    /// Records the key confirmations of the active gateways and of this one, so that neither a
+    /// takeover nor a restart makes a retired key valid.
+    fn store_confirmed_keys(&mut self) {
+        let keys = &mut self.client_history.confirmed_keys;
+        keys.values.extend(self.groups.values().flat_map(GroupState::list_mirrored_confirmations));
+        keys.values.extend(self.nodes.context.clients.read_tunnels(|it| it.get_confirmed_key()));
+        keys.start_write();
     }
 
     async fn build_state(&self) -> GatewayState {

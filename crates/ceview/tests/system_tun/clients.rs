@@ -11,8 +11,9 @@ use serde_json::Value;
 
 use crate::app_support::{IO_TIMEOUT, MAX_GAP, assert_streams_survive, get_address};
 use crate::devices::{
-    ROUTER_ADDRESS, Site, build_policy, connect_udp, exchange_datagram, get_echo_address, ping,
-    run_tool, serve_udp_echo, start_server, wait_for_gateways, wait_for_new_connections,
+    ROUTER_ADDRESS, Site, block_controller, build_policy, connect_udp, exchange_datagram,
+    get_echo_address, ping, run_tool, serve_udp_echo, start_server, unblock_controller,
+    wait_for_gateways, wait_for_new_connections,
 };
 use crate::nat_support::{Namespace, run_script};
 use crate::support::{Agent, exchange_echo, wait_until};
@@ -318,4 +319,66 @@ fn a_client_fails_over_between_two_gateways_within_two_seconds() {
         );
         gateways[active].power_on();
     }
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_retired_key_stays_invalid_after_a_takeover_without_a_controller_and_a_restart() {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    testbed.cluster.apply_policy(&build_policy(&["*"]), "complete");
+    let site = Site::create("north", 101);
+    let [scanner, idle, thief] =
+        [50, 51, 52].map(|host| StockClient::new(site.add_host(&format!("192.168.1.{host}"))));
+    let clients = [(&scanner, "scanner"), (&idle, "idle")];
+    for (client, name) in clients {
+        client.write_file(
+            &testbed,
+            &format!("add {name} --tag printer --via tag:north-gateway"),
+            "first",
+        );
+    }
+    let [mut first, mut second] = site.add_gateway_pair(&testbed, "scanner");
+    scanner.write_file(&testbed, "config scanner", "first");
+    scanner.write_file(&testbed, "set-key scanner", "second");
+    idle.write_file(&testbed, "config idle", "first");
+    for (client, _) in clients {
+        client.load_file("first");
+        client.connect("server");
+    }
+    run_tool(
+        &idle.namespace,
+        &format!("wg set {0} peer $(wg show {0} peers) persistent-keepalive off", idle.interface),
+    );
+    let addresses = ["server", "idle"].map(|name| get_echo_address(&testbed, name));
+    block_controller(101);
+    second.wait_for_role("standby_with_copies");
+    scanner.load_file("second");
+    scanner.connect("server");
+    let path = testbed.cluster.get_path("second").join("devices/client-keys.json");
+    wait_until(|| std::fs::read_to_string(&path).unwrap_or_default(), |it| it.contains(':'));
+    scanner.run_wg_quick("down");
+    first.power_off();
+    second.wait_for_role("active_without_controller");
+    wait_for_new_connections(&server.namespace, &addresses[1..]);
+    std::fs::copy(scanner.get_path("first"), thief.get_path("first")).unwrap();
+    thief.load_file("first");
+    assert!(!thief.can_connect(addresses[0]));
+
+    // No controller has heard of the new key's handshake, so only the gateway's files have it.
+    let path = path.with_file_name("client-endpoints.json");
+    wait_until(
+        || std::fs::read_to_string(&path).unwrap_or_default(),
+        |it| it.contains("192.168.1.51"),
+    );
+    second.power_off();
+    unblock_controller();
+    second.power_on();
+    wait_for_new_connections(&server.namespace, &addresses[1..]);
+    thief.load_file("first");
+    assert!(!thief.can_connect(addresses[0]));
+    wait_until(
+        || testbed.cluster.get_node("scanner"),
+        |it| it["device"]["wireguard"]["new_key"].is_null(),
+    );
 }

@@ -429,7 +429,7 @@ pub fn block_controller(number: u8) {
     ));
 }
 
-fn unblock_controller() {
+pub fn unblock_controller() {
     run_script("nft delete table ip outage");
 }
 

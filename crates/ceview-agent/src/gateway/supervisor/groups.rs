@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Supervisor;
+use crate::gateway::client_history::ClientHistory;
 use crate::gateway::client_tunnel::ClientPath;
 use crate::gateway::device_nodes::{NodeOrigin, StopMode};
 use crate::gateway::handover::Handover;
@@ -62,7 +63,7 @@ impl GroupState {
         state.lock().mirror.as_ref().map(|mirror| mirror.paths.clone()).unwrap_or_default()
     }
 
-    pub fn list_mirrored_confirmations(&self) -> BTreeMap<NodeId, ceview_model::WireguardKey> {
+    pub fn list_mirrored_confirmations(&self) -> BTreeMap<NodeId, WireguardKey> {
         let Role::Standby { state, .. } = &self.role else { return BTreeMap::new() };
         state.lock().mirror.as_ref().map(|it| it.confirmed_keys.clone()).unwrap_or_default()
     }
@@ -77,6 +78,7 @@ impl GroupState {
 
 impl Supervisor {
     pub(super) async fn set_assignment(&mut self, assignment: Option<Arc<GatewayAssignment>>) {
+        self.store_confirmed_keys();
         let gateway_id = self.node.get_state().node_id;
         self.election.lock().set_assignment(gateway_id, assignment.clone().unwrap_or_default());
         self.assignment = assignment.clone();
@@ -93,11 +95,10 @@ impl Supervisor {
             let mut state = match previous.remove(&group.via) {
                 Some(state) if state.term == group.term => state,
                 earlier => {
-                    let Mirror { keys, paths, confirmed_keys } =
+                    let Mirror { keys, paths, .. } =
                         earlier.map(GroupState::into_mirror).unwrap_or_default();
                     inherited_keys.extend(keys);
-                    self.client_paths.extend(paths);
-                    self.inherited_confirmations.extend(confirmed_keys);
+                    self.client_history.paths.values.extend(paths);
                     let mut state = self.create_group_state(group, gateway_id);
                     match &mut state.role {
                         Role::Active { handover, .. } if is_start && self.has_stored_handover => {
@@ -131,6 +132,13 @@ impl Supervisor {
             self.groups.insert(group.via.clone(), state);
         }
         self.update_clients();
+        let clients = assignment.groups.iter().flat_map(|group| &group.clients);
+        let next_keys =
+            BTreeSet::from_iter(clients.filter_map(|(id, it)| Some((*id, it.next.as_ref()?.key))));
+        self.client_history
+            .confirmed_keys
+            .values
+            .retain(|&id, key| next_keys.contains(&(id, *key)));
         let get_mode = |node_id| match removed.contains(&node_id) {
             true => Some(StopMode::Remove),
             false => (!kept.contains(&node_id)).then_some(StopMode::Discard),
@@ -164,13 +172,14 @@ impl Supervisor {
     }
 
     pub(super) fn update_clients(&mut self) {
-        let confirmed_keys = std::mem::take(&mut self.inherited_confirmations);
+        self.store_confirmed_keys();
         let groups = self.iter_groups().filter(|(_, state)| state.is_carried());
         let clients = groups.flat_map(|(group, state)| match &state.role {
             Role::Active { .. } => &group.clients,
             Role::Standby { clients, .. } => clients,
         });
-        self.nodes.context.clients.set_clients(clients, &self.client_paths, &confirmed_keys);
+        let ClientHistory { paths, confirmed_keys } = &self.client_history;
+        self.nodes.context.clients.set_clients(clients, &paths.values, &confirmed_keys.values);
     }
 
     pub(super) fn can_reach(&self, link: DeviceLink) -> bool {

@@ -134,8 +134,7 @@ impl Supervisor {
     async fn start_copies(&mut self, group: &DeviceGroup) -> Option<()> {
         self.write_handover_file().await?;
         let group_state = self.groups.get_mut(&group.via)?;
-        self.client_paths.extend(group_state.list_mirrored_paths());
-        self.inherited_confirmations = group_state.list_mirrored_confirmations();
+        self.client_history.paths.values.extend(group_state.list_mirrored_paths());
         let Role::Standby { state, clients, .. } = &mut group_state.role else { return None };
         let mut copies = {
             let mut state = Arc::as_ref(state).lock();

@@ -1,0 +1,72 @@
+//! What a gateway knows about its clients beyond its assignment, and has to keep through a takeover
+//! and a restart.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use ceview_model::{NodeId, WireguardKey};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::task::JoinHandle;
+
+use super::client_tunnel::ClientPath;
+use crate::log_limit::log_limited;
+
+pub(super) struct ClientHistory {
+    /// Where each client was last heard, by this gateway or its predecessor.
+    pub paths: StoredMap<ClientPath>,
+    /// The keys whose first handshake has retired another, until an assignment says so too.
+    pub confirmed_keys: StoredMap<WireguardKey>,
+}
+
+impl ClientHistory {
+    pub fn load(directory: &Path) -> Self {
+        Self {
+            paths: StoredMap::load(directory.join("client-endpoints.json")),
+            confirmed_keys: StoredMap::load(directory.join("client-keys.json")),
+        }
+    }
+}
+
+/// A value for each client, with a copy in a JSON file.
+pub(super) struct StoredMap<T> {
+    pub values: BTreeMap<NodeId, T>,
+    /// The contents of the last write.
+    stored_values: BTreeMap<NodeId, T>,
+    path: PathBuf,
+    write_task: Option<JoinHandle<()>>,
+}
+
+impl<T: Clone + PartialEq + Serialize + DeserializeOwned> StoredMap<T> {
+    fn load(path: PathBuf) -> Self {
+        let bytes = std::fs::read(&path).unwrap_or_default();
+        let values: BTreeMap<NodeId, T> = serde_json::from_slice(&bytes).unwrap_or_default();
+        Self { stored_values: values.clone(), values, path, write_task: None }
+    }
+
+    /// Starts to write `values` if they have changed, unless a write is in progress.
+    pub fn start_write(&mut self) {
+        if self.values == self.stored_values || self.write_task.iter().any(|it| !it.is_finished()) {
+            return;
+        }
+        self.stored_values.clone_from(&self.values);
+        let (path, bytes) = (self.path.clone(), serde_json::to_vec(&self.values));
+        self.write_task = Some(tokio::task::spawn_blocking(move || {
+            if let Err(error) = ceview_proto::write_secret_file(&path, &bytes.unwrap_or_default()) {
+                log_limited!(warn, ?path, %error, "cannot store the state of the WireGuard clients");
+            }
+        }));
+    }
+
+    pub async fn flush(&mut self) {
+        self.wait_for_write().await;
+        self.start_write();
+        self.wait_for_write().await;
+    }
+
+    async fn wait_for_write(&mut self) {
+        if let Some(task) = self.write_task.take() {
+            let _ = task.await;
+        }
+    }
+}
