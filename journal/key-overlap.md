@@ -84,6 +84,5 @@ starts a handshake beside the old session.
 - The simulation restarted a node with an old disk and an earlier clock, and its initiations were
   refused as replays. A replayed initiation now makes the responder probe or initiate itself.
 
-One race remains. A node that has confirmed its own key can still fall back to the old one after a
-lost initiation. If the key is retired just then, the session is replaced at once, and the packets
-of one round trip are lost.
+A node that had confirmed its own key could still open a session on the old one through its fallback.
+[The fallback now carries a tag](bugs/fallback-after-confirmation.md), which a peer that has switched ignores.

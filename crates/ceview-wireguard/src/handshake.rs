@@ -36,6 +36,11 @@ impl Timestamp {
         bytes[8..].copy_from_slice(&unix_time.subsec_nanos().to_be_bytes());
         Self(bytes)
     }
+
+    pub fn subsec_nanos(self) -> u32 {
+        let [.., a, b, c, d] = self.0;
+        u32::from_be_bytes([a, b, c, d])
+    }
 }
 
 /// Where a handshake step gets its ephemeral private key.

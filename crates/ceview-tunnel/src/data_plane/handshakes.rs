@@ -7,7 +7,7 @@ use ceview_wireguard::{CookieReply, Initiation, Response};
 
 use super::{Context, DataPlane, PeerState};
 use crate::handshake::{
-    Admission, AnsweredInitiation, Job, JobResult, QueueEntry, ReceivedInitiation,
+    Admission, AnsweredInitiation, FallbackTag, Job, JobResult, QueueEntry, ReceivedInitiation,
     ReceivedResponse, SourceProof,
 };
 use crate::local_keys::StaticKeys;
@@ -248,6 +248,12 @@ impl DataPlane {
         received.path.check_sender(peer_id)?;
         if !shared.local_keys.contains(keys.local) {
             return Err(DropReason::UnknownKey);
+        }
+        // Both ends may have confirmed the switch, and the initiation from the new key is answered.
+        let tag = FallbackTag::from_timestamp(responder.timestamp);
+        let peer = context.view.peers.get(&peer_id);
+        if peer.is_some_and(|peer| tag.is_superseded(keys.remote, &peer.record.keys)) {
+            return Ok(());
         }
         let is_peer_key = |key| self.directory.find_by_key(key).is_some();
         let is_new = shared.local_keys.accept_timestamp(keys, responder.timestamp, is_peer_key);

@@ -349,13 +349,16 @@ impl DataPlane {
     }
 
     fn can_confirm(&self, view: &NodeView, owner: NodeId) -> bool {
-        let old_key = view.get_record(owner).and_then(|record| get_replaced_key(&record.keys));
-        let Some(old_key) = old_key else { return false };
+        let Some(record) = view.get_record(owner) else { return false };
+        let Some(old_key) = get_replaced_key(&record.keys) else { return false };
         let is_on_old_key = |state: &PeerState| {
             state.tunnel.has_live_session(|keys| keys.local == old_key || keys.remote == old_key)
         };
         if owner != view.local.id {
-            return self.peers.get(&owner).is_none_or(|state| !is_on_old_key(state));
+            return self
+                .peers
+                .get(&owner)
+                .is_none_or(|state| !state.tunnel.uses_old_remote_key(&record.keys));
         }
         // The count covers only the tunnels that the sweep has reached.
         let is_count_complete = self.refresh_sweep.due_at.is_none();

@@ -216,10 +216,10 @@ impl DataPlane {
         let Some(state) = self.peers.get_mut(&peer_id) else { return };
         let view = context.view;
         let old_local = get_replaced_key(&view.local.keys);
-        let old_remote =
-            view.peers.get(&peer_id).and_then(|peer| get_replaced_key(&peer.record.keys));
+        let peer = view.peers.get(&peer_id);
         let is_on_local = state.tunnel.has_live_session(|keys| Some(keys.local) == old_local);
-        let is_on_remote = state.tunnel.has_live_session(|keys| Some(keys.remote) == old_remote);
+        let is_on_remote =
+            peer.is_some_and(|peer| state.tunnel.uses_old_remote_key(&peer.record.keys));
         if std::mem::replace(&mut state.is_on_old_remote_key, is_on_remote) && !is_on_remote {
             self.confirmations.push(peer_id, context.now);
         }

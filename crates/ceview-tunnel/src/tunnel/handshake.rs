@@ -2,14 +2,18 @@
 
 use std::time::Instant;
 
-use ceview_wireguard::{Cipher, Cookie, CookieReply, Initiator, Response, Timestamp};
+use ceview_wireguard::{Cipher, Cookie, CookieReply, Initiator, Response};
 
+use super::key_choice::get_replaced_key;
 use super::reachability::Arrival;
 use super::session::PathScope;
 use super::session::{Attempt, INITIATION_REUSE_TIME, Session, State};
 use super::{Refusal, Tunnel, TunnelContext};
 use crate::DropReason;
-use crate::handshake::{AnsweredInitiation, InitiationDigest, Job, ReceivedResponse};
+use crate::handshake::{
+    AnsweredInitiation, FallbackTag, InitiationDigest, Job, ReceivedResponse,
+    issue_initiation_timestamp,
+};
 use crate::local_keys::StaticKeys;
 use crate::path::Path;
 use crate::shared_state::SharedState;
@@ -60,13 +64,16 @@ impl Tunnel {
         let session = Session::new(context, index, keys, state, self.count_event());
         let shared = &mut *context.shared;
         self.insert_session(shared, session);
-        shared.clock.issue_timestamp(now);
+        let view_keys = &context.node.view.local.keys;
+        let is_fallback = get_replaced_key(view_keys) == Some(keys.local)
+            && shared.local_keys.contains(view_keys.active());
+        let tag = is_fallback.then(|| FallbackTag::from_new_key(view_keys.active()));
         shared.counters.initiation_count += 1;
         shared.handshakes.jobs.push(Job::CreateInitiation {
             local_key,
             remote_key: keys.remote,
             index,
-            timestamp: Timestamp::from_unix_time(shared.clock.get_high_water()),
+            timestamp: issue_initiation_timestamp(&mut shared.clock, now, tag),
             ephemeral: shared.random.create_ephemeral_source(),
         });
     }
@@ -102,11 +109,12 @@ impl Tunnel {
         }
         let (path, digest) = (answered.received.path, answered.received.digest);
         let index = context.shared.allocate_index(context.peer.record.id);
+        let tag = FallbackTag::from_timestamp(answered.responder.timestamp);
         let (response, cipher) = answered.responder.into_session(index);
         // The initiation may be a replay, so `path` does not become the tunnel's path yet.
         context.shared.send_datagram(context.node, path, response.as_datagram());
         context.shared.peers_by_initiation.insert(digest, context.peer.record.id);
-        let state = State::Responded { digest, response: Box::new(response) };
+        let state = State::Responded { digest, tag, response: Box::new(response) };
         let mut session = Session::new(context, index, keys, state, self.count_event());
         session.set_cipher(context, cipher);
         self.insert_session(context.shared, session);
@@ -127,7 +135,7 @@ impl Tunnel {
         repeated_digest: InitiationDigest,
     ) {
         for session in &self.sessions {
-            if let State::Responded { digest, response } = &session.state
+            if let State::Responded { digest, response, .. } = &session.state
                 && *digest == repeated_digest
             {
                 context.shared.send_datagram(context.node, path, response.as_datagram());

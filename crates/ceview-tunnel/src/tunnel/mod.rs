@@ -19,7 +19,7 @@ mod session;
 
 use std::time::{Duration, Instant};
 
-use ceview_model::{Generation, Peer};
+use ceview_model::{Generation, Keys, Peer};
 use ceview_wireguard::{SessionIndex, get_datagram_size};
 
 pub(crate) use fencing::LearnedFences;
@@ -30,7 +30,7 @@ use reachability::Reachability;
 pub(crate) use receive::{Plaintext, TransportPayload};
 pub(crate) use refresh::{ChangeCounts, LocalChange};
 use schedule::Schedule;
-use session::Session;
+use session::{Session, State};
 
 use crate::local_keys::StaticKeys;
 use crate::path::Path;
@@ -123,6 +123,15 @@ impl Tunnel {
 
     pub fn has_live_session(&self, predicate: impl Fn(StaticKeys) -> bool) -> bool {
         self.sessions.iter().any(|session| session.is_live() && predicate(session.keys))
+    }
+
+    /// Returns whether a session delays the confirmation of the switch that `peer_keys` shows (R12).
+    /// That includes an answered fallback, because its initiator may have confirmed already.
+    pub fn uses_old_remote_key(&self, peer_keys: &Keys) -> bool {
+        self.sessions.iter().any(|session| match session.state {
+            State::Responded { tag, .. } => tag.is_superseded(session.keys.remote, peer_keys),
+            _ => session.is_live() && Some(session.keys.remote) == get_replaced_key(peer_keys),
+        })
     }
 
     pub fn get_status(&self, now: Instant, flow_count: usize) -> Option<PeerStatus> {

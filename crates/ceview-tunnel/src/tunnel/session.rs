@@ -11,7 +11,7 @@ use super::TunnelContext;
 use super::fencing::RemoteProcess;
 use super::lateness::LatenessFilter;
 use super::message::{MAX_MESSAGE_SIZE, TunnelMessage};
-use crate::handshake::InitiationDigest;
+use crate::handshake::{FallbackTag, InitiationDigest};
 use crate::local_keys::StaticKeys;
 use crate::path::Path;
 use crate::shared_state::SharedState;
@@ -73,7 +73,7 @@ pub(super) enum State {
     /// Waits for a response.
     Initiated(Box<Attempt>),
     /// Waits for the initiator's first transport message.
-    Responded { digest: InitiationDigest, response: Box<Response> },
+    Responded { digest: InitiationDigest, tag: FallbackTag, response: Box<Response> },
     /// The initiator has the keys, and pings until a transport message arrives.
     Keyed { pings: Backoff },
     /// Both directions work (R11).

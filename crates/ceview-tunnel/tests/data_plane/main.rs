@@ -8,6 +8,7 @@ mod handshakes;
 mod hub;
 mod hub_failover;
 mod initiators;
+mod key_fallback;
 mod keys;
 mod legacy;
 mod nat;
