@@ -190,6 +190,16 @@ fn invalid_scenarios_name_the_cause() {
         ),
         ("flows = [{ name = 'f', from = 'a', to = 'a', port = 1, interval = '0s' }]", "below 1ms"),
         ("changes = [{ name = 'c', action.policy.add = 'r' }]", "no rule is named \"r\""),
+        (
+            "rules = [{ name = 'r', filler = true, src = '*', dst = '*', ip = 'udp:1' }]
+            changes = [{ name = 'c', action.policy.remove = 'r' }]",
+            "no change can edit it",
+        ),
+        (
+            "rules = [{ name = 'r', filler = true, src = '*', dst = '*', ip = 'udp:1-9' }]
+            flows = [{ name = 'f', from = 'a', to = 'a', port = 5, interval = '1s' }]",
+            "port=5, which a rule with filler = true covers",
+        ),
         ("changes = [{ name = 'c', action.abort = 'c' }]", "no rule change, rotation or renumber"),
         (
             "changes = [{ name = 'c', at = 'c.drain', action.rotate_keys = {} }]",

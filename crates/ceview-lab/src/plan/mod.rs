@@ -99,6 +99,7 @@ impl Plan {
             fleet.site_count + control_only.as_ref().map_or(0, |it| it.fleet.site_count);
         let rules = RuleCatalog::expand(&scenario.rules, &fleet, site_count)?;
         let flows = flows::expand_flows(&expander, &fleet)?;
+        rules.validate_flows(&flows)?;
         let has_shared_addresses = (2..controller_count).contains(&machine_count);
         ensure!(
             !has_shared_addresses || !scenario.needs_peer_proxies(),

@@ -1,13 +1,13 @@
 //! Expands rule templates into the checker's grants, and renders grants as a policy file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_checker::{Grant, Policy, Protocol, Selector, Service};
 use ipnet::Ipv4Net;
 use serde_json::json;
 
-use super::{Fleet, fill_template};
+use super::{Fleet, Flow, fill_template};
 use crate::scenario::RuleTemplate;
 
 const MAX_GRANT_COUNT: usize = 1_000_000;
@@ -61,6 +61,31 @@ impl RuleCatalog {
     pub fn build_recorded_policy(&self, flags: &[bool]) -> Policy {
         let flags = flags.iter().zip(&self.filler_flags).map(|(flag, is_filler)| flag & !is_filler);
         self.build_policy(&Vec::from_iter(flags))
+    }
+
+    /// Refuses a `pattern` of a change that selects no rule, or a filler rule.
+    pub(super) fn validate_edit(&self, pattern: &str) -> Result<()> {
+        let is_filler = self.select(pattern, 0)?.into_iter().any(|index| self.filler_flags[index]);
+        ensure!(!is_filler, "{pattern:?} has filler = true, so no change can edit it");
+        Ok(())
+    }
+
+    /// Refuses a flow to a port of a filler grant. It ignores the selectors, because retags and
+    /// renumbers change which nodes they match.
+    pub(super) fn validate_flows(&self, flows: &[Flow]) -> Result<()> {
+        let grants =
+            self.grants.iter().zip(&self.filler_flags).filter(|(_, is_filler)| **is_filler);
+        let services: HashSet<_> = grants.flat_map(|(grant, _)| &grant.services).collect();
+        let mut checked_ports = HashSet::new();
+        for flow in flows {
+            let (protocol, port) = (flow.get_checker_protocol(), flow.port);
+            ensure!(
+                !checked_ports.insert((protocol, port))
+                    || !services.iter().any(|service| service.contains(protocol, port)),
+                "a flow uses {protocol:?} port={port}, which a rule with filler = true covers"
+            );
+        }
+        Ok(())
     }
 
     fn add_rule(

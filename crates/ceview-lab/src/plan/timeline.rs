@@ -153,7 +153,7 @@ impl Validator<'_> {
         match &change.action {
             Action::Policy(edit) => {
                 for pattern in edit.add.iter().chain(edit.remove.iter()).chain(edit.toggle.iter()) {
-                    self.rules.select(pattern, 0)?;
+                    self.rules.validate_edit(pattern)?;
                 }
                 edit.retag.iter().try_for_each(|retag| self.validate_selection(&retag.nodes))
             }
