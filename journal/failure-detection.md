@@ -64,3 +64,8 @@ A leader that stalls for over 300 ms without any earlier sign is now replaced, w
 A node behind NAT hears only from its home and standby relays. A tenth of the metered gateways had both in the lost region, and waited for their next
 heartbeat. A third relay would cost 242 KB a day and only make that rarer. Nodes cannot tell regions apart by their own round trips, so the leader
 derives them from the controllers' and announces them.
+
+Nodes now also race their proxies for a connection. With that, three runs of a release build had a p99 of 2,299, 1,073 and 2,293 ms, and four of a development
+build 1,057 to 1,183 ms. The late nodes are whole sites. The runs that traced each dial did not show them, so the cause is unknown.
+
+`enforced` takes about 10 s in every run. A proxy that fails together with its controller counts as live until that controller's `replica_timeout`.
