@@ -20,8 +20,12 @@ struct KeyExchange {
 
 impl SupportedKxGroup for X25519 {
     fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, Error> {
-        let private_key = agreement::PrivateKey::generate(&agreement::X25519)
-            .map_err(|_| Error::FailedToGetRandomBytes)?;
+        // The generator of AWS-LC collects CPU jitter for 20 to 50 ms at its first use, which would be
+        // most of a command's time.
+        let mut bytes = zeroize::Zeroizing::new([0; 32]);
+        crate::tls::get_crypto_provider().secure_random.fill(&mut *bytes)?;
+        let private_key = agreement::PrivateKey::from_private_key(&agreement::X25519, &*bytes)
+            .map_err(|it| Error::General(it.to_string()))?;
         let public_key =
             private_key.compute_public_key().map_err(|it| Error::General(it.to_string()))?;
         Ok(Box::new(KeyExchange { private_key, public_key }))
