@@ -61,3 +61,9 @@ the rate from 600 to 1,660 a second: 40,000 tokens take 24 s. One run each.
 One run of `freight-400000.toml` ended so, and left no evidence. The number is not that of one hub or machine: with that seed the busiest hubs have 28,315, 16,045 and
 11,779 flows, and each machine sends about 24,600 and receives 21,000 to 50,000. A hub with about 28,000 peers that uses a public proxy, in three regions, finished first contact in 10 s
 on one machine. **The cause is unknown.** The lab now prints the first step that each waiting node lacks, and the state of the most awaited hubs.
+
+## A cost that the handshake benchmark missed
+
+`PrivateKey::generate` starts AWS-LC's generator, which first collects CPU jitter. That took `policy apply` from 12 to 55 ms, and showed only as the
+timeout of a test that applies 600 policies. Key shares now come from the operating system's generator. In a development build the command then took
+19 ms, against 25 ms before AWS-LC was used for TLS.
