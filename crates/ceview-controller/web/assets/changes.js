@@ -88,7 +88,8 @@ function renderDetail(change) {
     ["Affected nodes", formatCount(change.audience_count)],
     [
       "Policy",
-      change.kind === "policy" && renderLink("Show the diff", "policy", { id: change.id, part: change.part }),
+      change.kind === "policy" &&
+        renderLink("Show the diff", "policy", { id: change.id, part: change.part }),
     ],
   ]);
   return [renderProgress(change, Infinity), renderCard("Details", fields)];
