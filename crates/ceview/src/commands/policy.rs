@@ -43,7 +43,7 @@ pub enum Arguments {
         /// Also give nodes the tags and users in this CSV, in the same generation
         #[arg(long, value_name = "CSV")]
         inventory: Option<PathBuf>,
-        /// Apply the file even if it undoes what other operators have changed since its base
+        /// Apply the file even if it undoes what other operators have changed since its base, or its base is of another part
         #[arg(long)]
         force: bool,
         /// Submit only what the file changes since its base, and write the merged policy back to it
@@ -220,6 +220,9 @@ fn print_policy(options: &GlobalOptions, id: Option<u64>) -> anyhow::Result<()> 
             None => client.get_policy().await?,
         };
         client.set_known_policy(KnownPolicy { text: policy.text.as_str().into() });
+        // A change ID selects its part without `--part`.
+        let change = policy.version.as_ref().and_then(|version| version.change.as_ref());
+        let cache = cache.map(|it| it.with_part(change.and_then(|change| change.part.as_deref())));
         // Only the file that receives the text gets it as its base.
         let output_file = Path::new("/dev/stdout");
         let is_saved = cache.is_some_and(|it| it.save(client, output_file, policy.id).is_ok());

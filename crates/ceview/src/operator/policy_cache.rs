@@ -1,38 +1,62 @@
-//! Keeps the last policy text, and the base of each policy file, beside the configuration.
+//! Keeps the last text of each part, and the base of each policy file, beside the configuration.
 //!
 //! A file's base is the version that `policy get` wrote into it, or that `policy apply` last saved
-//! from it. Without the cache, `policy apply` sends the whole text, and its base is the operator's
-//! last apply. Each part of the policy has a cache of its own.
+//! from it. A file has one base, which belongs to one part. Without the cache, `policy apply` sends
+//! the whole text, and its base is the operator's last apply.
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::Read;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use ceview_api::{Client, Config, KnownPolicy};
 use serde::{Deserialize, Serialize};
 
+use crate::exit::Failure;
 use crate::options::GlobalOptions;
 
 const FORMAT_VERSION: u32 = 1;
+const MAIN_PART: &str = "main";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct CacheFile {
     version: u32,
     /// Change IDs mean nothing for another token, which may belong to another cluster.
     token_hash: String,
-    policy: KnownPolicy,
-    /// The version of which `policy` is the text.
+    /// By part name.
     #[serde(default)]
-    policy_id: Option<u64>,
+    texts: BTreeMap<String, CachedText>,
     /// By canonical path.
     #[serde(default)]
     base_ids: BTreeMap<String, u64>,
+    /// The part of each entry of `base_ids`. An absent entry means `main`.
+    #[serde(default)]
+    base_parts: BTreeMap<String, String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CachedText {
+    /// The version of which `policy` is the text.
+    id: u64,
+    policy: KnownPolicy,
+}
+
+impl CacheFile {
+    /// Returns an empty cache if `file` is invalid or belongs to another token.
+    fn read_from(file: Option<&File>, token_hash: String) -> Self {
+        let mut bytes = Vec::new();
+        file.and_then(|mut file| file.read_to_end(&mut bytes).ok())
+            .and_then(|_| serde_json::from_slice::<Self>(&bytes).ok())
+            .filter(|it| it.version == FORMAT_VERSION && it.token_hash == token_hash)
+            .unwrap_or_else(|| Self { version: FORMAT_VERSION, token_hash, ..Self::default() })
+    }
 }
 
 pub struct PolicyCache {
     path: PathBuf,
+    /// The lowercase name of the part to which the command refers.
+    part: String,
     content: CacheFile,
 }
 
@@ -48,42 +72,71 @@ impl PolicyCache {
         let config_path = options.get_config_path().ok().filter(|path| path.is_file())?;
         let token_hash =
             blake3::hash(Config::load(&config_path).ok()?.token.as_bytes()).to_string();
-        // The controller validates the name, so it can be anything here.
-        let part = options.part.as_deref().map(str::to_ascii_lowercase).filter(|it| it != "main");
-        let suffix = part.map(|name| format!("-{}", &blake3::hash(name.as_bytes()).to_hex()[..12]));
-        let path =
-            config_path.with_added_extension(format!("policy{}", suffix.unwrap_or_default()));
-        let stored = std::fs::read(&path)
-            .ok()
-            .and_then(|bytes| serde_json::from_slice::<CacheFile>(&bytes).ok())
-            .filter(|it| it.version == FORMAT_VERSION && it.token_hash == token_hash);
-        let content = stored.unwrap_or(CacheFile {
-            version: FORMAT_VERSION,
-            token_hash,
-            policy: KnownPolicy::default(),
-            policy_id: None,
-            base_ids: BTreeMap::new(),
-        });
-        client.set_known_policy(content.policy.clone());
-        Some(Self { path, content })
+        let part = options.part.as_deref().unwrap_or(MAIN_PART).to_ascii_lowercase();
+        let path = config_path.with_added_extension("policy");
+        let file = File::open(&path).ok().filter(|file| file.lock_shared().is_ok());
+        let content = CacheFile::read_from(file.as_ref(), token_hash);
+        let policy = content.texts.get(&part).map(|text| text.policy.clone());
+        client.set_known_policy(policy.unwrap_or_default());
+        Some(Self { path, part, content })
     }
 
+    /// Replaces the command's part with `part`, unless that is `None`.
+    pub fn with_part(self, part: Option<&str>) -> Self {
+        Self { part: part.map_or(self.part, str::to_ascii_lowercase), ..self }
+    }
+
+    /// Returns the part and the change ID of the base of `file`.
+    fn find_base(&self, file: &Path) -> Option<(&str, u64)> {
+        let key = to_cache_key(file)?;
+        let part = self.content.base_parts.get(&key).map_or(MAIN_PART, String::as_str);
+        Some((part, *self.content.base_ids.get(&key)?))
+    }
+
+    /// Returns `None` if `file` has no base in the command's part.
     pub fn find_base_id(&self, file: &Path) -> Option<u64> {
-        self.content.base_ids.get(&to_cache_key(file)?).copied()
+        self.find_base(file).filter(|(part, _)| *part == self.part).map(|(_, id)| id)
+    }
+
+    /// Fails if the base of `file` belongs to another part than the command's.
+    pub fn check_base_part(&self, file: &Path) -> Result<(), Failure> {
+        match self.find_base(file) {
+            Some((part, id)) if part != self.part => Err(Failure::failed(format!(
+                "the base of {file:?} is change {id} of part {part}, not of part {}",
+                self.part
+            ))
+            .with_help(format!(
+                "give --part {part}, or --force to apply the file to part {}",
+                self.part
+            ))),
+            _ => Ok(()),
+        }
     }
 
     pub fn find_text(&self, id: u64) -> Option<&str> {
-        (self.content.policy_id == Some(id)).then_some(&self.content.policy.text)
+        let text = self.content.texts.get(&self.part)?;
+        (text.id == id).then_some(&text.policy.text)
     }
 
     /// Stores the text that `client` knows, and that `file` holds the policy of change `base_id`.
-    pub fn save(mut self, client: &Client, file: &Path, base_id: u64) -> std::io::Result<()> {
-        (self.content.policy, self.content.policy_id) = (client.get_known_policy(), Some(base_id));
-        self.content.base_ids.retain(|path, _| Path::new(path).is_file());
-        self.content.base_ids.extend(to_cache_key(file).map(|key| (key, base_id)));
+    pub fn save(self, client: &Client, file: &Path, base_id: u64) -> std::io::Result<()> {
+        let mut open_options = File::options();
+        open_options.read(true).write(true).create(true).truncate(false).mode(0o600);
+        let cache_file = open_options.open(self.path)?;
+        // Concurrent commands may have saved since `load`, so the update rereads under the lock.
+        cache_file.lock()?;
+        let mut content = CacheFile::read_from(Some(&cache_file), self.content.token_hash);
+        content.base_ids.retain(|path, _| Path::new(path).is_file());
+        content.base_parts.retain(|path, _| content.base_ids.contains_key(path));
+        if let Some(key) = to_cache_key(file) {
+            content.base_ids.insert(key.clone(), base_id);
+            content.base_parts.insert(key, self.part.clone());
+        }
+        let text = CachedText { id: base_id, policy: client.get_known_policy() };
+        content.texts.insert(self.part, text);
+        let bytes = serde_json::to_vec(&content)?;
         // A partly written file is invalid JSON and counts as absent, so the write needs no fsync.
-        let mut output =
-            File::options().write(true).create(true).truncate(true).mode(0o600).open(self.path)?;
-        output.write_all(&serde_json::to_vec(&self.content)?)
+        cache_file.set_len(0)?;
+        cache_file.write_all_at(&bytes, 0)
     }
 }

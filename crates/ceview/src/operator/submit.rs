@@ -146,6 +146,9 @@ pub fn submit_change(
             arguments.guards;
         let file = arguments.policy_file.as_deref();
         let cache = file.and_then(|_| PolicyCache::load(options, client)).zip(file);
+        if !force && let Some((cache, file)) = &cache {
+            cache.check_base_part(file)?;
+        }
         let last_read = cache.as_ref().and_then(|(cache, file)| cache.find_base_id(file));
         let message = arguments.message;
         let query = WriteQuery {

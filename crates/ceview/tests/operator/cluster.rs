@@ -160,8 +160,11 @@ impl Cluster {
 
     #[track_caller]
     pub fn apply_grants(&self, grants: &[(&str, &str, &str)], options: &str) -> Value {
-        self.write_file("policy.hujson", render_policy(grants));
-        self.get_json(&format!("policy apply policy.hujson {options}"))
+        // A file's base belongs to one part, so each part has its own file.
+        let part = options.split_whitespace().skip_while(|word| *word != "--part").nth(1);
+        let file = format!("{}.hujson", part.unwrap_or("policy"));
+        self.write_file(&file, render_policy(grants));
+        self.get_json(&format!("policy apply {file} {options}"))
     }
 
     /// Starts an agent with a new token. Dropping the result kills it.

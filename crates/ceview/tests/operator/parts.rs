@@ -1,8 +1,11 @@
 //! Teams change their own parts of the policy.
 
+use std::fs::File;
+use std::process::Child;
+
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, assert_contains, render_policy};
+use crate::cluster::{Cluster, assert_contains, render_policy, run_command};
 
 const SSH: (&str, &str, &str) = ("tag:scanner", "tag:server", "tcp:22");
 const SQL: (&str, &str, &str) = ("tag:app", "tag:db", "tcp:5432");
@@ -106,7 +109,7 @@ fn an_invalid_part_is_refused_with_the_cause() {
         ("policy part create a --dst nobody", "nobody"),
         ("policy part set other --dst tag:a", "there is no part other"),
         ("policy get --part other", "there is no part other"),
-        ("policy apply policy.hujson --part other", "there is no part other"),
+        ("policy apply policy.hujson --part other --force", "there is no part other"),
         ("token create --operator ci --scope policy:other", "there is no part other"),
     ] {
         cluster.refuse(line, 1, message);
@@ -157,4 +160,70 @@ fn an_edit_is_merged_with_later_changes_of_its_own_part() {
     let text = cluster.run_expecting_success("policy get --part site");
     assert_eq!(text, render_policy(&[mail, SSH, web]));
     assert_eq!(cluster.run_expecting_success("policy get"), render_policy(&[]));
+}
+
+/// Starts `policy get OPTIONS > FILE`.
+fn spawn_download(cluster: &Cluster, options: &str, file: &str) -> Child {
+    let output = File::create(cluster.get_path(file)).unwrap();
+    cluster.build_command(&format!("policy get {options}")).stdout(output).spawn().unwrap()
+}
+
+#[test]
+fn a_file_whose_base_is_of_another_part_is_refused_without_force() {
+    let cluster = Cluster::start_with_inventory();
+    create_parts(&cluster);
+    cluster.apply_grants(&[SSH], "--part site");
+    let id = cluster.apply_grants(&[SQL], "--part data")["id"].to_string();
+    let download = |options: &str| {
+        assert!(spawn_download(&cluster, options, "copy").wait().unwrap().success());
+    };
+    let message = format!("is change {id} of part data, not of part");
+    for (target, source) in [("main", "--part DATA"), ("site", "--part data"), ("main", &id)] {
+        download(&format!("--part {target}"));
+        download(source);
+        for options in ["", "--merge", "--merge --base 1", "--dry-run"] {
+            let line = format!("policy apply copy --part {target} {options}");
+            cluster.refuse(&line, 1, &format!("{message} {target}"));
+        }
+    }
+    cluster.refuse("policy apply copy", 1, "give --part data, or --force");
+    cluster.refuse("policy apply copy --merge --force", 2, "no recorded base");
+    cluster.run_expecting_success("policy apply copy --part data --merge");
+    assert_eq!(cluster.run_expecting_success("policy get"), render_policy(&[]));
+
+    cluster.run_expecting_success("policy apply copy --force");
+    assert_eq!(cluster.run_expecting_success("policy get"), render_policy(&[SQL]));
+    cluster.refuse("policy apply copy --part data", 1, "of part main, not of part data");
+}
+
+#[test]
+fn concurrent_commands_each_record_their_base() {
+    let cluster = Cluster::start_with_inventory();
+    create_parts(&cluster);
+    cluster.apply_grants(&[SSH], "--part site");
+    let parts = ["main", "site"].repeat(6);
+    let children = Vec::from_iter(parts.iter().enumerate().map(|(index, part)| {
+        spawn_download(&cluster, &format!("--part {part}"), &format!("copy{index}"))
+    }));
+    for mut child in children {
+        assert!(child.wait().unwrap().success());
+    }
+    for (index, part) in parts.iter().enumerate() {
+        cluster.run_expecting_success(&format!(
+            "policy apply copy{index} --part {part} --merge --dry-run"
+        ));
+    }
+}
+
+#[test]
+fn the_recovery_command_of_an_edit_names_its_part() {
+    let cluster = Cluster::start_with_inventory();
+    create_parts(&cluster);
+    cluster.apply_grants(&[SSH], "--part site");
+    let mut command = cluster.build_command("policy edit --part site --dry-run");
+    command.env("VISUAL", "sed -i s/tcp:22/tcp:23/").env("TMPDIR", cluster.get_path(""));
+    let stderr = run_command(command).stderr;
+    let (_, line) = stderr.split_once("your edit is kept: `ceview ").unwrap();
+    cluster.run_expecting_success(line.split_once('`').unwrap().0);
+    assert_contains(&cluster.run_expecting_success("policy get --part site"), &["tcp:23"]);
 }

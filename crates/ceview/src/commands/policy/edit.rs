@@ -24,9 +24,14 @@ pub fn merge_file(
     let text = read_policy(&file)?;
     let request = options.run_with_client(async |client| {
         let cache = PolicyCache::load(options, client);
+        if !is_forced && let Some(cache) = &cache {
+            cache.check_base_part(&file)?;
+        }
         let base_id = base_id.or_else(|| cache.as_ref()?.find_base_id(&file)).ok_or_else(|| {
-            Failure::usage(format!("{file:?} has no recorded base"))
-                .with_help("give --base ID, or edit the result of `ceview policy get > FILE`")
+            Failure::usage(format!("{file:?} has no recorded base")).with_help(format!(
+                "give --base ID, or edit the result of `ceview policy get{} > FILE`",
+                format_part_option(options)
+            ))
         })?;
         let base = match cache.as_ref().and_then(|cache| cache.find_text(base_id)) {
             Some(base) => base.into(),
@@ -63,11 +68,16 @@ pub fn edit_interactively(
     if result.is_ok() && !is_dry_run {
         return Ok(std::fs::remove_file(path)?);
     }
-    let (path, id) = (path.display(), base.id);
+    let (path, id, part) = (path.display(), base.id, format_part_option(options));
     note(&format!(
-        "your edit is kept: `ceview policy apply {path} --merge --base {id}` submits it"
+        "your edit is kept: `ceview policy apply {path} --merge --base {id}{part}` submits it"
     ));
     result
+}
+
+/// Returns the command's `--part` option with a leading space, or an empty string.
+fn format_part_option(options: &GlobalOptions) -> String {
+    options.part.as_ref().map(|name| format!(" --part {name}")).unwrap_or_default()
 }
 
 fn run_editor(path: &Path) -> anyhow::Result<()> {
