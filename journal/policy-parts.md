@@ -38,7 +38,7 @@ A renumber adds a version to each part's history, but only that of `main` holds 
 | option | objection |
 |---|---|
 | An entry in the queue of each part that the retag touches | A retag that one held part delays would delay all those parts. Not built |
-| It stays in the queue of `main`, and its gate also reads the parts that it touches when it would start | Chosen. Other parts overtake it, so a change to a part is tested with the tags from before and after the queued retags |
+| It stays in the queue of `main`, and its gate also reads the parts that it touches when it would start | Chosen. Other parts overtake it, so a change to a part is tested with the tags from before and after each queued retag |
 
 Later changes of `main` still wait behind such a retag. Parts that are held in turn can delay it for longer than any one of them.
 
@@ -51,6 +51,11 @@ Parts start in any order, so checking the newest saved versions is not enough. A
 runs it only on the rules that it adds, and depends on no other part. An `accept` runs on the rules that no queued change removes. Two parts could each
 remove a flow because the other has it, so a request that removes the service of an `accept` is conditional on all other parts. The controller prepares
 it again if one changed, and the operator sees no conflict.
+
+The first version tested an edit only with the oldest and the newest text and tags of `main`. A start or an abort then put an untested one in force.
+An edit is now tested at each prefix of the queue of `main`. Those are all the reachable states, because an abort that would pair a text with other
+tags is refused. Testing at each start instead would hold `main` for a team's rule. The cost is one incremental parse and up to one test run for each
+queued change of `main`, and was not measured.
 
 ## Checks
 

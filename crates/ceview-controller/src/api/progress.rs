@@ -291,20 +291,14 @@ pub fn list_flow_notes(
     port: u16,
 ) -> Vec<String> {
     let changes = || mesh.iter_open_changes().filter(|it| it.kind == rollout::ChangeKind::Policy);
-    let mut notes = Vec::new();
-    if let Some(newest) = changes().rfind(|change| change.generation.is_some()) {
-        let is_end = |node_id| ends.iter().any(|end| end.id() == node_id);
-        let flows = mesh.predict_open_flows(newest.id, is_end).into_iter().filter(|flow| {
-            [flow.source, flow.destination] == ends.map(rollout::Node::id)
-                && flow.services.iter().any(|service| service.contains(protocol, port))
-        });
-        notes.extend(flows.map(|flow| describe_flow(mesh, &flow)).map(|flow| {
-            format!(
-                "the flow can still pass, because {} and {} lack its removal (`ceview change show {}`)",
-                flow.source, flow.destination, newest.id
-            )
-        }));
-    }
+    let removals = mesh.list_unenforced_removals(ends.map(rollout::Node::id), protocol, port);
+    let mut notes = Vec::from_iter(removals.iter().map(|(id, flow)| {
+        let OpenFlow { source, destination, .. } = describe_flow(mesh, flow);
+        format!(
+            "the flow can still pass, because {source} and {destination} lack its removal \
+             (`ceview change show {id}`)"
+        )
+    }));
     let mut queued = changes().filter(|it| it.generation.is_none()).map(|it| it.id).peekable();
     if queued.peek().is_some() {
         let ids = format_examples(queued, ", ");

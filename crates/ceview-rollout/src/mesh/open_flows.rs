@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ceview_model::{ChangeId, Generation, NodeId};
+use ceview_model::{ChangeId, Generation, NodeId, Service};
 use roaring::{MultiOps, RoaringBitmap};
 
 use crate::events::format_quantity;
@@ -27,6 +27,35 @@ impl Mesh {
         let mut flows = self.list_open_flows(change, &self.index_flows_of(change, &is_absent));
         flows.retain(|flow| is_absent(flow.destination));
         flows
+    }
+
+    /// Lists the open flows from `ends[0]` to `ends[1]` that include `protocol` and `port`, although the
+    /// rules in force deny them. Each comes with the newest started change of a part that removed it.
+    pub fn list_unenforced_removals(
+        &self,
+        ends: [NodeId; 2],
+        protocol: u8,
+        port: u16,
+    ) -> Vec<(ChangeId, OpenFlow)> {
+        let has_port = |services: &[Service]| services.iter().any(|it| it.contains(protocol, port));
+        let [source, destination] = ends.map(|end| self.common.members[end].record.as_subject());
+        if has_port(&self.get_rules_in_force().list_services(source, destination)) {
+            return Vec::new();
+        }
+        let generations = Generation(0)..=self.head().generation;
+        let index = self.index_open_flows(generations, &|node_id| ends.contains(&node_id));
+        let (mut visited_parts, mut removals) = (BTreeSet::new(), Vec::new());
+        for started in Vec::from_iter(self.rule_changes.iter()).into_iter().rev() {
+            // A change also lists the earlier removals of its parts.
+            if started.parts.iter().all(|part| visited_parts.contains(part)) {
+                continue;
+            }
+            visited_parts.extend(started.parts.iter());
+            let mut flows = self.list_open_flows(self.changes.get(started.id), &index);
+            flows.retain(|it| [it.source, it.destination] == ends && has_port(&it.services));
+            removals.extend(flows.into_iter().map(|flow| (started.id, flow)));
+        }
+        removals
     }
 
     /// Returns a warning if the prepared `action` is a rule change that will keep later ones queued,

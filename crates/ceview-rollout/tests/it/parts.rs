@@ -240,6 +240,71 @@ fn a_deny_test_of_main_binds_every_saved_version_of_each_part() {
     assert_refused(prepare_text(&mut fleet, "site", &allow(81)), "a test of the part main");
 }
 
+const DENY_SQL: &str = r#"{"tests": [{"src": "tag:scanner", "deny": ["tag:db:5432"]}]}"#;
+
+fn apply_main_text(fleet: &mut Fleet, text: &str) -> ChangeId {
+    let request = prepare_text(fleet, "main", text).unwrap();
+    submit_prepared(fleet, request)
+}
+
+#[test]
+fn a_deny_test_of_main_runs_with_the_tags_of_an_intermediate_queued_retag() {
+    let mut fleet = build_isolated_site();
+    apply_main_text(&mut fleet, DENY_SQL);
+    apply_part(&mut fleet, "site", &[WEB]);
+    let retags = [&["tag:db", "tag:server"][..], &["tag:db"]].map(|tags| {
+        let tags = tags.iter().map(|&tag| tag.into()).collect();
+        let retags = vec![Identity { name: "db-1".into(), tags, user: None }];
+        fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..Default::default() }))
+    });
+    assert_eq!(retags.map(|id| fleet.get_state(id)), [Queued; 2]);
+    create_part(&mut fleet, "team", "tag:server");
+    let text = render_policy(&[("tag:scanner", "tag:server", "tcp:5432")]);
+    let expected = format!("would fail after its queued change {}", retags[0]);
+    assert_refused(prepare_text(&mut fleet, "team", &text), &expected);
+    fleet.bring_online("server-1");
+    assert_eq!(retags.map(|id| fleet.get_state(id) >= Complete), [true; 2]);
+    prepare_text(&mut fleet, "team", &text).unwrap();
+}
+
+#[test]
+fn the_tests_of_an_intermediate_queued_text_of_main_bind_each_part() {
+    let accept = r#"{"tests": [{"src": "tag:app", "accept": ["tag:db:5432"]}]}"#;
+    let grant = render_policy(&[SQL, ("tag:scanner", "tag:db", "tcp:5432")]);
+    for (main_text, part_text) in [(DENY_SQL, &*grant), (accept, "{}")] {
+        let mut fleet = build_isolated_site();
+        apply_part(&mut fleet, "site", &[WEB]);
+        fleet.enroll("spare-1").unwrap();
+        retag_node(&mut fleet, "spare-1", "tag:server");
+        let stale = prepare_text(&mut fleet, "data", part_text).unwrap();
+        let ids = [main_text, "{}"].map(|text| apply_main_text(&mut fleet, text));
+        assert_eq!(ids.map(|id| fleet.get_state(id)), [Queued; 2]);
+        assert_eq!(fleet.propose(stale).unwrap_err().kind, RefusalKind::Conflict);
+        let expected = format!("would fail after its queued change {}", ids[0]);
+        assert_refused(prepare_text(&mut fleet, "data", part_text), &expected);
+        fleet.submit(Action::Abort(ids[0]));
+        prepare_text(&mut fleet, "data", part_text).unwrap();
+    }
+}
+
+#[test]
+fn an_unenforced_removal_is_listed_although_another_part_has_a_newer_open_change() {
+    let mut fleet = build_fleet();
+    create_part(&mut fleet, "other", "tag:server");
+    apply_part(&mut fleet, "other", &[("tag:scanner", "tag:server", "tcp:80")]);
+    ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+    let first = apply_part(&mut fleet, "site", &[WEB]);
+    let second = apply_part(&mut fleet, "other", &[]);
+    let list_ids = |fleet: &Fleet, port| {
+        let ends = ["scanner-1", "server-1"].map(|name| fleet.get_id(name));
+        Vec::from_iter(fleet.mesh.list_unenforced_removals(ends, 6, port).iter().map(|it| it.0))
+    };
+    let expected = [vec![first], vec![second], vec![], vec![]];
+    assert_eq!([22, 80, 443, 1].map(|port| list_ids(&fleet, port)), expected);
+    fleet.bring_online("server-1");
+    assert_eq!([22, 80].map(|port| list_ids(&fleet, port).len()), [0, 0]);
+}
+
 #[test]
 fn two_parts_cannot_both_drop_what_an_accept_test_of_main_needs() {
     let mut fleet = build_fleet();

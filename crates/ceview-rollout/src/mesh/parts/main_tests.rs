@@ -2,13 +2,16 @@
 //!
 //! A `deny` test holds for a union exactly if it holds for each rule, so it runs on every rule that is in
 //! force or queued. An `accept` test runs on the rules that no queued change of another part removes.
+//!
+//! Starts and aborts can leave `main` at any prefix of its queue, so an edit of another part is tested
+//! with the text and the tags of each prefix.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{RuleDelta, RuleSet};
-use ceview_policy::{Policy, PolicyErrors, TestedNodes, Verdict};
+use ceview_model::{ChangeId, RuleDelta, RuleSet};
+use ceview_policy::{Compiler, Policy, PolicyErrors, TestedNodes, Verdict};
 
 use crate::{Mesh, PartBasis, PolicyRequest, Refusal};
 
@@ -69,33 +72,36 @@ impl Mesh {
             basis.parts_revision = request.if_match.map(|_| self.parts.revision);
             return Ok(Some(basis));
         }
-        let mut policies = self.parse_main_policies()?;
-        policies.retain(|policy| policy.has_tests());
-        basis.main_id =
-            (!policies.is_empty() || request.if_match.is_some()).then(|| main.get_saved().0);
-        let Some(edit) = request.edit.as_ref().filter(|_| !policies.is_empty()) else {
-            return Ok(Some(basis));
-        };
-        // The change can start before or after each queued retag.
-        let queued = self.list_queued_identities();
-        let identity_sets =
-            (!queued.is_empty()).then_some(queued).into_iter().chain([BTreeMap::new()]);
-        for identities in identity_sets {
-            let subjects = std::cell::LazyCell::new(|| self.list_subjects(&identities));
-            let get_nodes = || TestedNodes::new(&subjects, self.get_range());
-            for policy in &policies {
-                if policy.has_test_of(&edit.rules.added, Verdict::Deny) {
-                    let added = edit.rules.added.iter().cloned().collect();
-                    policy
-                        .run_tests_on(&added, Verdict::Deny, get_nodes())
-                        .map_err(describe_failure)?;
-                }
-                if policy.has_test_of(&edit.rules.removed, Verdict::Accept) {
-                    basis.parts_revision = Some(self.parts.revision);
-                    self.check_accept_tests(policy, &edit.rules, get_nodes())?;
+        let cached = self.parse_main_policies()?;
+        let compiler = Compiler::default();
+        let (mut policy, mut identities) = (cached[0].clone(), BTreeMap::new());
+        let mut needs_main_id = request.if_match.is_some();
+        for queued in [None].into_iter().chain(main.queue().iter().map(Some)) {
+            if let Some(queued) = queued {
+                identities.extend(queued.retags.iter().cloned());
+                if queued.rules.is_some() {
+                    let text = main.texts().build_text(queued.version.text);
+                    policy = match cached.iter().find(|it| it.text() == &*text) {
+                        Some(policy) => policy.clone(),
+                        None => compiler.parse(&text).or_else(|_| parse_main_text(&text))?,
+                    };
                 }
             }
+            needs_main_id |= policy.has_tests();
+            let Some(edit) = &request.edit else { continue };
+            let subjects = std::cell::LazyCell::new(|| self.list_subjects(&identities));
+            let get_nodes = || TestedNodes::new(&subjects, self.get_range());
+            let to_refusal = |errors| describe_failure(errors, queued.map(|it| it.id));
+            if policy.has_test_of(&edit.rules.added, Verdict::Deny) {
+                let added = edit.rules.added.iter().cloned().collect();
+                policy.run_tests_on(&added, Verdict::Deny, get_nodes()).map_err(to_refusal)?;
+            }
+            if policy.has_test_of(&edit.rules.removed, Verdict::Accept) {
+                basis.parts_revision = Some(self.parts.revision);
+                self.check_accept_tests(&policy, &edit.rules, get_nodes()).map_err(to_refusal)?;
+            }
         }
+        basis.main_id = needs_main_id.then(|| main.get_saved().0);
         Ok(Some(basis))
     }
 
@@ -105,7 +111,7 @@ impl Mesh {
         policy: &Policy,
         delta: &RuleDelta,
         nodes: TestedNodes<'_>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), PolicyErrors> {
         let saved = self.get_saved_policy().1;
         let run_tests =
             |rules| policy.run_tests_on(&self.build_certain_rules(rules), Verdict::Accept, nodes);
@@ -116,10 +122,10 @@ impl Mesh {
         {
             errors.errors.retain(|error| earlier.iter().all(|it| it.location != error.location));
         }
-        if errors.errors.is_empty() { Ok(()) } else { Err(describe_failure(errors)) }
+        if errors.errors.is_empty() { Ok(()) } else { Err(errors) }
     }
 
-    /// Returns the policy in force of `main` and its newest saved one, which an abort can drop.
+    /// Returns the policy in force of `main` and then its newest saved one. Only these two are cached.
     fn parse_main_policies(&self) -> Result<Vec<Arc<Policy>>, Refusal> {
         let main = self.get_main_store();
         let mut texts = vec![&main.current().text, &main.get_saved().1.text];
@@ -127,9 +133,7 @@ impl Mesh {
         let mut cache = self.parts.parsed_main.lock().unwrap_or_else(|it| it.into_inner());
         let parse = |text: &Arc<str>| match cache.iter().find(|it| it.text() == &**text) {
             Some(policy) => Ok(policy.clone()),
-            None => Policy::parse_saved(text).map(Arc::new).map_err(|errors| {
-                Refusal::conflict(format!("cannot parse the policy of the part main: {errors}"))
-            }),
+            None => parse_main_text(text),
         };
         *cache = texts.into_iter().map(parse).collect::<Result<_, _>>()?;
         Ok(cache.clone())
@@ -146,7 +150,23 @@ impl Mesh {
     }
 }
 
-fn describe_failure(errors: PolicyErrors) -> Refusal {
-    Refusal::invalid(format!("a test of the part main would fail: {errors}"))
-        .with_help("`ceview policy get` prints that part")
+fn parse_main_text(text: &str) -> Result<Arc<Policy>, Refusal> {
+    Policy::parse_saved(text).map(Arc::new).map_err(|errors| {
+        Refusal::conflict(format!("cannot parse the policy of the part main: {errors}"))
+    })
+}
+
+/// `queued_id` is the queued change of `main` after which the test fails, or `None` if it fails before any.
+fn describe_failure(errors: PolicyErrors, queued_id: Option<ChangeId>) -> Refusal {
+    let Some(id) = queued_id else {
+        return Refusal::invalid(format!("a test of the part main would fail: {errors}"))
+            .with_help("`ceview policy get` prints that part");
+    };
+    Refusal::invalid(format!(
+        "a test of the part main would fail after its queued change {id}: {errors}"
+    ))
+    .with_help(format!(
+        "the tests apply with the text and tags of each queued change of main, until it is replaced \
+         or aborted; `ceview change show {id}` says what it waits for"
+    ))
 }
