@@ -4,6 +4,7 @@ Each file records one design decision: the problem, the options, their numbers a
 code of its time; [docs/](../README.md#documentation) describes today's.
 
 [bugs/](bugs) has a file for each bug: who found it, how it showed, its cause, the fix, its cost and its test. The testers are models.
+[newcomer-test](newcomer-test.md) records a test of the guides by a model that had not seen the code.
 
 ## Changes and gates
 
@@ -15,7 +16,12 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [remaining-access](remaining-access.md): naming the access that outlasts a change
 - [queue-blockers](queue-blockers.md): queuing a rule change only while a forbidden flow can pass
 - [wait-predictions](wait-predictions.md): saying when a wait ends
-- [policy-parts](policy-parts.md): a design for policies that several teams own
+- [policy-parts](policy-parts.md): policies that several teams own
+- [sites](sites.md): one rule for every site
+- [staged-changes](staged-changes.md): two versions of a part in force at once, and the timer that undoes a change
+- [access-grants](access-grants.md): access that ends by itself, also at an isolated site
+- [ephemeral-nodes](ephemeral-nodes.md): containers and CI jobs that remove themselves
+- [offline-start](offline-start.md): why no peer can vouch for a restarted node
 - [leases-and-cut-off](leases-and-cut-off.md): leases, liveness and starting without a controller
 - [deadlines](deadlines.md): whom a deadline cut off in 0.2.0
 - [unresponsive-time](unresponsive-time.md): whom a deadline cuts off from state version 4
@@ -32,6 +38,8 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [peering-slices](peering-slices.md): a pass over the peerings in bounded entries
 - [sets-in-the-log](sets-in-the-log.md): generations and reports as sets of nodes
 - [timers-by-cohort](timers-by-cohort.md): what replaced the sweep over all nodes
+- [sliced-entries](sliced-entries.md): searches, barriers and cut-offs in short entries
+- [cost-of-a-renumber](cost-of-a-renumber.md): the reports, messages and entries of a renumber of 500,000 nodes
 - [adoption](adoption.md): moving a running WireGuard mesh to Ceview
 
 ## Policies and the API
@@ -47,6 +55,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [api-failover](api-failover.md): finding a controller, and learning a write's outcome
 - [api-latency](api-latency.md): answering operators within a second
 - [incremental-compile](incremental-compile.md): parsing and testing only what an edit changes
+- [monitoring](monitoring.md): metrics by site, an agent's metrics, and a git pipeline
 - [merged-edits](merged-edits.md): merging concurrent edits at the leader
 
 ## Controllers
@@ -64,6 +73,9 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [message-evolution](message-evolution.md): adding fields and variants to messages
 - [failure-detection](failure-detection.md): pings between controllers, early elections and regions
 - [overload-control](overload-control.md): telling load from a failure
+- [proxies-first](proxies-first.md): why starting proxies were admitted last, and the pacer's slow start
+- [start-without-a-storm](start-without-a-storm.md): keeping a starting or returning fleet from filling the controllers' interfaces
+- [pipelined-fan-out](pipelined-fan-out.md): the roofline and the profile of a rule change at 500,000 nodes
 - [large-snapshots](large-snapshots.md): restarts, catch-up and backups at 500,000 nodes
 
 ## The control connection
@@ -95,6 +107,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [hub-relay-failover](hub-relay-failover.md): a failed relay between a gateway and a large hub
 - [relay-stream-age](relay-stream-age.md): stale datagrams in a relay's TLS connection
 - [relay-trust](relay-trust.md): what a node believes about relays
+- [dedicated-relays](dedicated-relays.md): relays apart from the controllers
 
 ## The agent
 
@@ -109,12 +122,16 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [key-erasure](key-erasure.md): erasing a retired key from the disk
 - [tcp-stack](tcp-stack.md): the userspace TCP stack
 - [agent-stop](agent-stop.md): delivering acknowledged bytes when the agent stops
+- [reload](reload.md): handing a running node to a new process
+- [trace](trace.md): tracing a flow from the operator's desk
+- [flow-logs](flow-logs.md): flow records for an auditor
 - [devices](devices.md): hosts without an agent
 - [kernel-configuration-thread](kernel-configuration-thread.md): keeping netlink off the packet path
 - [tun-interface](tun-interface.md): the optional kernel interface
 - [tun-isolation](tun-isolation.md): keeping that interface closed when other programs edit the network
 - [wireguard-clients](wireguard-clients.md): stock clients behind a gateway
 - [gateway-failover](gateway-failover.md): takeovers after a failed uplink, and without a controller
+- [client-key-retirement](client-key-retirement.md): keeping a client's key retired, and revoking its gateway
 - [agent-binary](agent-binary.md): getting a static agent under 10 MB
 
 ## Verification
@@ -135,8 +152,12 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [lab-emulation](lab-emulation.md): emulating networks and disks outside the agent
 - [lab-traffic](lab-traffic.md): traffic that does not disturb what it measures
 - [lab-figures](lab-figures.md): figures that include the slowest cases
+- [lab-phases](lab-phases.md): measuring where the time of a phase goes
+- [outside-suites](outside-suites.md): the black-box suites and the long scenarios against 0.5.0
+- [independent-verification](independent-verification.md): removed gates, three teams from git, new cases for the leaks, and a clean clone
 - [control-only-nodes](control-only-nodes.md): loading the controllers without a data plane
 - [control-plane-baseline](control-plane-baseline.md): where the control plane breaks first as the fleet grows
 - [baseline](baseline.md): the first measured commit
 - [many-machines](many-machines.md): the freight workload on 100 and 1,000 machines
 - [half-a-million-agents](half-a-million-agents.md): 500,000 full agents on real machines
+- [where-the-time-goes](where-the-time-goes.md): each phase of 500,000 nodes beside its limit

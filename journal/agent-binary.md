@@ -29,3 +29,11 @@ last made, with the settings of the first row. What these settings cost in throu
 
 No standard library for ARM could be installed, so both builds compiled it from its source. Under `qemu-user` each enrolled, and pinged a peer before
 and after a rotation and a renumber. musl was not tried.
+
+## An abort on every error
+
+CI printed `Aborted` for a `ping` that preceded the agent's start, and its retry loop hid that. With `RUST_BACKTRACE=1`, each `anyhow::Error` captures a
+backtrace, and libgcc aborts if its own frame has no unwind table. So any error ended the agent-only binary on a machine with that variable, in a running agent too.
+
+Keeping only libgcc's tables failed: lld discarded them whatever the `EXCLUDE_FILE` pattern. The link now replaces `_Unwind_Backtrace` with a function that reports
+no frame, and the size is unchanged. `tools/check-agent-binary` sets the variable, provokes an error, and accepts only status 1.

@@ -52,3 +52,7 @@ The parts were built together. Each row names the test that was written for the 
 - A kernel does not tell whether a server that aborts had read its input. `upload_loss_is_reported_after_an_abort_by_the_server` and
   `response_to_a_delivered_request_ends_with_a_fin_although_its_sender_aborted` show the agent the same events, so only one can pass.
   A message with the number of bytes that the server's kernel took would not separate them, and was not built.
+- Reading ahead unblocks the writer, so the limit of 24 MiB does not show that it is unfinished. A model tester found this with random stops, in 1 of 120 streams.
+  With a half-closed reader, uploads of 30, 32 and 34 MB ended cleanly for the client while the server got 129 kB and a reset. Those of 12 to 28, 36 and 48 MB passed.
+  Every limit has such a window, as wide as the buffers of the writer's agent. This one is not inherent: the stopping agent could tell its peer, which would reset
+  each writer whose FIN it lacks and send the rest of the other streams. That needs a new message, and is not built.

@@ -48,3 +48,22 @@ connects a node whose only root expired six rotations ago.
 
 Peers ignore expiry altogether. Otherwise a cluster that was off past the expiry, or whose clocks were
 wrong, could not elect the leader that would replace the root.
+
+## A certificate for the controller's host
+
+A model tester found that Python's `requests` fails on the certificate's name. The first guess was to add `--host` to the leaf. That cannot work: every
+existing root has name constraints that permit only `ceview.internal` and `localhost`, and one name outside them invalidates the whole leaf, also for
+clients of 0.4.0.
+
+| option | why not |
+|---|---|
+| a root without constraints | operators import it in browsers, and its key is in every backup |
+| the hosts in the stored root | each join or move would need a rotation, which every node then downloads |
+| a second root for hosts, under another name | old anchors could not follow a rotation without a second stored chain |
+| **the same root issued again on request, with the members' hosts permitted, and a second leaf chosen by SNI** | chosen: no stored format changes, and a controller gets its leaf at its next start |
+
+A permitted DNS name includes its subdomains, so the host `one` would permit the top-level domain `.one`. The anchor therefore excludes `.HOST`, unless another
+permitted name lies below it. A cross-certificate no longer has constraints of its own: those of the client's anchor apply to the whole chain. Listing the hosts
+there would have put text from `controller.toml` into the chain that every node verifies.
+
+The operator's file keeps the narrow root. Each issue has a new signature, so `refresh-config` would rewrite the file every time.

@@ -76,4 +76,4 @@ A takeover of one device takes 0.52 to 0.69 s, nearly all of it the 0.6 s withou
 ## Not covered
 
 The model check has no gateway. The simulation has two, whose claims a script decides (`simulation/devices.rs`), and `tools/promise_check/devices.py`
-kills real ones. Neither has a handover of copies, which only `system_tun/devices.rs` and the unit test in `gateway/handover.rs` cover.
+kills real ones. Neither has a handover of copies, which has [a model check of its own](client-key-retirement.md#the-handover-of-copies) and system tests.

@@ -10,7 +10,8 @@ lacked their new keys. And a site without a controller could not fail over at al
 Faster heartbeats would cost each controller a TLS record for each, and cannot tell a dead uplink from a dead controller. The active gateway instead sends a
 62-byte query to one relay every 200 ms, and to all of them every 100 ms once one is unanswered. After 600 ms of silence its beacon says so. The standby then
 probes too, and claims after 300 ms of answers. A standby whose own probes have failed in the last 10 s does not, because after a shared outage either gateway
-can notice the return first.
+can notice the return first. That did not cover a standby's first outage: its probes had never been answered, so their failure did not count. A model's test
+saw the resulting takeovers, which reset the connections between devices.
 
 That is 5 x 2 x 90 bytes a second, or 78 MB a day, so `--metered` does not probe.
 
@@ -43,3 +44,13 @@ discards the copies and the originals resume. Without the standby's word, the ac
 earlier instance (R28). A file records the handover, so that a restart does not resume the originals. No gate changed.
 
 What remains is the time until the handover: a gateway that fails together with the uplink leaves no copies. Twin nodes are the design that would close it.
+
+## UDP flows
+
+A stream under a one-way rule stopped at a takeover, because the new gateway did not know who had opened it.
+
+| option | why not |
+|---|---|
+| Ask the peer, as for TCP | No socket confirms the answer, so a peer could call any datagram a reply and reach any port of the device |
+| Tickets that the peers keep | Their times belong to one machine's boot, and each flow would cost its peer a message |
+| **The mirror has each device's newest 32 UDP flows** | Chosen. The active gateway already reads every node once a second. A flow of the last second is still lost |

@@ -13,12 +13,30 @@ without a cost to rule changes or to metered links.
 | Stage the policy on the nodes, as Calico does | none | sees only traffic after the staging | Not built |
 | Nodes keep a record, and a dry run asks for it | none | current | Chosen |
 
-The price is that a pair of offline nodes cannot be asked, and that an agent forgets its record when it restarts. The
-output names both kinds of node. Writing the record to disk was left out: the other end still has it.
+The price is that a pair of offline nodes cannot be asked. The output names them, and the nodes whose [stored record](#across-restarts) is too short.
 
 A flow's entry has the time of its last packet. It is folded into a list for its peer when it leaves the table, so the
 packet path has one more store and no lookup. That list keeps 256 services; a port scan shortens the period that the
 node reports as complete, and takes no more memory.
+
+## Across restarts
+
+The first version kept the record in memory, because the other end also has it. But scanners swap batteries and servers reboot. One pair of
+which both ends had restarted that day made `--max-ended` refuse any limit.
+
+| option | objection |
+|---|---|
+| Count such a pair as one connection | A pair can have any number, so the limit would be a guess |
+| Add the uses to the flow file | That file is never synced, and counts for one boot only |
+| Add them to the node's database | Its commits gate acknowledgements and keys |
+| A file of its own, which is replaced and synced | Chosen |
+
+The agent answers its own query every 2 s, plus 1 ms for each use, so a hub scans in the same bounded calls as for a dry run. It writes only if
+a service is new or its last use has moved by 15 minutes, which is 96 writes a day for one busy service. After a crash each use therefore counts as
+15 minutes later than stored. A failed write deletes the file, which would otherwise claim to be complete.
+
+The controller took the end with the shorter record for the one that had restarted, and so knew which connections were closed. A report now has
+the uptime for that.
 
 ## Whom to ask
 

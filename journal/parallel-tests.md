@@ -31,3 +31,30 @@ It stays, because the cost is small.
 
 The first run on an idle machine did find a race: in 3 of 32 runs, a datagram that was sent while its revoked peer's flows were suspended got no ICMP
 error. With the fix, 64 of 64 runs passed.
+
+## With 2,178 tests
+
+A fresh machine took 1,017 s. The tests ran from 284 to 697 s. The builds at idle priority started with them and got little CPU, so the agent-only binary was
+ready at 855 s, and the black-box check ran last. The model check was a likely reason: it reserves three slots, and starts 65 threads.
+
+| change | purpose |
+|---|---|
+| Every build starts at once, and only those of the tests have the normal priority | The others use the cores that the test build's longest chain of crates leaves idle |
+| The release build precedes the idle ones, and the black-box check starts when it ends | The check's 200 s lie within the tests |
+| The simulations and model checks run under `nice` | Their threads no longer compete with tests that measure gaps |
+| The failed steps' output is repeated last | Only the end of a log was kept, and the cause of a failure was before it |
+
+Their gains were not measured apart.
+
+Tests that had failed on a loaded machine were repeated on 32 shared cores:
+
+| test | load average | failed | margin |
+|---|---|---|---|
+| `faults/relays.toml`, `faults/staged-rules.toml`, release build | 130 to 170 | 0 of 20 each | |
+| the three tests of `system_tun/reload.rs` | 135 and more | 0 of 14 | |
+| all of `reload.rs` | 240 to 280 | 0 of 6 | |
+| a client's failover | 160, and over 200 | 0 of 2, and 1 of 2 | 0.7 and 1.2 s of 2 s at 160; 3.2 s at 250 |
+| 1,000 devices | over 200 | 2 of 3 | 1.6 and 1.7 s of 30 s on 16 cores with priority |
+
+Only a starved machine failed them, so none was changed. The test of 1,000 devices opens 10,000 connections a second and gives each 0.5 s, which probably keeps a slow gateway
+overloaded.

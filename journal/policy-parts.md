@@ -33,6 +33,17 @@ Such code has to call `get_rules_in_force`.
 
 A renumber adds a version to each part's history, but only that of `main` holds the plan. Otherwise a snapshot would have it once for each part.
 
+## A file applied to the wrong part
+
+An admin who forgot `--part` replaced `main` with a team's file.
+
+| option | objection |
+|---|---|
+| Record each file's part beside the configuration | Built first. It missed a copy, a pipe, a git checkout and a second configuration file |
+| Refuse a text that resembles another part more than its target | A guess, and it misses an empty part. Not built |
+| Let the controller insert the name | The file in git still lacks it, and no longer equals the saved text. Not built |
+| A file of a part other than `main` must have `"part"` | Chosen. Every text that a part has ever had, the initial one too, is refused elsewhere |
+
 ## Retags
 
 | option | objection |
@@ -57,11 +68,24 @@ An edit is now tested at each prefix of the queue of `main`. Those are all the r
 tags is refused. Testing at each start instead would hold `main` for a team's rule. The cost is one incremental parse and up to one test run for each
 queued change of `main`, and was not measured.
 
+## Subnets in a part
+
+No node gets an automatic address in a subnet that a rule names, so two `src` subnets of one team could stop every enrollment.
+
+| option | objection |
+|---|---|
+| Assign an address in a part's subnet when no other is free | The new node silently gains that part's access |
+| Allow only subnets that an admin has named | A team could not select a site by its subnet without a ticket |
+| The parts together may withhold half of the free addresses | Chosen. The entry repeats the check, because edits of two parts do not conflict. Enrollments can still use up the other half, and the error then names the parts |
+
 ## Checks
 
 The oracle and the history checker keep one range of versions for each part, and accept a flow that some part's range allows. The model check and the
 simulation report P2 without `Gate::PartQueue` and without `Gate::RetaggedParts`. The checker is tested on written histories: a flow that only another
 part's open change would excuse, and a change that waits for another part.
+
+scenarios/faults/long/day-parts.toml expects that every rule change outside two parts completes within 3 s, of which 2 s are the drain. The servers of site 3
+are dead, and site 7 is isolated for 20 s. In one run of a development build with 200 nodes, 21 of 622 changes were late or still open, all in those two parts.
 
 ## Cost
 

@@ -325,3 +325,25 @@ Each seed had 60 s of random changes and faults, with one agent of 0.2.0, at loa
 | 7cea5d5 | 9 | 54008 |
 
 Every run with the new sequence gave each of the nine addresses to another node.
+
+## A failure in CI
+
+Seed 1 failed on an otherwise idle machine, and CI's output had lost the cause. Repetitions of that seed found two mistakes of the check, and none of the
+product. The first is the likely cause, because it needs no load.
+
+| | runs | symptom | cause | correction |
+|---|---|---|---|---|
+| 10 | 3 of 17 | P4: a dial to a `--tun` node's new address timed out | Seed 1 renumbers while that node's disk is full. R27 closes an unstored range, so the node sends no reply to it, and it does not switch. The check knew that rule only for the dialing end, and a random dial hit the address in few runs | `Timeline.closed_ranges` serves both ends. A range that the node had stored before the fault is not closed, which the self-test now requires |
+| 11 | 1 of 17 | P4: a `--tun` node refused a dial to a new range 0.1 s after its status had shown the range | The kernel is [configured on another thread](kernel-configuration-thread.md), and R27 promises the route by the acknowledgement | The route is due once `node list` shows that acknowledgement, and after 2 s at the latest. The same holds for a packet to the gateway, which may explain seed 53013 |
+
+A deadline switches a node to a closed range, which costs its traffic by design. No run had that case, and the check would have reported it. It now counts as the
+node's fault from the switch until the disk has space.
+
+I first suspected the dial throttle, the admission pacer and the build that ran beside the check. CI's times ruled out the build: the check had ended 320 s after
+the tests, and 162 s after the last build.
+
+Starvation does fail a run. With a few cores for six runs and two builds, 10 of 12 failed with gaps or refusals just over 2 s, while the check's own thread stalled for up to 1.5 s.
+So did one run with an equal share at a load average of 270. `.ci/run` therefore gives the check priority.
+
+With both corrections and with priority, 70 of 70 runs passed, at load averages of 85 to 325: 49 of seed 1, and 21 of other seeds. The longest gap of a run had
+a median of 0.78 s. The worst was 1.36 s, on the relayed node's TCP flow when its relay lost power.

@@ -85,3 +85,29 @@ An accept step that names only the two ranges, and lets each node shift the addr
 
 Its meshes have two or three nodes, so no step had ever been cut. `with_single_node_waves` limits a wave to one owner, in `keys-waves`, `addresses-waves` and four of the full
 configurations. Those waves are too small to take credit, which only delays a wave, and has tests of its own in `tests/it/waves.rs`.
+
+## What a trace of the waves showed
+
+We expected the constants to be wrong. A build that logged each wave ran a rotation of 40,000 nodes, 38,000 of them control-only, in three regions with 50,000 packets a second. It took 2.9 s.
+The window grew from 14,000 to 70,000 within 0.45 s, so `TARGET_DELAY` and `MIN_WINDOW_PER_REPLICA` were not the limit, and stay.
+
+| finding | change |
+|---|---|
+| The requests for keys took 1.3 s. A replica committed 1,024 offers at a time, and the one with a third of the nodes needed 95 ms for a commit. At 165,000 sessions that is 15 s | A batch has up to four parts in flight. They share its sequence number and no node, so the state machine did not change |
+| The pacer counted each request as a packet, which allows 20,000 a second | It counts a quarter |
+| Most waves were answered in 200 ms, and twenty in a row in 400-730 ms. Little's law bounds the mean, so prompt replicas gave credit for a slow one's queue | The window stays at its minimum while over 4,096 updates are older than 200 ms |
+| The leader sends each offer to every follower, and the minimum window grew with their number: 16 MB, or 230 ms of its interface, with 16 controllers (by arithmetic) | A request weighs as much as there are followers |
+
+Rejected on paper: a lane for offers like that of acknowledgements, because a late copy could give a node the keys of an earlier instance; a chain of batches that `apply` checks, which needs a new
+refusal and its retry; and a window for each replica, which takes an intersection for each replica, wave and entry.
+
+## A rotation that saturated `apply`
+
+On 71 real machines, a rotation of 500,000 full agents did not finish. Sixteen replicas committed 800 to 1,100 entries a second, the slower ones fell 3,000 entries behind and sent their nodes away.
+Credit did not slow it: a wave that nobody answers expires after 1 s, so 65,000 updates a second went on whatever the lag was.
+
+| change | reason |
+|---|---|
+| One unanswered wave while a replica's last report is older than 600 ms | A replica reports again only once it has applied its last batch, so the log already shows its lag. One wave and not none, or a cluster with slow disks would never finish. A failed replica slows a transition for up to `replica_timeout` |
+| Batches are 3 ms further apart for each controller beyond five, and at least half the median apply delay | Each entry has a fixed cost on every replica. Sixteen propose at most 370 batches of acknowledgements a second instead of 1,600, and `enforced` can be 33 ms later |
+| A snapshot is followed by a pause of at least four times its duration | They ran a third to a half of the time. A restart under full load can now replay five times that duration instead of two |

@@ -72,3 +72,7 @@ caused that gap is not known.
 With two cores, a gateway carried 0.74 to 0.98 Gbit/s for a stock client, and wireguard-go 0.38 to 0.46: 1.7 to 2.2 times as much in the six pairs of runs.
 For each CPU second it carried 2.9 to 3.7 times as much, and it used under one of its two cores. So the client's own wireguard-go is probably the limit.
 That is Debian's release of 2022, which has no segmentation offload. A newer one was not measured.
+
+A later run tested that guess with four clients. Ceview went from 0.60-0.75 to 1.66-2.70 Gbit/s, and wireguard-go only from 0.39-0.45 to 0.43-0.51. So
+wireguard-go's gateway was saturated by one client, and Ceview's was not. A profile with four clients has 25 to 27% in the two ciphers, 38 to 44% in the kernel,
+4 to 6% in copies, and no other function above 2.2%. Nothing in it would double one client's rate, so the path was left unchanged.

@@ -17,7 +17,13 @@ fallback delays the confirmation. Every other session on the old key has an init
 | An owner that has confirmed stops falling back | It cannot reach a straggler |
 | A tag of one bit | After a resync, an offline peer can have switched to a key that the owner has lost |
 
-**Tests.** `tests/data_plane/key_fallback.rs` in `ceview-tunnel`.
+**An owner of 0.4.0** sets no tag. Every other initiation now carries a constant, so a peer that has switched recognizes the missing tag. It does not
+answer, and initiates to the new key itself, on which the owner listens whether or not it has switched. After 1 s without a session it answers after all,
+because an owner that has lost the new key looks the same. That owner's first tunnel to such a peer is 1.2 s later than before. With 3 s it lost packets.
 
-**Still open.** An agent of 0.4.0 neither sets nor reads the tag, so the race remains on its tunnels. One in 50,000 of its initiations
-from a replaced key matches the tag by chance, and is ignored until it sends a new one.
+**Tests.** `tests/data_plane/key_fallback.rs` in `ceview-tunnel`. The simulation checks at each step that no tunnel sends on a key that both ends have
+confirmed (`simulation/old_keys.rs`).
+
+**Still open.** A peer of 0.4.0 can answer a fallback, apply the switch and confirm before the first packet arrives. Its response equals a straggler's, and the
+owner's confirmation is committed by then, so the owner can do nothing. Waiting another round before using the fallback would only move that window, and would
+delay every straggler. Of the initiations of 0.4.0 from a replaced key, one in 50,000 matches the tag by chance and is ignored until the next, and one in 1,000 matches the constant.

@@ -28,8 +28,7 @@ The table has the longest echo in seconds, in runs of 60 s with three controller
 | four downloads | 11 to 36 | 12 | 2.5 |
 | 200 kbit/s of UDP, inbound | 37 to 38 | 12 | 2.6 |
 
-**Still open.** The third cause remains, so `a_saturated_link_without_udp_delays_no_other_connection_beyond_the_limit` is expected to
-fail. With UDP, the same test saw no late echo in 40 s.
+The third cause remained until the fair queue below. With UDP, the same test saw no late echo in 40 s.
 
 **Failed attempts.** A tunnel ignored probes through another relay while its own had delivered within 400 ms, and answered them on its own
 relay first. In downloads it still moved 12 to 29 times a minute, with pauses of up to 22 s, because the stalls last longer than that. A
@@ -48,10 +47,30 @@ in runs of 60 s beside two transfers, with a queue of 0.5 s. Each cell has one r
 
 One controller rules out the third cause, so a fix for that cause alone cannot meet the limit. The best version still exceeds it. It also
 reorders the packets of one flow, needs a write for each large frame, and gives up BBR, which keeps a deep queue short for generations
-(`../relay-routes.md`). It was not kept. A queue for each flow has not been tried: a relay cannot tell flows apart without a new frame field.
+(`../relay-routes.md`). It was not kept.
 
 **Tests.** In `ceview-proto`, these failed without the fix: `small_frames_outlive_the_large_ones_of_a_saturated_connection`,
 `a_queue_that_large_frames_have_filled_takes_a_small_one` and `a_stalled_connection_holds_few_unsent_bytes`.
 
 **Cost.** A backlog has up to one partly filled segment for each 2 KiB, also on an agent's other connections. The rate on a fast link was
 not measured.
+
+## A queue for each flow
+
+Both earlier attempts left TCP free to fill the link's queue until it dropped a segment, and every flow then waited for the retransmission.
+
+**Fix.** Two parts, which were measured only together.
+
+- A send window keeps the backlog in the sender. It is what the kernel has counted as acknowledged in the last 300 ms. Credits from the receiver would
+  need both ends upgraded and a frame in return. The kernel's counters need neither, but have to be polled, and show only the first hop through an HTTP proxy.
+- The backlog is a fair queue. The flow's label takes the lowest byte of the frame's nanosecond timestamp, so no frame grows and a relay of 0.4.0 accepts it.
+  A relay reads it only from agents with the capability, because random labels would reorder the others' flows.
+
+Pings and queries are a flow of their own, so a backlog no longer looks like a failed relay.
+
+A horizon of two round trips and 100 ms alone would yield to any queue that another program keeps on the link, as every limit by delay does. The minimum of 300 ms
+tolerates more, and still fits the test's queue of 0.5 s. Beyond it a relayed transfer does yield. That case, and the rate on a fast link, were not measured on real sockets.
+
+**Tests.** `a_saturated_link_without_udp_delays_no_other_connection_beyond_the_limit`, which was an expected failure, passes: no echo took 2 s in 120 s beside
+two transfers in each direction. `a_transfer_fills_the_link_and_queues_under_half_a_second` runs the window on a model of a link, and
+`each_flow_has_its_own_queue_at_the_node_and_at_the_relay` follows a label through the relay.

@@ -89,6 +89,18 @@ while most controllers are down, until a query finds them again.
 overlaps a backlog now shows nothing: `a_hub_whose_socket_overflows_at_its_start_publishes_no_relay`. A model tester found that one backlog
 then hid a filter for good. A round that is sent after the last backlog now counts (`a_filter_of_udp_is_detected_once_the_socket_backlog_has_ended`, which failed before).
 
-**Still open.** First contact still takes up to 6 s if the filter begins after the node's queries, if its socket has a backlog during each round, or if half the relays are at its site.
-Repeating the queries would cost every idle public node bytes, and still leave their interval. That was not tried.
-`a_node_is_reachable_in_time_after_its_udp_is_limited_to_one_relay` is expected to fail.
+## A filter that begins later
+
+**Symptom.** First contact still took up to 6 s if the filter began after the node's queries, if its socket had a backlog during each round, or if half
+the relays were at its site.
+
+**Options.** Repeating the queries costs every idle public node bytes, and still leaves their interval. Publishing the relay whenever a peer reports the node
+would make every slow hub do so. Both try to detect the firewall, and the sender only has to learn one relay that works.
+
+**Fix.** A node that is asked for a keepalive sends it once its home has answered. That relay sends an empty delivery to the peers that had asked, up to 32,
+and each repeats its initiation or ping there. The delivery can be forged, so it counts once in a retry round. First contact takes 0.88 s.
+
+**Cost.** Nothing for an idle node. A slow hub without a socket backlog gets up to 32 more initiations for each request, of which there are two a second for each relay.
+
+**Tests.** `a_node_is_reachable_in_time_after_its_udp_is_limited_to_one_relay`, which was an expected failure, and
+`forged_reports_of_a_keepalive_cause_one_initiation_in_a_round`.

@@ -40,7 +40,7 @@ groups:
           description: "`ceview controller status` gives the reason."
 
       - alert: CeviewChangeNotEnforced
-        expr: max by (job, kind) (ceview_oldest_unenforced_change_age_seconds{kind=~"policy|revocation"} and on (instance) ceview_has_leader == 1) > 60
+        expr: max by (job, kind) (ceview_oldest_unenforced_change_age_seconds{kind=~"policy|revocation|access"} and on (instance) ceview_has_leader == 1) > 60
         labels:
           severity: page
         annotations:
@@ -48,7 +48,7 @@ groups:
           description: "`ceview change show ID` names what it waits for."
 
       - alert: CeviewRuleChangeOpen
-        expr: max by (job, kind) (ceview_oldest_open_change_age_seconds{kind=~"policy|revocation"} and on (instance) ceview_has_leader == 1) > 600
+        expr: max by (job, kind) (ceview_oldest_open_change_age_seconds{kind=~"policy|revocation|access"} and on (instance) ceview_has_leader == 1) > 600
         labels:
           severity: ticket
         annotations:
@@ -115,6 +115,49 @@ groups:
         annotations:
           summary: "Over a fifth of the nodes are offline or cut off"
           description: "`ceview node list --state offline` shows whether they share a site."
+
+      - alert: CeviewSiteOffline
+        expr: max by (job, site) (ceview_site_offline_seconds and on (instance) ceview_has_leader == 1) > 300
+        labels:
+          severity: page
+        annotations:
+          summary: "No node of site {{ $labels.site }} has been connected for {{ $value | humanizeDuration }}"
+          description: "Its uplink or its power has failed. `ceview site list` shows when its leases end."
+
+      - alert: CeviewSiteLeasesEnding
+        expr: min by (job, site) (ceview_site_lease_remaining_seconds and on (instance) ceview_has_leader == 1) < 7200 and max by (job, site) (ceview_site_offline_seconds) > 300
+        labels:
+          severity: page
+        annotations:
+          summary: "The first node of the isolated site {{ $labels.site }} stops forwarding in {{ $value | humanizeDuration }}"
+          description: "Only a connection to a controller renews its leases."
+
+      - alert: CeviewSiteDegraded
+        expr: 0 < max by (job, site) (ceview_site_live_nodes / ceview_site_nodes and on (instance) ceview_has_leader == 1) < 0.5
+        for: 15m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the nodes of site {{ $labels.site }} are live"
+          description: "`ceview node list --site {{ $labels.site }} --state offline` lists the others."
+
+      - alert: CeviewManySitesOffline
+        expr: max by (job) (ceview_unlabeled_offline_sites and on (instance) ceview_has_leader == 1) > 0
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: "{{ $value }} more sites are offline than have alerts of their own"
+          description: "`ceview site list --state isolated` and `--state stopped` list all of them."
+
+      - alert: CeviewRelayDown
+        expr: max by (job, relay) (ceview_relay_up) == 0
+        for: 2m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Relay {{ $labels.relay }} is connected to no controller"
+          description: "Its nodes use other relays. Start it, or run `ceview relay remove`."
 
       - alert: CeviewAuthorityExpiring
         expr: min by (job) (ceview_authority_expiry_timestamp_seconds) - time() < 90 * 86400

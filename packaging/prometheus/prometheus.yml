@@ -10,8 +10,9 @@ scrape_configs:
       # The output of: ceview token create --operator prometheus --read-only
       credentials_file: /etc/prometheus/ceview-token
     tls_config:
-      # The `trust_anchors` value of the operator's configuration file.
+      # The output of: ceview controller trust-anchor
       ca_file: /etc/prometheus/ceview-ca.pem
+      # Also verifies a controller that has joined since, or that runs release 0.4.0.
       server_name: controller.ceview.internal
     static_configs:
       - targets:

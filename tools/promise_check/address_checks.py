@@ -2,11 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from math import inf
 from typing import NamedTuple
 
 from .fleet import FLOWS, TUN_NODES
-from .history import Dial, Violation
+from .history import Dial, Observation, Violation
 from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS, list_proxy_faults
 from .timeline import WRITE_RETRY_SECONDS, Timeline
 from .traffic import SOCKET_TIMEOUT_SECONDS
@@ -53,7 +54,7 @@ def check_dials(timeline: Timeline) -> Iterator[Violation]:
             yield Violation("P2", f"{description}: {dial.responder} answered")
         elif timeline.is_impaired(
             (dial.source, *past_owners), dial.start - 1, dial.end
-        ) or _is_range_unstored(timeline, dial, assignments[dial.address]):
+        ) or _is_range_closed(timeline, dial):
             continue
         elif dial.responder != dial.destination and _is_address_valid(timeline, dial):
             yield Violation("P4", f"{description}: valid, but got {dial.responder or dial.error}")
@@ -67,17 +68,40 @@ def check_dials(timeline: Timeline) -> Iterator[Violation]:
             yield Violation("R16", f"{description}: slow refusal of a retired address")
 
 
-def _is_range_unstored(timeline: Timeline, dial: Dial, assignments: list[Assignment]) -> bool:
-    """R27: a `--tun` node refuses a flow in a range that a full disk has kept it from storing."""
-    disks = [fault for fault in timeline.history.faults if fault[:2] == ("disk", dial.source)]
-    return (
-        dial.source in TUN_NODES
-        and (dial.error or "").startswith("PermissionError")
-        and any(
-            disk.start < assignment.start < dial.end and dial.start < disk.end + WRITE_RETRY_SECONDS
-            for disk in disks
-            for assignment in assignments
+def _is_range_closed(timeline: Timeline, dial: Dial) -> bool:
+    """R27: in a closed range the source refuses a flow, and the destination does not answer."""
+    is_refused = dial.error.startswith("PermissionError")
+    is_unanswered = dial.responder in (None, dial.destination) and (
+        dial.end - dial.start > SOCKET_TIMEOUT_SECONDS
+    )
+    return any(
+        (node == dial.source if is_refused else is_unanswered and node == dial.destination)
+        and dial.address == renumber.addresses.get(dial.destination)
+        and max(disk.start, renumber.start) < dial.end
+        and dial.start < disk.end + WRITE_RETRY_SECONDS
+        for node, renumber, disk in timeline.closed_ranges
+    )
+
+
+def _has_address_in_range(status: Observation, address: str) -> bool:
+    """Whether the node of `status` has an address in the /24 of `address`."""
+    prefix = address.rpartition(".")[0] + "."
+    return any(it.startswith(prefix) for it in status.value["addresses"])
+
+
+def _is_route_pending(timeline: Timeline, node: str, address: str, time: float) -> bool:
+    """R27: a `--tun` node's status shows a new range before its kernel has the route. The route
+    must exist once the node has acknowledged that generation, and after MAX_GAP_SECONDS."""
+    return node in TUN_NODES and any(
+        after.end < time < after.end + MAX_GAP_SECONDS
+        and _has_address_in_range(after, address)
+        and not _has_address_in_range(before, address)
+        and all(
+            row["generation"] < after.value["generation"]
+            for listing, row in timeline.iterate_rows(node)
+            if listing.end < time
         )
+        for before, after in pairwise(timeline.observations[node])
     )
 
 
@@ -95,9 +119,8 @@ def _is_refusal_late(timeline: Timeline, dial: Dial) -> bool:
 def _has_left_range(timeline: Timeline, dial: Dial) -> bool:
     """Whether the source had an address in the dialed /24 before, and none during the dial. It then
     needs no controller for the refusal."""
-    prefix = dial.address.rpartition(".")[0] + "."
     reads = [
-        (status.end < dial.start, any(it.startswith(prefix) for it in status.value["addresses"]))
+        (status.end < dial.start, _has_address_in_range(status, dial.address))
         for status in timeline.observations[dial.source]
         if status.start < dial.end
     ]
@@ -124,6 +147,8 @@ def _is_address_valid(timeline: Timeline, dial: Dial) -> bool:
         ):
             return False
         known_keys.append({key for view in views for key in view["public_keys"]})
+    if _is_route_pending(timeline, dial.source, dial.address, dial.start):
+        return False
     # A replacement keeps the name and the address, but is another node, which the source must know.
     replacements = (it for it in timeline.history.faults if it[:2] == (dial.destination, "replace"))
     if known_keys[0].isdisjoint(known_keys[1]) and any(
@@ -165,5 +190,6 @@ def check_leaks(timeline: Timeline) -> Iterator[Violation]:
                 for address in view["addresses"]:
                     known_since.setdefault((node, address), end)
     for node, address, time in timeline.history.leaks:
-        if known_since.get((node, address), inf) < time < timeline.history.end:
+        is_known = known_since.get((node, address), inf) < time < timeline.history.end
+        if is_known and not _is_route_pending(timeline, node, address, time):
             yield Violation("R27", f"{node}: sent to {address} in clear text at {time:.2f} s")

@@ -144,10 +144,9 @@ def check_retirement(timeline: Timeline) -> Iterator[Violation]:
 def check_cut_offs(timeline: Timeline) -> Iterator[Violation]:
     """P4 and R18: a cut-off needs a fault, and an expired deadline, an expired lease or a loss."""
     deadlines = [
-        (request.start + float(argument[len("--deadline=") : -1]), request.change_id)
+        (request.get_deadline(), request.change_id)
         for request in timeline.history.submissions
-        for argument in request.arguments
-        if argument.startswith("--deadline=") and request.change_id is not None
+        if request.change_id is not None
     ]
     for node in NODES:
         for (before, old), (after, new) in pairwise(timeline.iterate_rows(node)):

@@ -45,6 +45,13 @@ class Submission(NamedTuple):
     retags: dict[str, list[str]]
     marker: str
 
+    def get_deadline(self) -> float:
+        """Returns the earliest time at which its `--deadline` expires, or `inf` without one."""
+        for argument in self.arguments:
+            if argument.startswith("--deadline="):
+                return self.start + float(argument.removeprefix("--deadline=").removesuffix("s"))
+        return inf
+
 
 class Observation(NamedTuple):
     """A successful read. `subject` is `changes`, `nodes`, `policy`, `open_flows`, `address_map`,

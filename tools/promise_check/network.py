@@ -31,7 +31,7 @@ def _run_ip(*commands: str) -> None:
     subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
-def _run_nft(ruleset: str) -> None:
+def run_nft(ruleset: str) -> None:
     subprocess.run(["nft", "--file", "-"], input=ruleset, text=True, check=True)
 
 
@@ -55,7 +55,7 @@ def set_controller_silent(host: str, is_silent: bool) -> None:
     """Drops whatever `host` sends, also the resets that would announce the end of its process."""
     table = f"table ip silence_{CONTROLLER_HOSTS.index(host)}"
     chain = f"chain output {{ type filter hook output priority filter; ip saddr {host} drop; }}"
-    _run_nft(f"{table} {{ {chain}; }}" if is_silent else f"delete {table}")
+    run_nft(f"{table} {{ {chain}; }}" if is_silent else f"delete {table}")
 
 
 def get_machine_host(index: int) -> str:
@@ -121,7 +121,7 @@ class Machine:
             }}
         }}"""
         with self.enter():
-            _run_nft(ruleset)
+            run_nft(ruleset)
 
     def block_direct_paths(self, has_udp: bool) -> None:
         """Drops all UDP or, if `has_udp`, lets it reach only the controllers, through a NAT."""
@@ -144,4 +144,4 @@ class Machine:
         }}"""
         _run_ip(f"neighbour add {NAT_HOST} lladdr {self.mac_address} dev bridge0")
         with self.enter():
-            _run_nft(ruleset)
+            run_nft(ruleset)

@@ -103,6 +103,10 @@ def _falsify_addresses(history: History) -> Iterator[tuple[Check, str, History]]
     dial = Dial("n0", "n1", current, end - 6, end - 5, None, "")
     yield checks.check_dials, "P4", replace(history, dials=[dial])
     yield checks.check_dials, "P2", replace(history, dials=[dial._replace(responder="clone")])
+    # A full disk closes no range that the node had stored before.
+    unanswered = dial._replace(start=end - 7, end=end - 2.5)
+    faults = [Fault("disk", "n1", unanswered.start, end)]
+    yield checks.check_dials, "P4", replace(history, dials=[unanswered], faults=faults)
     yield checks.check_leaks, "R27", replace(history, leaks=[Leak("n0", current, end - 0.001)])
     assignments = checks.list_assignments(timeline)
     owned = (address for address, rows in assignments.items() for it in rows if it.node == "n1")

@@ -14,6 +14,7 @@ from .fleet import (
     RELAYED_NODE,
     SHORT_LEASE_NODE,
     SHORT_LEASE_SECONDS,
+    TUN_NODES,
     get_fixed_tags,
     is_allowed,
 )
@@ -44,6 +45,17 @@ class Renumber(NamedTuple):
     end: float
     is_aborted: bool
     addresses: dict[str, str]
+    generation: float
+    deadline: float
+
+
+class ClosedRange(NamedTuple):
+    """R27: the `--tun` node may lack the range of `renumber` on its full disk. It then sends
+    nothing to that range, not even a reply."""
+
+    node: str
+    renumber: Renumber
+    disk_fault: Fault
 
 
 class Timeline:
@@ -60,6 +72,7 @@ class Timeline:
         self._index_changes()
         self.versions = self._build_versions()
         self.renumbers = list(self._iterate_renumbers())
+        self.closed_ranges = list(self._iterate_closed_ranges())
         self._reports = {node: self._list_reported_generations(node) for node in NODES}
         self.outages = [fault for fault in history.faults if fault.target.startswith("controller")]
         self.impairments = {node: self._list_impairments(node) for node in NODES}
@@ -104,12 +117,27 @@ class Timeline:
         return versions
 
     def _iterate_renumbers(self) -> Iterator[Renumber]:
-        starts = {request.change_id: request.start for request in self.history.submissions}
+        requests = {request.change_id: request for request in self.history.submissions}
         for read in self.observations["address_map"]:
             change_id = read.value["id"]
-            is_aborted = self.changes.get(change_id, {}).get("state") == "aborted"
-            end = self.ended.get(change_id, inf)
-            yield Renumber(starts[change_id], end, is_aborted, read.value["addresses"])
+            change, request = self.changes.get(change_id, {}), requests[change_id]
+            yield Renumber(
+                request.start,
+                self.ended.get(change_id, inf),
+                change.get("state") == "aborted",
+                read.value["addresses"],
+                change.get("generation") or inf,
+                request.get_deadline(),
+            )
+
+    def _iterate_closed_ranges(self) -> Iterator[ClosedRange]:
+        for fault in self.history.faults:
+            if fault.target == "disk" and (node := fault.kind) in TUN_NODES:
+                statuses = [it.value for it in self.observations[node] if it.end < fault.start]
+                stored_generation = statuses[-1]["persisted_generation"] if statuses else 0
+                for renumber in self.renumbers:
+                    if renumber.start < fault.end and renumber.generation > stored_generation:
+                        yield ClosedRange(node, renumber, fault)
 
     def iterate_rows(self, node: str) -> Iterator[tuple[Observation, Any]]:
         """Yields the row of `node` in each `node list`."""
@@ -143,6 +171,7 @@ class Timeline:
         """Extends each fault of `node` until it has recovered, which check_recovery bounds."""
         faults = [fault for fault in self.history.faults if fault.target == node]
         faults += self._iterate_full_disk_cut_offs(node)
+        faults += self._iterate_forced_switches(node)
         if node == SHORT_LEASE_NODE:
             faults += self.outages
         if node == RELAYED_NODE:
@@ -151,7 +180,7 @@ class Timeline:
         return [fault._replace(end=self.find_recovery(node, fault.end)) for fault in faults]
 
     def _iterate_full_disk_cut_offs(self, node: str) -> Iterator[Fault]:
-        """R4: only keys need the disk, so it impairs a node only once a rotation has cut it off."""
+        """R4: keys need the disk, so it impairs a node once a rotation has cut it off."""
         disks = [fault for fault in self.history.faults if fault[:2] == ("disk", node)]
         rotations = [it for it in self.history.submissions if it.kind == "key_rotation"]
         for (before, old), (after, new) in pairwise(self.iterate_rows(node)):
@@ -165,6 +194,16 @@ class Timeline:
             ):
                 for disk in disks:
                     if disk.start < after.end and before.start < disk.end + WRITE_RETRY_SECONDS:
+                        yield Fault(node, "full_disk", before.start, max(disk.end, after.end))
+
+    def _iterate_forced_switches(self, node: str) -> Iterator[Fault]:
+        """R27: a deadline, and nothing else, switches a node to a range that is closed to it."""
+        for closed_node, renumber, disk in self.closed_ranges:
+            if closed_node == node:
+                new_address = [renumber.addresses.get(node)]
+                for (before, old), (after, new) in pairwise(self.iterate_rows(node)):
+                    is_switch = old["addresses"][:1] != new_address == new["addresses"][:1]
+                    if is_switch and renumber.deadline < after.end and before.start < disk.end:
                         yield Fault(node, "full_disk", before.start, max(disk.end, after.end))
 
     def list_revocations(self) -> list[tuple[str, float, float]]:

@@ -8,6 +8,7 @@ use ceview_node::{Node, Refusal};
 use tokio::sync::oneshot;
 
 use crate::apps::tun::{KernelSnapshot, NodeSnapshot};
+use crate::node_query::NodeQuery;
 use crate::task::{InterfaceState, PortQueue};
 use crate::{AgentError, PacketBatch, StatusReport, doctor};
 
@@ -20,6 +21,7 @@ pub(crate) enum Command {
     ReceiveLegacyPackets(PacketBatch),
     OpenPort(Box<PortQueue>),
     Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),
+    FindNode(NodeQuery, oneshot::Sender<Option<ceview_model::NodeId>>),
     ReadNode(NodeReader),
     AttachInterface(Box<InterfaceState>),
     TakeInterfaceSnapshot(oneshot::Sender<Poll<Option<Box<NodeSnapshot>>>>),
@@ -27,13 +29,17 @@ pub(crate) enum Command {
     SetFormerExclusions(std::collections::BTreeSet<ipnet::Ipv4Net>),
     Fail(Box<AgentError>),
     GetStatus(oneshot::Sender<StatusReport>),
+    GetMetrics(oneshot::Sender<crate::metrics::NodeMetrics>),
     GetDoctorSubject(oneshot::Sender<doctor::Subject>),
-    CaptureSyn(doctor::SynCapture),
+    CaptureProbe(doctor::ProbeCapture),
+    Diagnose(Box<crate::task::DiagnosticCommand>),
     SetListenersBound,
     SetGatewayReport(Box<ceview_model::GatewayReport>),
+    ImportUdpFlows(Box<(ceview_tunnel::MirroredFlows, std::time::Instant)>),
     SetControlPaused(bool),
     HandleRouteChange,
     RequestHeartbeat,
+    Freeze(crate::task::FreezeReply),
     ShutDown,
     Crash,
 }

@@ -44,6 +44,8 @@ pub struct NodeConfig {
     pub is_device: bool,
     /// Dials no controller, because the node is a copy of one that another gateway may still run.
     pub is_control_paused: bool,
+    /// Receives the node's flow records. [`crate::run_agent`] sets it for `--flow-log`.
+    pub flow_exporter: Option<Arc<crate::FlowExporter>>,
     pub hooks: Hooks,
     pub platform: Arc<dyn Platform>,
 }
@@ -67,6 +69,7 @@ impl NodeConfig {
             has_legacy_interface: false,
             is_device: false,
             is_control_paused: false,
+            flow_exporter: None,
             hooks: Hooks::default(),
             platform: Arc::new(OperatingSystem),
         }

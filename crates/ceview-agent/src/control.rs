@@ -26,7 +26,7 @@ use self::dial::Dialed;
 pub use self::dial::{DialError, Dialer, NodeDialer};
 use self::proxy::ProxyService;
 use self::relay_streams::{InboundFrame, RelayStreams};
-use crate::platform::Platform;
+use crate::platform::{Platform, StreamListener};
 use crate::{ControlCounters, NodeConfig};
 
 const PROXY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -59,6 +59,8 @@ pub struct ControlSockets {
     lookup: Task,
     proxy: Option<Box<ProxyService>>,
     proxy_retry: Task,
+    /// That of the predecessor's proxy, in whose backlog its nodes redial.
+    pub inherited_listener: Option<Box<dyn StreamListener>>,
     /// The totals of closed connections.
     counters: ControlCounters,
 }
@@ -76,6 +78,7 @@ impl ControlSockets {
             lookup: None,
             proxy: None,
             proxy_retry: None,
+            inherited_listener: None,
             counters: ControlCounters::default(),
         }
     }
@@ -163,16 +166,22 @@ impl ControlSockets {
         is_metered: bool,
         node: &Node,
     ) -> std::io::Result<()> {
-        let listener = self.platform.listen_tcp(address).inspect_err(|_| {
-            self.proxy_retry = spawn_task(async {
-                tokio::time::sleep(PROXY_RETRY_INTERVAL).await;
-                ControlEvent::ProxyRetryDue
-            });
-        })?;
+        let inherited = self.inherited_listener.take();
+        let listener =
+            inherited.map_or_else(|| self.platform.listen_tcp(address), Ok).inspect_err(|_| {
+                self.proxy_retry = spawn_task(async {
+                    tokio::time::sleep(PROXY_RETRY_INTERVAL).await;
+                    ControlEvent::ProxyRetryDue
+                });
+            })?;
         let dialer = self.create_dialer(node.client().cluster());
-        self.proxy = Some(Box::new(ProxyService::start(listener, dialer, is_metered)));
+        self.proxy = Some(Box::new(ProxyService::start(listener.into(), dialer, is_metered)));
         self.update_proxy(node);
         Ok(())
+    }
+
+    pub fn get_proxy_listener(&self) -> Option<Arc<dyn StreamListener>> {
+        self.proxy.as_ref().map(|proxy| proxy.listener.clone())
     }
 
     pub fn stop_proxy(&mut self) {
@@ -249,6 +258,6 @@ fn classify_error(error: &DialError) -> DialFailure {
         DialError::Handshake(
             HandshakeError::UntrustedCertificate(_) | HandshakeError::InvalidTrustAnchors(_),
         ) => DialFailure::UntrustedCertificate,
-        DialError::Handshake(_) => DialFailure::Refused,
+        DialError::Handshake(_) => DialFailure::Interrupted,
     }
 }

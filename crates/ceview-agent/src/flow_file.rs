@@ -31,7 +31,8 @@ enum WriteState {
         write: BoxFuture<'static, io::Result<()>>,
         timeout_at: Option<Instant>,
     },
-    Failed(BoxFuture<'static, ()>),
+    /// No write starts until the future is ready.
+    Blocked(BoxFuture<'static, ()>),
 }
 
 pub struct FlowFile {
@@ -57,6 +58,17 @@ impl FlowFile {
             io::Result::Ok(StoredFlows { bytes, modified_unix_time, unix_time })
         });
         async { read.await.ok().and_then(Result::ok).unwrap_or_default() }
+    }
+
+    /// Starts no write while the predecessor of this process may have one in progress.
+    pub fn wait_for_release(&mut self) {
+        self.state = WriteState::Blocked(Box::pin(crate::reload::gate::IS_RELEASED.cancelled()));
+    }
+
+    /// Returns the write in progress.
+    pub fn into_write(self) -> Option<BoxFuture<'static, io::Result<()>>> {
+        let WriteState::Writing { write, .. } = self.state else { return None };
+        Some(write)
     }
 
     pub fn is_writing(&self) -> bool {
@@ -100,10 +112,10 @@ impl FlowFile {
                         let path = self.path.display();
                         log_limited!(debug, %path, %error, "cannot store the flows");
                         node.set_flows_stored(false, now, output);
-                        WriteState::Failed(Box::pin(sleep(RETRY_INTERVAL)))
+                        WriteState::Blocked(Box::pin(sleep(RETRY_INTERVAL)))
                     }
                 },
-                WriteState::Failed(delay) => match delay.as_mut().poll(context) {
+                WriteState::Blocked(delay) => match delay.as_mut().poll(context) {
                     Poll::Pending => return,
                     Poll::Ready(()) => WriteState::Idle,
                 },

@@ -11,23 +11,27 @@ mod clients;
 mod device;
 mod device_nodes;
 mod election;
+mod followers;
 mod frames;
 mod handover;
 mod lan;
+mod last_hop_check;
 mod mirror;
 mod neighbor;
+mod reload;
 mod router;
 mod state;
 mod supervisor;
 mod uplink;
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use ceview_model::{WireguardKey, parse_endpoint};
+use ceview_model::{NodeId, WireguardKey, parse_endpoint};
 use ceview_wireguard::PrivateKey;
 use smol_str::{SmolStr, format_smolstr};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -35,14 +39,18 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::clients::{ClientServer, ClientSockets};
+pub(crate) use self::device::Device;
 use self::device_nodes::DeviceContext;
 use self::lan::Lan;
 use self::mirror::{SyncRequest, SyncResponse};
+use self::reload::{DeviceSnapshot, InheritedState};
+pub(crate) use self::reload::{FrozenGateway, GatewaySnapshot, InheritedGateway};
 use self::router::Router;
 pub use self::state::{DeviceReport, GatewayState, GroupReport, GroupRole};
 use self::supervisor::Supervisor;
 use self::uplink::Uplink;
 use crate::apps::AppArgs;
+use crate::udp::TunnelSocket;
 use crate::{Host, NodeConfig, NodeHandle};
 
 const DEVICE_DIRECTORY_NAME: &str = "devices";
@@ -74,6 +82,8 @@ enum SupervisorRequest {
     /// From the standby with this channel key.
     Sync(WireguardKey, SyncRequest, oneshot::Sender<SyncResponse>),
     GetState(oneshot::Sender<GatewayState>),
+    /// Answered with `None` while a reload is not safe.
+    Freeze(oneshot::Sender<Option<FrozenGateway>>),
 }
 
 #[derive(Clone)]
@@ -102,12 +112,14 @@ pub(crate) struct GatewayResources {
     host: Host,
     device_config: NodeConfig,
     dns_upstreams: Arc<[SocketAddr]>,
+    inherited: Option<InheritedState>,
 }
 
 pub(crate) struct Gateway {
     pub handle: GatewayHandle,
     stop: DropGuard,
     task: JoinHandle<()>,
+    inherited_devices: watch::Receiver<BTreeMap<NodeId, DeviceSnapshot>>,
 }
 
 impl GatewayResources {
@@ -117,10 +129,10 @@ impl GatewayResources {
         apps: &AppArgs,
         data_directory: &Path,
         config: &NodeConfig,
+        inherited: Option<InheritedGateway>,
     ) -> anyhow::Result<Self> {
         let GatewayArguments { router_address, wireguard_endpoint } = arguments;
         let open_lan = |it| Lan::open(it).map(Arc::new).with_context(|| format!("--gateway {it}"));
-        let lan = router_address.map(open_lan).transpose()?;
         let default_endpoint =
             router_address.map(|it| format_smolstr!("{it}:{DEFAULT_CLIENT_PORT}"));
         let endpoint = wireguard_endpoint.clone().or(default_endpoint).unwrap_or_default();
@@ -134,33 +146,50 @@ impl GatewayResources {
                     format!("--wireguard-endpoint {endpoint}: cannot bind UDP port {port}")
                 })
         };
-        let socket = wireguard_endpoint.as_ref().map(bind_endpoint).transpose()?;
+        let directory = data_directory.join(DEVICE_DIRECTORY_NAME);
+        let (lan, socket, host, inherited) = match inherited {
+            Some(InheritedGateway { lan, client_socket, host, state }) => {
+                let socket = client_socket.map(TunnelSocket::from_socket).transpose()?;
+                let host = Host::open_inherited(&directory, None, host)?;
+                (lan.map(Arc::new), socket.map(|it| Box::new(it) as _), host, Some(state))
+            }
+            None => (
+                router_address.map(open_lan).transpose()?,
+                wireguard_endpoint.as_ref().map(bind_endpoint).transpose()?,
+                Host::open(&directory)?,
+                None,
+            ),
+        };
         let device_config = NodeConfig {
             listen: SocketAddr::new(config.listen.ip(), 0),
             control_source: config.control_source,
             is_metered: config.is_metered,
             waits_for_listeners: true,
+            flow_exporter: config.flow_exporter.clone(),
             platform: config.platform.clone(),
             ..NodeConfig::new("", None)
         };
         Ok(Self {
             sockets: ClientSockets { socket, lan, port },
             endpoint,
-            host: Host::open(&data_directory.join(DEVICE_DIRECTORY_NAME))?,
+            host,
+            inherited,
             device_config,
             dns_upstreams: apps.dns_upstream.as_slice().into(),
         })
     }
 
     pub fn start_gateway(self, node: NodeHandle) -> anyhow::Result<Gateway> {
-        let Self { sockets, endpoint, host, device_config, dns_upstreams } = self;
-        let (stop, lan, channel_key) =
-            (CancellationToken::new(), sockets.lan.clone(), PrivateKey::generate());
+        let Self { sockets, endpoint, host, device_config, dns_upstreams, mut inherited } = self;
+        let (stop, lan) = (CancellationToken::new(), sockets.lan.clone());
+        let channel_key =
+            inherited.as_ref().map_or_else(PrivateKey::generate, InheritedState::get_channel_key);
         let (sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
         let (handle, election, uplink) =
             (GatewayHandle(sender), Arc::default(), Arc::<Uplink>::default());
         let clients =
             ClientServer::start(sockets, &stop).context("cannot start the gateway's threads")?;
+        inherited.iter_mut().for_each(|state| state.restore_tunnels(&clients));
         let start_router = |lan| {
             // The channel's TCP port has the number of the probes' UDP port, which may be taken for TCP.
             let NodeConfig { platform, listen, .. } = &device_config;
@@ -180,10 +209,15 @@ impl GatewayResources {
         let router =
             lan.map(start_router).transpose().context("cannot start the gateway's router")?;
         let config = watch::Sender::new(device_config);
-        let context = DeviceContext { host, router, clients, dns_upstreams, config };
-        let supervisor = Supervisor::new(node, context, election, uplink, channel_key, endpoint);
+        let (snapshot, devices) = inherited.map(|it| (it.supervisor, it.devices)).unzip();
+        let (inherited_devices, devices) = watch::channel(devices.unwrap_or_default());
+        let context =
+            DeviceContext { host, router, clients, dns_upstreams, config, inherited_devices };
+        let mut supervisor =
+            Supervisor::new(node, context, election, uplink, channel_key, endpoint);
+        snapshot.into_iter().for_each(|it| supervisor.import_snapshot(it));
         let task = tokio::spawn(supervisor.run(requests, stop.clone()));
-        Ok(Gateway { handle, stop: stop.drop_guard(), task })
+        Ok(Gateway { handle, stop: stop.drop_guard(), task, inherited_devices: devices })
     }
 }
 

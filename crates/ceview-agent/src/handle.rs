@@ -75,7 +75,12 @@ impl NodeHandle {
         reply.unwrap_or(Err(StopReason::ShutDown.into()))
     }
 
-    /// Runs `read` on the node's task. Returns `None` if the node has stopped.
+    /// Returns `None` also if the node has stopped.
+    pub(crate) async fn find_node(&self, query: crate::node_query::NodeQuery) -> Option<NodeId> {
+        self.request(|reply| Command::FindNode(query, reply)).await.ok()?
+    }
+
+    /// Runs `read` on the node's task. Returns `None` if the node has stopped, or the process drains.
     pub(crate) async fn read_node<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Node) -> T + Send + 'static,
@@ -131,10 +136,15 @@ impl NodeHandle {
         self.request(Command::GetStatus).await
     }
 
+    /// Returns OpenMetrics text, or `None` if the node has stopped.
+    pub(crate) async fn render_metrics(&self) -> Option<String> {
+        Some(self.request(Command::GetMetrics).await.ok()?.render_text())
+    }
+
     /// Runs the checks of `ceview doctor`. `has_tun` adds those of the kernel interface.
     pub async fn run_checks(&self, has_tun: bool) -> Result<Vec<doctor::Check>, AgentError> {
         let subject = self.request(Command::GetDoctorSubject).await?;
-        Ok(doctor::run_checks(self, &subject, has_tun).await)
+        Ok(doctor::run_checks(self, &subject, has_tun, None).await)
     }
 
     /// Lets a node with [`crate::NodeConfig::waits_for_listeners`] forward.
@@ -144,6 +154,15 @@ impl NodeHandle {
 
     pub(crate) async fn set_gateway_report(&self, report: ceview_model::GatewayReport) {
         self.send_command(Command::SetGatewayReport(Box::new(report))).await;
+    }
+
+    /// See [`Node::import_udp_flows`].
+    pub(crate) async fn import_udp_flows(
+        &self,
+        flows: ceview_tunnel::MirroredFlows,
+        exported_at: std::time::Instant,
+    ) {
+        self.send_command(Command::ImportUdpFlows(Box::new((flows, exported_at)))).await;
     }
 
     pub(crate) async fn set_control_paused(&self, is_paused: bool) {

@@ -1,19 +1,22 @@
 //! Locks a data directory, and starts its nodes.
 
-use std::collections::BTreeSet;
+mod handover;
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{File, TryLockError};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ceview_model::MembershipStamp;
-use ceview_model::control::ClusterInfo;
+use ceview_model::control::{ClusterInfo, Rejection};
+use ceview_model::{InstanceId, LockId, MembershipStamp, UpdateError};
 use ceview_node::{
     ClientConfig, ControlClient, HeartbeatSettings, LinkConfig, Node, StopReason, StoredNode, Write,
 };
 use ceview_proto::{EnrollmentToken, create_private_directory};
-use ceview_tunnel::Entropy;
+use ceview_tunnel::{Entropy, Output, StoredFlows};
 use parking_lot::Mutex;
 use smol_str::SmolStr;
 use tokio::runtime::Handle;
@@ -25,9 +28,12 @@ use crate::control::Dialer;
 use crate::flow_file::FlowFile;
 use crate::host_state::HostState;
 use crate::instance::{compute_instance_id, compute_lock_id};
+use crate::platform::DatagramSocket;
+use crate::reload::{InheritedNode, gate};
 use crate::scheduler::Scheduler;
 use crate::store::{Mutation, Store, flatten_reply};
 use crate::task::NodeTask;
+use crate::udp::TunnelSocket;
 use crate::{AgentError, NodeConfig, NodeHandle, NodeState};
 
 const LOCK_FILE_NAME: &str = "lock";
@@ -41,6 +47,20 @@ pub struct DiskImage(pub(crate) StoredNode);
 /// dropped and every node has stopped.
 #[derive(Clone)]
 pub struct Host(Arc<HostState>);
+
+/// What a host starts with, from its directory or from the process's predecessor.
+pub(crate) struct HostContents {
+    pub locked_files: Vec<File>,
+    pub instance: InstanceId,
+    pub lock_id: LockId,
+    pub stored_names: Vec<SmolStr>,
+    pub nodes: HashMap<SmolStr, Box<InheritedNode>>,
+}
+
+enum NodeSource {
+    Disk(StoredFlows),
+    Predecessor(Box<ceview_node::NodeSnapshot>, Option<tokio::net::TcpListener>),
+}
 
 /// Keeps a second node from running under the same name.
 struct NameClaim {
@@ -82,8 +102,20 @@ impl Host {
         let locked_file = if directory.try_lock().is_ok() { directory } else { lock_file };
         let lock_id = compute_lock_id(locked_file, read_clocks().boot_id)
             .map_err(|error| to_storage_error(error.to_string()))?;
+        let (locked_files, nodes) = (locked_files.into(), Default::default());
+        let contents = HostContents { locked_files, instance, lock_id, stored_names: names, nodes };
+        Ok(Self::new(data_directory, job_runtime, store, contents))
+    }
+
+    fn new(
+        data_directory: &Path,
+        job_runtime: Option<&Handle>,
+        store: Store,
+        contents: HostContents,
+    ) -> Self {
+        let HostContents { locked_files, instance, lock_id, stored_names, nodes } = contents;
         let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
-        Ok(Self(Arc::new(HostState {
+        Self(Arc::new(HostState {
             store,
             dialer: Arc::new(Dialer::new(CryptoBudget::new(worker_count))),
             scheduler: Scheduler::start(worker_count),
@@ -94,12 +126,13 @@ impl Host {
             is_parallel: worker_count > 1 || job_runtime.is_some(),
             lock_id,
             instance,
-            data_directory: path,
-            stored_names: Mutex::new(names.into_iter().collect()),
+            data_directory: data_directory.into(),
+            stored_names: Mutex::new(stored_names.into_iter().collect()),
+            inherited_nodes: Mutex::new(nodes),
             running_names: Mutex::default(),
             warnings: Mutex::new((Instant::now(), 0)),
-            _locked_files: locked_files,
-        })))
+            locked_files: Mutex::new(locked_files),
+        }))
     }
 
     pub fn data_directory(&self) -> &Path {
@@ -113,24 +146,48 @@ impl Host {
         ceview_policy::validate_name(&name).map_err(AgentError::InvalidName)?;
         let token = config.token.take().map(|text| text.parse::<EnrollmentToken>()).transpose();
         let token = token.map_err(|error| AgentError::InvalidToken(error.to_string()))?;
+        let inherited = self.0.inherited_nodes.lock().remove(&name);
+        // A reload has to see each node that writes or sends.
+        let _permit = if inherited.is_none() { Some(gate::acquire_permit().await) } else { None };
         let claim = self.claim_name(&name)?;
-        let stored = self.export_disk(&name).await?.0;
-        if token.is_none() && stored.header.keys.is_empty() {
-            return Err(AgentError::MissingToken { name });
-        }
-        let flow_file = (config.platform.stores_flows())
+        let mut flow_file = (config.platform.stores_flows())
             .then(|| Box::new(FlowFile::new(self.data_directory(), &name)));
-        let stored_flows = match flow_file.as_ref().map(|file| file.read_flows()) {
-            Some(read) => read.await,
-            None => Default::default(),
-        };
-        let socket = config.platform.bind_udp(config.listen, stored.header.listen_port).map_err(
-            |error| AgentError::Bind { address: config.listen, cause: error.to_string() },
-        )?;
-        let listen = socket.local_address();
         let fallback_controllers =
             token.as_ref().map_or(Vec::new(), |token| token.controllers.clone());
-        let mut client = self.restore_client(&config, stored, token)?;
+        let to_bind_error = |error: std::io::Error| AgentError::Bind {
+            address: config.listen,
+            cause: error.to_string(),
+        };
+        let (socket, mut client, origin) = match inherited {
+            Some(inherited) => {
+                let InheritedNode { message, socket, proxy_listener } = *inherited;
+                flow_file.iter_mut().for_each(|file| file.wait_for_release());
+                let import = |it| ControlClient::import_snapshot(it, message.client, read_clocks());
+                let mut client = self.build_client(&config, token, import)?;
+                client.set_has_listeners(true);
+                let socket: Box<dyn DatagramSocket> =
+                    Box::new(TunnelSocket::from_socket(socket).map_err(to_bind_error)?);
+                (socket, client, NodeSource::Predecessor(Box::new(message.node), proxy_listener))
+            }
+            None => {
+                let stored = self.export_disk(&name).await?.0;
+                if token.is_none() && stored.header.keys.is_empty() {
+                    return Err(AgentError::MissingToken { name });
+                }
+                let stored_flows = match flow_file.as_ref().map(|file| file.read_flows()) {
+                    Some(read) => read.await,
+                    None => Default::default(),
+                };
+                let socket = config.platform.bind_udp(config.listen, stored.header.listen_port);
+                let restore = |it| ControlClient::restore(it, stored, read_clocks());
+                (
+                    socket.map_err(to_bind_error)?,
+                    self.build_client(&config, token, restore)?,
+                    NodeSource::Disk(stored_flows),
+                )
+            }
+        };
+        let listen = socket.local_address();
         client.set_listen_port(listen.port());
         self.0.stored_names.lock().insert(name.clone());
 
@@ -138,7 +195,10 @@ impl Host {
         let (state_sender, state) = watch::channel(NodeState {
             node_id: local.map(|local| local.id),
             addresses: local.map(|local| local.addresses),
-            forwarding: Err(StopReason::NoLease),
+            forwarding: match origin {
+                NodeSource::Disk(_) => Err(StopReason::NoLease),
+                NodeSource::Predecessor(..) => client.check_forwarding(read_now().boot_ms),
+            },
             exit: None,
         });
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
@@ -156,11 +216,26 @@ impl Host {
         node.set_device(config.is_device);
         node.set_former_exclusions(config.former_exclusions.clone(), read_now().instant);
         node.set_legacy_interface(config.has_legacy_interface);
+        node.set_flow_log_tags(config.flow_exporter.as_ref().map(|it| it.tags.clone()));
         if config.is_control_paused {
             node.set_control_paused(true, Instant::now());
         }
-        node.restore_flows(&stored_flows, config.awaits_interface, get_flow_clock(), read_now());
-        let task = Box::new(NodeTask::new(
+        let (has_interface, clock, mut handover) =
+            (config.awaits_interface, get_flow_clock(), None);
+        match origin {
+            NodeSource::Disk(flows) => node.restore_flows(&flows, has_interface, clock, read_now()),
+            NodeSource::Predecessor(snapshot, proxy_listener) => {
+                let (output, _) = handover.insert((Output::default(), proxy_listener));
+                node.import_snapshot(*snapshot, has_interface, clock, read_now(), output)
+            }
+        }
+        let mut usage_file = (flow_file.as_ref())
+            .map(|_| Box::new(crate::usage_file::UsageFile::new(self.data_directory(), &name)));
+        if let Some(file) = &mut usage_file {
+            file.restore_usage(&mut node).await;
+            handover.iter().for_each(|_| file.delay_first_write());
+        }
+        let mut task = Box::new(NodeTask::new(
             node,
             flow_file,
             self.0.clone(),
@@ -169,9 +244,19 @@ impl Host {
             command_receiver,
             state_sender.clone(),
         ));
+        task.usage_file = usage_file;
+        let host = self.clone();
+        handover.into_iter().for_each(|(output, listener)| task.set_inherited(output, listener));
+        self.0.running_names.lock().insert(name.clone(), Some(commands.downgrade()));
+        task.diagnostics.commands = Some(commands.downgrade());
         tokio::spawn(async move {
-            let result = task.run().await;
+            let mut result = task.run().await;
             drop(claim);
+            if let Err(AgentError::Rejected { name, rejection: Rejection::EphemeralEnded }) =
+                &result
+            {
+                result = host.import_disk(name, DiskImage::default()).await.and(result);
+            }
             state_sender.send_modify(|state| {
                 state.forwarding = Err(StopReason::ShutDown);
                 state.exit = Some(result);
@@ -197,6 +282,7 @@ impl Host {
     pub async fn import_disk(&self, name: &str, image: DiskImage) -> Result<(), AgentError> {
         let claim = self.claim_name(&name.into())?;
         self.0.stored_names.lock().insert(claim.name.clone());
+        self.0.inherited_nodes.lock().remove(name);
         let StoredNode { header, checkpoint, log } = image.0;
         let write =
             Write { header: Some(Box::new(header)), checkpoint: checkpoint.map(Box::new), log };
@@ -205,11 +291,11 @@ impl Host {
         flatten_reply(reply.await).map_err(|cause| self.to_storage_error(cause))
     }
 
-    fn restore_client(
+    fn build_client(
         &self,
         config: &NodeConfig,
-        stored: StoredNode,
         token: Option<EnrollmentToken>,
+        restore: impl FnOnce(ClientConfig) -> Result<ControlClient, UpdateError>,
     ) -> Result<ControlClient, AgentError> {
         let client_config = ClientConfig {
             name: config.enrollment_name.as_ref().unwrap_or(&config.name).clone(),
@@ -218,13 +304,9 @@ impl Host {
             heartbeat_timeout: HeartbeatSettings::new(config.is_metered).timeout,
             seed: rand::random(),
         };
-        let mut client =
-            ControlClient::restore(client_config, stored, read_clocks()).map_err(|error| {
-                self.to_storage_error(format!(
-                    "the log of name={} is damaged: {error}",
-                    config.name
-                ))
-            })?;
+        let mut client = restore(client_config).map_err(|error| {
+            self.to_storage_error(format!("the log of name={} is damaged: {error}", config.name))
+        })?;
         client.set_lock_id(self.0.lock_id);
         client.set_has_listeners(!config.waits_for_listeners);
         client.set_awaits_interface(config.awaits_interface);
@@ -244,6 +326,7 @@ impl Host {
                 trust_anchors,
                 membership,
                 regions: Vec::new(),
+                relays: Vec::new(),
             };
             client.set_cluster(Arc::new(cluster));
         }
@@ -251,8 +334,9 @@ impl Host {
     }
 
     fn claim_name(&self, name: &SmolStr) -> Result<NameClaim, AgentError> {
-        if !self.0.running_names.lock().insert(name.clone()) {
-            return Err(AgentError::AlreadyRunning { name: name.clone() });
+        match self.0.running_names.lock().entry(name.clone()) {
+            Entry::Occupied(_) => return Err(AgentError::AlreadyRunning { name: name.clone() }),
+            Entry::Vacant(entry) => _ = entry.insert(None),
         }
         Ok(NameClaim { host: self.0.clone(), name: name.clone() })
     }

@@ -1,6 +1,6 @@
 //! What the nodes of one process share.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,8 +9,11 @@ use std::time::{Duration, Instant};
 use ceview_model::{InstanceId, LockId};
 use parking_lot::Mutex;
 use smol_str::SmolStr;
+use tokio::sync::mpsc;
 
+use crate::command::Command;
 use crate::control::Dialer;
+use crate::reload::InheritedNode;
 use crate::scheduler::Scheduler;
 use crate::store::Store;
 
@@ -31,10 +34,14 @@ pub(crate) struct HostState {
     pub lock_id: LockId,
     /// The names that may have state in `store`. Other nodes start without waiting for it.
     pub stored_names: Mutex<HashSet<SmolStr>>,
-    pub running_names: Mutex<HashSet<SmolStr>>,
+    /// With the command queue of each node that has a task.
+    pub running_names: Mutex<HashMap<SmolStr, Option<mpsc::WeakSender<Command>>>>,
+    /// The nodes of the predecessor that this process has not started.
+    pub inherited_nodes: Mutex<HashMap<SmolStr, Box<InheritedNode>>>,
     /// The start of the current interval, and the warnings in it.
     pub warnings: Mutex<(Instant, usize)>,
-    pub _locked_files: [File; 2],
+    /// Empty once a successor has the directory.
+    pub locked_files: Mutex<Vec<File>>,
 }
 
 impl HostState {

@@ -47,6 +47,14 @@ impl HttpProxyPlatform {
         Ok(Arc::new(Self { direct, matcher, names: Mutex::default() }))
     }
 
+    /// Returns the proxy for `remote` and the target of its `CONNECT`, or `None` for a direct connection.
+    fn select_proxy(&self, remote: SocketAddr) -> Option<(Intercept, String)> {
+        let target = self.names.lock().get(&remote).cloned().unwrap_or_else(|| remote.to_string());
+        // `NO_PROXY` can name the host, or a network that has its address.
+        find_proxy(&self.matcher, &remote.to_string())?;
+        Some((find_proxy(&self.matcher, &target)?, target))
+    }
+
     async fn connect_through_proxy(
         &self,
         proxy: &Intercept,
@@ -168,15 +176,16 @@ impl Platform for HttpProxyPlatform {
         remote: SocketAddr,
         segment_size: SegmentSize,
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
-        let target = self.names.lock().get(&remote).cloned().unwrap_or_else(|| remote.to_string());
-        // `NO_PROXY` can name the host, or a network that has its address.
-        let is_proxied = find_proxy(&self.matcher, &remote.to_string()).is_some();
-        match find_proxy(&self.matcher, &target).filter(|_| is_proxied) {
-            Some(proxy) => Box::pin(async move {
+        match self.select_proxy(remote) {
+            Some((proxy, target)) => Box::pin(async move {
                 self.connect_through_proxy(&proxy, &target, source, segment_size).await
             }),
             None => self.direct.connect_tcp(source, remote, segment_size),
         }
+    }
+
+    fn find_http_proxy(&self, remote: SocketAddr) -> Option<String> {
+        self.select_proxy(remote).map(|(proxy, _)| format_proxy_address(&proxy))
     }
 
     fn listen_tcp(&self, address: SocketAddr) -> io::Result<Box<dyn StreamListener>> {

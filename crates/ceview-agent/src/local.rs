@@ -1,5 +1,5 @@
-//! The Unix socket in the data directory, through which `ceview status`, `ping` and `doctor` reach
-//! a running agent. A connection carries one JSON request line and one JSON reply.
+//! The Unix socket in the data directory, through which `ceview status`, `ping`, `doctor` and `reload`
+//! reach a running agent. A connection carries one JSON request line and one JSON reply.
 
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
@@ -7,6 +7,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -17,11 +18,13 @@ use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::apps::{Apps, PingRequest};
 use crate::descriptors::reserve_descriptor;
 use crate::doctor::{Check, Verdict, diagnose_exit};
+use crate::reload::{Descriptor, Descriptors, ReloadReport, gate};
 use crate::{Host, NodeHandle, StatusReport};
 
 const SOCKET_NAME: &str = "agent.sock";
@@ -49,6 +52,8 @@ pub enum Request {
     /// Answered with the [`Check`]s of the named node, or else of the first that does not forward,
     /// or else of the first.
     Doctor { name: Option<String> },
+    /// Answered with a [`ReloadReport`].
+    Reload,
 }
 
 /// What an agent process runs.
@@ -57,6 +62,20 @@ pub struct Services {
     /// Present if there is exactly one node.
     pub apps: Option<Apps>,
     pub(crate) gateway: Option<crate::gateway::GatewayHandle>,
+    pub(crate) reload_requests: mpsc::Sender<ReloadRequest>,
+}
+
+/// The connection of a client that waits for a reload.
+pub(crate) struct ReloadRequest(UnixStream);
+
+impl ReloadRequest {
+    pub async fn send_result(mut self, result: Result<ReloadReport, String>) {
+        let _ = self.0.write_all(&serde_json::to_vec(&result).unwrap_or_default()).await;
+    }
+
+    pub async fn refuse_as_concurrent(self) {
+        self.send_result(Err("another reload is in progress".into())).await;
+    }
 }
 
 /// Removes the socket file when dropped.
@@ -65,6 +84,8 @@ pub struct Server {
     listener: Option<UnixListener>,
     /// Holds the lock that makes the socket file this process's own.
     host: Host,
+    /// False while another process may serve the socket.
+    is_file_owned: AtomicBool,
 }
 
 impl Server {
@@ -87,15 +108,32 @@ impl Server {
             }
             result => Some(result.with_context(|| format!("cannot bind {path:?}"))?),
         };
-        Ok(Self { listener, host: host.clone() })
+        Ok(Self { listener, host: host.clone(), is_file_owned: true.into() })
+    }
+
+    /// Continues the `listener` of a predecessor.
+    pub(crate) fn from_listener(
+        host: &Host,
+        listener: std::os::unix::net::UnixListener,
+    ) -> io::Result<Self> {
+        let listener = Some(UnixListener::from_std(listener)?);
+        Ok(Self { listener, host: host.clone(), is_file_owned: false.into() })
+    }
+
+    pub(crate) fn export_listener(&self, files: &mut Descriptors) -> io::Result<Descriptor> {
+        files.add_file(self.listener.as_ref().ok_or(io::ErrorKind::NotFound)?)
+    }
+
+    pub(crate) fn set_file_owned(&self, is_owned: bool) {
+        self.is_file_owned.store(is_owned, Ordering::Relaxed);
     }
 
     /// Answers requests until it is cancelled.
-    pub async fn serve(&self, services: Arc<Services>) {
+    pub async fn serve(self: Arc<Self>, services: Arc<Services>) {
         let Some(listener) = &self.listener else { return std::future::pending().await };
         let mut clients = JoinSet::new();
         loop {
-            let accepted = listener.accept().await;
+            let (accepted, _) = gate::read_input(listener.accept()).await;
             while clients.try_join_next().is_some() {}
             let permit = (clients.len() >= RESERVED_CLIENT_COUNT).then(reserve_descriptor);
             match (accepted, permit.transpose()) {
@@ -111,7 +149,9 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        let _ = std::fs::remove_file(self.host.data_directory().join(SOCKET_NAME));
+        if *self.is_file_owned.get_mut() {
+            let _ = std::fs::remove_file(self.host.data_directory().join(SOCKET_NAME));
+        }
     }
 }
 
@@ -141,6 +181,11 @@ pub fn send_request_with_timeout<Reply: DeserializeOwned>(
         Err(error) if error.io_error_kind() == Some(io::ErrorKind::WouldBlock) => anyhow::bail!(
             "the agent in data_dir={data_directory:?} did not reply within timeout={timeout:?}"
         ),
+        Err(error)
+            if error.is_eof() || error.io_error_kind() == Some(io::ErrorKind::ConnectionReset) =>
+        {
+            anyhow::bail!("the agent in data_dir={data_directory:?} stopped before it replied")
+        }
         result => result.context("the agent sent no valid reply")?,
     };
     reply.map_err(anyhow::Error::msg)
@@ -171,6 +216,12 @@ async fn answer_client(mut stream: UnixStream, services: Arc<Services>) -> anyho
         }
         (Ok(Request::Ping(_)), None) => encode_error("ping needs an agent with one node".into()),
         (Ok(Request::Doctor { name }), _) => serde_json::to_vec(&run_checks(&services, name).await),
+        (Ok(Request::Reload), _) => {
+            if let Err(error) = services.reload_requests.try_send(ReloadRequest(stream)) {
+                error.into_inner().refuse_as_concurrent().await;
+            }
+            return Ok(());
+        }
         (Err(error), _) => encode_error(format!("invalid request: {error}")),
     };
     Ok(stream.write_all(&reply?).await?)

@@ -5,12 +5,14 @@ use std::os::fd::AsRawFd;
 
 use etherparse::{Ethernet2Header, IpNumber, Ipv4HeaderSlice};
 use socket2::Socket;
-use tun_rs::{DeviceImpl, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN, VirtioNetHdr};
+use tun_rs::{DeviceImpl, GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN, VirtioNetHdr};
 
 const MAX_MTU: usize = 9216;
 pub(crate) const MAX_FRAME_LENGTH: usize =
     VIRTIO_NET_HDR_LEN + Ethernet2Header::LEN + u16::MAX as usize;
 const GSO_ECN_FLAG: u8 = 0x80;
+/// No valid offload header. A packet keeps it if it was merged into another one.
+pub(crate) const UNSENT_HEADER: [u8; VIRTIO_NET_HDR_LEN] = [0xff; VIRTIO_NET_HDR_LEN];
 
 pub(crate) struct ReceiveBuffers {
     /// Takes one frame from a socket with `PACKET_VNET_HDR`.
@@ -52,6 +54,17 @@ impl ReceiveBuffers {
         let count = DeviceImpl::handle_virtio_read(offload, packet, packets, lengths, 0).ok()?;
         Some(packets.iter_mut().zip(&lengths[..count]).map(|(bytes, &length)| &mut bytes[..length]))
     }
+}
+
+/// Merges consecutive segments of `buffers`, each of which is [`UNSENT_HEADER`] and a packet. Returns the
+/// buffers that are left, with their offload headers.
+pub(crate) fn merge_packets<'a>(
+    table: &mut GROTable,
+    buffers: &'a mut [Vec<u8>],
+    has_udp_offload: bool,
+) -> impl Iterator<Item = &'a mut Vec<u8>> + use<'a> {
+    let _ = table.apply_gro(buffers, VIRTIO_NET_HDR_LEN, has_udp_offload);
+    buffers.iter_mut().filter(|buffer| !buffer.starts_with(&UNSENT_HEADER))
 }
 
 pub(crate) fn set_packet_option<T>(

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
 
 use ceview_proto::BoundedStream;
 pub use ceview_proto::{SegmentSize, StreamStatistics};
@@ -47,6 +48,11 @@ pub trait Platform: Send + Sync {
         segment_size: SegmentSize,
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>>;
 
+    /// Returns the `host:port` of the HTTP proxy through which `connect_tcp` reaches `remote`.
+    fn find_http_proxy(&self, _remote: SocketAddr) -> Option<String> {
+        None
+    }
+
     /// Listens for the sessions that the node carries as a proxy.
     fn listen_tcp(&self, address: SocketAddr) -> io::Result<Box<dyn StreamListener>>;
 
@@ -66,9 +72,20 @@ pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {
     fn read_statistics(&self) -> io::Result<StreamStatistics>;
 }
 
+impl ceview_proto::MeasuredStream for Box<dyn ByteStream> {
+    fn read_statistics(&self) -> io::Result<StreamStatistics> {
+        ByteStream::read_statistics(&**self)
+    }
+}
+
 pub trait StreamListener: Send + Sync {
     /// Returns a connection with `TCP_NODELAY`, and its source address.
     fn accept_stream(&self) -> BoxFuture<'_, io::Result<(Box<dyn ByteStream>, SocketAddr)>>;
+
+    /// Returns the descriptor of a kernel socket, for a reload.
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
 }
 
 /// The kernel's sockets and the real disk.
@@ -126,6 +143,10 @@ impl Platform for OperatingSystem {
 }
 
 impl StreamListener for TcpListener {
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_fd())
+    }
+
     fn accept_stream(&self) -> BoxFuture<'_, io::Result<(Box<dyn ByteStream>, SocketAddr)>> {
         Box::pin(async move {
             let (stream, source) = self.accept().await?;

@@ -1,27 +1,33 @@
 //! Runs an agent process: its runtime, its nodes and their services, until a signal ends it.
 
+mod startup;
+
 use std::path::PathBuf;
+use std::pin::pin;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use ceview_model::control::Rejection;
 use futures::StreamExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join, join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use rustix::thread::{CapabilitySet, capabilities, capability_is_in_ambient_set, set_capabilities};
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::apps::tun::former_interface;
+use self::startup::{Agent, enable_bypass};
 use crate::apps::{self, AppArgs};
-use crate::enrollment::{TokenFile, load_cluster_versions, select_stored_nodes};
-use crate::gateway::GatewayResources;
-use crate::local::{Server, Services};
-use crate::readiness::{notify_ready, notify_when_bindable};
+use crate::doctor::NodeOwner;
+use crate::local::{ReloadRequest, Services};
+use crate::readiness::notify_ready;
+use crate::reload::{InheritedSocket, Predecessor, Program, RunningAgent, WaiterLink};
 use crate::restart_backoff::RestartBackoff;
-use crate::token_trust::trust_new_token;
-use crate::{AgentError, Host, NodeConfig, NodeHandle, StopReason};
+use crate::{AgentError, FlowExporter, Host, NodeConfig, NodeHandle, StopReason};
 
 const NODES_PER_THREAD: usize = 250;
 /// As many as one busy node can use. An idle thread sleeps, and takes little memory.
@@ -34,20 +40,30 @@ pub struct AgentOptions {
     pub apps: AppArgs,
     /// Can make the only node a gateway.
     pub gateway: crate::GatewayArguments,
+    pub flow_log: crate::FlowLogArguments,
     /// The default is 8, or 1 for each 250 nodes, up to the number of cores.
     pub thread_count: Option<usize>,
+    /// Set in a process that a reload has started.
+    pub inherited_socket: Option<InheritedSocket>,
 }
 
-/// Runs the nodes until SIGTERM, SIGINT or a fatal error.
-pub fn run_agent(options: AgentOptions) -> anyhow::Result<()> {
+/// Runs the nodes until SIGTERM, SIGINT, a fatal error or a reload. After a reload it can return a
+/// command, which the process has to execute in place of itself.
+pub fn run_agent(options: AgentOptions) -> anyhow::Result<Option<Command>> {
     let (runtime, job_runtime) = build_runtimes(&options)?;
-    let (job_handle, mut undelivered) = (job_runtime.as_ref().map(Runtime::handle), Vec::new());
-    let result = runtime.block_on(run_nodes(options, job_handle, &mut undelivered));
+    let (job_handle, mut state) = (job_runtime.as_ref().map(Runtime::handle), ExitState::default());
+    let result = runtime.block_on(run_nodes(options, job_handle, &mut state));
     // Dropping the runtime would wait for a host name lookup that has not returned.
     runtime.shutdown_timeout(Duration::from_millis(500));
     drop(job_runtime);
-    let delivery_result = apps::hand_over_streams(undelivered);
-    result.and(delivery_result.context("cannot deliver the unread streams"))
+    state.flow_exporter.iter().for_each(|exporter| exporter.close());
+    let delivery_result = apps::hand_over_streams(state.undelivered);
+    let result = match (result, delivery_result.context("cannot deliver the unread streams")) {
+        (Ok(None), Err(error)) => Err(error),
+        (result, _) => result,
+    };
+    state.waiter.into_iter().for_each(|waiter| waiter.report_exit(result.is_ok()));
+    result
 }
 
 /// Drops `CAP_NET_ADMIN` unless `apps` need it, and `CAP_NET_RAW` unless they need it or `is_gateway`.
@@ -92,111 +108,137 @@ fn build_runtimes(options: &AgentOptions) -> std::io::Result<(Runtime, Option<Ru
     })
 }
 
+/// What outlasts the runtime.
+#[derive(Default)]
+struct ExitState {
+    undelivered: Vec<apps::UndeliveredStream>,
+    /// Present while this process runs the node in place of an earlier one.
+    waiter: Option<WaiterLink>,
+    flow_exporter: Option<Arc<FlowExporter>>,
+}
+
+struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    fn install_handlers() -> std::io::Result<Self> {
+        let signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
+        // With a handler, a write past the file size limit fails instead of ending the process.
+        drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
+        // Other daemons reload on SIGHUP, and systemd would not restart a service that it has ended.
+        if !std::io::IsTerminal::is_terminal(&std::io::stderr()) {
+            drop(signal(SignalKind::hangup())?);
+        }
+        Ok(Self(signals))
+    }
+
+    async fn wait_for_stop(&mut self, waiter: Option<&WaiterLink>) {
+        let [interrupt, terminate] = &mut self.0;
+        let request = OptionFuture::from(waiter.map(WaiterLink::wait_for_stop_request));
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+            Some(Ok(())) = request => {}
+        }
+    }
+}
+
 async fn run_nodes(
     mut options: AgentOptions,
     job_runtime: Option<&Handle>,
-    undelivered: &mut Vec<apps::UndeliveredStream>,
-) -> anyhow::Result<()> {
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    // With a handler, a write past the file size limit fails instead of ending the process.
-    drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
-    // Other daemons reload on SIGHUP, and systemd would not restart a service that it has ended.
-    if !std::io::IsTerminal::is_terminal(&std::io::stderr()) {
-        drop(signal(SignalKind::hangup())?);
-    }
-    if let Some(name) = &options.apps.tun {
-        apps::tun::bypass::enable_bypass(name)
-            .with_context(|| format!("cannot create --tun {name:?}, which needs CAP_NET_ADMIN"))?;
-    }
-    let host = Host::open_with_job_runtime(&options.data_directory, job_runtime)?;
-    let backoff =
-        options.nodes.first().map(|node| RestartBackoff::load(host.data_directory(), node));
-    let delay = backoff.as_ref().map_or(Duration::ZERO, |it| it.get_delay(SystemTime::now()));
-    if !delay.is_zero() {
-        tracing::warn!(?delay, "the last runs with this name and token were refused; waiting");
-        notify_ready();
-        tokio::select! {
-            _ = interrupt.recv() => return Ok(()),
-            _ = terminate.recv() => return Ok(()),
-            () = tokio::time::sleep(delay) => {}
+    state: &mut ExitState,
+) -> anyhow::Result<Option<Command>> {
+    let (mut signals, program) = (StopSignals::install_handlers()?, Program::find_installed()?);
+    let mut predecessor = None;
+    match options.inherited_socket.map(|it| (it, it.take_socket())) {
+        Some((InheritedSocket::Predecessor, socket)) => {
+            predecessor = Some(Predecessor::new(socket?)?)
         }
+        Some((InheritedSocket::Waiter, socket)) => state.waiter = Some(WaiterLink::new(socket?)),
+        None => {}
     }
-    let server = Server::bind(&host)?;
-    select_stored_nodes(&host, &mut options.nodes)?;
-    let token_file = TokenFile::new(&options.data_directory);
-    let file_token = token_file.read_token()?;
-    for config in options.nodes.iter_mut().filter(|config| config.token.is_none()) {
-        config.token = file_token.clone();
-    }
-    // All nodes have the same token.
-    let token = options.nodes.first().and_then(|config| config.token.as_deref());
-    let trust_result = trust_new_token(&host, token).await;
-    if let Err(error) = &trust_result {
-        tracing::warn!(
-            "cannot store the token's trust anchors; the next start tries again: {error:#}"
-        );
-    }
-    // That start needs the file, and a node that starts offline could let this one delete it.
-    let file_token = file_token.filter(|_| trust_result.is_ok());
-    let versions = match file_token {
-        Some(_) => load_cluster_versions(&host, &options.nodes).await?,
-        None => Vec::new(),
+    let exposed_ports = options.apps.list_exposed_ports();
+    let agent_name = options.nodes.first().map_or("", |node| &node.name);
+    state.flow_exporter =
+        FlowExporter::start(&options.flow_log, &options.data_directory, agent_name)
+            .context("cannot start the threads of --flow-log")?;
+    options.nodes.iter_mut().for_each(|node| node.flow_exporter = state.flow_exporter.clone());
+    let mut backoff = None;
+    let Agent { host, server, nodes, apps, gateway } = match &predecessor {
+        Some(predecessor) => {
+            let result =
+                Agent::take_over(options, job_runtime, predecessor, &mut state.waiter).await;
+            if let Err(error) = &result {
+                predecessor.report_failure(error).await;
+            }
+            result?
+        }
+        None => {
+            enable_bypass(&options.apps)?;
+            let host = Host::open_with_job_runtime(&options.data_directory, job_runtime)?;
+            backoff =
+                options.nodes.first().map(|node| RestartBackoff::load(host.data_directory(), node));
+            let delay =
+                backoff.as_ref().map_or(Duration::ZERO, |it| it.get_delay(SystemTime::now()));
+            if !delay.is_zero() {
+                tracing::warn!(
+                    ?delay,
+                    "the last runs with this name and token were refused; waiting"
+                );
+                notify_ready();
+                if timeout(delay, signals.wait_for_stop(state.waiter.as_ref())).await.is_ok() {
+                    return Ok(None);
+                }
+            }
+            Agent::start(options, host).await?
+        }
     };
-    let mut has_former_interface = false;
-    if let [config] = options.nodes.as_mut_slice() {
-        config.awaits_interface = options.apps.tun.is_some();
-        config.has_legacy_interface = options.apps.legacy_interface.is_some();
-        if !config.awaits_interface {
-            config.former_exclusions = former_interface::list_former_exclusions();
-            has_former_interface = !config.former_exclusions.is_empty();
+    let (reload_requests, mut requests) = mpsc::channel(1);
+    let gateway_handle = gateway.as_ref().map(|it| it.handle.clone());
+    if let [node] = nodes.as_slice() {
+        let gateway = gateway_handle.clone();
+        node.set_owner(NodeOwner { exposed_ports, gateway, ..NodeOwner::default() }).await;
+    }
+    let services = Arc::new(Services { nodes, apps, gateway: gateway_handle, reload_requests });
+    let server = Arc::new(server);
+    // A task of its own, because it has to answer a pause of the inputs.
+    let server_task = AbortOnDropHandle::new(tokio::spawn(server.clone().serve(services.clone())));
+    let agent =
+        RunningAgent { program: &program, host: &host, server: &server, services: &services };
+    let mut background = pin!(join(log_progress(&services.nodes), watch_routes(&services.nodes)));
+    let mut probation = pin!(Predecessor::wait_for_probation(&services.nodes[0]));
+    let exit: Option<Result<(), AgentError>> = loop {
+        let request = tokio::select! {
+            () = signals.wait_for_stop(state.waiter.as_ref()) => break None,
+            exit = wait_for_exit(&services.nodes) => break exit,
+            _ = &mut background => break None,
+            () = &mut probation, if predecessor.is_some() => {
+                OptionFuture::from(predecessor.take().map(Predecessor::confirm)).await;
+                continue;
+            }
+            Some(request) = requests.recv(), if predecessor.is_none() => request,
+        };
+        match agent.start_successor(state.waiter.as_ref()).await {
+            Ok(successor) => {
+                requests.close();
+                OptionFuture::from(
+                    requests.try_recv().ok().map(ReloadRequest::refuse_as_concurrent),
+                )
+                .await;
+                let (waiter, stop) = (state.waiter.take(), signals.wait_for_stop(None));
+                return Ok(successor
+                    .finish_reload(agent, gateway, waiter, request, stop, &mut state.undelivered)
+                    .await);
+            }
+            Err(error) => {
+                tracing::warn!("cannot reload: {error:#}");
+                request.send_result(Err(format!("{error:#}"))).await;
+            }
         }
-    }
-    let gateway = (options.nodes.first().filter(|_| options.gateway.is_enabled()))
-        .map(|it| {
-            GatewayResources::open(&options.gateway, &options.apps, host.data_directory(), it)
-        })
-        .transpose()?;
-    let nodes =
-        try_join_all(options.nodes.into_iter().map(|config| host.start_node(config))).await?;
-    if has_former_interface {
-        tokio::spawn(former_interface::watch_former_exclusions(nodes[0].clone()));
-    }
-    if let Some(token) = file_token {
-        tokio::spawn(token_file.delete_after_enrollment(
-            token,
-            host.clone(),
-            nodes.clone(),
-            versions,
-        ));
-    }
-    let apps = match nodes.as_slice() {
-        [node] => {
-            let apps = apps::start(node, &options.apps).await?;
-            node.set_listeners_bound().await;
-            Some(apps)
-        }
-        _ => None,
     };
-    match nodes.as_slice() {
-        [node] if options.apps.tun.is_some() => {
-            drop(tokio::spawn(notify_when_bindable(node.clone())))
-        }
-        _ => notify_ready(),
-    }
-    let gateway = gateway.map(|it| it.start_gateway(nodes[0].clone())).transpose()?;
-    let services =
-        Arc::new(Services { nodes, apps, gateway: gateway.as_ref().map(|it| it.handle.clone()) });
-    let exit: Option<Result<(), AgentError>> = tokio::select! {
-        _ = interrupt.recv() => None,
-        _ = terminate.recv() => None,
-        exit = wait_for_exit(&services.nodes) => exit,
-        () = server.serve(services.clone()) => None,
-        () = log_progress(&services.nodes) => None,
-        () = watch_routes(&services.nodes) => None,
-    };
+    drop((server_task, requests));
+    OptionFuture::from(predecessor.take_if(|_| exit.is_none()).map(Predecessor::report_stop)).await;
     if let Some(apps) = &services.apps {
-        *undelivered = apps.end_connections().await;
+        state.undelivered = apps.end_connections().await;
     }
     if let Some(gateway) = gateway {
         gateway.shut_down().await;
@@ -207,7 +249,7 @@ async fn run_nodes(
     {
         backoff.record_refusal(SystemTime::now());
     }
-    exit.unwrap_or(Ok(())).context("the agent cannot continue")
+    exit.unwrap_or(Ok(())).map(|()| None).context("the agent cannot continue")
 }
 
 /// Returns the result of the first node that stops. One that a restored cluster lacks counts only

@@ -15,6 +15,8 @@ pub struct StatusReport {
     pub name: SmolStr,
     pub node_id: Option<NodeId>,
     pub tags: Vec<SmolStr>,
+    #[serde(default)]
+    pub site: Option<SmolStr>,
     /// The one in use first.
     pub addresses: Vec<Ipv4Addr>,
     /// WireGuard keys, the one in use first.
@@ -25,6 +27,9 @@ pub struct StatusReport {
     /// `None` while the node forwards.
     pub stop_reason: Option<StopReason>,
     pub lease_remaining_ms: Option<u64>,
+    /// The lease is on disk, so a restart needs no controller (R19).
+    #[serde(default)]
+    pub can_start_offline: bool,
     pub controller: Option<SocketAddr>,
     /// The proxy through which the node reaches `controller`.
     pub proxy: Option<SocketAddr>,
@@ -57,6 +62,9 @@ pub struct StatusReport {
     /// Absent unless the node is a gateway.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gateway: Option<crate::GatewayState>,
+    /// Absent without `--flow-log`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flow_log: Option<crate::FlowLogReport>,
 }
 
 impl StatusReport {
@@ -68,12 +76,14 @@ impl StatusReport {
             name: node.name().clone(),
             node_id: state.node_id,
             tags: Vec::new(),
+            site: None,
             addresses: Vec::new(),
             public_keys: Vec::new(),
             generation: Generation::default(),
             persisted_generation: Generation::default(),
             stop_reason: Some(if is_rejected { StopReason::NoLease } else { StopReason::ShutDown }),
             lease_remaining_ms: None,
+            can_start_offline: false,
             controller: None,
             proxy: None,
             proxy_name: None,
@@ -91,6 +101,7 @@ impl StatusReport {
             drops: BTreeMap::new(),
             control: ControlCounters::default(),
             gateway: None,
+            flow_log: None,
         }
     }
 }

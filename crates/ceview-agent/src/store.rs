@@ -4,16 +4,18 @@ mod database;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use ceview_node::StoredNode;
+use futures::future::{Either, select};
 use smol_str::{SmolStr, format_smolstr};
 use tokio::sync::oneshot;
 
 use self::database::Database;
-pub use self::database::Mutation;
+pub use self::database::{FORMAT_VERSION, Mutation};
 
 /// The database in an agent's data directory.
 pub const FILE_NAME: &str = "nodes.redb";
@@ -34,38 +36,61 @@ pub type WriteResult = Result<(), SmolStr>;
 enum Request {
     Write(Mutation, oneshot::Sender<WriteResult>),
     Load(SmolStr, oneshot::Sender<Result<StoredNode, SmolStr>>),
+    /// Ends the thread. The reply is dropped once the file is closed.
+    Close(oneshot::Sender<()>),
 }
 
 /// The queue is bounded by the number of nodes, each of which has at most one request in it.
 /// Dropping the store finishes the queued requests and closes the file.
 pub struct Store {
     requests: Option<mpsc::Sender<Request>>,
+    /// Ends a thread that still waits for the release of the file.
+    drop_guard: Option<oneshot::Sender<()>>,
     thread: Option<JoinHandle<()>>,
 }
 
 impl Store {
     /// Opens the database in `directory`, and lists the nodes that it holds.
     pub fn open(directory: &Path) -> anyhow::Result<(Self, Vec<SmolStr>)> {
-        let path = directory.join(FILE_NAME);
-        let (sender, requests) = mpsc::channel();
-        let mut writer = Writer {
-            path,
-            database: None,
-            memory_copy: None,
-            batch: Vec::new(),
-            batch_names: HashSet::new(),
-            erasure_at: None,
-            erasure_error: None,
-        };
+        let mut writer = Writer::new(directory);
         let names = writer.read_database(Database::list_names).map_err(anyhow::Error::msg)?;
         // The previous run may have ended between dropping a key and erasing it.
         if !names.is_empty() {
             writer.schedule_erasure();
         }
-        let thread = std::thread::Builder::new()
-            .name("node-store".into())
-            .spawn(move || writer.run(&requests))?;
-        Ok((Self { requests: Some(sender), thread: Some(thread) }, names))
+        Ok((Self::start(writer, async {})?, names))
+    }
+
+    /// Opens the database only once `release` is ready. Requests wait until then.
+    pub fn open_after(
+        directory: &Path,
+        release: impl Future<Output = ()> + Send + 'static,
+    ) -> std::io::Result<Self> {
+        let mut writer = Writer::new(directory);
+        writer.schedule_erasure();
+        Self::start(writer, release)
+    }
+
+    fn start(
+        writer: Writer,
+        release: impl Future<Output = ()> + Send + 'static,
+    ) -> std::io::Result<Self> {
+        let (sender, requests) = mpsc::channel();
+        let (drop_guard, is_dropped) = oneshot::channel();
+        let thread = std::thread::Builder::new().name("node-store".into()).spawn(move || {
+            if let Either::Left(_) = futures::executor::block_on(select(pin!(release), is_dropped))
+            {
+                writer.run(&requests)
+            }
+        })?;
+        Ok(Self { requests: Some(sender), drop_guard: Some(drop_guard), thread: Some(thread) })
+    }
+
+    /// Finishes the queued requests and closes the file, for another process. Later requests fail.
+    pub async fn close(&self) {
+        let (reply, is_closed) = oneshot::channel();
+        self.send_request(Request::Close(reply));
+        let _ = is_closed.await;
     }
 
     /// Queues `mutation`. The receiver gets the result once it is durable.
@@ -90,7 +115,7 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        self.requests = None;
+        (self.requests, self.drop_guard) = (None, None);
         let _ = self.thread.take().map(JoinHandle::join);
     }
 }
@@ -113,9 +138,24 @@ struct Writer {
     erasure_at: Option<Instant>,
     /// Why dropped keys could not even be overwritten. Writes report it, so that nodes do.
     erasure_error: Option<SmolStr>,
+    /// The last field, so that it is dropped after the file.
+    close_reply: Option<oneshot::Sender<()>>,
 }
 
 impl Writer {
+    fn new(directory: &Path) -> Self {
+        Self {
+            path: directory.join(FILE_NAME),
+            database: None,
+            memory_copy: None,
+            batch: Vec::new(),
+            batch_names: HashSet::new(),
+            erasure_at: None,
+            erasure_error: None,
+            close_reply: None,
+        }
+    }
+
     fn run(mut self, requests: &mpsc::Receiver<Request>) {
         let mut previous_batch = (Instant::now(), 0);
         while let Some(request) = self.wait_for_request(requests) {
@@ -132,6 +172,10 @@ impl Writer {
             }
             let write_count = self.batch.len();
             self.commit_batch();
+            if self.close_reply.is_some() {
+                // The next process erases the dropped keys.
+                return;
+            }
             previous_batch = (Instant::now(), write_count);
         }
         if self.erasure_at.is_some() {
@@ -161,11 +205,13 @@ impl Writer {
     }
 
     fn handle_request(&mut self, request: Request) {
-        let (Request::Write(Mutation { name, .. }, _) | Request::Load(name, _)) = &request;
-        if self.batch_names.contains(name) {
+        if let Request::Write(Mutation { name, .. }, _) | Request::Load(name, _) = &request
+            && self.batch_names.contains(name)
+        {
             self.commit_batch();
         }
         match request {
+            _ if self.close_reply.is_some() => {}
             Request::Write(mutation, reply) => {
                 self.batch_names.insert(mutation.name.clone());
                 self.batch.push((mutation, reply));
@@ -173,6 +219,7 @@ impl Writer {
             Request::Load(name, reply) => {
                 let _ = reply.send(self.read_database(|database| database.load_node(&name)));
             }
+            Request::Close(reply) => self.close_reply = Some(reply),
         }
     }
 

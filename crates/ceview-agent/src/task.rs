@@ -4,6 +4,9 @@ mod bulk;
 mod commands;
 mod control_events;
 mod crypto;
+mod diagnostics;
+mod flow_log;
+mod handover;
 mod inbox;
 mod interface;
 mod packets;
@@ -26,6 +29,9 @@ use tokio::time::Sleep;
 use self::bulk::BulkDetector;
 use self::commands::Lookup;
 use self::crypto::HandshakeJobs;
+pub(crate) use self::diagnostics::DiagnosticCommand;
+use self::handover::HandoverState;
+pub(crate) use self::handover::{FreezeReply, FrozenNode, RetiredNode};
 use self::inbox::Inbox;
 pub(crate) use self::interface::InterfaceState;
 use self::packets::DriverDrops;
@@ -81,7 +87,13 @@ struct RunningNode {
 
 impl Task for RunningNode {
     fn run_turn(&mut self, events: Events, queued_at: Instant) -> bool {
-        self.task.run_turn(events, queued_at);
+        if let Some(events) = self.task.poll_handover(events) {
+            self.task.run_turn(events, queued_at);
+            self.task.try_freeze();
+        }
+        if self.task.exit.is_some() {
+            self.task.flush_flow_log();
+        }
         self.task.exit.take().map(|result| self.result.set(result)).is_none()
     }
 
@@ -112,7 +124,11 @@ pub struct NodeTask {
     timer_deadline: Option<Instant>,
     write: Option<DiskWrite>,
     flow_file: Option<Box<FlowFile>>,
-    syn_captures: Vec<crate::doctor::SynCapture>,
+    /// The end of the interval, while the data plane has flow records.
+    flow_log_deadline: Option<Instant>,
+    pub(crate) usage_file: Option<Box<crate::usage_file::UsageFile>>,
+    probe_captures: Vec<crate::doctor::ProbeCapture>,
+    pub(crate) diagnostics: diagnostics::Diagnostics,
     lookups: Vec<Lookup>,
     started_at: Instant,
     interface: Option<Box<InterfaceState>>,
@@ -123,6 +139,7 @@ pub struct NodeTask {
     is_ack_deferred: bool,
     /// A peer said that this node is cut off, and no controller has answered since.
     has_cut_off_notice: bool,
+    handover: Option<Box<HandoverState>>,
     shutdown_deadline: Option<Instant>,
     exit: Option<Result<(), AgentError>>,
 }
@@ -158,7 +175,10 @@ impl NodeTask {
             timer_deadline: Some(now),
             write: None,
             flow_file,
-            syn_captures: Vec::new(),
+            flow_log_deadline: None,
+            usage_file: None,
+            probe_captures: Vec::new(),
+            diagnostics: diagnostics::Diagnostics::default(),
             lookups: Vec::new(),
             started_at: now,
             interface: None,
@@ -167,6 +187,7 @@ impl NodeTask {
             is_connected: false,
             is_ack_deferred: false,
             has_cut_off_notice: false,
+            handover: None,
             shutdown_deadline: None,
             exit: None,
         }
@@ -174,6 +195,9 @@ impl NodeTask {
 
     /// Runs the node until it is stopped or cannot continue, and closes its sockets.
     pub async fn run(self: Box<Self>) -> Result<(), AgentError> {
+        if self.handover.is_some() {
+            Box::pin(crate::reload::gate::IS_COMMITTED.cancelled()).await;
+        }
         if let Some(view) = self.node.client().view() {
             self.notify_observer(NodeEvent::Restored { view });
         }
@@ -211,7 +235,7 @@ impl NodeTask {
             if Source::Jobs.is_in(events) {
                 self.take_decrypted_batches(turn);
             }
-            if Source::Socket.is_in(events) {
+            if Source::Socket.is_in(events) && self.handover.is_none() {
                 self.poll_socket(turn, receive_buffer);
             }
             if Source::Commands.is_in(events) {
@@ -243,14 +267,21 @@ impl NodeTask {
                 self.flush_output(turn);
             }
         }
+        if let Some(file) = &mut self.usage_file {
+            let (context, is_stopping) =
+                (&mut self.wakers.get_context(Source::Store), self.shutdown_deadline.is_some());
+            file.poll_writes(context, &mut self.node, turn.now.instant, is_stopping);
+        }
         if let Some(deadline) = self.shutdown_deadline {
             let is_complete = self.node.client().is_shutdown_complete()
                 && self.write.is_none()
+                && self.usage_file.as_ref().is_none_or(|file| file.is_closed())
                 && self.flow_file.as_ref().is_none_or(|file| !file.is_writing());
             if is_complete || deadline <= turn.now.instant {
                 self.exit = Some(Ok(()));
             }
         }
+        self.poll_flow_log(turn.now.instant);
         self.arm_timer(turn.now);
     }
 
@@ -276,6 +307,7 @@ impl NodeTask {
             self.node.poll_timeout(now),
             self.lookups.first().map(|lookup| lookup.deadline),
             self.shutdown_deadline,
+            self.flow_log_deadline,
             self.port.as_ref().and_then(|port| port.poll_timeout(now.instant)),
         ];
         let Some(deadline) = deadlines.into_iter().flatten().min() else { return };

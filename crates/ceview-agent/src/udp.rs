@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -30,6 +30,11 @@ pub trait DatagramSocket: Send + Sync {
 
     /// Sets the firewall mark of a kernel socket, which needs `CAP_NET_ADMIN`.
     fn set_mark(&self, _mark: u32) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Returns the descriptor of a kernel socket, for a reload.
+    fn get_descriptor(&self) -> io::Result<BorrowedFd<'_>> {
         Err(io::ErrorKind::Unsupported.into())
     }
 }
@@ -122,6 +127,10 @@ impl TunnelSocket {
             0 => bind_udp_socket(previous_address).or_else(|_| bind_udp_socket(address)),
             _ => bind_udp_socket(address),
         }?;
+        Self::from_socket(socket)
+    }
+
+    pub fn from_socket(socket: UdpSocket) -> io::Result<Self> {
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
         state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
@@ -133,6 +142,10 @@ impl TunnelSocket {
 }
 
 impl DatagramSocket for TunnelSocket {
+    fn get_descriptor(&self) -> io::Result<BorrowedFd<'_>> {
+        Ok(self.socket.get_ref().as_fd())
+    }
+
     fn set_mark(&self, mark: u32) -> io::Result<()> {
         socket2::SockRef::from(self.socket.get_ref()).set_mark(mark)
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hyper::Method;
 use parking_lot::Mutex;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::controllers::{
     ClusterStatus, JoinRequest, JoinResponse, RemoveControllerRequest, RotateAuthorityRequest,
@@ -197,6 +197,20 @@ impl Client {
         self.list("/v1/changes", filter, limit).await
     }
 
+    /// Returns the rule change `change` once its latest step, or a later one, is enforced, or it has ended.
+    pub async fn wait_for_step(&self, change: &Change) -> Result<Change, ClientError> {
+        loop {
+            let latest = self.wait_for_change(change.id, ChangeState::Enforced).await?;
+            if latest.state >= ChangeState::Complete
+                || latest.enforced_unix_ms.is_some() && latest.generation >= change.generation
+            {
+                return Ok(latest);
+            }
+            // This controller lacks the step so far.
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
     /// Returns once change `id` waits for no live node, such as after an advance.
     pub async fn wait_for_live_nodes(&self, id: u64) -> Result<Change, ClientError> {
         let mut interval = Duration::from_millis(10);
@@ -221,6 +235,13 @@ impl Client {
     /// Lists every matching node, in name order.
     pub async fn list_nodes(&self, filter: &NodeFilter) -> Result<Vec<Node>, ClientError> {
         self.list("/v1/nodes", filter, usize::MAX).await
+    }
+
+    pub async fn list_sites(
+        &self,
+        filter: &crate::SiteFilter,
+    ) -> Result<Vec<crate::Site>, ClientError> {
+        self.list("/v1/sites", filter, usize::MAX).await
     }
 
     /// Returns the node with a name or address, and at most `limit` of its peers.
@@ -271,6 +292,45 @@ impl Client {
         self.get("/v1/parts", &()).await
     }
 
+    pub async fn list_access_grants(
+        &self,
+        query: crate::AccessQuery,
+    ) -> Result<Vec<crate::AccessGrant>, ClientError> {
+        self.get("/v1/access", &query).await
+    }
+
+    pub async fn trace_flow(&self, request: &TraceRequest) -> Result<Trace, ClientError> {
+        self.diagnose("/v1/trace", request, request.time_limit).await
+    }
+
+    pub async fn run_doctor(
+        &self,
+        name: &str,
+        request: &DoctorRequest,
+    ) -> Result<Vec<DoctorCheck>, ClientError> {
+        self.diagnose(
+            &format!("/v1/nodes/{}/doctor", encode_segment(name)),
+            request,
+            request.time_limit,
+        )
+        .await
+    }
+
+    /// Posts a request that saves nothing, and may take `time_limit` beyond the client's timeout.
+    async fn diagnose<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        request: &impl Serialize,
+        time_limit: Option<Duration>,
+    ) -> Result<T, ClientError> {
+        let time_limit = time_limit.unwrap_or(DEFAULT_DIAGNOSIS_TIME_LIMIT);
+        let (method, body) = (Method::POST, to_json(request).into());
+        let call = Call { method, body, ..self.build_read_call(path, &[], time_limit) };
+        parse_json(
+            &self.clone().with_timeout(self.timeout.saturating_add(time_limit)).send(&call).await?,
+        )
+    }
+
     pub async fn explain_flow(&self, query: &ExplainQuery) -> Result<Explanation, ClientError> {
         self.get("/v1/policy/explain", query).await
     }
@@ -286,6 +346,17 @@ impl Client {
             &TokenRequest { scope, expires_in: Some(expires_in.into()), secret },
         )
         .await
+    }
+
+    pub async fn add_relay(
+        &self,
+        request: &crate::RelayRequest,
+    ) -> Result<crate::CreatedRelay, ClientError> {
+        self.post("/v1/relays", request).await
+    }
+
+    pub async fn list_relays(&self) -> Result<crate::RelayList, ClientError> {
+        self.get("/v1/relays", &()).await
     }
 
     pub async fn list_tokens(&self) -> Result<Vec<Token>, ClientError> {
@@ -323,7 +394,16 @@ impl Client {
 
     /// Lists up to `limit` audit entries, newest first.
     pub async fn list_audit(&self, limit: usize) -> Result<Vec<Event>, ClientError> {
-        self.list("/v1/audit", &(), limit).await
+        self.search_audit(&crate::AuditQuery::default(), limit).await
+    }
+
+    /// Lists up to `limit` audit entries that match `query`, newest first.
+    pub async fn search_audit(
+        &self,
+        query: &crate::AuditQuery,
+        limit: usize,
+    ) -> Result<Vec<Event>, ClientError> {
+        self.list("/v1/audit", query, limit).await
     }
 
     /// Lists the newest `limit` events, oldest first.
@@ -473,22 +553,30 @@ impl Client {
         parse_json(&body)
     }
 
-    async fn list<T: DeserializeOwned>(
+    /// Other threads decode each page while the next one is requested.
+    async fn list<T: DeserializeOwned + Send + 'static>(
         &self,
         path: &str,
         filter: &impl Serialize,
-        limit: usize,
+        mut limit: usize,
     ) -> Result<Vec<T>, ClientError> {
-        let (mut items, mut after) = (Vec::new(), None);
-        while items.len() < limit {
-            let paging = PageQuery { after, limit: Some((limit - items.len()).min(MAX_PAGE_SIZE)) };
+        const PAGE_SIZE: usize = 50_000;
+        let (mut tasks, mut after) = (Vec::new(), None);
+        while limit > 0 {
+            let paging = PageQuery { after, limit: Some(limit.min(PAGE_SIZE)) };
             let queries = [to_query(filter), to_query(&paging)];
-            let page: Page<T> = parse_json(&self.get_bytes(path, &queries, Duration::ZERO).await?)?;
-            items.extend(page.items);
-            after = page.next;
+            let body = self.get_bytes(path, &queries, Duration::ZERO).await?;
+            let outline: Page<IgnoredAny> = parse_json(&body)?;
+            tasks.push(tokio::task::spawn_blocking(move || parse_json::<Page<T>>(&body)));
+            (limit, after) = (limit.saturating_sub(outline.items.len()), outline.next);
             if after.is_none() {
                 break;
             }
+        }
+        let mut items = Vec::new();
+        for task in tasks {
+            let page = task.await.map_err(|error| ClientError::Response(error.to_string()))??;
+            items.extend(page.items);
         }
         Ok(items)
     }

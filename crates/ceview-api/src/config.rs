@@ -33,7 +33,8 @@ pub struct Config {
     pub trust_anchors: String,
 }
 
-fn encode_pem(certificates: &[Vec<u8>]) -> String {
+/// `certificates` are DER.
+pub fn encode_pem(certificates: &[Vec<u8>]) -> String {
     let blocks: Vec<_> =
         certificates.iter().map(|der| pem::Pem::new("CERTIFICATE", der.clone())).collect();
     pem::encode_many_config(&blocks, pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF))

@@ -142,4 +142,10 @@ pub struct RotateAuthorityRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SavedAuthority {
     pub name: String,
+    /// A PEM certificate of its root, for clients that verify the host which they dial. Controllers of
+    /// release 0.4.0 omit it.
+    pub trust_anchor: Option<String>,
+    /// The hosts of the controllers' API addresses, which `trust_anchor` permits.
+    #[serde(default)]
+    pub hosts: Vec<String>,
 }

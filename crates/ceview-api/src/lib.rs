@@ -24,7 +24,7 @@ mod types;
 pub mod upgrade;
 
 pub use client::Client;
-pub use config::{Config, ConfigError, format_operator_token};
+pub use config::{Config, ConfigError, encode_pem, format_operator_token};
 pub use duration::parse_duration;
 pub use failover::ClientError;
 pub use known_policy::KnownPolicy;

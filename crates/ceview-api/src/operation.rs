@@ -18,6 +18,9 @@ pub enum Operation {
     CreatePart(crate::PartRequest),
     SetPartDestinations(String, crate::DestinationsRequest),
     RemovePart(String),
+    GrantAccess(crate::AccessRequest),
+    RevokeAccess(u64),
+    RemoveRelay(String),
     Renumber(RenumberRequest),
     Adopt(crate::AdoptionRequest),
     ReleaseRange(ReleaseRangeRequest),
@@ -26,6 +29,8 @@ pub enum Operation {
     RotateKeys(RotationRequest),
     AbortChange(u64),
     StartChange(u64),
+    ConfirmChange(u64),
+    /// Also for an adoption and a staged rule change, as is the next one.
     AdvanceRenumber(u64, NodeSelection),
     RevertRenumber(u64, NodeSelection),
     ApproveRetire(u64),
@@ -57,6 +62,11 @@ impl Operation {
                 (to_part_path(name, "destinations"), to_json(body))
             }
             Self::RemovePart(name) => (to_part_path(name, "remove"), Vec::new()),
+            Self::GrantAccess(body) => ("/v1/access".into(), to_json(body)),
+            Self::RevokeAccess(id) => (format!("/v1/access/{id}/revoke"), Vec::new()),
+            Self::RemoveRelay(name) => {
+                (format!("/v1/relays/{}/remove", encode_segment(name)), Vec::new())
+            }
             Self::Renumber(body) => ("/v1/renumber".into(), to_json(body)),
             Self::Adopt(body) => ("/v1/adoption".into(), to_json(body)),
             Self::ReleaseRange(body) => ("/v1/retired-ranges/release".into(), to_json(body)),
@@ -65,6 +75,7 @@ impl Operation {
             Self::RotateKeys(body) => ("/v1/keys/rotate".into(), to_json(body)),
             Self::AbortChange(id) => (format!("/v1/changes/{id}/abort"), Vec::new()),
             Self::StartChange(id) => (format!("/v1/changes/{id}/start"), Vec::new()),
+            Self::ConfirmChange(id) => (format!("/v1/changes/{id}/confirm"), Vec::new()),
             Self::AdvanceRenumber(id, body) => (format!("/v1/changes/{id}/advance"), to_json(body)),
             Self::RevertRenumber(id, body) => (format!("/v1/changes/{id}/revert"), to_json(body)),
             Self::ApproveRetire(id) => (format!("/v1/changes/{id}/approve-retire"), Vec::new()),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::report::{Findings, Promise};
 use crate::restore::Restore;
+use crate::stage::{KEEP_RULES, Stage, collect_steps};
 use crate::{
     Action, ChangeId, ChangeKind, ChangeState, Event, History, NodeIndex, ObservedChange, Outcome,
     RequestId, Timestamp,
@@ -25,6 +26,8 @@ pub(crate) struct Change<'a> {
     pub cut_off_approved_at: Timestamp,
     /// For a staged renumber: when each node's switch was first requested, and when it was enforced.
     pub advances: Option<BTreeMap<NodeIndex, (Timestamp, Timestamp)>>,
+    /// For a staged rule change. The other fields then describe its last step.
+    pub stage: Option<Stage<'a>>,
     /// When an abort was requested, and when it was saved.
     pub abort: Option<(Timestamp, Timestamp)>,
     pub generation: Option<u64>,
@@ -41,6 +44,18 @@ impl Change<'_> {
             Action::Renumber { .. } => ChangeKind::Renumber,
             Action::RotateKeys { .. } => ChangeKind::KeyRotation,
             _ => ChangeKind::Revocation,
+        }
+    }
+
+    fn start_at_last_step(&mut self, findings: &mut Findings) {
+        let Some(stage) = &self.stage else { return };
+        let Some((saved_at, step)) = stage.find_last_step() else {
+            return findings.add(Promise::Run, || format!("change={} is still staged", self.id));
+        };
+        (self.requested_at, self.due_at) = (step.requested_at, step.requested_at);
+        (self.saved_at, self.abort) = (saved_at, None);
+        if !step.is_advanced {
+            self.action = &KEEP_RULES;
         }
     }
 
@@ -139,6 +154,7 @@ impl<'a> Changes<'a> {
             findings.add(Promise::Run, || "no full list of changes follows the last save".into());
         }
         changes.check_order(findings);
+        changes.saved.values_mut().for_each(|change| change.start_at_last_step(findings));
         changes
     }
 
@@ -147,7 +163,7 @@ impl<'a> Changes<'a> {
     }
 
     fn add_requests(&mut self, history: &'a History, findings: &mut Findings) {
-        let mut requests = BTreeMap::new();
+        let (mut requests, mut steps) = (BTreeMap::new(), collect_steps(history));
         let (mut due_times, mut held_requests) = (BTreeMap::new(), BTreeSet::new());
         let (mut follow_ups, mut parts) = (Vec::new(), BTreeMap::new());
         let (mut staged_requests, mut advances) =
@@ -216,6 +232,7 @@ impl<'a> Changes<'a> {
                 advances: staged_requests
                     .contains(&request)
                     .then(|| advances.remove(&id).unwrap_or_default()),
+                stage: steps.remove(&id).map(|steps| Stage { action, steps }),
                 abort: None,
                 generation,
                 is_overdue: false,
@@ -246,7 +263,7 @@ impl<'a> Changes<'a> {
         observed: &ObservedChange,
         findings: &mut Findings,
     ) {
-        let &ObservedChange { id, kind, state, generation, is_enforced } = observed;
+        let &ObservedChange { id, kind, mut state, generation, is_enforced } = observed;
         let Some(change) = self.saved.get_mut(&id) else {
             if kind != ChangeKind::KeyRotation || !history.run.has_automatic_rotation {
                 findings.add(Promise::P1, || {
@@ -255,6 +272,25 @@ impl<'a> Changes<'a> {
             }
             return;
         };
+        if let Some(stage) = &change.stage {
+            let Some((_, last)) =
+                stage.find_last_step().filter(|it| Some(it.1.generation) == generation)
+            else {
+                return;
+            };
+            let unexpected =
+                if last.is_advanced { ChangeState::Aborted } else { ChangeState::Complete };
+            if state == unexpected {
+                findings
+                    .add(Promise::P1, || format!("change={id} is {state}, unlike its last step"));
+            }
+            // Its state stays `enforced` from an earlier step.
+            state = match state {
+                ChangeState::Aborted => ChangeState::Complete,
+                ChangeState::Enforced if !is_enforced => ChangeState::Running,
+                state => state,
+            };
+        }
         let is_regression = |earlier: ChangeState| {
             state < earlier || (earlier == ChangeState::Complete && state == ChangeState::Aborted)
         };

@@ -171,6 +171,27 @@ pub enum Event {
         request: RequestId,
         part: Box<str>,
     },
+    /// A step of a staged rule change has just been saved. Its start is the first one.
+    RuleStep(Box<RuleStep>),
+    /// An access grant was saved, between `requested_at` and the time of this event.
+    AccessGranted {
+        requested_at: Timestamp,
+        duration: Duration,
+        grant: Box<crate::Grant>,
+    },
+}
+
+/// Puts some destinations on the new or the old version of a rule change (R38).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RuleStep {
+    pub change: ChangeId,
+    pub requested_at: Timestamp,
+    pub generation: u64,
+    /// `None` selects all nodes.
+    pub nodes: Option<Vec<NodeIndex>>,
+    pub is_advanced: bool,
+    /// Only one version remains.
+    pub is_final: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -317,7 +338,7 @@ pub struct RunDeclaration {
 pub struct NodeDeclaration {
     pub node: NodeIndex,
     pub name: String,
-    /// The tags at enrollment.
+    /// The tags at enrollment, and the site with [`crate::SITE_PREFIX`].
     pub tags: Vec<String>,
     /// An address that is valid at the time of this event.
     pub address: Ipv4Addr,

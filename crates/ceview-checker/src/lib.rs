@@ -19,6 +19,7 @@ mod policy;
 mod reference;
 mod report;
 mod restore;
+mod stage;
 mod time;
 mod versions;
 
@@ -27,6 +28,6 @@ pub use costs::{Cost, StageSpan};
 pub use event::*;
 pub use file::{HistoryReader, HistoryWriter};
 pub use history::{Clocks, History, HistoryError};
-pub use policy::{Grant, Policy, Protocol, Selector, Service};
+pub use policy::{Grant, Policy, Protocol, SITE_PREFIX, Selector, Service, find_site};
 pub use report::{ChangeReport, ControlOnlyLatency, GapOrigin, Promise, Report, Violation};
 pub use time::Timestamp;

@@ -20,8 +20,10 @@ impl Policy {
         protocol: Protocol,
         port: u16,
     ) -> bool {
+        let site = find_site(&source.tags);
         self.grants.iter().any(|grant| {
             grant.services.iter().any(|service| service.contains(protocol, port))
+                && (!grant.is_same_site() || site.is_some() && site == find_site(&destination.tags))
                 && grant.sources.iter().any(|selector| selector.matches(source))
                 && grant.destinations.iter().any(|selector| selector.matches(destination))
         })
@@ -36,6 +38,19 @@ pub struct Grant {
     pub services: Vec<Service>,
 }
 
+impl Grant {
+    pub fn is_same_site(&self) -> bool {
+        self.destinations.contains(&Selector::SameSite)
+    }
+}
+
+/// A history has the site of a node among its tags, with this prefix.
+pub const SITE_PREFIX: &str = "site:";
+
+pub fn find_site(tags: &[String]) -> Option<&str> {
+    tags.iter().find_map(|tag| tag.strip_prefix(SITE_PREFIX))
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Selector {
     Any,
@@ -45,12 +60,15 @@ pub enum Selector {
     /// The nodes whose address is in this network when the policy is submitted. While a renumber
     /// is open, the old and the new address both count. Later renumbers change nothing (R10).
     Network(Ipv4Net),
+    /// Selects no node. Among the destinations, it restricts the grant to two nodes of one site.
+    SameSite,
 }
 
 impl Selector {
     pub fn matches(&self, node: &NodeDeclaration) -> bool {
         match self {
             Self::Any => true,
+            Self::SameSite => false,
             Self::Tag(tag) => node.tags.contains(tag),
             Self::Name(name) => node.name == *name,
             Self::Network(network) => network.contains(&node.address),

@@ -47,6 +47,8 @@ pub(crate) struct Reference {
     pub reverse_verdicts: Vec<Verdicts>,
     /// By flow, if the policy has parts: the verdicts of each part that ever allows it.
     pub part_verdicts: Vec<BTreeMap<String, Verdicts>>,
+    /// By flow: each staged version whose two rule sets differ on it, and whether the new one allows it.
+    pub staged_verdicts: Vec<Vec<(usize, bool)>>,
     /// By rule change.
     pub effects: Vec<RuleEffect>,
     /// By node: each group that it belonged to in some version.
@@ -65,7 +67,8 @@ pub(crate) struct RuleEffect {
 }
 
 type GroupId = u32;
-type Rules = HashMap<(GroupId, GroupId), Vec<Service>>;
+/// Each service has the flag [`crate::Grant::is_same_site`].
+type Rules = HashMap<(GroupId, GroupId), Vec<(Service, bool)>>;
 
 /// A selector with its network resolved, so that translating a literal changes no rule.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -82,6 +85,7 @@ struct Evaluator<'a> {
     network_groups: HashMap<(Ipv4Net, Vec<usize>), GroupId>,
     /// By node: the groups that it belongs to whatever its tags, then those of its tags.
     memberships: Vec<[Vec<GroupId>; 2]>,
+    sites: HashMap<NodeIndex, String>,
     rules: Rules,
     /// Empty unless the policy has parts.
     part_rules: BTreeMap<String, Rules>,
@@ -106,6 +110,7 @@ impl Reference {
         let verdicts = vec![Verdicts::default(); history.flows.len()];
         let mut reference = Self {
             part_verdicts: vec![BTreeMap::new(); history.flows.len()],
+            staged_verdicts: vec![Vec::new(); history.flows.len()],
             reverse_verdicts: verdicts.clone(),
             verdicts,
             effects: Vec::new(),
@@ -117,7 +122,15 @@ impl Reference {
             tunnels.map(|flow| flow.get_declaration().get_pair()),
         ));
         for (version, change) in (1..).zip(rule_changes) {
-            let difference = evaluator.apply_change(change);
+            for (index, is_allowed) in evaluator.list_staged_flows(history, change) {
+                reference.staged_verdicts[index].push((version, is_allowed));
+            }
+            let mut difference = evaluator.apply_change(change);
+            if change.stage.is_some() {
+                // The nodes of the added rules have had them since the first step.
+                difference.groups =
+                    difference.removed_rules.keys().flat_map(|it| [it.0, it.1]).collect();
+            }
             reference.past_rules.extend(evaluator.rules.keys());
             for &node in &difference.retagged_nodes {
                 reference.past_groups[node as usize].extend(evaluator.iter_groups(node));
@@ -213,9 +226,16 @@ impl Reference {
 
 impl<'a> Evaluator<'a> {
     fn new(history: &History, plans: &'a AddressPlans) -> Self {
-        let (group_ids, network_groups, rules, part_rules) = Default::default();
-        let mut evaluator =
-            Self { plans, group_ids, network_groups, memberships: vec![], rules, part_rules };
+        let (group_ids, network_groups, sites, rules, part_rules) = Default::default();
+        let mut evaluator = Self {
+            plans,
+            group_ids,
+            network_groups,
+            memberships: vec![],
+            sites,
+            rules,
+            part_rules,
+        };
         for node in history.nodes.iter().map(|node| node.get_declaration()) {
             let groups = [Group::Any, Group::Name(node.name.clone())];
             let ids = groups.map(|group| evaluator.intern_group(group));
@@ -229,7 +249,10 @@ impl<'a> Evaluator<'a> {
         let Action::ApplyPolicy { policy, retags, .. } = change.action else {
             return Difference::default();
         };
-        let valid_plans = self.plans.list_valid(change.requested_at, change.saved_at);
+        let first_step =
+            change.stage.as_ref().map(|it| (it.steps[0].1.requested_at, it.steps[0].0));
+        let (requested_at, saved_at) = first_step.unwrap_or((change.requested_at, change.saved_at));
+        let valid_plans = self.plans.list_valid(requested_at, saved_at);
         let difference =
             policy.as_ref().map(|policy| self.replace_rules(change.part, policy, &valid_plans));
         let retags = retags.iter().filter(|(node, tags)| self.replace_tags(*node, tags));
@@ -237,6 +260,33 @@ impl<'a> Evaluator<'a> {
             retagged_nodes: retags.map(|retag| retag.0).collect(),
             ..difference.unwrap_or_default()
         }
+    }
+
+    /// Lists the index and the new verdict of each flow on which the versions of the staged `change` differ.
+    fn list_staged_flows(&mut self, history: &History, change: &Change) -> Vec<(usize, bool)> {
+        let Some(stage) = &change.stage else { return Vec::new() };
+        let Action::ApplyPolicy { policy: Some(policy), .. } = stage.action else {
+            return Vec::new();
+        };
+        let list_verdicts = |evaluator: &Self| {
+            let flows = history.flows.iter().map(|record| record.get_declaration());
+            Vec::from_iter(
+                flows.map(|it| evaluator.allows(it.source, it.destination, it.protocol, it.port)),
+            )
+        };
+        let (old, rules) = (list_verdicts(self), (self.rules.clone(), self.part_rules.clone()));
+        let (saved_at, start) = stage.steps[0];
+        self.replace_rules(
+            change.part,
+            policy,
+            &self.plans.list_valid(start.requested_at, saved_at),
+        );
+        let new = list_verdicts(self);
+        (self.rules, self.part_rules) = rules;
+        new.into_iter()
+            .enumerate()
+            .filter(|&(index, is_allowed)| old[index] != is_allowed)
+            .collect()
     }
 
     fn list_audience(&self, difference: &Difference) -> Vec<NodeIndex> {
@@ -280,18 +330,25 @@ impl<'a> Evaluator<'a> {
         let is_member = |node, group| self.iter_groups(node).any(|own| own == group);
         let mut rules_by_source = HashMap::<_, Vec<_>>::default();
         for (&(from, to), services) in &difference.removed_rules {
-            for service in services {
+            for &(service, is_same_site) in services {
                 let (protocol, port) =
                     (service.protocol.unwrap_or(Protocol::Udp), service.first_port);
                 let may_remain =
-                    self.rules.values().flatten().any(|it| it.contains(protocol, port));
-                rules_by_source.entry(from).or_default().push((to, protocol, port, may_remain));
+                    self.rules.values().flatten().any(|it| it.0.contains(protocol, port));
+                rules_by_source.entry(from).or_default().push((
+                    to,
+                    is_same_site,
+                    protocol,
+                    port,
+                    may_remain,
+                ));
             }
         }
         let has_lost_traffic = |source, destination| {
             let rules = self.iter_groups(source).filter_map(|group| rules_by_source.get(&group));
-            rules.flatten().any(|&(to, protocol, port, may_remain)| {
+            rules.flatten().any(|&(to, is_same_site, protocol, port, may_remain)| {
                 is_member(destination, to)
+                    && (!is_same_site || self.share_site(source, destination))
                     && !(may_remain && self.allows(source, destination, protocol, port))
             })
         };
@@ -316,6 +373,7 @@ impl<'a> Evaluator<'a> {
     fn resolve_selector(&mut self, selector: &Selector, valid_plans: &[usize]) -> GroupId {
         match selector {
             Selector::Any => self.intern_group(Group::Any),
+            Selector::SameSite => self.intern_group(Group::Nodes(Vec::new())),
             Selector::Tag(tag) => self.intern_group(Group::Tag(tag.clone())),
             Selector::Name(name) => self.intern_group(Group::Name(name.clone())),
             Selector::Network(network) => {
@@ -333,6 +391,10 @@ impl<'a> Evaluator<'a> {
 
     /// Returns whether the tags changed.
     fn replace_tags(&mut self, node: NodeIndex, tags: &[String]) -> bool {
+        match crate::find_site(tags) {
+            Some(site) => self.sites.insert(node, site.into()),
+            None => self.sites.remove(&node),
+        };
         let ids: BTreeSet<_> =
             tags.iter().map(|tag| self.intern_group(Group::Tag(tag.clone()))).collect();
         let ids = Vec::from_iter(ids);
@@ -347,7 +409,9 @@ impl<'a> Evaluator<'a> {
             });
             for &source in &sources {
                 for &destination in &destinations {
-                    rules.entry((source, destination)).or_default().extend(&grant.services);
+                    let services =
+                        grant.services.iter().map(|&service| (service, grant.is_same_site()));
+                    rules.entry((source, destination)).or_default().extend(services);
                 }
             }
         }
@@ -364,7 +428,7 @@ impl<'a> Evaluator<'a> {
                 let other_services = other.get(pair).map_or(&[][..], Vec::as_slice);
                 for service in own_services.iter().filter(|one| !other_services.contains(one)) {
                     difference.groups.extend([pair.0, pair.1]);
-                    difference.services.insert(*service);
+                    difference.services.insert(service.0);
                     if is_removed {
                         difference.removed_rules.entry(*pair).or_default().push(*service);
                     }
@@ -400,6 +464,13 @@ impl<'a> Evaluator<'a> {
             .flat_map(|from| self.iter_groups(destination).map(move |to| (from, to)))
             .filter_map(|pair| rules.get(&pair))
             .flatten()
-            .any(|service| service.contains(protocol, port))
+            .any(|&(service, is_same_site)| {
+                service.contains(protocol, port)
+                    && (!is_same_site || self.share_site(source, destination))
+            })
+    }
+
+    fn share_site(&self, first: NodeIndex, second: NodeIndex) -> bool {
+        self.sites.get(&first).is_some_and(|site| self.sites.get(&second) == Some(site))
     }
 }

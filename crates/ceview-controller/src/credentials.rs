@@ -11,11 +11,13 @@ use ceview_proto::{CertificateAuthority, LeafKeyAlgorithm, NodeAcceptor, RelayAc
 use parking_lot::RwLock;
 use rustls::ServerConfig;
 use rustls::pki_types::UnixTime;
-use rustls::server::{ResolvesServerCert, WebPkiClientVerifier};
+use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::api_certificate::{ApiCertificates, CertificateFiles};
+use crate::api_certificate::{
+    ApiCertificates, CertificateFiles, IssuedCertificates, parse_server_name,
+};
 
 /// Carries the messages between controllers.
 pub const PEER_PROTOCOL: &str = "ceview-peer/2";
@@ -23,7 +25,7 @@ pub const PEER_PROTOCOL: &str = "ceview-peer/2";
 pub struct Credentials {
     /// Presented to nodes and peers.
     certificate: Arc<ReplaceableCertificate>,
-    api_certificate: Arc<ReplaceableCertificate>,
+    api_certificates: Arc<RwLock<IssuedCertificates>>,
     peer_tls: RwLock<PeerTls>,
 }
 
@@ -48,10 +50,9 @@ impl Credentials {
     pub fn new(authority: &CertificateAuthority) -> Result<Self> {
         let certificate =
             ReplaceableCertificate::new(authority.issue_certificate(LeafKeyAlgorithm::Ed25519)?);
-        let api_certificate =
-            ReplaceableCertificate::new(authority.issue_certificate(LeafKeyAlgorithm::EcdsaP256)?);
+        let api_certificates = Arc::new(IssuedCertificates::issue(authority, None)?.into());
         let peer_tls = build_peer_tls(authority, &certificate)?.into();
-        Ok(Self { certificate, api_certificate, peer_tls })
+        Ok(Self { certificate, api_certificates, peer_tls })
     }
 
     /// Issues new certificates if `authority` is not the current one, and returns whether it did.
@@ -60,7 +61,8 @@ impl Credentials {
             return Ok(false);
         }
         self.certificate.replace(authority.issue_certificate(LeafKeyAlgorithm::Ed25519)?);
-        self.api_certificate.replace(authority.issue_certificate(LeafKeyAlgorithm::EcdsaP256)?);
+        let host = self.api_certificates.read().get_host();
+        *self.api_certificates.write() = IssuedCertificates::issue(authority, host)?;
         *self.peer_tls.write() = build_peer_tls(authority, &self.certificate)?;
         Ok(true)
     }
@@ -90,12 +92,12 @@ impl Credentials {
     /// The configuration follows later changes of the authority.
     pub fn build_api_config(
         &self,
+        api_address: &str,
         supplied: Option<CertificateFiles>,
     ) -> Result<Arc<ServerConfig>> {
-        let resolver: Arc<dyn ResolvesServerCert> = match supplied {
-            Some(files) => ApiCertificates::load_and_watch(self.api_certificate.clone(), files)?,
-            None => self.api_certificate.clone(),
-        };
+        *self.api_certificates.write() =
+            IssuedCertificates::issue(&self.get_authority(), parse_server_name(api_address))?;
+        let resolver = ApiCertificates::load_and_watch(self.api_certificates.clone(), supplied)?;
         Ok(tls::build_server_config(resolver, WebPkiClientVerifier::no_client_auth(), "http/1.1")
             .into())
     }

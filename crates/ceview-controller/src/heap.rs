@@ -8,11 +8,23 @@ use mimalloc::sys;
 use tokio::task::JoinHandle;
 
 /// By default freed memory stays resident for 4 s, so the steps of a transition add up.
-const PURGE_DELAY_MS: c_long = 50;
+const PURGE_INTERVAL: Duration = Duration::from_millis(100);
+/// After this delay, whichever thread frees a page purges all others, which can take 200 ms.
+const PURGE_DELAY_MS: c_long = 60_000;
 const COLLECT_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Starts the thread that returns freed memory, so that no log entry and no session waits for that.
 pub(crate) fn configure_allocator() {
-    mimalloc::option_set(sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    static STARTED: std::sync::Once = std::sync::Once::new();
+    STARTED.call_once(|| {
+        mimalloc::option_set(sys::mi_option_purge_delay, PURGE_DELAY_MS);
+        let purge_forever = || loop {
+            std::thread::sleep(PURGE_INTERVAL);
+            mimalloc::collect(true);
+        };
+        let thread = std::thread::Builder::new().name("purge".into());
+        thread.spawn(purge_forever).expect("a thread can be started");
+    });
 }
 
 /// Releases the empty pages of this thread's heap, and lets any thread allocate from the others, at

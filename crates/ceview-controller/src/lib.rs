@@ -12,15 +12,16 @@ mod forwarded_edits;
 mod handshake_limit;
 mod heap;
 mod live_count;
+mod node_queries;
 mod nodes;
 mod performance;
+mod policy_cache;
 mod precedence;
 mod process;
 pub mod provision;
 pub mod raft;
 mod relay;
 pub mod state;
-mod usage_queries;
 mod web;
 
 pub use process::run_controller;

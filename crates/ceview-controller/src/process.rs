@@ -23,7 +23,7 @@ use crate::raft::migration::migrate_directory;
 use crate::raft::snapshot_migration::needs_migration;
 use crate::raft::storage::{Storage, remove_temporary_files};
 use crate::raft::{Replica, ReplicaOptions, RestartRequired};
-use crate::relay::RelayListener;
+use crate::relay::RelayHandle;
 
 const RAFT_THREAD_COUNT: usize = 3;
 /// One task relays all frames. The other threads are for TLS handshakes.
@@ -108,7 +108,7 @@ pub fn run_controller(
     let state = storage.machine.get_shared_state().clone();
     let authority = storage.machine.read_cluster().authority.clone();
     let credentials = Arc::new(Credentials::new(&authority)?);
-    let api_tls = credentials.build_api_config(config.api_certificate)?;
+    let api_tls = credentials.build_api_config(&addresses.api_address, config.api_certificate)?;
     let replica = Replica::new(storage, credentials.clone(), options, raft_runtime.clone())?;
 
     let peer_listener = raft_runtime.block_on(bind_listener("peer", config.peer.listen))?;
@@ -117,22 +117,14 @@ pub fn run_controller(
     let api_listener = api_runtime.block_on(bind_listener("api", config.api.listen))?;
     tracing::info!(%id, node = %config.node.listen, peer = %config.peer.listen, api = %config.api.listen, open_file_limit, "controller started");
 
+    api_runtime.spawn(crate::policy_cache::warm_policy_cache(state.clone()));
     let raft_task = raft_runtime.spawn(replica.clone().run(peer_listener));
-    let (relay_listener, streams) =
-        RelayListener::new(credentials.build_relay_acceptor(), relay_runtime.clone());
-    let (check_request_sender, check_requests) =
-        tokio::sync::mpsc::channel(crate::nodes::CHECK_REQUESTS_PER_MILLISECOND);
-    relay_runtime.spawn(crate::relay::serve(
-        node_listener.local_addr()?,
-        streams,
-        check_requests,
-        state.clone(),
-    ));
+    let (address, acceptor) = (node_listener.local_addr()?, credentials.build_relay_acceptor());
+    let relay = RelayHandle::start(address, acceptor, state.clone(), relay_runtime);
     let node_task = node_runtime.spawn(replica.clone().run_after_migration(crate::nodes::serve(
         node_listener,
         credentials.build_node_acceptor(),
-        relay_listener,
-        check_request_sender,
+        relay,
         state.clone(),
         replica.clone(),
         addresses.node_address,

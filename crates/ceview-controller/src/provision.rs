@@ -106,6 +106,14 @@ impl NewCluster {
         Ok(new_cluster)
     }
 
+    /// Serves `mesh` as it is, with a new certificate authority that none of its nodes trusts. It is for
+    /// benchmarks of the API.
+    pub fn from_mesh(config: ControllerConfig, mesh: Mesh) -> Result<Self> {
+        let lifetime = CertificateAuthority::DEFAULT_LIFETIME;
+        let authority = CertificateAuthority::generate(SystemTime::now(), lifetime)?;
+        Self::new(config, ControllerId(1), authority, mesh)
+    }
+
     /// Continues `saved` in a new recovery epoch, in which every node resyncs. The audit log
     /// attributes the restore to `actor`. The epoch also exceeds `replaced_epoch`.
     pub fn restore(
@@ -179,7 +187,8 @@ impl NewCluster {
         let text = ceview_api::format_operator_token(&rand::random());
         let scope =
             TokenScope::Operator { name: "admin".into(), is_restricted: false, scopes: Vec::new() };
-        let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+        let token =
+            Token { scope, expires_unix_ms: None, is_revoked: false, ephemeral_lease: None };
         self.apply(Action::CreateToken { hash: TokenHash::from_secret(text.as_bytes()), token })?;
         let api_address = self.config.get_addresses().api_address;
         Ok(ceview_api::Config::new(

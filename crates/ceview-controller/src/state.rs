@@ -4,21 +4,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ceview_model::control::ClusterInfo;
-use ceview_model::{Head, NodeId, UsageQuery};
+use ceview_model::diagnostics::{DiagnosticQuery, DiagnosticReport, DiagnosticResult};
+use ceview_model::{Head, NodeId, UsageQuery, UsageReport};
 use ceview_rollout::{
     Admission, AdmissionRequest, Command, Entry, FormatVersion, Mesh, Notice, ReplicaId, Reply,
 };
 use ceview_session::{Mailbox, UsageSupport};
 use parking_lot::{RwLock, RwLockReadGuard};
+use roaring::RoaringBitmap;
 use tokio::sync::{Notify, watch};
 
 use crate::dispatcher::Dispatcher;
 use crate::fan_out::SharedFanOut;
 use crate::forwarded_edits::ForwardedEdits;
 use crate::live_count::LiveCount;
+use crate::node_queries::{
+    DiagnosticRequest, NodeQueries, REPORT_TIMEOUT, UsageRequest, UsageResponse,
+};
 use crate::performance::PerformanceRecorder;
 use crate::precedence::Precedence;
-use crate::usage_queries::{UsageQueries, UsageRequest, UsageResponse};
 
 pub struct SharedState {
     mesh: RwLock<Mesh>,
@@ -28,7 +32,8 @@ pub struct SharedState {
     format_version: RwLock<FormatVersion>,
     cluster_info: RwLock<Arc<ClusterInfo>>,
     last_event_sequence: watch::Sender<u64>,
-    pub(crate) usage_queries: UsageQueries,
+    pub(crate) usage_queries: NodeQueries<UsageReport>,
+    pub(crate) diagnostic_queries: NodeQueries<DiagnosticReport>,
     pub(crate) fan_out: Arc<SharedFanOut>,
     pub(crate) performance: Arc<PerformanceRecorder>,
     pub(crate) precedence: Precedence,
@@ -36,6 +41,7 @@ pub struct SharedState {
     /// Signals that a step of a transition waits for the next entry.
     pub(crate) unfinished_step: Notify,
     pub(crate) uplink_count: LiveCount,
+    pub(crate) relay_uplinks: crate::relay::RelayUplinks,
     /// The direct sessions of nodes that are offered a proxy.
     pub(crate) bypass_count: LiveCount,
 }
@@ -53,12 +59,14 @@ impl Default for SharedState {
             format_version: RwLock::default(),
             cluster_info: RwLock::default(),
             last_event_sequence: watch::Sender::default(),
-            usage_queries: UsageQueries::default(),
+            usage_queries: NodeQueries::default(),
+            diagnostic_queries: NodeQueries::default(),
             fan_out,
             performance,
             precedence: Precedence::default(),
             unfinished_step: Notify::new(),
             uplink_count: LiveCount::default(),
+            relay_uplinks: Default::default(),
             bypass_count: LiveCount::default(),
         }
     }
@@ -121,15 +129,8 @@ impl SharedState {
         self: &Arc<Self>,
         mut request: UsageRequest,
     ) -> UsageResponse {
-        let (state, nodes) = (self.clone(), std::mem::take(&mut request.nodes));
-        // The mailboxes are locked while notices are delivered.
-        let mailboxes = tokio::task::spawn_blocking(move || {
-            let (mut mailboxes, node_ids) =
-                (state.dispatcher.mailboxes().lock(), nodes.iter().map(NodeId));
-            Vec::from_iter(node_ids.filter_map(|id| Some((id, mailboxes.get_mailbox(id)?))))
-        });
-        let (mut mailboxes, mut response) =
-            (mailboxes.await.unwrap_or_default(), UsageResponse::default());
+        let mut mailboxes = self.find_mailboxes(std::mem::take(&mut request.nodes)).await;
+        let mut response = UsageResponse::default();
         mailboxes.retain(|(node_id, mailbox)| match mailbox.get_usage_support() {
             Some(UsageSupport::Metered) if !request.metered_nodes.contains_key(node_id) => {
                 response.skipped_nodes.insert(node_id.0);
@@ -147,7 +148,34 @@ impl SharedState {
             self.fan_out.edit(|it| it.deliver_notice(&mailbox, Notice::QueryUsage(query)));
             tokio::task::coop::consume_budget().await;
         }
-        UsageResponse { reports: open.wait_for_reports().await, ..response }
+        UsageResponse { reports: open.wait_for_reports(REPORT_TIMEOUT).await, ..response }
+    }
+
+    /// Returns `None` if the node is not connected to this replica, or does not answer in time.
+    pub(crate) async fn diagnose_node(
+        self: &Arc<Self>,
+        DiagnosticRequest { node_id, query, timeout }: DiagnosticRequest,
+    ) -> Option<DiagnosticResult> {
+        let nodes = RoaringBitmap::from([node_id.0]);
+        let (_, mailbox) = self.find_mailboxes(nodes.clone()).await.pop()?;
+        // A connection has no usage support before its `Welcome`, or once it has ended.
+        mailbox.get_usage_support()?;
+        let open = self.diagnostic_queries.open_query(nodes);
+        let query = Arc::new(DiagnosticQuery { id: open.id, ..query });
+        self.fan_out.edit(|it| it.deliver_notice(&mailbox, Notice::QueryDiagnostics(query)));
+        Some(open.wait_for_reports(timeout).await.pop()?.1.result)
+    }
+
+    /// Returns the mailboxes of those `nodes` that are connected to this replica.
+    async fn find_mailboxes(self: &Arc<Self>, nodes: RoaringBitmap) -> Vec<(NodeId, Arc<Mailbox>)> {
+        let state = self.clone();
+        // The mailboxes are locked while notices are delivered.
+        let mailboxes = tokio::task::spawn_blocking(move || {
+            let (mut mailboxes, node_ids) =
+                (state.dispatcher.mailboxes().lock(), nodes.iter().map(NodeId));
+            Vec::from_iter(node_ids.filter_map(|id| Some((id, mailboxes.get_mailbox(id)?))))
+        });
+        mailboxes.await.unwrap_or_default()
     }
 
     /// Returns a copy-on-write clone, for reads that take longer than a millisecond.

@@ -25,7 +25,8 @@ const ASSETS: &[(&str, &str, &str)] = &embed_assets! {
     "text/javascript; charset=utf-8" => [
         "api.js", "audit.js", "changes.js", "components.js", "dom.js", "format.js", "main.js",
         "nodes.js", "overview.js", "pipeline.js", "policy.js", "progress.js",
-        "adoption.js", "connection.js", "diff.js", "impact.js", "usage.js",
+        "access.js", "adoption.js", "connection.js", "diff.js", "impact.js", "usage.js",
+        "sites.js", "trace.js",
     ],
 };
 

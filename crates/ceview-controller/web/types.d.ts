@@ -50,6 +50,12 @@ export interface Change {
   skipped_by: number | null;
   part: string | null;
   held_node_count: number;
+  stage: {
+    destination_count: number;
+    advanced_count: number;
+    revert_unix_ms: number | null;
+    awaits_confirmation: boolean;
+  } | null;
   saved_unix_ms: number;
   enforced_unix_ms: number | null;
   ended_unix_ms: number | null;
@@ -59,7 +65,8 @@ export interface Change {
 
 export interface ChangeDetail extends Change {
   steps: Step[];
-  hold: { message: string; until_unix_ms: number | null; command: string | null } | null;
+  hold: Hold | null;
+  restore_holds: Hold[];
   stragglers: Stragglers;
   open_flows: { source: string; destination: string; services: string[]; until_unix_ms: number }[];
   open_flow_count: number;
@@ -69,6 +76,11 @@ export interface ChangeDetail extends Change {
   cut_off_count: number;
   old_keys: { node: string; peer: string | null }[];
   old_key_count: number;
+}
+
+export interface Hold {
+  message: string;
+  until_unix_ms: number | null;
 }
 
 export interface Step {
@@ -94,15 +106,30 @@ export interface Stragglers {
   }[];
 }
 
+export interface Site {
+  name: string;
+  state: string;
+  node_count: number;
+  live_count: number;
+  outdated_count: number;
+  offline_since_unix_ms: number | null;
+  first_lease_expires_unix_ms: number | null;
+  last_lease_expires_unix_ms: number | null;
+  has_offline_start: boolean;
+}
+
 export interface MeshNode {
   name: string;
   state: string;
   addresses: string[];
   old_address: string | null;
+  former_address?: string;
   agent_version: string | null;
   public_keys: string[];
+  old_public_key?: string;
   tags: string[];
   user: string | null;
+  site: string | null;
   generation: number;
   lag: number;
   controller: string | null;
@@ -204,6 +231,7 @@ export interface PolicyUsage extends Coverage {
 export interface FlowChange {
   source: string;
   destination: string;
+  is_same_site: boolean;
   services: string[];
   source_count: number;
   destination_count: number;
@@ -245,6 +273,20 @@ export interface AdoptionStatus {
   fallback_count: number;
 }
 
+export interface AccessGrant {
+  id: number;
+  state: string;
+  source: string;
+  destination: string;
+  services: string[];
+  granted_by: string;
+  message: string | null;
+  expires_unix_ms: number;
+  ended_unix_ms: number | null;
+  end_change: number | null;
+  unsupported_nodes: { total_count: number };
+}
+
 export interface PolicyPart {
   name: string;
   destinations: string[];
@@ -252,4 +294,47 @@ export interface PolicyPart {
   rule_count: number;
   open_count: number;
   queued_count: number;
+}
+
+export interface Trace {
+  verdict: string;
+  summary: string;
+  next_command: string | null;
+  next_command_node: string | null;
+  policy: {
+    is_allowed: boolean;
+    source: string;
+    destination: string;
+    service: string;
+    rules: { part: string | null; line: number; text: string }[];
+    grants: AccessGrant[];
+    notes: string[];
+  };
+  probe: { summary: string; round_trip_ms: number | null };
+  source: TraceEnd;
+  destination: TraceEnd;
+}
+
+export interface TraceEnd {
+  node: NodeDetail;
+  missing_report: string | null;
+  report: {
+    generation: number;
+    lease_remaining_ms: number | null;
+    stop_reason: string | null;
+    network_error: string | null;
+    local: { addresses: string[]; public_keys: string[] };
+    peer: { addresses: string[]; public_keys: string[] } | null;
+    is_allowed: boolean | null;
+    path: { is_relayed: boolean; endpoint: string; handshake_age_ms: number } | null;
+    is_on_old_mesh: boolean;
+    applications: string;
+    drops: {
+      is_inbound: boolean;
+      service: string;
+      reason: string;
+      packet_count: number;
+      age_ms: number;
+    }[];
+  } | null;
 }

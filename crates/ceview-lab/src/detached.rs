@@ -161,6 +161,9 @@ impl Starter {
                 reusable: true,
                 remaining_uses: Some(count as u32),
                 allow_other_names: false,
+                site: None,
+                ephemeral: false,
+                ephemeral_lease: None,
             };
             let token = client.create_token(scope, None).await?.token;
             let data_directory = self.directory.join(format!("agent-{index}"));

@@ -13,23 +13,26 @@ mod host;
 mod machine;
 mod network;
 mod packet_budget;
+mod phase;
 pub mod plan;
 mod process;
 mod rpc;
 mod run;
 mod run_options;
+mod run_report;
 pub mod scenario;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use ceview_checker::Report;
 use futures::future::LocalBoxFuture;
+use futures::stream::LocalBoxStream;
 
 pub use detached::DetachedLab;
 pub use network::DEFAULT_BASE_PORT;
 pub use plan::{Plan, PlanOptions};
 pub use run_options::{ClusterOptions, RunOptions};
+pub use run_report::{RunReport, Verdict};
 pub use scenario::Scenario;
 
 // A future is compiled into the crate that polls or boxes it. These functions keep the lab's code
@@ -42,14 +45,15 @@ pub fn serve_host() -> LocalBoxFuture<'static, Result<()>> {
 }
 
 /// Returns the report on machine 0, and `None` on the others. No process of the run outlives the
-/// call, which ends early with an error when `interrupt` completes.
+/// call, which each item of `interrupts` ends early. On machine 0 of several, the first one only ends
+/// the set-up or the timeline.
 #[inline(never)]
 pub fn run_plan(
     plan: Plan,
     options: RunOptions,
-    interrupt: LocalBoxFuture<'_, ()>,
-) -> LocalBoxFuture<'_, Result<Option<Report>>> {
-    Box::pin(run::run_plan(plan, options, interrupt))
+    interrupts: LocalBoxStream<'_, ()>,
+) -> LocalBoxFuture<'_, Result<Option<RunReport>>> {
+    Box::pin(run::run_plan(plan, options, interrupts))
 }
 
 /// Creates `directory`, which must hold none of `reserved_names`, and returns its absolute path.

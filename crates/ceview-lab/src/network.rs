@@ -52,7 +52,7 @@ impl Network {
     pub fn reserve_loopback(controller_count: usize) -> Result<(Self, TcpListener)> {
         let try_subnet = || {
             let first = Ipv4Addr::new(127, rand::random_range(1..=254), rand::random(), 0);
-            let placement = Placement { machine_count: 1, controller_count };
+            let placement = Placement { machine_count: 1, controller_count, relay_count: 0 };
             let network = Self {
                 placement,
                 machine_addresses: vec![first],
@@ -90,7 +90,20 @@ impl Network {
         })
     }
 
-    /// The controllers take the regions in turn.
+    /// The relays' ports descend from below that of [`Self::reserve_loopback`].
+    pub fn get_relay_address(&self, relay: usize) -> SocketAddr {
+        let address = self.get_address(self.placement.locate_relay(relay), 1 + relay);
+        (address, self.base_port.saturating_sub(2 + relay as u16)).into()
+    }
+
+    /// Returns the index of the controller or the relay that serves nodes at `address`.
+    pub fn find_server(&self, address: SocketAddr) -> Option<usize> {
+        let relay = usize::from(self.base_port.wrapping_sub(address.port()).wrapping_sub(2));
+        let is_relay = relay < MAX_CONTROLLER_COUNT && self.get_relay_address(relay) == address;
+        is_relay.then_some(relay).or_else(|| self.find_controller(address))
+    }
+
+    /// The controllers take the regions in turn, and so do the relays.
     pub fn get_controller_region(&self, controller: usize) -> usize {
         controller % self.regions.len().max(1)
     }

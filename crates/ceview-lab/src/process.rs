@@ -5,14 +5,20 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use nix::time::{clock_getcpuclockid, clock_gettime};
+use parking_lot::Mutex;
 use rustix::process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 use rustix::thread::CpuSet;
 use tokio::process::Child;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::host::messages::ProcessUsage;
+
+/// The children that may still run. [`read_cpu_times`] removes the others.
+static CHILD_PIDS: Mutex<Vec<u32>> = Mutex::new(Vec::new());
 
 /// An executable and its arguments.
 pub type Argv = Vec<OsString>;
@@ -79,7 +85,20 @@ pub async fn spawn_child(mut command: tokio::process::Command) -> Result<Child> 
         drop(sender.send(command.spawn()));
     };
     ensure!(JOBS.send(Box::new(job)).await.is_ok(), "the thread that spawns processes has exited");
-    Ok(child.await??)
+    let child = child.await??;
+    CHILD_PIDS.lock().extend(child.id());
+    Ok(child)
+}
+
+/// Returns the CPU time of this process and of each running child, by their PIDs.
+pub fn read_cpu_times() -> Vec<(u32, Duration)> {
+    let read_cpu_time = |pid: u32| {
+        let clock = clock_getcpuclockid(nix::unistd::Pid::from_raw(pid as i32)).ok()?;
+        Some((pid, clock_gettime(clock).ok()?.into()))
+    };
+    let mut cpu_times = Vec::from_iter(read_cpu_time(std::process::id()));
+    CHILD_PIDS.lock().retain(|&pid| read_cpu_time(pid).inspect(|&it| cpu_times.push(it)).is_some());
+    cpu_times
 }
 
 /// Runs `argv` to its end and returns its stdout.
@@ -127,7 +146,7 @@ pub fn read_peak_memory(pid: u32) -> Option<u64> {
 pub fn read_own_usage() -> ProcessUsage {
     let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     ProcessUsage {
-        cpu_time_us: std::time::Duration::try_from(cpu_time).unwrap_or_default().as_micros() as u64,
+        cpu_time_us: Duration::try_from(cpu_time).unwrap_or_default().as_micros() as u64,
         peak_memory_bytes: read_peak_memory(std::process::id()).unwrap_or(0),
     }
 }

@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ceview_checker::Report;
+use futures::{Stream, StreamExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio_util::sync::CancellationToken;
 
-use crate::coordinator::{Coordinator, Machines};
+use crate::coordinator::{Coordinator, Machines, PhaseLog};
 use crate::machine::{Machine, MachineOptions};
 use crate::network::Network;
 use crate::plan::Plan;
 use crate::run_options::{ClusterOptions, RunOptions};
+use crate::run_report::{RunReport, Verdict};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(600);
@@ -25,27 +28,42 @@ const PIPE_CAPACITY: usize = 1 << 20;
 pub async fn run_plan(
     plan: Plan,
     options: RunOptions,
-    interrupt: impl Future<Output = ()>,
-) -> Result<Option<Report>> {
+    mut interrupts: impl Stream<Item = ()> + Unpin,
+) -> Result<Option<RunReport>> {
     ceview_proto::raise_open_file_limit();
     let plan = Arc::new(plan);
     let mut machine = None;
+    let (phases, early_end) = (Arc::<PhaseLog>::default(), CancellationToken::new());
     let run = async {
         match &options.cluster {
             Some(cluster) if cluster.machine_index > 0 => {
                 participate(plan, &options, cluster, &mut machine).await.map(|()| None)
             }
-            _ => coordinate(plan, &options, &mut machine).await.map(Some),
+            _ => coordinate(plan, &options, &mut machine, &phases, &early_end).await.map(Some),
+        }
+    };
+    let wait_for_interrupt = async {
+        interrupts.next().await;
+        if options.cluster.as_ref().is_some_and(|cluster| cluster.machine_index == 0) {
+            (options.print_progress)("ending the run early; interrupt again to stop at once");
+            early_end.cancel();
+            interrupts.next().await;
         }
     };
     let result = tokio::select! {
         result = run => result,
-        () = interrupt => Err(anyhow::anyhow!("interrupted")),
+        () = wait_for_interrupt => Err(anyhow::anyhow!("interrupted")),
     };
     if let Some(machine) = machine {
         machine.shut_down().await;
     }
-    result
+    let phases = phases.list_phases();
+    let verdict = match result {
+        Ok(report) => report.map(|report| Verdict::Checked(report.into())),
+        Err(error) if phases.is_empty() => return Err(error),
+        Err(error) => Some(Verdict::Unchecked { name: options.name, error: format!("{error:#}") }),
+    };
+    Ok(verdict.map(|verdict| RunReport { verdict, phases }))
 }
 
 /// Stores the machine in `slot`, so that the caller can shut it down however this ends.
@@ -53,6 +71,8 @@ async fn coordinate(
     plan: Arc<Plan>,
     options: &RunOptions,
     slot: &mut Option<Arc<Machine>>,
+    phases: &Arc<PhaseLog>,
+    early_end: &CancellationToken,
 ) -> Result<Report> {
     let (mut listener, mut _reservation) = (None, None);
     let (address, base_port) = match &options.cluster {
@@ -77,10 +97,19 @@ async fn coordinate(
     let (near_end, far_end) = tokio::io::duplex(PIPE_CAPACITY);
     let local_machine = machine.clone();
     tokio::spawn(async move { local_machine.serve(far_end).await });
-    let machines = Machines::connect(&plan, near_end, listener, options.print_progress).await?;
+    let machines = Machines::connect(&plan, near_end, listener, options.print_progress);
+    let machines = early_end.run_until_cancelled(machines).await.context("interrupted")??;
     let network = Network::new(&plan, machines.list_addresses(), base_port);
-    let recording =
-        Coordinator::record_run(plan, options.clone(), machine_options, machines, network).await?;
+    let recording = Coordinator::record_run(
+        plan,
+        options.clone(),
+        machine_options,
+        machines,
+        network,
+        phases.clone(),
+        early_end.clone(),
+    )
+    .await?;
     machine.shut_down().await;
     tokio::task::spawn_blocking(|| recording.judge()).await?
 }

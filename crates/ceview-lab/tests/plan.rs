@@ -64,7 +64,11 @@ fn every_freight_variant_expands_at_small_scales() {
     assert!(names.len() >= 7);
     for (name, scale) in names.iter().flat_map(|name| [(name, 0.005), (name, 0.1)]) {
         // A packet budget needs one machine.
-        let machine_count = if name.starts_with("freight-control") { 1 } else { 20 };
+        let machine_count = match name.as_str() {
+            name if name.starts_with("freight-control") => 1,
+            "freight-500000-faults.toml" => 60,
+            _ => 20,
+        };
         let plan = expand_file(name, PlanOptions { machine_count, ..scale_by(scale) });
         assert!(plan.flows.iter().all(|flow| flow.source != flow.destination), "name={name}");
     }

@@ -19,6 +19,7 @@ use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::diagnostics::{DiagnosticQuery, DiagnosticReport};
 use crate::encoding::Encoding;
 use crate::{
     AddressReport, Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, LeaseHistory,
@@ -96,6 +97,8 @@ pub enum NodeMessage {
         generation: Generation,
         exceptions: Vec<NodeId>,
     },
+    /// Answers `QueryDiagnostics`.
+    Diagnostics(Box<DiagnosticReport>),
 }
 
 impl NodeMessage {
@@ -213,6 +216,8 @@ pub enum ControllerMessage {
     ShortRecordCount(u64),
     /// Repeats while an admission waits for a commit and the controller works, so that the node stays.
     Queued,
+    /// It needs [`crate::Capability::Diagnostics`].
+    QueryDiagnostics(Arc<DiagnosticQuery>),
 }
 
 impl ControllerMessage {
@@ -338,6 +343,9 @@ pub struct LeaseGrant {
     /// Another process may still forward with the node's keys, so this one publishes a fence (R34).
     #[serde(with = "crate::encoding::added")]
     pub needs_fence: bool,
+    /// The controllers' clocks at the grant, from which the node counts access grants down (R39).
+    #[serde(with = "crate::encoding::added")]
+    pub clocks: Option<crate::ClusterClocks>,
 }
 
 /// The fields of a [`LeaseGrant`] that depend on the settings and on the node's tags.
@@ -427,6 +435,12 @@ pub enum Rejection {
          an empty data directory and a new token"
     )]
     LostEnrollment,
+    /// The node stops forwarding, and its agent erases it. It needs [`crate::Capability::EphemeralEnds`].
+    #[error(
+        "this ephemeral node was removed after it stopped or lost its lease; start the agent again \
+         with a token to enroll a new one"
+    )]
+    EphemeralEnded,
 }
 
 /// How to find and authenticate the controllers.
@@ -443,4 +457,15 @@ pub struct ClusterInfo {
     /// For each of `controllers`, a number that it shares with those near it. Empty if all are near.
     #[serde(with = "crate::encoding::added")]
     pub regions: Vec<u8>,
+    /// The relays that run apart from the controllers.
+    #[serde(with = "crate::encoding::added")]
+    pub relays: Vec<crate::RelayInfo>,
+}
+
+impl ClusterInfo {
+    /// Iterates over the `host:port` of each controller, and then of each dedicated relay.
+    pub fn iter_addresses(&self) -> impl Iterator<Item = &str> {
+        let controllers = self.controllers.iter().map(String::as_str);
+        controllers.chain(self.relays.iter().map(|relay| relay.address.as_str()))
+    }
 }

@@ -49,16 +49,38 @@ pub struct ClientConfig {
 /// The files with which a WireGuard client can connect.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClientConfigs {
-    /// `None` once a rotation's deadline has cut the client off.
+    /// `None` once a rotation's deadline has cut the client off, or one of `replaced_keys` has retired it.
     pub current: Option<ClientConfig>,
     /// Replaces `current` at its first handshake.
     pub next: Option<ClientConfig>,
+    /// The keys that `next` has had since `current` came into use. None is valid, but a handshake that one
+    /// had before its replacement has retired `current`.
+    pub replaced_keys: Vec<WireguardKey>,
+    /// A standby has reported a handshake with this successor, so the active gateway has to retire `current`.
+    pub used_key: Option<WireguardKey>,
 }
 
 impl ClientConfigs {
     /// Iterates over the older one first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &ClientConfig> {
         self.current.iter().chain(&self.next)
+    }
+
+    /// Iterates over the keys whose handshake retires `current`.
+    pub fn iter_successors(&self) -> impl Iterator<Item = WireguardKey> {
+        self.next.iter().map(|next| next.key).chain(self.replaced_keys.iter().copied())
+    }
+
+    pub fn has_successor(&self, key: WireguardKey) -> bool {
+        self.iter_successors().any(|it| it == key)
+    }
+
+    pub fn is_next(&self, key: WireguardKey) -> bool {
+        self.next.as_ref().is_some_and(|next| next.key == key)
+    }
+
+    pub fn is_next_used(&self) -> bool {
+        self.used_key.is_some_and(|key| self.is_next(key))
     }
 }
 
@@ -95,7 +117,8 @@ pub struct GatewayStatus {
     pub claimed_groups: Vec<u32>,
     /// The groups for whose devices it has the keys of the active gateway.
     pub mirrored_groups: Vec<u32>,
-    /// The next keys of clients that have had a handshake. The gateway refuses their earlier keys.
+    /// The successors of clients' keys that have had a handshake with this or another gateway. This one
+    /// refuses their earlier keys.
     pub confirmed_keys: Vec<WireguardKey>,
     /// The `host:port` at which WireGuard clients reach it.
     pub endpoint: SmolStr,

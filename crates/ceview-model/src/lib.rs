@@ -3,9 +3,11 @@
 //! A controller holds the state of the whole mesh. A node holds a [`NodeView`]: the projection of
 //! that state onto itself and its peers. [`Update`]s move a view from one generation to a later one.
 
+mod access;
 mod address_report;
 mod check_request;
 pub mod control;
+pub mod diagnostics;
 pub mod encoding;
 mod fencing;
 mod gateway;
@@ -14,12 +16,14 @@ mod legacy;
 mod membership_stamp;
 mod proxy;
 mod record;
+mod relay;
 mod release;
 mod rules;
 mod succession;
 mod usage;
 mod view;
 
+pub use access::{AccessEdit, AccessGrant, AccessGrants, ClusterClocks};
 pub use address_report::{
     AddressReport, Binding, Dependency, DependencyKind, Exclusions, FlowSummary, InterfaceReport,
     Listener, iter_supernets,
@@ -41,6 +45,7 @@ pub use proxy::{
     is_public_address,
 };
 pub use record::{Addresses, Endpoints, Identity, KeyStep, Keys, NodeRecord};
+pub use relay::{RelayInfo, rank_relays};
 pub use release::{Capabilities, Capability, Release};
 pub use rules::{
     ICMP, Rule, RuleDelta, RuleSet, Selector, Service, Subject, TCP, UDP, subtract_services,

@@ -17,12 +17,20 @@ pub struct Identity {
     pub tags: Vec<SmolStr>,
     /// The owner. Rules ignore it while the node has tags.
     pub user: Option<SmolStr>,
+    /// The location, without the `site:` prefix of its selector.
+    #[serde(with = "crate::encoding::added")]
+    pub site: Option<SmolStr>,
 }
 
 impl Identity {
     /// Returns the user that rules see, which is `None` for a tagged node.
     pub fn effective_user(&self) -> Option<&SmolStr> {
         self.user.as_ref().filter(|_| self.tags.is_empty())
+    }
+
+    /// Returns whether both nodes are in one site. A node without a site shares none.
+    pub fn shares_site(&self, other: &Self) -> bool {
+        self.site.is_some() && self.site == other.site
     }
 }
 
@@ -216,4 +224,10 @@ pub struct Endpoints {
 impl Endpoints {
     /// Controllers ignore entries of `direct` beyond this count.
     pub const MAX_DIRECT_COUNT: usize = 8;
+
+    /// Returns whether an agent that gets no access grant has published these endpoints (R39).
+    pub fn excludes_grants(&self) -> bool {
+        (!self.direct.is_empty() || self.relay.is_some())
+            && !self.capabilities.contains(crate::Capability::AccessGrants)
+    }
 }

@@ -1,5 +1,7 @@
 //! Compiled firewall rules. Controllers and nodes evaluate them with the same code.
 
+mod encoding;
+
 use std::fmt;
 use std::net::Ipv4Addr;
 
@@ -43,6 +45,7 @@ impl Subject<'_> {
             selectors.push(Selector::Tagged);
             selectors.extend(self.identity.tags.iter().cloned().map(Selector::Tag));
         }
+        selectors.extend(self.identity.site.clone().map(Selector::Site));
         while prefix_lengths != 0 {
             let network = Ipv4Net::new_assert(self.address, prefix_lengths.trailing_zeros() as u8);
             selectors.push(Selector::Network(network.trunc()));
@@ -67,6 +70,8 @@ pub enum Selector {
     Node(SmolStr),
     /// Host bits are zero.
     Network(Ipv4Net),
+    /// Without the `site:` prefix.
+    Site(SmolStr),
 }
 
 impl Selector {
@@ -82,6 +87,7 @@ impl Selector {
             Self::User(user) => identity.effective_user() == Some(user),
             Self::Node(name) => identity.name == *name,
             Self::Network(network) => network.contains(&subject.address),
+            Self::Site(site) => identity.site.as_ref() == Some(site),
         }
     }
 
@@ -103,6 +109,7 @@ impl fmt::Display for Selector {
             Self::SameUser => formatter.write_str("autogroup:self"),
             Self::Tag(text) | Self::User(text) | Self::Node(text) => formatter.write_str(text),
             Self::Network(network) => network.fmt(formatter),
+            Self::Site(site) => write!(formatter, "site:{site}"),
         }
     }
 }
@@ -180,14 +187,45 @@ pub fn subtract_services(mut services: Vec<Service>, mut subtrahend: Vec<Service
 }
 
 /// Allows `source` nodes to open flows to `service` on `destination` nodes.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Rule {
     pub source: Selector,
     pub destination: Selector,
+    /// The rule applies only to two nodes of one site (R36).
+    pub is_same_site: bool,
     pub service: Service,
 }
 
 impl Rule {
+    /// Returns the rule that applies whatever the sites of the two nodes.
+    pub fn new(source: Selector, destination: Selector, service: Service) -> Self {
+        Self { source, destination, is_same_site: false, service }
+    }
+
+    /// Returns everything but the service. In a [`RuleSet`], the rules of a relation are adjacent.
+    pub fn get_relation(&self) -> (&Selector, &Selector, bool) {
+        (&self.source, &self.destination, self.is_same_site)
+    }
+
+    pub fn has_same_relation(&self, other: &Self) -> bool {
+        self.get_relation() == other.get_relation()
+    }
+
+    /// Returns whether a verdict of this rule depends on the site of a node.
+    pub fn uses_sites(&self) -> bool {
+        let is_site = |selector: &Selector| matches!(selector, Selector::Site(_));
+        self.is_same_site || is_site(&self.source) || is_site(&self.destination)
+    }
+
+    /// Returns whether this rule allows its service from `source` to `destination`.
+    pub fn applies_to(&self, source: Subject<'_>, destination: Subject<'_>) -> bool {
+        let (from, to) = (source.identity, destination.identity);
+        self.source.matches(source)
+            && self.destination.matches(destination)
+            && (self.destination != Selector::SameUser
+                || from.effective_user() == to.effective_user())
+            && (!self.is_same_site || from.shares_site(to))
+    }
     /// Returns whether `subject` has to hold this rule.
     pub fn involves(&self, subject: Subject<'_>) -> bool {
         self.source.matches(subject) || self.destination.matches(subject)
@@ -196,7 +234,10 @@ impl Rule {
     /// Estimates the size of this rule in a message.
     pub fn estimate_encoded_bytes(&self) -> u64 {
         let count_bytes = |selector: &Selector| match selector {
-            Selector::Tag(text) | Selector::User(text) | Selector::Node(text) => 2 + text.len(),
+            Selector::Tag(text)
+            | Selector::User(text)
+            | Selector::Node(text)
+            | Selector::Site(text) => 2 + text.len(),
             Selector::Network(_) => 6,
             Selector::Any | Selector::Member | Selector::Tagged | Selector::SameUser => 1,
         };
@@ -210,7 +251,8 @@ impl Rule {
 
 impl fmt::Display for Rule {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} -> {} {}", self.source, self.destination, self.service)
+        let suffix = if self.is_same_site { " (same site)" } else { "" };
+        write!(formatter, "{} -> {} {}{suffix}", self.source, self.destination, self.service)
     }
 }
 
@@ -268,9 +310,14 @@ pub struct RuleSet {
 }
 
 impl RuleSet {
-    /// Returns the rules, sorted by source, destination and service.
+    /// Returns the rules, sorted by relation and service.
     pub fn as_slice(&self) -> &[Rule] {
         &self.rules
+    }
+
+    /// Returns the argument for [`Subject::list_selectors`] that covers every network of these rules.
+    pub fn prefix_lengths(&self) -> u64 {
+        self.prefix_lengths
     }
 
     /// Returns whether `source` may open a flow to `port` on `destination`.
@@ -310,12 +357,13 @@ impl RuleSet {
         if source.identity.effective_user() != destination.identity.effective_user() {
             destinations.retain(|selector| *selector != Selector::SameUser);
         }
+        let shares_site = source.identity.shares_site(destination.identity);
         source.list_selectors(self.prefix_lengths).iter().any(|source| {
             let from_source = find_equal_range(&self.rules, source, |rule| &rule.source);
             destinations
                 .iter()
                 .flat_map(|target| find_equal_range(from_source, target, |rule| &rule.destination))
-                .any(&mut predicate)
+                .any(|rule| (shares_site || !rule.is_same_site) && predicate(rule))
         })
     }
 

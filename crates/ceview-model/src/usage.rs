@@ -31,11 +31,14 @@ impl UsageQuery {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct UsageReport {
     pub query_id: u32,
-    /// How far back `uses` is complete. A restart or an overflow shortens it.
+    /// How far back `uses` is complete. The loss of the stored record or an overflow shortens it.
     pub coverage: Duration,
     /// `uses` has only the [`Self::MAX_USE_COUNT`] newest.
     pub is_truncated: bool,
     pub uses: Vec<ServiceUse>,
+    /// The time since the agent started. `None` from release 0.4.0, whose `coverage` is at most that.
+    #[serde(with = "crate::encoding::added")]
+    pub uptime: Option<Duration>,
 }
 
 impl UsageReport {

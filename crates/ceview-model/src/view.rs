@@ -35,6 +35,8 @@ pub enum Operation {
     RemoveIdlePeer(NodeId),
     /// It needs [`crate::Capability::LegacyStates`].
     SetLegacyState(NodeId, crate::LegacyState),
+    /// It needs [`crate::Capability::AccessGrants`].
+    EditAccess(Arc<crate::AccessEdit>),
 }
 
 /// What one generation changes on one node. Like nodes share the allocation.
@@ -89,6 +91,8 @@ pub struct ViewChange {
     pub previous_records: BTreeMap<NodeId, Option<NodeRecord>>,
     /// The view is the first after a restore, which can give the ID of a lost node to another (R21).
     pub has_new_epoch: bool,
+    /// The update has an `EditAccess` operation.
+    pub has_access_edits: bool,
 }
 
 impl ViewChange {
@@ -158,9 +162,25 @@ pub struct NodeView {
     /// The rules that involve this node.
     pub rules: RuleSet,
     pub peers: BTreeMap<NodeId, Peer>,
+    #[serde(with = "crate::encoding::added")]
+    pub access: crate::AccessGrants,
 }
 
 impl NodeView {
+    /// Returns the rules of the policy, and those of the active access grants.
+    pub fn list_rule_sets(&self) -> [&RuleSet; 2] {
+        [&self.rules, self.access.active_rules()]
+    }
+
+    /// Like [`Self::list_rule_sets`], for the flows with `peer_id`. No grant applies to a peer that gets
+    /// none itself, even if a staged or a removed rule makes that peer pass the flow (R39).
+    pub fn list_rule_sets_for(&self, peer_id: NodeId) -> [Option<&RuleSet>; 2] {
+        let is_excluded =
+            || self.peers.get(&peer_id).is_some_and(|it| it.endpoints.excludes_grants());
+        let granted = Some(self.access.active_rules());
+        [Some(&self.rules), granted.filter(|it| !it.as_slice().is_empty() && !is_excluded())]
+    }
+
     /// Returns the record of this node or of one of its peers.
     pub fn get_record(&self, node_id: NodeId) -> Option<&NodeRecord> {
         if node_id == self.local.id {
@@ -260,6 +280,11 @@ impl NodeView {
                 }
                 change.edited_services.insert_from(delta);
             }
+            Operation::EditAccess(edit) => {
+                self.access.apply_edit(edit);
+                (change.has_access_edits, change.has_rule_changes) = (true, true);
+                change.edited_services = EditedServices::Any;
+            }
             Operation::AddPeer(peer) => drop(self.peers.insert(peer.record.id, Peer::clone(peer))),
             Operation::RemovePeer(node_id) | Operation::RemoveIdlePeer(node_id) => {
                 drop(self.peers.remove(node_id))
@@ -282,7 +307,7 @@ impl Operation {
     /// Returns the node whose record this operation adds, removes or edits.
     pub fn get_node_id(&self) -> Option<NodeId> {
         match self {
-            Self::EditRules(_) | Self::SetKeyRequest(_) => None,
+            Self::EditRules(_) | Self::EditAccess(_) | Self::SetKeyRequest(_) => None,
             Self::AddPeer(peer) => Some(peer.record.id),
             Self::RemovePeer(node_id)
             | Self::RemoveIdlePeer(node_id)
@@ -327,6 +352,7 @@ impl Operation {
             Self::SetLegacyState(_, state) => record.legacy = *state,
             Self::SetCutOff(_, is_cut_off) => record.is_cut_off = *is_cut_off,
             Self::EditRules(_)
+            | Self::EditAccess(_)
             | Self::AddPeer(_)
             | Self::RemovePeer(_)
             | Self::RemoveIdlePeer(_)

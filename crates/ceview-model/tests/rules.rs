@@ -35,28 +35,46 @@ fn generate_service() -> impl Strategy<Value = Service> {
 fn generate_rule() -> impl Strategy<Value = Rule> {
     let mut selectors = vec![Selector::Any, Selector::Member, Selector::Tagged, Selector::SameUser];
     selectors.extend(["tag:a", "tag:b"].map(|tag| Selector::Tag(tag.into())));
-    selectors.extend([Selector::User("a@x".into()), Selector::Node("n0".into())]);
+    selectors.extend([
+        Selector::User("a@x".into()),
+        Selector::Node("n0".into()),
+        Selector::Site("a".into()),
+    ]);
     let networks = ["0.0.0.0/0", "10.0.0.2/31", "10.0.0.1/32"];
     selectors.extend(networks.map(|network| Selector::Network(network.parse().unwrap())));
-    (select(selectors.clone()), select(selectors), generate_service())
-        .prop_map(|(source, destination, service)| Rule { source, destination, service })
+    (select(selectors.clone()), select(selectors), generate_service(), any::<bool>()).prop_map(
+        |(source, destination, service, is_same_site)| Rule {
+            source,
+            destination,
+            service,
+            is_same_site,
+        },
+    )
 }
 
 fn generate_node() -> impl Strategy<Value = (Identity, Ipv4Addr)> {
     let tags = subsequence(vec!["tag:a".into(), "tag:b".into()], 0..=2);
     let user = select(vec![None, Some("a@x".into()), Some("b@x".into())]);
-    (0..4u8, tags, user).prop_map(|(index, tags, user)| {
-        (Identity { name: format!("n{index}").into(), tags, user }, [10, 0, 0, index].into())
+    let site = select(vec![None, Some("a".into()), Some("b".into())]);
+    (0..4u8, tags, user, site).prop_map(|(index, tags, user, site)| {
+        (Identity { name: format!("n{index}").into(), tags, user, site }, [10, 0, 0, index].into())
     })
 }
 
 fn list_services_naively(rules: &[Rule], source: Subject, destination: Subject) -> Vec<Service> {
     let is_same_user =
         source.identity.user == destination.identity.user && source.identity.tags.is_empty();
+    let is_same_site = source
+        .identity
+        .site
+        .as_ref()
+        .zip(destination.identity.site.as_ref())
+        .is_some_and(|(a, b)| a == b);
     let rules = rules.iter().filter(|rule| {
         rule.source.matches(source)
             && rule.destination.matches(destination)
             && (rule.destination != Selector::SameUser || is_same_user)
+            && (!rule.is_same_site || is_same_site)
     });
     rules.map(|rule| rule.service).collect()
 }
@@ -92,6 +110,29 @@ proptest! {
             prop_assert_eq!(allowed.collect::<BTreeSet<_>>(), list_covered(&forward));
             prop_assert_eq!(list_covered(&set.list_services(source, destination)), list_covered(&forward));
             prop_assert_eq!(set.relates(source, destination), is_related);
+        }
+    }
+
+    #[test]
+    fn a_reader_without_sites_allows_nothing_for_a_rule_that_uses_them(
+        rule in generate_rule(),
+        (identity, address) in generate_node(),
+    ) {
+        #[derive(serde::Deserialize)]
+        struct EarlierRule {
+            source: Selector,
+            destination: Selector,
+            service: Service,
+        }
+        let encoding = ceview_model::encoding::Encoding::V2;
+        let bytes = encoding.encode(&rule);
+        prop_assert_eq!(&encoding.decode::<Rule>(&bytes).unwrap(), &rule);
+        let EarlierRule { source, destination, service } = encoding.decode(&bytes).unwrap();
+        let earlier = Rule::new(source, destination, service);
+        prop_assert!(!earlier.uses_sites());
+        match rule.uses_sites() {
+            true => prop_assert!(!earlier.involves(Subject { identity: &identity, address }), "{earlier}"),
+            false => prop_assert_eq!(earlier, rule),
         }
     }
 

@@ -36,6 +36,7 @@ fn build_view() -> NodeView {
         head: build_head(10),
         local: build_peer(0).record,
         key_request: None,
+        access: Default::default(),
         rules: Default::default(),
         peers: [1, 2].map(|id| (NodeId(id), build_peer(id))).into(),
     }
@@ -78,6 +79,7 @@ fn build_user_rules(users: std::ops::Range<u32>) -> RuleSet {
         source: Selector::User(format!("employee{user}@example.com").into()),
         destination: Selector::Any,
         service: Service { protocol: TCP, first_port: port, last_port: port },
+        is_same_site: false,
     };
     users.flat_map(|user| (1..=10).map(move |port| build_rule(user, port))).collect()
 }
@@ -100,7 +102,12 @@ fn long_backlog_of_small_rule_edits_is_applied_within_the_gap_limit() {
 fn generate_operation() -> impl Strategy<Value = Operation> {
     let build_rule_edit = |port| {
         let service = Service { protocol: TCP, first_port: port, last_port: port };
-        let added = vec![Rule { source: Selector::Any, destination: Selector::Any, service }];
+        let added = vec![Rule {
+            source: Selector::Any,
+            destination: Selector::Any,
+            service,
+            is_same_site: false,
+        }];
         Operation::EditRules(Arc::new(RuleDelta { removed: vec![], added }))
     };
     prop_oneof![

@@ -12,11 +12,16 @@ use ceview_tunnel::{DataPlane, OldFlowScan};
 use ipnet::Ipv4Net;
 
 /// Keeps the reports of userspace nodes, which no gate reads, out of the steps of a renumber. A
-/// node adds up to the same time again, so that a fleet does not report at once.
+/// node adds up to the same time again, and [`compute_fleet_delay`].
 const FIRST_SCAN_DELAY: Duration = Duration::from_secs(2);
 const SCAN_INTERVAL: Duration = Duration::from_secs(3);
 /// The interval doubles up to this while each scan finds other flows.
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(48);
+/// The userspace nodes of a fleet make this many reports a second. No credit paces them, and the leader
+/// sends each to every controller (`journal/cost-of-a-renumber.md`).
+const FLEET_REPORT_RATE: u32 = 4096;
+/// Bounds the delay of a fleet whose IDs have outgrown it.
+const MAX_FLEET_DELAY_SECONDS: u32 = 256;
 
 #[derive(Default)]
 pub(crate) struct AddressReporter {
@@ -38,6 +43,17 @@ impl AddressReporter {
     /// Returns the report, unless the current connection has carried it.
     pub fn take_unsent_report(&mut self) -> Option<Arc<AddressReport>> {
         self.report.as_ref().filter(|_| !std::mem::replace(&mut self.is_sent, true)).cloned()
+    }
+
+    pub fn export_report(&self) -> Option<Arc<AddressReport>> {
+        self.report.clone()
+    }
+
+    /// Repeats the previous process's `report` until the first scan. The controllers discard the report
+    /// of a node that forwards without repeating it, and with it the node's holds and its adoption state.
+    pub fn import_report(&mut self, report: Arc<AddressReport>, view: &NodeView, now: Instant) {
+        self.report = Some(report);
+        self.schedule_report(view, now);
     }
 
     /// A node that has restarted during a renumber has no report yet.
@@ -103,7 +119,8 @@ impl AddressReporter {
 
     fn schedule_report(&mut self, view: &NodeView, now: Instant) {
         let jitter = FIRST_SCAN_DELAY * (view.local.id.0 % 100) / 100;
-        let due_at = if self.interface.is_some() { now } else { now + FIRST_SCAN_DELAY + jitter };
+        let delay = FIRST_SCAN_DELAY + jitter + compute_fleet_delay(view);
+        let due_at = if self.interface.is_some() { now } else { now + delay };
         self.scan_at = Some(self.scan_at.map_or(due_at, |scan_at| scan_at.min(due_at)));
         (self.is_outdated, self.scan) = (true, None);
     }
@@ -153,14 +170,62 @@ impl AddressReporter {
             true => SCAN_INTERVAL,
             false => (2 * self.scan_interval).clamp(SCAN_INTERVAL, MAX_SCAN_INTERVAL),
         };
-        self.scan_at = needs_scan.then(|| now + self.scan_interval);
+        let fleet_delay = self.interface.is_none().then(|| compute_fleet_delay(view));
+        self.scan_at =
+            needs_scan.then(|| now + self.scan_interval + fleet_delay.unwrap_or_default());
         if is_outdated || !is_content_equal {
             (self.report, self.is_sent) = (Some(Arc::new(report)), false);
         }
     }
 }
 
+/// Returns the time that a userspace node adds to each wait for a scan. IDs are consecutive, so this
+/// spreads the reports evenly, and delays nobody in a small fleet.
+fn compute_fleet_delay(view: &NodeView) -> Duration {
+    let index = view.local.id.0 % (FLEET_REPORT_RATE * MAX_FLEET_DELAY_SECONDS);
+    Duration::from_secs(index.into()) / FLEET_REPORT_RATE
+}
+
 fn is_renumbering(view: &NodeView) -> bool {
     let mut records = [&view.local].into_iter().chain(view.peers.values().map(|peer| &peer.record));
     records.any(|record| !matches!(record.addresses, Addresses::Single(_)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use ceview_model::{Identity, Keys, NodeId, NodeRecord, WireguardKey};
+
+    use super::*;
+
+    #[test]
+    fn a_renumber_of_a_large_fleet_causes_a_bounded_rate_of_reports() {
+        let identity = Identity { name: "node".into(), tags: Vec::new(), user: None, site: None };
+        let local = NodeRecord {
+            id: NodeId(0),
+            identity: identity.into(),
+            addresses: Addresses::Accepting {
+                old: [10, 0, 0, 1].into(),
+                new: [10, 1, 0, 1].into(),
+            },
+            keys: Keys::Single(WireguardKey([1; 32])),
+            is_cut_off: false,
+            first_epoch: None,
+            legacy: Default::default(),
+        };
+        let (head, key_request, access, rules, peers) = Default::default();
+        let mut view = NodeView { head, local, key_request, access, rules, peers };
+        let (now, mut counts_by_second) = (Instant::now(), BTreeMap::<u64, u32>::new());
+        for index in 0..500_000 {
+            view.local.id = NodeId(index);
+            let mut reporter = AddressReporter::default();
+            reporter.handle_connection(&view, now);
+            let delay = reporter.poll_timeout().unwrap() - now;
+            assert!(index >= 100 || delay < Duration::from_millis(4100), "index={index}");
+            *counts_by_second.entry(delay.as_secs()).or_default() += 1;
+        }
+        let max_count = counts_by_second.values().max().unwrap();
+        assert!(*max_count < 4500, "max_count={max_count}");
+    }
 }

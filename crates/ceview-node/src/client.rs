@@ -1,11 +1,13 @@
 //! The node's side of the control protocol.
 
+mod access;
 mod acks;
 mod export;
 mod fencing;
 mod inbound;
 mod outbound;
 mod ranges;
+mod snapshot;
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -21,8 +23,10 @@ use ceview_tunnel::relay::NetworkFault;
 use ipnet::Ipv4Net;
 use smol_str::SmolStr;
 
+pub(crate) use self::access::{ClockAnchor, ClockKnowledge};
 use self::acks::Ack;
 pub use self::inbound::{ClientError, ClientEvent};
+pub use self::snapshot::ClientSnapshot;
 use crate::key_ring::{KeyRequest, KeyRing};
 use crate::lease::LeaseState;
 use crate::outbox::{Confirmations, OldAddressReports, PeeringRequests};
@@ -108,6 +112,8 @@ pub struct ControlClient {
     key_ring: KeyRing,
     pub(crate) retired_keys: Vec<WireguardKey>,
     lease: LeaseState,
+    /// `None` once the access grants of the view have changed.
+    access_timer: Option<access::AccessTimer>,
     fencing_token: Option<FencingToken>,
     persistence: Persistence,
     phase: Phase,
@@ -163,6 +169,7 @@ impl ControlClient {
             retired_keys: stored.header.retired_keys,
             fencing_token: lease.get_token(),
             lease,
+            access_timer: None,
             persistence,
             phase: Phase::Disconnected,
             is_heartbeat_due: false,
@@ -238,6 +245,12 @@ impl ControlClient {
         self.lease.get_lease(now).ok().map(|lease| lease.expires_at)
     }
 
+    /// Returns whether the disk has a lease from which a restart at `now` would resume (R19).
+    pub fn can_start_offline(&self, now: Millis) -> bool {
+        self.lease.get_lease(now).is_ok_and(|lease| lease.allows_offline_start)
+            && self.is_header_stored()
+    }
+
     /// Returns whether the node may pass a packet at `now`.
     pub fn check_forwarding(&self, now: Millis) -> Result<(), StopReason> {
         if self.is_shutting_down {
@@ -310,8 +323,12 @@ impl ControlClient {
         if !self.is_write_due(now.boot_ms) {
             return None;
         }
-        let exclusions = self.get_storable_exclusions();
-        Some(self.persistence.start_write(self.state.as_ref(), || Header {
+        let header = self.persistence.is_header_dirty.then(|| self.build_header(now));
+        Some(self.persistence.start_write(self.state.as_ref(), header))
+    }
+
+    fn build_header(&self, now: ClockReading) -> Header {
+        Header {
             keys: self.key_ring.get_all().to_vec(),
             retired_keys: self.retired_keys.clone(),
             cluster: self.cluster.clone(),
@@ -320,11 +337,11 @@ impl ControlClient {
             min_epoch: self.min_epoch,
             lost_ranges: self.lost_ranges.clone(),
             node_resolvers: self.node_resolvers.clone(),
-            exclusions,
+            exclusions: self.get_storable_exclusions(),
             old_address_uses: self.old_address_reports.list_uncommitted_uses(),
             lease: self.lease.to_stored(self.config.instance, now),
             listen_port: self.listen_port,
-        }))
+        }
     }
 
     /// Reports the outcome of the write in flight. After a failure the node reports the error in
@@ -340,10 +357,14 @@ impl ControlClient {
 
     /// Returns the next time after `now` at which an output or the forwarding state changes.
     pub fn poll_timeout(&self, now: Millis) -> Option<Millis> {
-        [self.lease.poll_timeout(now), self.persistence.poll_timeout(now)]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.lease.poll_timeout(now),
+            self.persistence.poll_timeout(now),
+            self.poll_access_timeout(now),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Replaces the description of the controllers. One that would strand the node is ignored.
@@ -404,6 +425,11 @@ impl ControlClient {
         if let Some(state) = &self.state {
             self.confirmations.confirm_owner(owner, &state.view);
         }
+    }
+
+    /// Returns whether this process has confirmed the open key switch of `owner`.
+    pub fn has_confirmed_keys(&self, owner: NodeId) -> bool {
+        self.confirmations.contains(owner)
     }
 
     /// Asks for a peering, on each connection, until it is granted, refused or cancelled.

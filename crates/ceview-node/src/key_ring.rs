@@ -99,6 +99,11 @@ impl KeyRing {
         Self { persisted_count: pairs.len(), pairs }
     }
 
+    /// Makes the pairs from index `persisted_count` on wait for a write again.
+    pub fn limit_persisted_count(&mut self, persisted_count: usize) {
+        self.persisted_count = self.persisted_count.min(persisted_count);
+    }
+
     pub fn get_all(&self) -> &[KeyPair] {
         &self.pairs
     }

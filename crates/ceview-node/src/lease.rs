@@ -6,6 +6,7 @@ use ceview_model::control::{LeaseGrant, LeaseTerms};
 use ceview_model::{FencingToken, Generation, InstanceId, LeaseHistory, LeaseNumber};
 use serde::{Deserialize, Serialize};
 
+use crate::client::{ClockAnchor, ClockKnowledge};
 use crate::{Millis, StopReason, to_millis};
 
 /// The least time for which a request may be unanswered before the node checks its connection.
@@ -37,12 +38,16 @@ pub struct StoredLease {
     /// `None` in a lease that release 0.4.0 stored.
     #[serde(with = "ceview_model::encoding::added")]
     token: Option<FencingToken>,
+    /// Valid only in the boot of `saved_at`.
+    #[serde(with = "ceview_model::encoding::added")]
+    anchor: Option<ClockAnchor>,
 }
 
 impl StoredLease {
     /// Moves an exported lease to another machine, whose clocks read `asked_at` before the export.
     pub fn import(self, asked_at: ClockReading) -> Self {
-        Self { saved_at: asked_at, ..self }
+        let anchor = self.anchor.map(|it| it.rebase(self.saved_at.boot_ms, asked_at.boot_ms));
+        Self { saved_at: asked_at, anchor, ..self }
     }
 
     /// Returns the time left at `now`, or `None` if there is none or it cannot be known.
@@ -58,7 +63,7 @@ impl StoredLease {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Lease {
     pub epoch: u64,
     pub expires_at: Millis,
@@ -68,19 +73,30 @@ pub(crate) struct Lease {
     duration_ms: u64,
     pub allows_offline_start: bool,
     token: Option<FencingToken>,
+    anchor: Option<ClockAnchor>,
 }
 
 /// The steps of obtaining the next lease. They restart with each connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 enum Renewal {
+    #[default]
     Idle,
-    Requested { request_id: u64, asked_at: Millis, overdue_at: Option<Millis> },
-    Granted { lease: Lease, generation: Generation },
+    Requested {
+        request_id: u64,
+        asked_at: Millis,
+        overdue_at: Option<Millis>,
+    },
+    Granted {
+        lease: Lease,
+        generation: Generation,
+    },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// A reload serializes it, after [`Self::handle_disconnect`] (R40).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct LeaseState {
     current: Result<Lease, StopReason>,
+    #[serde(skip)]
     renewal: Renewal,
     next_request_id: u64,
     process_id: [u8; 4],
@@ -107,6 +123,7 @@ impl LeaseState {
                 duration_ms: remaining_ms,
                 allows_offline_start: true,
                 token: stored.token.map(|token| FencingToken { process_id, ..token }),
+                anchor: stored.anchor.filter(|_| stored.saved_at.boot_id == now.boot_id),
             })
         });
         Self {
@@ -142,9 +159,9 @@ impl LeaseState {
 
     /// Returns the lease in use, even if it allows no offline start.
     pub fn export(&self, instance: InstanceId, now: ClockReading) -> Option<StoredLease> {
-        let Lease { epoch, expires_at, token, .. } = self.get_lease(now.boot_ms).ok()?;
+        let Lease { epoch, expires_at, token, anchor, .. } = self.get_lease(now.boot_ms).ok()?;
         let remaining_ms = expires_at - now.boot_ms;
-        Some(StoredLease { epoch, saved_at: now, remaining_ms, instance, token })
+        Some(StoredLease { epoch, saved_at: now, remaining_ms, instance, token, anchor })
     }
 
     pub fn is_requesting(&self) -> bool {
@@ -222,6 +239,7 @@ impl LeaseState {
             duration_ms,
             allows_offline_start: grant.allows_offline_start,
             token: Some(token),
+            anchor: grant.clocks.map(|clocks| ClockAnchor::new(clocks, asked_at)),
         };
         self.renewal = Renewal::Granted { lease, generation: grant.generation };
         true
@@ -242,6 +260,17 @@ impl LeaseState {
         if !self.is_requesting() && self.get_newest().is_some_and(|lease| lease.epoch < epoch) {
             self.restart_renewal();
         }
+    }
+
+    pub fn get_clock_knowledge(&self) -> ClockKnowledge {
+        self.current.as_ref().map_or(ClockKnowledge::NoLease, |lease| {
+            lease.anchor.map_or(ClockKnowledge::Unknown, ClockKnowledge::Anchored)
+        })
+    }
+
+    /// Makes the next renewal due at `time`, unless it is due earlier.
+    pub fn renew_by(&mut self, time: Millis) {
+        self.current.iter_mut().for_each(|lease| lease.renews_at = lease.renews_at.min(time));
     }
 
     /// Returns the token of the lease in use.

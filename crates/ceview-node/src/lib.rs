@@ -15,14 +15,14 @@ mod refusal;
 mod suspend;
 mod underlay;
 
-pub use client::{ClientConfig, ClientError, ClientEvent, ControlClient};
+pub use client::{ClientConfig, ClientError, ClientEvent, ClientSnapshot, ControlClient};
 pub use key_ring::{KeyPair, SecretKeys};
 pub use lease::{ClockReading, StoredLease};
 pub use link::{
     ConnectionInfo, DialFailure, DialRequest, DialTarget, HeartbeatSettings, LinkAction,
     LinkConfig, LinkExit, Transfer,
 };
-pub use node::Node;
+pub use node::{Node, NodeSnapshot};
 pub use persistence::{Checkpoint, Header, LogRecord, StoredNode, Write};
 pub use refusal::{FlowRefusal, Refusal, StopReason};
 pub use suspend::Now;

@@ -6,6 +6,7 @@ mod io;
 mod liveness;
 mod proxies;
 mod selector;
+mod throttle;
 mod transfer;
 
 use std::collections::VecDeque;
@@ -25,7 +26,8 @@ pub use self::liveness::HeartbeatSettings;
 pub(crate) use self::liveness::MessageKind;
 use self::liveness::{Liveness, PROXY_TIMEOUT};
 use self::proxies::{ProxySelector, list_staggered_targets};
-use self::selector::ControllerSelector;
+use self::selector::{ControllerSelector, end_race};
+use self::throttle::{DialThrottle, Dialer};
 pub use self::transfer::Transfer;
 use crate::ControlClient;
 
@@ -87,6 +89,7 @@ struct Dial {
     deadline: Option<Instant>,
     /// The dial continues although the open connection works.
     is_move: bool,
+    is_enrollment: bool,
 }
 
 impl Dial {
@@ -104,6 +107,7 @@ pub(crate) struct ControlLink {
     proxies: ProxySelector,
     first_proxies: FirstProxies,
     backoff: Backoff,
+    throttle: DialThrottle,
     open: Option<OpenConnection>,
     dial: Option<Dial>,
     /// `None` once the node has stopped dialing, until a restored controller sends it a check request.
@@ -147,6 +151,7 @@ impl ControlLink {
             controllers: ControllerSelector::default(),
             proxies: ProxySelector::default(),
             backoff: Backoff::default(),
+            throttle: DialThrottle::default(),
             open: None,
             dial: None,
             dials_at: Some(now),
@@ -226,7 +231,7 @@ impl ControlLink {
             && (is_due(dial.deadline) || is_failing)
         {
             self.actions.push_back(LinkAction::CancelDial);
-            self.handle_dial_failure(0, DialFailure::Unreachable, "timed out", now);
+            self.handle_dial_failure(client, 0, DialFailure::Unreachable, "timed out", now);
         }
         if is_due(self.get_dial_time(client)) {
             self.start_dial(client, now);
@@ -254,8 +259,7 @@ impl ControlLink {
         let jitter = if proxy.is_some() { 0.0 } else { self.random.random() };
         let mut liveness = Liveness::new(settings, info.round_trip_time, jitter, now);
         if proxy.is_some() {
-            // Only a node without a view keeps its first proxies after a dial.
-            liveness.is_enrolling = self.first_proxies.is_active();
+            liveness.is_enrolling = dial.is_enrollment;
             let deadline =
                 dial.deadline.or(previous.and_then(|it| it.liveness.get_failover_time()));
             liveness.set_proxy_deadline(deadline.unwrap_or(now + PROXY_TIMEOUT));
@@ -283,6 +287,7 @@ impl ControlLink {
     /// `target_index` is that of the target that came nearest to success.
     pub fn handle_dial_failure(
         &mut self,
+        client: &ControlClient,
         target_index: usize,
         failure: DialFailure,
         cause: &str,
@@ -290,10 +295,20 @@ impl ControlLink {
     ) {
         let Some(dial) = self.dial.take() else { return };
         let kind = match failure {
-            // The node has waited for its turn, and the next attempt does so again.
-            DialFailure::HostBusy => return,
+            // The node has waited for its turn, and the next attempt does so again. At a first proxy,
+            // the host's other nodes hold their slots for as long as they are in the controller's queue.
+            DialFailure::HostBusy => {
+                if self.first_proxies.is_enrolling() {
+                    self.first_proxies.record_accepted_connection(now);
+                    self.error =
+                        Some(format!("proxy={}: {cause}", dial.targets[target_index].address));
+                }
+                return;
+            }
             DialFailure::Unreachable => FailureKind::Unreachable,
-            DialFailure::Refused | DialFailure::UntrustedCertificate => FailureKind::Refused,
+            DialFailure::Refused | DialFailure::Interrupted | DialFailure::UntrustedCertificate => {
+                FailureKind::Refused
+            }
             DialFailure::HandshakeTimeout => {
                 self.stalled_at = Some(now);
                 self.handshake_timeout =
@@ -302,22 +317,45 @@ impl ControlLink {
             }
         };
         let address = &dial.targets[target_index].address;
+        let was_accepted =
+            matches!(failure, DialFailure::Interrupted | DialFailure::HandshakeTimeout);
         match &dial.kind {
             DialKind::Controllers => {}
             DialKind::OfferedProxies(proxies) => {
                 let (proxy, is_metered) = (proxies[target_index], self.config.is_metered);
-                return self.proxies.record_failure(proxy, dial.is_move, is_metered, now);
+                self.proxies.record_failure(proxy, dial.is_move, is_metered, now);
+                if failure == DialFailure::Refused || (proxy.is_local && !was_accepted) {
+                    self.throttle.record_proxy_outage();
+                }
+                if self.is_throttled(now) && !is_metered {
+                    self.proxies.excuse_first_proxy();
+                    self.schedule_dial(kind, dial.started_at, now);
+                }
+                return;
             }
-            DialKind::FirstProxies if self.first_proxies.is_active() => {
+            DialKind::FirstProxies
+                if self.first_proxies.is_enrolling() || self.is_throttled(now) =>
+            {
+                if was_accepted {
+                    self.first_proxies.record_accepted_connection(now);
+                } else {
+                    self.throttle.record_proxy_outage();
+                }
                 // The proxies may still be starting, so only the last failure is logged.
                 self.error = Some(format!("proxy={address}: {cause}"));
                 return self.schedule_dial(kind, dial.started_at, now);
             }
-            DialKind::FirstProxies => return,
+            DialKind::FirstProxies => return self.proxy_deadline = None,
         }
         self.controllers.record_failure(address);
         (self.suspension_deadline, self.follows_proxy) = (None, false);
         if !(dial.is_move && self.open.is_some()) {
+            let (dialer, jitter) = (self.describe_dialer(client), self.random.random());
+            if was_accepted {
+                self.throttle.record_refusal(dialer, jitter, now);
+            } else if failure == DialFailure::Unreachable && !self.config.is_metered {
+                self.throttle.record_silence(dialer, jitter, now);
+            }
             // The delay counts from the start of the attempt, so none follows a timeout.
             self.record_failure(
                 kind,
@@ -349,6 +387,11 @@ impl ControlLink {
         if !is_excused || !open.is_stable(now) || kind == FailureKind::Unreachable {
             self.deprioritize_endpoint(&open, false, now);
         }
+        if open.proxy.is_some() {
+            self.first_proxies.record_accepted_connection(now);
+        } else if kind == FailureKind::Refused && !open.liveness.is_welcomed() {
+            self.throttle.record_refusal(self.describe_dialer(client), self.random.random(), now);
+        }
         let path = match (open.proxy, open.controller) {
             (Some(proxy), _) => format!("proxy={}", proxy.address),
             (None, controller) => format!("controller={}", controller.unwrap_or_default()),
@@ -357,7 +400,7 @@ impl ControlLink {
         let unanswered_since = open.liveness.get_probe_time().unwrap_or(now);
         let deadline = *self.proxy_deadline.get_or_insert(unanswered_since + PROXY_TIMEOUT);
         self.has_left_proxy = open.proxy.is_some();
-        if self.has_left_proxy && !self.first_proxies.is_active() {
+        if self.has_left_proxy && client.view().is_some() {
             // A proxy must not be able to cause a long backoff.
             self.dials_at = self.dials_at.map(|time| time.min(now + MAX_PROXIED_BACKOFF));
         }
@@ -401,7 +444,8 @@ impl ControlLink {
         open.liveness.is_awaiting_view = !client.is_established();
         if client.is_established() {
             self.error = None;
-            self.first_proxies.clear();
+            self.first_proxies = FirstProxies::default();
+            self.throttle.record_service(open.proxy.is_some(), now);
             self.transfer.discard_held_chunks();
             if open.is_stable(now) {
                 self.backoff = Backoff::default();
@@ -461,6 +505,7 @@ impl ControlLink {
 
     /// Reports that flows wait for a peering request, whose answer a proxy must not delay (P3).
     pub fn begin_suspension(&mut self, client: &mut ControlClient, now: Instant) {
+        self.throttle.permit_dial();
         self.suspension_deadline.get_or_insert(now + SUSPENDED_FLOW_PROXY_TIMEOUT);
         self.cancel_dial(|dial| dial.is_proxied());
         self.check_connection(client, now);
@@ -494,6 +539,13 @@ impl ControlLink {
         let cluster = client.cluster().clone();
         let controllers = &cluster.controllers;
         let sender = controllers.get(usize::from(check_request.sender_index));
+        // After an outage the proxy passes the node on, and only a late acknowledgement is a reason to leave it.
+        let is_waiting_at_proxy = self.is_throttled(now)
+            && self.has_proxies()
+            && check_request.cause != CheckCause::Lateness;
+        if !is_waiting_at_proxy {
+            self.throttle.permit_dial();
+        }
         if let Some(open) = &mut self.open {
             // The node has moved, and the sender has not heard of that yet.
             if let CheckCause::Silence(index) = check_request.cause
@@ -506,7 +558,7 @@ impl ControlLink {
             }
             open.liveness.record_check_request(check_request.cause, now);
             self.request_heartbeat(client, now);
-        } else {
+        } else if !is_waiting_at_proxy {
             // A dial that is this old is probably waiting for the controller that failed.
             self.cancel_dial(|dial| {
                 Some(&dial.targets[0].address) != sender
@@ -561,8 +613,30 @@ impl ControlLink {
         self.get_failover_time().is_some_and(|time| time <= now)
     }
 
+    fn is_throttled(&self, now: Instant) -> bool {
+        self.throttle.get_end().is_some_and(|time| now < time)
+    }
+
+    fn has_proxies(&self) -> bool {
+        !self.first_proxies.is_empty() || self.proxies.has_candidates()
+    }
+
+    fn describe_dialer(&self, client: &ControlClient) -> Dialer {
+        client.view().map_or(Dialer::Unenrolled, |view| Dialer::Enrolled {
+            node_id: view.local.id,
+            controller_count: client.cluster().controllers.len(),
+            has_proxy: self.has_proxies(),
+        })
+    }
+
     fn get_dial_time(&self, client: &ControlClient) -> Option<Instant> {
-        let dials_at = self.dials_at.filter(|_| self.dial.is_none() && !self.is_paused)?;
+        let mut dials_at = self.dials_at.filter(|_| self.dial.is_none() && !self.is_paused)?;
+        if let Some(ends_at) = self.throttle.get_end()
+            && (self.open.is_some() || self.first_proxies.is_empty())
+        {
+            let proxy_time = self.proxies.get_usable_time(self.get_proxy(), dials_at);
+            dials_at = proxy_time.unwrap_or(ends_at).min(ends_at).max(dials_at);
+        }
         let Some(open) = self.open.as_ref().filter(|_| self.move_target.is_none()) else {
             return Some(dials_at);
         };
@@ -581,14 +655,17 @@ impl ControlLink {
         let is_working = self.open.is_some() && self.get_failover_time().is_none();
         let is_move = is_working || self.move_target.is_some();
         // A proxy that has gone silent may be hostile, and so may the next one.
-        let deadline = self.proxy_deadline.filter(|&time| now < time && !is_working);
+        let throttled_deadline = self.throttle.get_end().filter(|&time| now < time);
+        let throttled_deadline = throttled_deadline.map(|time| time.max(now + PROXY_TIMEOUT));
+        let deadline =
+            self.proxy_deadline.max(throttled_deadline).filter(|&time| now < time && !is_working);
         let can_use_proxy = self.move_target.is_none()
             && self.suspension_deadline.is_none()
             && (is_working || deadline.is_some());
         let mut proxies = self.proxies.list_usable(self.get_proxy(), now);
         // A move has no hurry, and a failed race would make the node avoid only one of its proxies.
         proxies.truncate(if is_working { 1 } else { MAX_RACING_PROXY_COUNT });
-        let first_dial = self.poll_first_dial(client, now);
+        let first_dial = self.poll_first_dial(client, deadline, now);
         let (targets, kind, deadline) = match (self.move_target.take(), first_dial) {
             (Some(address), _) => {
                 (vec![DialTarget { address, delay: Duration::ZERO }], DialKind::Controllers, None)
@@ -605,7 +682,14 @@ impl ControlLink {
                 let direct = self.open.as_ref().filter(|open| open.proxy.is_none());
                 let current = direct.and_then(|open| open.controller.as_ref());
                 let controllers = cluster.controllers.iter().chain(fallback);
-                let targets = self.controllers.list_targets(controllers, current, &mut self.random);
+                let mut targets =
+                    self.controllers.list_targets(controllers, current, &mut self.random);
+                let leaves_proxy = self.get_proxy().is_some() || self.follows_proxy;
+                if self.throttle.has_refusals()
+                    || (leaves_proxy && self.describe_dialer(client).is_in_large_fleet())
+                {
+                    end_race(&mut targets, self.throttle.has_refusals());
+                }
                 (targets, DialKind::Controllers, None)
             }
         };
@@ -613,6 +697,8 @@ impl ControlLink {
             return self.stop_dialing();
         }
         let tls_key = keys.identity_key;
+        let is_enrollment = client.view().is_none();
+        let can_wait = deadline.is_some() && (is_enrollment || throttled_deadline.is_some());
         self.dial = Some(Dial {
             targets: targets.clone(),
             kind,
@@ -620,8 +706,11 @@ impl ControlLink {
             started_at: now,
             deadline,
             is_move,
+            is_enrollment,
         });
-        let handshake_timeout = self.handshake_timeout;
+        // Until its deadline, a dial through a proxy keeps its position in the controller's queue.
+        let queue_timeout = deadline.map_or(Duration::ZERO, |time| time - now);
+        let handshake_timeout = self.handshake_timeout.max(queue_timeout);
         if self.has_stalled
             && self.is_stalled(now)
             && self.open.as_ref().is_some_and(|open| now < open.opened_at + EARLY_STALL_AGE)
@@ -630,8 +719,14 @@ impl ControlLink {
         }
         let needs_minimal_segments =
             self.stalled_at.is_some_and(|at| now < at + MINIMAL_SEGMENT_TIME);
-        let request =
-            DialRequest { targets, cluster, keys, handshake_timeout, needs_minimal_segments };
+        let request = DialRequest {
+            targets,
+            cluster,
+            keys,
+            handshake_timeout,
+            can_wait,
+            needs_minimal_segments,
+        };
         self.actions.push_back(LinkAction::Dial(Box::new(request)));
     }
 
@@ -687,13 +782,16 @@ impl ControlLink {
     fn poll_first_dial(
         &mut self,
         client: &ControlClient,
+        proxy_deadline: Option<Instant>,
         now: Instant,
     ) -> Option<(Vec<DialTarget>, Instant)> {
-        if self.open.is_some() || !self.first_proxies.is_active() {
+        if self.open.is_some() {
             return None;
         }
-        let dial = self.first_proxies.poll_dial(client.view().is_some(), &mut self.random, now);
-        if let (None, Some(error)) = (&dial, &self.error) {
+        let (was_enrolling, has_view) =
+            (self.first_proxies.is_enrolling(), client.view().is_some());
+        let dial = self.first_proxies.poll_dial(has_view, proxy_deadline, &mut self.random, now);
+        if let (None, Some(error), true) = (&dial, &self.error, was_enrolling && !has_view) {
             self.actions.push_back(LinkAction::LogWarning(format!("{error}; enrolling directly")));
         }
         dial

@@ -3,10 +3,13 @@
 mod addresses;
 mod control;
 mod deferral;
+mod diagnostics;
+mod flow_log;
 mod flows;
 mod gateway;
 mod idle;
 mod legacy;
+mod snapshot;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -23,6 +26,7 @@ use smol_str::SmolStr;
 
 use self::deferral::Deferral;
 use self::idle::IdlePeers;
+pub use self::snapshot::NodeSnapshot;
 use crate::address_reporter::AddressReporter;
 use crate::link::ControlLink;
 use crate::suspend::{Now, SuspendDetector};
@@ -63,6 +67,7 @@ pub struct Node {
     /// The applications run on a device behind this gateway.
     is_device: bool,
     has_legacy_interface: bool,
+    flow_log_tags: Option<Arc<[String]>>,
     /// The node forwards from its disk, and the data plane has yet to learn of the relays.
     needs_initial_relays: bool,
     /// The controllers have refused this instance, so it uses no relay.
@@ -75,6 +80,7 @@ pub struct Node {
     deferral: Option<Box<Deferral>>,
     /// The last known addresses of each controller.
     controller_addresses: Vec<Vec<SocketAddr>>,
+    dedicated_relays: Vec<ceview_tunnel::relay::DedicatedRelay>,
     second_address: Option<IpAddr>,
     proxy_offer: Option<Arc<ProxyOffer>>,
     /// Whether the node listens as a proxy, or why not. `None` unless it has to be one.
@@ -82,6 +88,8 @@ pub struct Node {
     /// The open connection has carried `proxy_state`.
     is_proxy_state_sent: bool,
     gateway: Option<Box<gateway::GatewayState>>,
+    /// Those that the open connection has yet to carry.
+    diagnostic_reports: Vec<ceview_model::diagnostics::DiagnosticReport>,
     saves_timestamp_at: Option<Instant>,
     /// The addresses that this node saw retired within a current range, and has seen no owner of since.
     released_addresses: BTreeSet<Ipv4Addr>,
@@ -105,6 +113,7 @@ impl Node {
             has_restarted: client.view().is_some(),
             is_device: false,
             has_legacy_interface: false,
+            flow_log_tags: None,
             needs_initial_relays: false,
             is_refused: false,
             is_uplink_ipv4: true,
@@ -121,11 +130,13 @@ impl Node {
             idle_peers: IdlePeers::default(),
             deferral: None,
             controller_addresses: Vec::new(),
+            dedicated_relays: Vec::new(),
             second_address: None,
             proxy_offer: None,
             proxy_state: None,
             is_proxy_state_sent: false,
             gateway: None,
+            diagnostic_reports: Vec::new(),
             saves_timestamp_at: None,
             released_addresses: BTreeSet::new(),
             retired_requests: VecDeque::new(),
@@ -405,6 +416,8 @@ impl Node {
     }
 
     fn handle_client_event(&mut self, event: &ClientEvent, now: Now, output: &mut Output) {
+        // The data plane has to learn of a new view before any other call.
+        let is_access_changed = self.client.update_access(now.boot_ms);
         match *event {
             ClientEvent::Welcomed { peering_idle_timeout, .. } => {
                 self.idle_timeout = Some(peering_idle_timeout)
@@ -448,6 +461,17 @@ impl Node {
             }
             _ => {}
         }
+        if is_access_changed {
+            self.handle_access_change(now, output);
+        }
+    }
+
+    /// Checks every flow again, because an access grant has started or ended (R39).
+    fn handle_access_change(&mut self, now: Now, output: &mut Output) {
+        let change = ViewChange { has_rule_changes: true, ..ViewChange::default() };
+        self.run_unchecked(now, output, |plane, context| {
+            plane.handle_view_change(context, &change)
+        });
     }
 
     fn install_retired_keys(&mut self) {
@@ -461,6 +485,7 @@ impl Node {
         self.data_plane = self.client.view().map(|view| DataPlane::new(config, view, now.instant));
         self.set_device(self.is_device);
         self.set_legacy_interface(self.has_legacy_interface);
+        self.set_flow_log_tags(self.flow_log_tags.clone());
     }
 
     /// Gives a new connection the reports that only the data plane can list.
@@ -501,6 +526,9 @@ impl Node {
     }
 
     fn update_forwarding(&mut self, now: Now, output: &mut Output) {
+        if self.client.update_access(now.boot_ms) {
+            self.handle_access_change(now, output);
+        }
         if let Some(token) = self.client.get_fencing_token() {
             self.run_unchecked(now, output, |plane, context| {
                 plane.set_fencing_token(context, token)

@@ -30,6 +30,10 @@ impl Confirmations {
         }
     }
 
+    pub fn contains(&self, owner: NodeId) -> bool {
+        self.confirmed.contains_key(&owner)
+    }
+
     /// Forgets the confirmations of owners whose keys changed.
     pub fn handle_view_change(&mut self, view: &NodeView, change: &ViewChange) {
         for (&node_id, previous) in &change.previous_records {

@@ -162,7 +162,7 @@ pub(crate) struct Persistence {
     /// Those of the last header that a write has started with.
     written_ranges: Arc<[Ipv4Net]>,
     pub written_exclusions: Option<Arc<Exclusions>>,
-    is_header_dirty: bool,
+    pub is_header_dirty: bool,
     /// The next write is a checkpoint, which makes `pending_log` unnecessary.
     needs_checkpoint: bool,
     pending_log: Vec<LogRecord>,
@@ -230,12 +230,14 @@ impl Persistence {
             && now >= self.retries_at
     }
 
+    /// `header` is present if `is_header_dirty`.
     pub fn start_write(
         &mut self,
         checkpoint: Option<&Checkpoint>,
-        build_header: impl FnOnce() -> Header,
+        header: Option<Header>,
     ) -> Write {
-        let header = std::mem::take(&mut self.is_header_dirty).then(|| Box::new(build_header()));
+        self.is_header_dirty = false;
+        let header = header.map(Box::new);
         let newest_pair = header.as_ref().and_then(|header| header.keys.last());
         let has_lease = header.as_ref().is_some_and(|header| header.lease.is_some());
         self.may_hold_lease |= has_lease;

@@ -6,7 +6,7 @@ use ceview_model::control::PeeringRefusal;
 use ceview_tunnel::RefusalReason;
 use serde::{Deserialize, Serialize};
 
-/// Why a node forwards nothing.
+/// Why a node forwards nothing. A reload encodes it, so a new variant goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StopReason {
@@ -28,8 +28,8 @@ pub enum StopReason {
     ShutDown,
 }
 
-/// Why a peer cannot be reached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+/// Why a peer cannot be reached. A reload encodes it, so a new variant goes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
 pub enum Refusal {
     /// The node's own rules deny the flow.
     #[error("denied by policy")]
@@ -79,7 +79,7 @@ impl From<RefusalReason> for Refusal {
 }
 
 /// An outbound flow that was refused, with the addresses that the local application used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowRefusal {
     pub protocol: u8,
     pub local: SocketAddrV4,

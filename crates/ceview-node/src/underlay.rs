@@ -80,7 +80,7 @@ pub(crate) fn describe_fault(fault: NetworkFault, view: &NodeView) -> Option<Smo
     Some(format_smolstr!("cannot reach its peers: {cause}; run `ceview doctor` on the node"))
 }
 
-/// Returns the address of each controller, or `None` if one of them needs a lookup.
+/// Returns the address of each controller and dedicated relay, or `None` if one of them needs a lookup.
 pub(crate) fn parse_controllers(cluster: &ClusterInfo) -> Option<Vec<Vec<SocketAddr>>> {
-    cluster.controllers.iter().map(|address| Some(vec![address.parse().ok()?])).collect()
+    cluster.iter_addresses().map(|address| Some(vec![address.parse().ok()?])).collect()
 }

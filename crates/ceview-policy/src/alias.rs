@@ -22,7 +22,7 @@ use crate::syntax::{read_list, read_map, read_string};
 pub type Selectors = SmallVec<[Selector; 2]>;
 
 const AUTOGROUPS: [&str; 3] = ["autogroup:member", "autogroup:tagged", "autogroup:self"];
-const PREFIXES: [&str; 5] = ["tag", "group", "autogroup", "ipset", "host"];
+const PREFIXES: [&str; 6] = ["tag", "site", "group", "autogroup", "ipset", "host"];
 
 /// What the names of a policy refer to outside of it.
 #[derive(Clone, Debug, Default)]
@@ -109,6 +109,10 @@ impl Resolver {
         let name = normalize_name(alias);
         let selectors = match name.split_once(':') {
             Some(("tag", _)) => smallvec![self.resolve_tag(&name, offset)?],
+            Some(("site", site)) => {
+                crate::names::validate_site(site).map_err(to_diagnostic)?;
+                smallvec![Selector::Site(site.into())]
+            }
             Some(("group", _)) => {
                 get_definition(&name, "groups", &self.names.groups, offset)?.clone()
             }

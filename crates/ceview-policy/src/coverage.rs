@@ -7,6 +7,7 @@ use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 
 use crate::node_sets::{Block, Bounded, NodeSets, SetId};
+use crate::sites::{PairScope, SiteMap};
 
 /// The blocks of one rule set, indexed by either end.
 pub struct BlockIndex<'a> {
@@ -76,7 +77,7 @@ fn overlaps(services: &[Service], service: Service) -> bool {
     })
 }
 
-/// Source nodes to which the same blocks apply.
+/// Source nodes to which the same blocks apply, and which share their site where that matters.
 #[derive(Default)]
 pub struct SourceGroup {
     /// The representatives of the classes in the group.
@@ -85,27 +86,42 @@ pub struct SourceGroup {
     sets: SmallVec<[SetId; 4]>,
 }
 
+/// The pairs from a node of `source` to a node of `destination` that are in `scope` under `sites`.
+#[derive(Clone, Copy)]
+pub struct Pairs<'a> {
+    pub source: SetId,
+    pub destination: SetId,
+    pub scope: PairScope,
+    pub sites: &'a SiteMap,
+}
+
 /// What some blocks allow between two sets of nodes.
 pub struct Coverage<'a> {
     sets: &'a NodeSets,
     pub destinations: &'a RoaringBitmap,
-    /// By source set: the destinations that each service is allowed to.
-    allowed: HashMap<SetId, Vec<(Service, RoaringBitmap)>>,
+    pairs: Pairs<'a>,
+    block_sites: &'a SiteMap,
+    /// By source set: the destinations that each service is allowed to, and whether only within a site.
+    allowed: HashMap<SetId, Vec<(Service, bool, RoaringBitmap)>>,
     /// A partition of the source nodes.
     pub groups: Vec<SourceGroup>,
 }
 
 impl<'a> Coverage<'a> {
+    /// `block_sites` are the sites that `blocks` compare.
     pub fn new(
         sets: &'a NodeSets,
-        source: SetId,
-        destination: SetId,
+        pairs: Pairs<'a>,
         mut blocks: Vec<Block>,
+        block_sites: &'a SiteMap,
     ) -> Bounded<Self> {
-        let destinations = sets.get(destination);
+        let destinations = sets.get(pairs.destination);
+        let compares_sites =
+            pairs.scope != PairScope::All || blocks.iter().any(|it| it.is_same_site);
         let mut allowed: HashMap<_, Vec<_>> = HashMap::default();
-        blocks.sort_unstable_by_key(|block| (block.source, block.service));
-        for run in blocks.chunk_by(|a, b| (a.source, a.service) == (b.source, b.service)) {
+        let get_key = |block: &Block| (block.source, block.service, block.is_same_site);
+        blocks.sort_unstable_by_key(get_key);
+        for run in blocks.chunk_by(|a, b| get_key(a) == get_key(b)) {
             let mut union = RoaringBitmap::new();
             for allowed in run.iter().map(|block| sets.get(block.destination)) {
                 sets.count_set_operations(
@@ -114,22 +130,41 @@ impl<'a> Coverage<'a> {
                 )?;
                 union |= allowed & destinations;
             }
-            allowed.entry(run[0].source).or_default().push((run[0].service, union));
+            allowed.entry(run[0].source).or_default().push((
+                run[0].service,
+                run[0].is_same_site,
+                union,
+            ));
         }
-        let mut groups: HashMap<SmallVec<[SetId; 4]>, SourceGroup> = HashMap::default();
-        for node in sets.list_representatives(source) {
+        let mut groups: HashMap<(SmallVec<[SetId; 4]>, _), SourceGroup> = HashMap::default();
+        for node in sets.list_representatives(pairs.source) {
             let signature = sets.get_signature(node).iter().copied();
             sets.count_steps(4 + signature.len())?;
-            let group = groups.entry(signature.filter(|id| allowed.contains_key(id)).collect());
+            let sites =
+                compares_sites.then(|| [pairs.sites, block_sites].map(|it| it.get_number(node)));
+            let group =
+                groups.entry((signature.filter(|id| allowed.contains_key(id)).collect(), sites));
             let group = group.or_default();
             group.representatives.push(node);
             group.node_count += sets.get_class_size(node);
         }
         let mut groups: Vec<_> =
-            groups.into_iter().map(|(sets, group)| SourceGroup { sets, ..group }).collect();
+            groups.into_iter().map(|((sets, _), group)| SourceGroup { sets, ..group }).collect();
         // Groups with few blocks come first, because they end a search for a denied flow soonest.
         groups.sort_unstable_by_key(|group| (group.sets.len(), group.representatives[0]));
-        Ok(Self { sets, destinations, allowed, groups })
+        Ok(Self { sets, destinations, pairs, block_sites, allowed, groups })
+    }
+
+    /// Lists the destinations of the pairs of `group`.
+    pub fn list_destinations(&self, group: &SourceGroup) -> Bounded<RoaringBitmap> {
+        let neighbors = self.pairs.sites.get_neighbors(group.representatives[0]);
+        let destinations = match self.pairs.scope {
+            PairScope::All => self.destinations.clone(),
+            PairScope::SameSite => neighbors & self.destinations,
+            PairScope::DifferentSites => self.destinations - neighbors,
+        };
+        self.sets.count_set_operations(1, &destinations)?;
+        Ok(destinations)
     }
 
     /// Returns the destinations on which `group` may not use `port`.
@@ -139,13 +174,18 @@ impl<'a> Coverage<'a> {
         protocol: u8,
         port: u16,
     ) -> Bounded<RoaringBitmap> {
-        self.sets.count_set_operations(1, self.destinations)?;
-        let mut denied = self.destinations.clone();
-        for (service, destinations) in group.sets.iter().flat_map(|id| &self.allowed[id]) {
+        let mut denied = self.list_destinations(group)?;
+        let neighbors = self.block_sites.get_neighbors(group.representatives[0]);
+        for (service, is_same_site, destinations) in
+            group.sets.iter().flat_map(|id| &self.allowed[id])
+        {
             self.sets.count_steps(1)?;
             if service.contains(protocol, port) {
                 self.sets.count_set_operations(1, &denied)?;
-                denied -= destinations;
+                match is_same_site {
+                    true => denied -= neighbors & destinations,
+                    false => denied -= destinations,
+                }
             }
         }
         Ok(denied)
@@ -155,7 +195,7 @@ impl<'a> Coverage<'a> {
     /// that no block mentions come first.
     pub fn split_services(&self, services: &[Service]) -> Vec<Service> {
         let mentioned: Vec<_> =
-            self.allowed.values().flatten().map(|(service, _)| *service).collect();
+            self.allowed.values().flatten().map(|(service, ..)| *service).collect();
         let mut cuts: Vec<(u8, u32)> = mentioned
             .iter()
             .flat_map(|service| {

@@ -7,8 +7,9 @@ use foldhash::{HashMap, HashSet};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::coverage::{BlockIndex, Coverage, SourceGroup};
+use crate::coverage::{BlockIndex, Coverage, Pairs, SourceGroup};
 use crate::node_sets::{Block, Bounded, NodeSets, NodeSetsBuilder, SetId};
+use crate::sites::{PairScope, SiteMap};
 
 /// Both lists are sorted by descending `pair_count`. A pair of nodes that several rules relate is
 /// counted in the entry of each.
@@ -26,6 +27,7 @@ pub struct FlowDiff {
 pub struct FlowChange {
     pub source: Selector,
     pub destination: Selector,
+    pub is_same_site: bool,
     /// The services whose verdict changes for at least one pair. Sorted and disjoint.
     pub services: Vec<Service>,
     pub source_count: u64,
@@ -52,11 +54,26 @@ fn fill_diff(
     let mut builder = NodeSetsBuilder::default();
     let old_blocks = builder.evaluate(&Vec::from_iter(old.0.as_slice()), old.1)?;
     let new_blocks = builder.evaluate(&Vec::from_iter(new.0.as_slice()), new.1)?;
-    let added = list_candidates(&mut builder, &new_blocks, &old_blocks);
-    let removed = list_candidates(&mut builder, &old_blocks, &new_blocks);
-    let sets = builder.build(old.1.len().max(new.1.len()));
-    append_changes(&mut diff.closed, &sets, removed, &new_blocks)?;
-    append_changes(&mut diff.opened, &sets, added, &old_blocks)
+    let compares_sites = old_blocks.iter().chain(&new_blocks).any(|(rule, _)| rule.is_same_site);
+    let [old_sites, new_sites] =
+        [old.1, new.1].map(|it| SiteMap::new(if compares_sites { it } else { &[] }));
+    let node_count = old.1.len().max(new.1.len());
+    let has_moves = old_sites != new_sites;
+    let is_edited = |&index: &u32| {
+        let [old, new] =
+            [old.1, new.1].map(|it| it.get(index as usize).map(|it| (it.identity, it.address)));
+        old != new
+    };
+    let edited = has_moves.then(|| Vec::from_iter((0..node_count as u32).filter(is_edited)));
+    let [old_edited, new_edited] = [&old_sites, &new_sites]
+        .map(|sites| edited.as_ref().map(|edited| sites.list_neighbors(edited.iter().copied())));
+    let added = list_candidates(&mut builder, &new_blocks, &old_blocks, new_edited);
+    let removed = list_candidates(&mut builder, &old_blocks, &new_blocks, old_edited);
+    let sets = builder.build(node_count, [&old_sites, &new_sites]);
+    // Without moves, the two sides share one map.
+    let new_sites = if has_moves { &new_sites } else { &old_sites };
+    append_changes(&mut diff.closed, &sets, removed, &new_blocks, [&old_sites, new_sites])?;
+    append_changes(&mut diff.opened, &sets, added, &old_blocks, [new_sites, &old_sites])
 }
 
 /// Flows that the other side of the change may not allow.
@@ -68,17 +85,27 @@ struct Candidate<'r> {
     services: Vec<Service>,
 }
 
-/// Groups the `blocks` that `other_blocks` lacks by their ends.
+/// Groups the `blocks` that `other_blocks` lacks by their ends. If a node changes its site,
+/// `edited_sites` has the nodes of each site in which any node changes.
 fn list_candidates<'r>(
     builder: &mut NodeSetsBuilder,
     blocks: &[(&'r Rule, Block)],
     other_blocks: &[(&Rule, Block)],
+    edited_sites: Option<RoaringBitmap>,
 ) -> Vec<Candidate<'r>> {
-    let unchanged: HashSet<Block> = other_blocks.iter().map(|&(_, block)| block).collect();
+    let unedited = edited_sites.map(|edited| {
+        let sources =
+            HashSet::from_iter(blocks.iter().filter(|it| it.1.is_same_site).map(|it| it.1.source));
+        let sources = roaring::MultiOps::union(sources.into_iter().map(|id| builder.get(id)));
+        builder.intern(&Vec::from_iter(sources - edited))
+    });
+    let unchanged = other_blocks.iter().map(|&(_, block)| block);
+    let unchanged =
+        HashSet::from_iter(unchanged.filter(|it| !it.is_same_site || unedited.is_none()));
     let counterparts: HashMap<&Rule, Block> = other_blocks.iter().copied().collect();
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for &(rule, block) in blocks.iter().filter(|(_, block)| !unchanged.contains(block)) {
-        let key = (&rule.source, &rule.destination, block.source, block.destination);
+        let key = (rule.get_relation(), block.source, block.destination);
         groups.entry(key).or_default().push(rule);
     }
     let mut differences = HashMap::default();
@@ -87,36 +114,40 @@ fn list_candidates<'r>(
             builder.intern(&Vec::from_iter(builder.get(set) - builder.get(subtrahend)))
         })
     };
-    let to_candidate =
-        |((_, _, mut source, mut destination), rules): ((_, _, _, _), Vec<&'r Rule>)| {
-            // If a retag changed one end of rules that both sides have, only the retagged nodes matter.
-            if rules.iter().all(|rule| counterparts.contains_key(rule)) {
-                let counterpart = counterparts[rules[0]];
-                if counterpart.destination == destination {
-                    source = subtract(source, counterpart.source);
-                } else if counterpart.source == source {
-                    destination = subtract(destination, counterpart.destination);
-                }
+    let to_candidate = |((_, mut source, mut destination), rules): ((_, _, _), Vec<&'r Rule>)| {
+        // If a retag changed one end of rules that both sides have, only the retagged nodes matter.
+        if rules.iter().all(|rule| counterparts.contains_key(rule)) {
+            let counterpart = counterparts[rules[0]];
+            if let Some(unedited) = unedited.filter(|_| counterpart.is_same_site) {
+                source = subtract(source, unedited);
+            } else if counterpart.destination == destination {
+                source = subtract(source, counterpart.source);
+            } else if counterpart.source == source {
+                destination = subtract(destination, counterpart.destination);
             }
-            let services = merge_services(rules.iter().map(|rule| rule.service).collect());
-            Candidate { rule: rules[0], source, destination, services }
-        };
+        }
+        let services = merge_services(rules.iter().map(|rule| rule.service).collect());
+        Candidate { rule: rules[0], source, destination, services }
+    };
     groups.into_iter().map(to_candidate).collect()
 }
 
+/// `sites` are those of the candidates and those of `other_blocks`.
 fn append_changes(
     changes: &mut Vec<FlowChange>,
     sets: &NodeSets,
     candidates: Vec<Candidate<'_>>,
     other_blocks: &[(&Rule, Block)],
+    sites: [&SiteMap; 2],
 ) -> Bounded<()> {
     let index = BlockIndex::new(sets, other_blocks.iter().map(|&(_, block)| block));
     for candidate in candidates {
-        let Some(change) = measure_change(sets, &index, &candidate)? else { continue };
+        let Some(change) = measure_change(sets, &index, &candidate, sites)? else { continue };
         match changes.last_mut() {
             // A rule with `SameUser` has one candidate for each user, and these are disjoint.
             Some(last)
-                if (&last.source, &last.destination) == (&change.source, &change.destination) =>
+                if (&last.source, &last.destination, last.is_same_site)
+                    == (&change.source, &change.destination, change.is_same_site) =>
             {
                 last.services = merge_services([&last.services[..], &change.services].concat());
                 last.source_count += change.source_count;
@@ -134,14 +165,17 @@ fn measure_change(
     sets: &NodeSets,
     index: &BlockIndex<'_>,
     candidate: &Candidate<'_>,
+    [sites, block_sites]: [&SiteMap; 2],
 ) -> Bounded<Option<FlowChange>> {
     let &Candidate { rule, source, destination, .. } = candidate;
     let (sources, destinations) = (sets.get(source), sets.get(destination));
     let mut blocks = index.find_overlapping(source, destination, &candidate.services)?;
     sets.count_set_operations(blocks.len(), sources)?;
     sets.count_set_operations(blocks.len(), destinations)?;
+    let has_same_sites = rule.is_same_site && std::ptr::eq(sites, block_sites);
     let is_total = |block: &mut Block| {
-        sources.is_subset(sets.get(block.source))
+        (has_same_sites || !block.is_same_site)
+            && sources.is_subset(sets.get(block.source))
             && destinations.is_subset(sets.get(block.destination))
     };
     let still_allowed = blocks.extract_if(.., is_total).map(|block| block.service).collect();
@@ -152,18 +186,21 @@ fn measure_change(
     let change = FlowChange {
         source: rule.source.clone(),
         destination: rule.destination.clone(),
+        is_same_site: rule.is_same_site,
         services,
         source_count: 0,
         destination_count: 0,
         pair_count: 0,
     };
-    let change = if blocks.is_empty() && sources.len() > 1 {
+    let change = if blocks.is_empty() && sources.len() > 1 && !rule.is_same_site {
         let pair_count =
             sources.len() * destinations.len() - sources.intersection_len(destinations);
         let source_count = sources.len().min(pair_count);
         FlowChange { source_count, destination_count: destinations.len(), pair_count, ..change }
     } else {
-        count_denied(sets, &Coverage::new(sets, source, destination, blocks)?, change)?
+        let scope = if rule.is_same_site { PairScope::SameSite } else { PairScope::All };
+        let pairs = Pairs { source, destination, scope, sites };
+        count_denied(sets, &Coverage::new(sets, pairs, blocks, block_sites)?, change)?
     };
     Ok((change.pair_count > 0).then_some(change))
 }
@@ -208,7 +245,7 @@ fn count_denied(
         change.pair_count += pair_count;
         // A source has no pair only if it is the group's one denied destination.
         change.source_count += group.node_count.min(pair_count);
-        changed_destinations |= denied;
+        changed_destinations |= &denied;
     }
     change.destination_count = changed_destinations.len();
     Ok(FlowChange { services: merge_services(ranges), ..change })

@@ -12,11 +12,12 @@ use crate::error::{Diagnostic, Diagnostics, Result};
 use crate::limits::{MAX_ASSERTION_COUNT, MAX_RULE_COUNT};
 use crate::names::quote;
 use crate::service::{self, Services};
+use crate::sites::PairScope;
 use crate::statement::Statement;
 use crate::syntax::{Schema, count_separators, parse_hujson, read_list, read_string};
 use crate::test_runner::Assertion;
 
-const POLICY: Schema<16> = Schema {
+const POLICY: Schema<17> = Schema {
     noun: "section",
     keys: [
         "grants",
@@ -26,6 +27,7 @@ const POLICY: Schema<16> = Schema {
         "ipsets",
         "tagOwners",
         "tests",
+        "part",
         "ssh",
         "sshTests",
         "autoApprovers",
@@ -40,25 +42,25 @@ const POLICY: Schema<16> = Schema {
     unsupported: &["defaultSrcPosture"],
 };
 /// The index in `POLICY.keys` of the first section that has no effect.
-const FIRST_UNUSED_SECTION: usize = 7;
+const FIRST_UNUSED_SECTION: usize = 8;
 
-const GRANT: Schema<5> = Schema {
+const GRANT: Schema<6> = Schema {
     noun: "grant field",
-    keys: ["src", "dst", "ip", "app", "via"],
+    keys: ["src", "dst", "ip", "app", "via", "same"],
     synonyms: &[],
     unsupported: &["srcPosture"],
 };
 
-const ACL: Schema<4> = Schema {
+const ACL: Schema<5> = Schema {
     noun: "acl field",
-    keys: ["action", "src", "dst", "proto"],
+    keys: ["action", "src", "dst", "proto", "same"],
     synonyms: &[("users", "src"), ("ports", "dst")],
     unsupported: &["srcPosture"],
 };
 
-const TEST: Schema<4> = Schema {
+const TEST: Schema<6> = Schema {
     noun: "test field",
-    keys: ["src", "proto", "accept", "deny"],
+    keys: ["src", "proto", "accept", "deny", "same", "different"],
     synonyms: &[("user", "src"), ("allow", "accept")],
     unsupported: &["srcPostureAttrs"],
 };
@@ -81,6 +83,10 @@ pub struct List {
 
 #[derive(Clone, Debug, Default)]
 pub struct Document {
+    /// The value of `part`.
+    pub part: Option<Arc<str>>,
+    /// The top-level object. Only comments and white space surround it.
+    pub root_span: Range<usize>,
     pub lists: Vec<List>,
     /// See [`count_separators`].
     pub separator_count: usize,
@@ -119,6 +125,15 @@ impl Document {
         diagnostics.is_empty().then(|| Self { references, separator_count, ..reader.document })
     }
 
+    /// Reads a text that precedes the top-level object or follows it. Returns `None` unless it has only
+    /// comments and white space.
+    pub fn parse_comments(header: &str, trailer: &str) -> Option<Self> {
+        let text = format!("{header}{{}}{trailer}");
+        parse_hujson(&text).ok().filter(|root| root.start() == header.len())?;
+        let separator_count = count_separators(header) + count_separators(trailer);
+        Some(Self { separator_count, ..Self::default() })
+    }
+
     fn read(root: &Value<'_>) -> Result<(Self, Diagnostics)> {
         let mut diagnostics = Diagnostics::default();
         let sections = POLICY.read(root, &mut diagnostics)?;
@@ -128,7 +143,9 @@ impl Document {
                 format!("section {key:?} is unused: it cannot affect traffic between nodes");
             diagnostics.add_warning(section.start(), message);
         }
-        let [grants, acls, groups, hosts, ip_sets, tag_owners, tests, ..] = sections;
+        let [grants, acls, groups, hosts, ip_sets, tag_owners, tests, part, ..] = sections;
+        let part = part.and_then(|value| diagnostics.record(read_string(value)));
+        let part = part.map(|string| string.value.as_ref().into());
         let definitions = [groups, hosts, ip_sets, tag_owners];
         let mut resolver = Resolver::new(definitions, diagnostics);
         let mut reader = Reader::default();
@@ -143,7 +160,8 @@ impl Document {
         }
         let warnings = std::mem::take(&mut diagnostics.warnings);
         let ineffective_parts = std::mem::take(&mut diagnostics.ineffective_parts);
-        Ok((Self { references, warnings, ineffective_parts, ..reader.document }, diagnostics))
+        let document = Self { root_span: root.start()..root.end(), ..reader.document };
+        Ok((Self { part, references, warnings, ineffective_parts, ..document }, diagnostics))
     }
 }
 
@@ -168,10 +186,11 @@ impl Reader {
     }
 
     fn read_grant(&mut self, resolver: &mut Resolver, grant: &Value<'_>) -> Result<()> {
-        let [sources, destinations, capabilities, application, routers] =
+        let [sources, destinations, capabilities, application, routers, same] =
             read_entry(&GRANT, &[&["src"], &["dst"], &["ip", "app"]], grant, resolver)?;
         let sources = read_aliases(resolver, sources, Resolver::resolve);
         let destinations = read_aliases(resolver, destinations, Resolver::resolve_destination);
+        let is_same_site = read_site_key(resolver, same);
         let mut services = Services::new();
         resolver.read_each(capabilities, |_, capability| {
             let string = read_string(capability)?;
@@ -193,15 +212,17 @@ impl Reader {
             sources,
             destinations,
             services,
+            is_same_site,
         })
     }
 
     fn read_acl(&mut self, resolver: &mut Resolver, acl: &Value<'_>) -> Result<()> {
-        let [action, sources, targets, protocol] =
+        let [action, sources, targets, protocol, same] =
             read_entry(&ACL, &[&["action"], &["src"], &["dst"]], acl, resolver)?;
         resolver.diagnostics.record(action.map_or(Ok(()), validate_action));
         let protocol = resolver.diagnostics.record(read_protocol(protocol)).flatten();
         let sources = read_aliases(resolver, sources, Resolver::resolve);
+        let is_same_site = read_site_key(resolver, same);
         resolver.read_each(targets, |resolver, target| {
             let string = read_string(target)?;
             let (alias, ports) = split_target(string)?;
@@ -219,6 +240,7 @@ impl Reader {
                 sources,
                 destinations,
                 services,
+                is_same_site,
             })
         });
         Ok(())
@@ -226,7 +248,20 @@ impl Reader {
 
     fn read_test(&mut self, resolver: &mut Resolver, test: &Value<'_>) -> Result<()> {
         let error_count = resolver.diagnostics.get_error_count();
-        let [source, protocol, accepted, denied] = read_entry(&TEST, &[&["src"]], test, resolver)?;
+        let [source, protocol, accepted, denied, same, different] =
+            read_entry(&TEST, &[&["src"]], test, resolver)?;
+        let scope = match [same, different].map(|value| read_site_key(resolver, value)) {
+            [false, false] => PairScope::All,
+            [true, false] => PairScope::SameSite,
+            [false, true] => PairScope::DifferentSites,
+            [true, true] => {
+                return Err(Diagnostic::new(
+                    test.start(),
+                    "the test has both \"same\" and \"different\"",
+                )
+                .with_help("write one test for each"));
+            }
+        };
         let sources = source.map_or(Ok(Selectors::new()), |source| {
             read_string(source)
                 .and_then(|string| resolve_test_alias(resolver, &string.value, string))
@@ -257,6 +292,7 @@ impl Reader {
                         protocols: protocols.as_slice().into(),
                         port: if protocol.is_none_or(service::has_ports) { port } else { 0 },
                         is_allowed,
+                        scope,
                     }));
                 }
                 Ok(())
@@ -342,15 +378,31 @@ fn resolve_test_alias(
 ) -> Result<Selectors> {
     let selectors = resolver.resolve(alias, string)?;
     let is_testable = |selector: &Selector| match selector {
-        Selector::Tag(_) | Selector::User(_) | Selector::Node(_) => true,
+        Selector::Tag(_) | Selector::Site(_) | Selector::User(_) | Selector::Node(_) => true,
         Selector::Network(network) => network.prefix_len() == 32,
         _ => false,
     };
     if selectors.is_empty() || !selectors.iter().all(is_testable) {
         return Err(Diagnostic::new(string.start(), format!("cannot test {}", quote(alias)))
-            .with_help("name a tag, a user, a group with members, a node or one IPv4 address"));
+            .with_help(
+                "name a tag, a site, a user, a group with members, a node or one IPv4 address",
+            ));
     }
     Ok(selectors)
+}
+
+/// Returns whether an entry has the field `same` or `different`, whose only valid `value` is `"site"`.
+fn read_site_key(resolver: &mut Resolver, value: Option<&Value<'_>>) -> bool {
+    let validate = |value| {
+        let string = read_string(value)?;
+        if string.value.trim().eq_ignore_ascii_case("site") {
+            return Ok(());
+        }
+        let message = format!("cannot compare {}: expected \"site\"", quote(&string.value));
+        Err(Diagnostic::new(string.start(), message)
+            .with_help("to select one site, write \"site:NAME\" in \"src\" or \"dst\""))
+    };
+    value.map(|value| resolver.diagnostics.record(validate(value))).is_some()
 }
 
 fn validate_action(action: &Value<'_>) -> Result<()> {

@@ -10,13 +10,15 @@ use foldhash::HashMap;
 use smol_str::{SmolStr, format_smolstr};
 
 use crate::names::quote;
-use crate::names::{normalize_name, validate_name, validate_tag, validate_user};
+use crate::names::{
+    normalize_name, normalize_site, validate_name, validate_site, validate_tag, validate_user,
+};
 use crate::table::{Column, CsvError, read_table, write_table};
 
 const NAME: Column =
     Column { headings: &["name", "node", "node name", "hostname"], is_required: true };
 
-const INVENTORY_COLUMNS: [Column; 9] = [
+const INVENTORY_COLUMNS: [Column; 10] = [
     NAME,
     Column { headings: &["address", "ip", "ip address", "ipv4"], is_required: false },
     Column { headings: &["tags", "tag"], is_required: true },
@@ -26,6 +28,7 @@ const INVENTORY_COLUMNS: [Column; 9] = [
     Column { headings: &["lan_address", "lan ip"], is_required: false },
     Column { headings: &["wireguard_key"], is_required: false },
     Column { headings: &["new_wireguard_key"], is_required: false },
+    Column { headings: &["site"], is_required: false },
 ];
 
 const ADDRESS_MAP_COLUMNS: [Column; 2] =
@@ -37,6 +40,8 @@ pub struct Inventory {
     pub rows: Vec<InventoryRow>,
     /// If false, the file says nothing about users, and existing nodes keep theirs.
     pub has_user_column: bool,
+    /// The same for sites.
+    pub has_site_column: bool,
     /// The lines that were skipped as titles, and could be rows.
     pub warnings: Vec<CsvError>,
 }
@@ -62,22 +67,26 @@ impl Inventory {
     }
 }
 
-/// Reads the columns `name`, `address` (optional), `tags`, `user` (optional), and for devices `via`
+/// Reads the columns `name`, `address` (optional), `tags`, `user` and `site` (optional), and for devices `via`
 /// with `lan_address`, or with `wireguard_key` and `new_wireguard_key` (optional).
 pub fn read_inventory(text: &str) -> Result<Inventory, CsvError> {
     let mut rows = Vec::new();
     let (mut name_lines, mut address_lines) = (HashMap::default(), HashMap::default());
-    let ([_, _, _, has_user_column, ..], warnings) = read_table(
+    let ([_, _, _, has_user_column, .., has_site_column], warnings) = read_table(
         text,
         &INVENTORY_COLUMNS,
-        |line, [name, address, tags, user, digest, via, lan_address, key, new_key]| {
+        |line, [name, address, tags, user, digest, via, lan_address, key, new_key, site]| {
             let name = parse_name(name, validate_name)?;
             insert_unique(&mut name_lines, name.clone(), line)?;
             let address = (!address.is_empty()).then(|| parse_address(address)).transpose()?;
             address.map(|address| insert_unique(&mut address_lines, address, line)).transpose()?;
             let user = (!user.is_empty()).then(|| parse_name(user, validate_user)).transpose()?;
+            let site = (!site.is_empty()).then(|| normalize_site(site));
+            site.as_deref().map(validate_site).transpose().map_err(|cause| {
+                format!("{cause}; if the column is only a note, give it another heading")
+            })?;
             rows.push(InventoryRow {
-                identity: Identity { name, tags: parse_tags(tags)?, user },
+                identity: Identity { name, tags: parse_tags(tags)?, user, site },
                 address,
                 export_digest: (!digest.is_empty()).then(|| digest.into()),
                 // Without `via`, a LAN address is only a note about a machine that runs an agent.
@@ -88,7 +97,7 @@ pub fn read_inventory(text: &str) -> Result<Inventory, CsvError> {
             Ok(())
         },
     )?;
-    Ok(Inventory { rows, has_user_column, warnings })
+    Ok(Inventory { rows, has_user_column, has_site_column, warnings })
 }
 
 pub fn write_inventory<'a>(subjects: impl IntoIterator<Item = Subject<'a>>) -> String {

@@ -19,6 +19,7 @@ mod node_sets;
 mod policy;
 mod rewrite;
 mod service;
+mod sites;
 mod statement;
 mod syntax;
 mod table;
@@ -38,7 +39,9 @@ pub use limits::{
     MAX_ASSERTION_COUNT, MAX_CSV_BYTES, MAX_POLICY_BYTES, MAX_RULE_COUNT, MAX_VALUE_COUNT,
 };
 pub use merge::{MergeConflict, merge_policy, merge_texts};
-pub use names::{find_similar, validate_name, validate_tag, validate_user};
+pub use names::{
+    find_similar, normalize_site, validate_name, validate_site, validate_tag, validate_user,
+};
 pub use node_classes::NodeTable;
 pub use policy::{CheckReport, Compiler, Explanation, Policy, PolicyEntry, RuleMatch, Verdict};
 pub use service::parse_probe;

@@ -38,6 +38,24 @@ pub fn validate_tag(tag: &str) -> Result<(), String> {
     ))
 }
 
+/// Accepts the name of a site, without the `site:` prefix.
+pub fn validate_site(site: &str) -> Result<(), String> {
+    if is_label(site, b"-_") {
+        return Ok(());
+    }
+    Err(format!(
+        "invalid site {}: expected 1 to {MAX_LABEL_BYTES} lowercase letters, digits, hyphens and \
+         underscores, such as \"north\"",
+        quote(site)
+    ))
+}
+
+/// Returns the canonical form of a site as an operator writes it, with or without its prefix.
+pub fn normalize_site(text: &str) -> smol_str::SmolStr {
+    let site = normalize_name(text);
+    site.strip_prefix("site:").filter(|name| !name.is_empty()).unwrap_or(&site).into()
+}
+
 /// Accepts a lowercase login name with one `@`, such as an email address.
 pub fn validate_user(user: &str) -> Result<(), String> {
     let is_allowed = |character: char| {

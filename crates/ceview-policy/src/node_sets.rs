@@ -9,6 +9,8 @@ use foldhash::fast::FixedState;
 use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 
+use crate::sites::SiteMap;
+
 /// Identifies a set of nodes. Sets with the same members have the same ID.
 pub type SetId = usize;
 
@@ -44,6 +46,7 @@ pub struct Block {
     pub source: SetId,
     pub destination: SetId,
     pub service: Service,
+    pub is_same_site: bool,
 }
 
 #[derive(Default)]
@@ -96,7 +99,15 @@ impl NodeSetsBuilder {
                 &[(source, destination)]
             };
             blocks.extend(pairs.iter().map(|&(source, destination)| {
-                (rule, Block { source, destination, service: rule.service })
+                (
+                    rule,
+                    Block {
+                        source,
+                        destination,
+                        service: rule.service,
+                        is_same_site: rule.is_same_site,
+                    },
+                )
             }));
             if blocks.len() > MAX_BLOCK_COUNT {
                 return Err(WorkLimitExceeded);
@@ -121,7 +132,8 @@ impl NodeSetsBuilder {
         nodes_by_user.into_values().filter_map(to_pair).collect()
     }
 
-    pub fn build(self, node_count: usize) -> NodeSets {
+    /// The nodes of a class also have the same site in each of `sites`.
+    pub fn build(self, node_count: usize, sites: [&SiteMap; 2]) -> NodeSets {
         let mut signatures = vec![SmallVec::new(); node_count];
         for (id, set) in self.sets.iter().enumerate() {
             set.iter().for_each(|node| signatures[node as usize].push(id));
@@ -129,7 +141,8 @@ impl NodeSetsBuilder {
         let mut class_sizes = vec![0; node_count];
         let mut representatives = HashMap::default();
         for (node, signature) in signatures.iter().enumerate() {
-            class_sizes[*representatives.entry(signature).or_insert(node)] += 1;
+            let key = (signature, sites.map(|it| it.get_number(node as u32)));
+            class_sizes[*representatives.entry(key).or_insert(node)] += 1;
         }
         NodeSets {
             representatives: representatives.into_values().map(|node| node as u32).collect(),

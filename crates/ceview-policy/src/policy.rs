@@ -137,6 +137,11 @@ impl Policy {
         (self.text.clone(), self.rules.clone())
     }
 
+    /// Returns the name of the part to which the text says that it belongs.
+    pub fn get_declared_part(&self) -> Option<&str> {
+        self.document.part.as_deref()
+    }
+
     pub fn text(&self) -> &str {
         &self.text
     }
@@ -302,15 +307,10 @@ impl Policy {
         port: u16,
     ) -> Explanation {
         const MAX_RELATED_RULE_COUNT: usize = 10;
-        let is_same_user =
-            source.identity.effective_user() == destination.identity.effective_user();
+
         let mut related = Vec::new();
         for statement in self.get_statements() {
-            let rules = statement.expand().filter(|rule| {
-                rule.source.matches(source)
-                    && rule.destination.matches(destination)
-                    && (is_same_user || rule.destination != Selector::SameUser)
-            });
+            let rules = statement.expand().filter(|rule| rule.applies_to(source, destination));
             related.extend(rules.map(|rule| (statement.offset, rule)));
         }
         related.sort_by_key(|&(offset, _)| offset);

@@ -14,13 +14,17 @@ pub struct Statement {
     pub sources: Selectors,
     pub destinations: Selectors,
     pub services: Services,
+    pub is_same_site: bool,
 }
 
 impl Statement {
     pub fn expand(&self) -> impl Iterator<Item = Rule> {
         self.sources.iter().flat_map(move |source| {
             self.destinations.iter().flat_map(move |destination| {
-                self.services.iter().map(move |&service| build_rule(source, destination, service))
+                self.services.iter().map(move |&service| Rule {
+                    is_same_site: self.is_same_site,
+                    ..build_rule(source, destination, service)
+                })
             })
         })
     }
@@ -33,5 +37,5 @@ fn build_rule(source: &Selector, destination: &Selector, service: Service) -> Ru
         (Selector::Any, Selector::SameUser) => (&Selector::Member, destination),
         _ => (source, destination),
     };
-    Rule { source: source.clone(), destination: destination.clone(), service }
+    Rule::new(source.clone(), destination.clone(), service)
 }

@@ -8,6 +8,8 @@ use crate::names::quote;
 use crate::{MAX_CSV_BYTES, find_similar, validate_name};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
+/// These are one edit away from `site`, and no misspellings of it.
+const COMMON_HEADINGS: [&str; 3] = ["size", "side", "suite"];
 const LINE_BREAKS: [char; 2] = ['\r', '\n'];
 /// The header must be among this many non-empty rows at the start of a file.
 const MAX_PREAMBLE_ROW_COUNT: usize = 20;
@@ -295,7 +297,10 @@ fn locate_columns<const N: usize>(
         if index.is_some() {
             continue;
         }
-        let is_typo = |cell: &&str| find_similar(&cell.trim().to_lowercase(), [heading]).is_some();
+        let is_typo = |cell: &&str| {
+            let word = cell.trim().to_lowercase();
+            !COMMON_HEADINGS.contains(&&*word) && find_similar(&word, [heading]).is_some()
+        };
         if let Some(cell) = header.iter().find(is_typo) {
             return Err(format!("unknown column {}: did you mean {heading:?}?", quote(cell)));
         }
@@ -308,16 +313,19 @@ fn locate_columns<const N: usize>(
 }
 
 /// Formats a CSV file. A cell that a spreadsheet would evaluate gets a leading apostrophe.
-pub fn write_table<const N: usize>(
-    header: [&str; N],
-    rows: impl IntoIterator<Item = [String; N]>,
+pub fn write_table<'a>(
+    header: impl IntoIterator<Item = &'a str>,
+    rows: impl IntoIterator<Item = impl AsRef<[String]>>,
 ) -> String {
     let mut writer = csv::Writer::from_writer(Vec::new());
-    for row in std::iter::once(header.map(String::from)).chain(rows) {
-        let cells = row.each_ref().map(|cell| escape_formula(cell));
+    writer.write_record(header).expect("a Vec accepts writes");
+    for row in rows {
+        let cells = smallvec::SmallVec::<[_; 12]>::from_iter(
+            row.as_ref().iter().map(|cell| escape_formula(cell)),
+        );
         writer
             .write_record(cells.iter().map(|cell| cell.as_bytes()))
-            .expect("a Vec accepts writes");
+            .expect("each row has a cell for each heading");
     }
     let bytes = writer.into_inner().expect("a Vec accepts writes");
     String::from_utf8(bytes).expect("the cells are UTF-8")

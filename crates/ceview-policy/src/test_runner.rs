@@ -2,20 +2,24 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::net::Ipv4Addr;
 
-use ceview_model::{Identity, RuleSet, Selector, Service, Subject};
+use ceview_model::{Identity, Rule, RuleSet, Selector, Service, Subject};
 use foldhash::{HashMap, HashSet};
 use ipnet::Ipv4Net;
 use rangemap::RangeInclusiveSet;
 use smallvec::SmallVec;
+use smol_str::SmolStr;
 
-use crate::coverage::{BlockIndex, Coverage};
+use crate::coverage::{BlockIndex, Coverage, Pairs};
 use crate::error::{Diagnostic, Diagnostics, PolicyError};
-use crate::node_sets::{Bounded, NodeSets, NodeSetsBuilder, SetId, select_members};
+use crate::node_sets::{Bounded, NodeSets, NodeSetsBuilder, WorkLimitExceeded, select_members};
+use crate::sites::{PairScope, SiteMap, deduplicate_sites};
 
 /// The assertions run once for each range that the mesh can have.
 const MAX_POSSIBLE_RANGE_COUNT: usize = 32;
+const MAX_PLACEHOLDER_COUNT: usize = 1_000_000;
 const ADDRESS_HELP: &str = "give a row of the inventory its address";
 
 /// Expects one verdict for every node of `source` and every node of `destination`.
@@ -28,12 +32,18 @@ pub struct Assertion {
     pub protocols: SmallVec<[u8; 2]>,
     pub port: u16,
     pub is_allowed: bool,
+    pub scope: PairScope,
 }
 
 impl Assertion {
     /// Returns everything but the offset.
-    pub fn get_claim(&self) -> (&Selector, &Selector, &[u8], u16, bool) {
-        (&self.source, &self.destination, &self.protocols, self.port, self.is_allowed)
+    pub fn get_claim(&self) -> (&Selector, &Selector, &[u8], u16, bool, PairScope) {
+        (&self.source, &self.destination, &self.protocols, self.port, self.is_allowed, self.scope)
+    }
+
+    pub fn uses_sites(&self) -> bool {
+        let is_site = |selector: &Selector| matches!(selector, Selector::Site(_));
+        self.scope != PairScope::All || is_site(&self.source) || is_site(&self.destination)
     }
 
     pub fn uses_service(&self, service: Service) -> bool {
@@ -55,11 +65,13 @@ pub struct TestedNodes<'a> {
     pub range: Option<Ipv4Net>,
     /// Tests only the pairs of which this one of `subjects` is an end.
     pub required_end: Option<Subject<'a>>,
+    /// Formats a rule that fails a `deny` between these nodes.
+    pub describe_rule: &'a dyn Fn(&Rule) -> String,
 }
 
 impl<'a> TestedNodes<'a> {
     pub fn new(subjects: &'a [Subject<'a>], range: Option<Ipv4Net>) -> Self {
-        Self { subjects, range, required_end: None }
+        Self { subjects, range, required_end: None, describe_rule: &Rule::to_string }
     }
 }
 
@@ -153,8 +165,8 @@ fn report_failures(
 }
 
 /// Like [`report_failures`]. `find_address` returns the address of nodes that have none.
-pub fn report_failures_at(
-    assertions: &[Assertion],
+pub fn report_failures_at<'a>(
+    assertions: &'a [Assertion],
     rules: &RuleSet,
     nodes: TestedNodes<'_>,
     find_address: impl FnOnce() -> Ipv4Addr,
@@ -164,6 +176,8 @@ pub fn report_failures_at(
 ) -> Bounded<()> {
     let selectors = assertions.iter().flat_map(|item| [&item.source, &item.destination]);
     let rule_ends = rules.as_slice().iter().flat_map(|rule| [&rule.source, &rule.destination]);
+    let uses_sites = assertions.iter().any(Assertion::uses_sites)
+        || rules.as_slice().iter().any(Rule::uses_sites);
     let free_address = LazyCell::new(find_address);
     // `required_end` gets index 0.
     let subjects = nodes.required_end.iter().chain(nodes.subjects).map(|&subject| {
@@ -171,24 +185,47 @@ pub fn report_failures_at(
         let has_address = !subject.address.is_unspecified();
         if has_address { subject } else { Subject { address: *free_address, ..subject } }
     });
-    let mut subjects = deduplicate_subjects(selectors.clone().chain(rule_ends.clone()), subjects);
-    let mut members = select_members(selectors, &subjects);
-    let mut placeholders = Vec::new();
-    for (selector, nodes) in members.iter_mut().filter(|(_, nodes)| nodes.is_empty()) {
-        let Some(placeholder) = build_placeholder(selector, *free_address) else { continue };
-        nodes.push((subjects.len() + placeholders.len()) as u32);
-        placeholders.push(placeholder);
+    let mut subjects =
+        deduplicate_subjects(selectors.clone().chain(rule_ends.clone()), subjects, uses_sites);
+    if uses_sites {
+        subjects = deduplicate_sites(&selectors.clone().chain(rule_ends).collect(), subjects);
+    }
+    let members = select_members(selectors, &subjects);
+    let (mut builder, mut placeholders) = (NodeSetsBuilder::default(), Vec::new());
+    let mut ids = HashMap::default();
+    // With sites, the placeholders of an end depend on the other end.
+    let to_key = |end: &'a Selector, other: &'a Selector| {
+        (end, (uses_sites && members[end].is_empty()).then_some(other))
+    };
+    let ends = assertions
+        .iter()
+        .flat_map(|it| [to_key(&it.source, &it.destination), to_key(&it.destination, &it.source)]);
+    for key @ (selector, other) in ends {
+        let Entry::Vacant(entry) = ids.entry(key) else { continue };
+        let mut nodes = members[selector].clone();
+        if nodes.is_empty()
+            && let Some((identity, address)) = build_placeholder(selector, *free_address)
+        {
+            let other = other.filter(|_| identity.site.is_none());
+            let sites = other.into_iter().flat_map(|it| list_sites(it, &members[it], &subjects));
+            for site in [identity.site.clone()].into_iter().chain(sites.map(Some)) {
+                nodes.push((subjects.len() + placeholders.len()) as u32);
+                placeholders.push((Identity { site, ..identity.clone() }, address));
+            }
+        }
+        if placeholders.len() > MAX_PLACEHOLDER_COUNT {
+            return Err(WorkLimitExceeded);
+        }
+        entry.insert(builder.intern(&nodes));
     }
     subjects.extend(
         placeholders.iter().map(|(identity, address)| Subject { identity, address: *address }),
     );
 
-    let mut builder = NodeSetsBuilder::default();
-    let ids: HashMap<_, _> =
-        members.iter().map(|(selector, nodes)| (*selector, builder.intern(nodes))).collect();
     let required_end = nodes.required_end.map(|_| builder.intern(&[0]));
     let blocks = builder.evaluate(&Vec::from_iter(rules.as_slice()), &subjects)?;
-    let sets = builder.build(subjects.len());
+    let sites = SiteMap::new(if uses_sites { &subjects } else { &[] });
+    let sets = builder.build(subjects.len(), [&sites; 2]);
     let index = BlockIndex::new(&sets, blocks.into_iter().map(|(_, block)| block));
     // A destination in the text yields an assertion for each user of a group, and one error.
     for entry in assertions.chunk_by(|first, second| first.offset == second.offset) {
@@ -196,7 +233,8 @@ pub fn report_failures_at(
             break;
         }
         let cases = entry.iter().flat_map(|assertion| {
-            let (source, destination) = (ids[&assertion.source], ids[&assertion.destination]);
+            let source = ids[&to_key(&assertion.source, &assertion.destination)];
+            let destination = ids[&to_key(&assertion.destination, &assertion.source)];
             let cases = match required_end {
                 None => [Some((source, destination)), None],
                 Some(end) => [
@@ -208,14 +246,25 @@ pub fn report_failures_at(
         });
         let has_nodes = |id| !sets.get(id).is_empty();
         for (assertion, ends) in cases.filter(|(_, ends)| has_nodes(ends.0) && has_nodes(ends.1)) {
+            let pairs = Pairs {
+                source: ends.0,
+                destination: ends.1,
+                scope: assertion.scope,
+                sites: &sites,
+            };
+            if assertion.is_allowed && required_end.is_none() && lacks_shared_site(&sets, pairs) {
+                diagnostics.add_error(describe_missing_sites(assertion));
+                break;
+            }
             if let Some((source, destination)) =
-                find_counterexample(&sets, &index, assertion, ends)?
+                find_counterexample(&sets, &index, assertion, pairs)?
             {
                 let pair = [source, destination].map(|node| subjects[node as usize]);
                 diagnostics.add_error(describe_failure(
                     assertion,
                     pair,
                     rules,
+                    nodes.describe_rule,
                     ineffective_parts,
                     note,
                 ));
@@ -227,10 +276,11 @@ pub fn report_failures_at(
 }
 
 /// Drops each subject that has the tags and user of an earlier one, unless one of `selectors`
-/// tells them apart by name or address.
+/// tells them apart by name or address, or `uses_sites` is set and their sites differ.
 fn deduplicate_subjects<'a, 's>(
     selectors: impl Iterator<Item = &'a Selector>,
     subjects: impl Iterator<Item = Subject<'s>>,
+    uses_sites: bool,
 ) -> Vec<Subject<'s>> {
     let (mut names, mut networks) = (HashSet::default(), HashSet::default());
     for selector in selectors {
@@ -248,7 +298,12 @@ fn deduplicate_subjects<'a, 's>(
             prefix_lengths.iter().map(|&length| Ipv4Net::new_assert(address, length).trunc());
         let network = enclosing.rev().find(|network| networks.contains(network));
         names.contains(&identity.name)
-            || seen_keys.insert((&identity.tags, &identity.user, network))
+            || seen_keys.insert((
+                &identity.tags,
+                &identity.user,
+                network,
+                identity.site.as_ref().filter(|_| uses_sites),
+            ))
     };
     subjects.filter(is_distinct).collect()
 }
@@ -260,11 +315,38 @@ fn build_placeholder(selector: &Selector, mut address: Ipv4Addr) -> Option<(Iden
     match selector {
         Selector::Tag(tag) => identity.tags.push(tag.clone()),
         Selector::User(user) => identity.user = Some(user.clone()),
+        Selector::Site(site) => identity.site = Some(site.clone()),
         Selector::Network(network) => address = network.addr(),
         Selector::Node(_) => return None,
         _ => {}
     }
     Some((identity, address))
+}
+
+/// Lists the sites of `members`, which `selector` matches, or those of its placeholders.
+fn list_sites(selector: &Selector, members: &[u32], subjects: &[Subject<'_>]) -> BTreeSet<SmolStr> {
+    match (selector, members) {
+        (Selector::Site(site), _) => [site.clone()].into(),
+        (_, []) => [SmolStr::default()].into(),
+        _ => members.iter().filter_map(|&it| subjects[it as usize].identity.site.clone()).collect(),
+    }
+}
+
+/// Returns whether `pairs` are those within a site, and there is none.
+fn lacks_shared_site(
+    sets: &NodeSets,
+    Pairs { source, destination, scope, sites }: Pairs<'_>,
+) -> bool {
+    let has_no_pair = |node| sites.get_neighbors(node).is_disjoint(sets.get(destination));
+    scope == PairScope::SameSite && sets.get(source).iter().all(has_no_pair)
+}
+
+fn describe_missing_sites(Assertion { offset, source, destination, .. }: &Assertion) -> Diagnostic {
+    let message =
+        format!("test failed: no node of {source} shares a site with a node of {destination}");
+    Diagnostic::new(*offset, message).with_help(
+        "give the nodes their sites first, or in the same change with `ceview policy apply FILE --inventory CSV`",
+    )
 }
 
 pub fn coalesce_addresses(mut addresses: Vec<Ipv4Addr>) -> RangeInclusiveSet<u32> {
@@ -306,10 +388,11 @@ fn find_counterexample(
     sets: &NodeSets,
     index: &BlockIndex<'_>,
     assertion: &Assertion,
-    (source, destination): (SetId, SetId),
+    pairs @ Pairs { source, destination, scope, sites }: Pairs<'_>,
 ) -> Bounded<Option<(u32, u32)>> {
     let blocks = index.find_overlapping(source, destination, &assertion.list_services())?;
-    if !assertion.is_allowed {
+    if !assertion.is_allowed && scope == PairScope::All && blocks.iter().all(|it| !it.is_same_site)
+    {
         sets.count_set_operations(blocks.len(), sets.get(source))?;
         let find_common = |first, second| (sets.get(first) & sets.get(second)).min();
         let pairs = blocks.iter().filter_map(|block| {
@@ -317,13 +400,15 @@ fn find_counterexample(
         });
         return Ok(pairs.min());
     }
-    let coverage = Coverage::new(sets, source, destination, blocks)?;
+    let coverage = Coverage::new(sets, pairs, blocks, sites)?;
     for group in &coverage.groups {
-        let mut denied = coverage.destinations.clone();
+        let destinations = coverage.list_destinations(group)?;
+        let mut denied = destinations.clone();
         for &protocol in &assertion.protocols {
             denied &= coverage.find_denied(group, protocol, assertion.port)?;
         }
-        if let Some(destination) = denied.min() {
+        let unexpected = if assertion.is_allowed { denied } else { destinations - denied };
+        if let Some(destination) = unexpected.min() {
             return Ok(Some((group.representatives[0], destination)));
         }
     }
@@ -334,12 +419,16 @@ fn describe_failure(
     assertion: &Assertion,
     [source, destination]: [Subject<'_>; 2],
     rules: &RuleSet,
+    describe_rule: &dyn Fn(&Rule) -> String,
     ineffective_parts: &[PolicyError],
     note: &str,
 ) -> Diagnostic {
     let describe_node = |subject: Subject<'_>, selector: &Selector| match &subject.identity.name {
         name if name.is_empty() || matches!(selector, Selector::Node(_)) => selector.to_string(),
-        name => format!("{selector} (node {name})"),
+        name => match &subject.identity.site {
+            Some(site) => format!("{selector} (node {name} in site {site})"),
+            None => format!("{selector} (node {name})"),
+        },
     };
     let services: Vec<_> = assertion.list_services().iter().map(Service::to_string).collect();
     let mut message = format!(
@@ -353,7 +442,7 @@ fn describe_failure(
     rules.any_rule(source, destination, |rule| {
         let is_match = assertion.uses_service(rule.service);
         if is_match {
-            cause = format!(", but {rule} allows it");
+            cause = format!(", but {} allows it", describe_rule(rule));
         }
         is_match
     });

@@ -20,7 +20,7 @@ fn spreadsheet_variants_equal_the_clean_file() {
         CLEAN.replace("tag:a tag:b", "\"b, a;\nb\""),
         CLEAN.replace("laptop", "name,address,tags,user\nlaptop"),
         CLEAN.replace("tag:b,", "tag:b").replace(".1,", ".1/32,"),
-        "User,Site,Tags,IP Address,Hostname\n,x,a b,10.0.0.1,db\na@x,y,,10.0.0.2,laptop".into(),
+        "User,Town,Tags,IP Address,Hostname\n,x,a b,10.0.0.1,db\na@x,y,,10.0.0.2,laptop".into(),
     ];
     for text in variants {
         assert_eq!(read_inventory(&text), Ok(read_inventory(CLEAN).unwrap()), "text={text:?}");
@@ -62,7 +62,7 @@ fn stray_quotes_drop_no_row_or_cell() {
         ("name,tags,\"note\na,x,19\" rack\nb,x,\n", 1),
         ("name,tags,note\na,\"x,y\",\"spare\nb,x,\nc,x,screen 7\"\n", 2),
         ("name,tags,note,owner\na,x,\"spare\nb,x,screen 7\"\n", 2),
-        ("name,site,tags,note\na,\"Hamburg, DE\",x,\"\nb,Bremen,x,\"\n", 2),
+        ("name,town,tags,note\na,\"Hamburg, DE\",x,\"\nb,Bremen,x,\"\n", 2),
         ("name,tags,note\na,x,\"spare\nb,x,y\nc, x,screen 7\"\nd,x,y\n", 2),
         ("name,tags,note\na,x,\"spare\nb,x,y\nc_3,x,screen 7\"\nd,x,y\n", 2),
         ("name,tags,note\na,x,\"spare\nb,x,y\nend of list\"\n", 2),
@@ -70,13 +70,13 @@ fn stray_quotes_drop_no_row_or_cell() {
         ("name,tags,note\na,x,\"spare\nb, x, screen 7\"\n", 2),
         ("name,note,tags\na,\"spare,x\nb, screen 7\",x\n", 2),
         ("note,name,tags\n\"Dock 4,a_1,x\n19\",b,x\n", 2),
-        ("size,name,tags,note,site,room\n7,a,x,\"spare\n19\",b,x\n", 2),
+        ("size,name,tags,note,town,room\n7,a,x,\"spare\n19\",b,x\n", 2),
         ("name,note,tags\na,\"Dock 4,x", 2),
         ("name,note,tags,size\na,\"Dock 4,x,19\" rack\n", 2),
     ] {
         assert_eq!(read_inventory(text).map_err(|error| error.line), Err(line), "text={text:?}");
     }
-    let address = "name,site,tags\na,\"Dock 4, Hall B\nHamburg, Germany\",x\n";
+    let address = "name,town,tags\na,\"Dock 4, Hall B\nHamburg, Germany\",x\n";
     assert_eq!(read_inventory(address), read_inventory("name,tags\na,x"));
     for note in ["19\" rack", "\"Big\" rack", "\"19\"\" rack\"", "\"Dock 4\nask Ada, Bo or Cy\""] {
         for text in [format!("name,tags,note\na,x,{note}\n"), format!("note,name,tags\n{note},a,x")]
@@ -92,8 +92,8 @@ fn wrapped_headings_and_postal_addresses_are_accepted() {
         "\"Asset\nnumber\",name,tags\n1,a,x\n",
         "\"Asset\r\nnumber\",name,tags\r\n1,a,x\r\n",
         "name,tags,\"Asset\nnumber\"\na,x,1\n",
-        "name, tags, site\na,x,\"Dock 4\nHamburg, Germany\"\n",
-        "name,tags,site\na,x,\"Dock 4\nHamburg\nGermany\"\n",
+        "name, tags, town\na,x,\"Dock 4\nHamburg, Germany\"\n",
+        "name,tags,town\na,x,\"Dock 4\nHamburg\nGermany\"\n",
     ] {
         assert_eq!(read_inventory(text), read_inventory("name,tags\na,x"), "text={text:?}");
     }

@@ -8,8 +8,9 @@ use proptest::prelude::*;
 use proptest::sample::{select, subsequence};
 use proptest::test_runner::RngSeed;
 
-const FLEET_SIZE: u8 = 8;
-const TESTABLE_ALIASES: [&str; 7] = ["tag:a", "tag:b", "a@x", "b@x", "n0", "n1", "10.0.0.2"];
+const FLEET_SIZE: u8 = 12;
+const TESTABLE_ALIASES: [&str; 8] =
+    ["site:s0", "tag:a", "tag:b", "a@x", "b@x", "n0", "n1", "10.0.0.2"];
 const OTHER_ALIASES: [&str; 4] = ["*", "autogroup:member", "autogroup:tagged", "10.0.0.4/30"];
 
 /// Rules use ports 1 to 4 or all ports, so port 5 has the verdict of every higher port.
@@ -24,26 +25,37 @@ fn generate_grant() -> impl Strategy<Value = String> {
         1 => (select(vec!["autogroup:member", "a@x"]), Just("autogroup:self")),
     ];
     let ip = select(vec!["tcp:*", "udp:*", "tcp:1", "tcp:2", "tcp:1-4", "tcp:2-3", "udp:1-2"]);
-    (ends, ip).prop_map(|((source, destination), ip)| {
-        format!(r#"{{"src": ["{source}"], "dst": ["{destination}"], "ip": ["{ip}"]}},"#)
-    })
+    (ends, ip, select(vec!["", "", r#""same": "site""#])).prop_map(
+        |((source, destination), ip, same)| {
+            format!(r#"{{"src": ["{source}"], "dst": ["{destination}"], "ip": ["{ip}"], {same}}},"#)
+        },
+    )
 }
 
 fn generate_inventory() -> impl Strategy<Value = Inventory> {
-    let node =
-        (subsequence(vec!["tag:a", "tag:b"], 0..=2), select(vec![None, Some("a@x"), Some("b@x")]));
+    let node = (
+        subsequence(vec!["tag:a", "tag:b"], 0..=2),
+        select(vec![None, Some("a@x"), Some("b@x")]),
+        0..5_u8,
+    );
     prop::collection::vec(node, usize::from(FLEET_SIZE)).prop_map(|nodes| {
-        let rows = (0..).zip(nodes).map(|(index, (tags, user))| InventoryRow {
+        let rows = (0..).zip(nodes).map(|(index, (tags, user, site))| InventoryRow {
             device: None,
             identity: Identity {
                 name: format!("n{index}").into(),
                 tags: tags.into_iter().map(Into::into).collect(),
                 user: user.map(Into::into),
+                site: (site < 4).then(|| format!("s{site}").into()),
             },
             address: Some([10, 0, 0, index].into()),
             export_digest: None,
         });
-        Inventory { rows: rows.collect(), has_user_column: true, warnings: Vec::new() }
+        Inventory {
+            rows: rows.collect(),
+            has_user_column: true,
+            has_site_column: true,
+            warnings: Vec::new(),
+        }
     })
 }
 
@@ -52,7 +64,7 @@ fn parse_policy(grants: &[String], tests: &str) -> Policy {
 }
 
 type Side<'a> = (&'a RuleSet, &'a [Subject<'a>]);
-type Summary = BTreeMap<(Selector, Selector), (BTreeSet<(u8, u16)>, [u64; 3])>;
+type Summary = BTreeMap<(Selector, Selector, bool), (BTreeSet<(u8, u16)>, [u64; 3])>;
 
 /// Summarizes the flows that `side` allows and `other` denies.
 fn compute_reference(side: Side<'_>, other: Side<'_>) -> Summary {
@@ -66,7 +78,11 @@ fn compute_reference(side: Side<'_>, other: Side<'_>) -> Summary {
             }
             side.0.any_rule(side.1[from], side.1[to], |rule| {
                 if rule.service.contains(protocol, port) {
-                    let entry = flows.entry((rule.source.clone(), rule.destination.clone()));
+                    let entry = flows.entry((
+                        rule.source.clone(),
+                        rule.destination.clone(),
+                        rule.is_same_site,
+                    ));
                     let (probes, pairs) = entry.or_default();
                     probes.insert((protocol, port));
                     pairs.insert((from, to));
@@ -88,7 +104,7 @@ fn summarize_changes(changes: Vec<FlowChange>) -> Summary {
             change.services.iter().any(|service| service.contains(protocol, port))
         });
         let counts = [change.source_count, change.destination_count, change.pair_count];
-        ((change.source, change.destination), (probes.collect(), counts))
+        ((change.source, change.destination, change.is_same_site), (probes.collect(), counts))
     });
     entries.collect()
 }
@@ -119,24 +135,32 @@ proptest! {
         inventory in generate_inventory(),
         [source, destination] in prop::array::uniform(select(&TESTABLE_ALIASES[..])),
         port in 1..=5u16,
+        scope in select(vec![None, None, Some("same"), Some("different")]),
     ) {
         let subjects = inventory.list_subjects();
         let policy = parse_policy(&grants, "");
         let grant = format!(r#"{{"src": ["{source}"], "dst": ["{destination}"], "ip": ["tcp:1"]}}"#);
         let ends = parse_policy(&[grant], "").rules().as_slice()[0].clone();
-        let mut verdicts = Vec::new();
+        let (mut verdicts, mut has_pairs) = (Vec::new(), false);
         for &from in subjects.iter().filter(|&&node| ends.source.matches(node)) {
             for &to in subjects.iter().filter(|&&node| ends.destination.matches(node)) {
                 let is_explained = matches!(policy.explain(from, to, TCP, port), Explanation::Allowed(_));
                 prop_assert_eq!(is_explained, policy.rules().allows(from, to, TCP, port));
+                let shares_site = from.identity.site.is_some() && from.identity.site == to.identity.site;
+                has_pairs = true;
+                if scope.is_some_and(|scope| shares_site != (scope == "same")) {
+                    continue;
+                }
                 verdicts.push([TCP, UDP].iter().any(|&protocol| policy.rules().allows(from, to, protocol, port)));
             }
         }
-        prop_assume!(!verdicts.is_empty());
+        prop_assume!(has_pairs);
+        let field = scope.map(|scope| format!(r#""{scope}": "site""#)).unwrap_or_default();
         for (key, expected) in [("accept", true), ("deny", false)] {
-            let test = format!(r#"{{"src": "{source}", "{key}": ["{destination}:{port}"]}}"#);
+            let test = format!(r#"{{"src": "{source}", "{key}": ["{destination}:{port}"], {field}}}"#);
             let result = parse_policy(&grants, &test).check(&subjects);
-            prop_assert_eq!(result.is_ok(), verdicts.iter().all(|&verdict| verdict == expected));
+            let is_vacuous = expected && scope == Some("same") && verdicts.is_empty();
+            prop_assert_eq!(result.is_ok(), !is_vacuous && verdicts.iter().all(|&verdict| verdict == expected));
         }
     }
 }

@@ -40,11 +40,12 @@ const FRAGMENTS: [&str; 20] = [
     "\"via\": [\"tag:t0\"],",
 ];
 
-struct Random(TestRng);
+/// The flag gives nodes sites, and lets grants and tests use them.
+struct Random(TestRng, bool);
 
 impl Random {
     fn new(seed: u8) -> Self {
-        Self(TestRng::from_seed(RngAlgorithm::ChaCha, &[seed; 32]))
+        Self(TestRng::from_seed(RngAlgorithm::ChaCha, &[seed; 32]), false)
     }
 
     fn pick_index(&mut self, count: usize) -> usize {
@@ -55,20 +56,39 @@ impl Random {
         items[self.pick_index(items.len())]
     }
 
+    /// With sites, it sometimes replaces `selector` by a site.
+    fn pick_end(&mut self, selector: &'static str) -> &'static str {
+        if self.1 && self.pick_index(6) == 0 {
+            self.pick(&["site:s0", "site:s1", "site:none"])
+        } else {
+            selector
+        }
+    }
+
+    fn pick_site_field(&mut self, keys: &[&str]) -> String {
+        match self.1 && self.pick_index(2) == 0 {
+            true => format!(r#", "{}": "site""#, self.pick(keys)),
+            false => String::new(),
+        }
+    }
+
     fn render_grant(&mut self) -> String {
         let selectors = [&TESTABLE[..], &OTHER_SELECTORS].concat();
         let (source, destination) = match self.pick_index(12) {
             0 => ("autogroup:member", "autogroup:self"),
-            _ => (self.pick(&selectors), self.pick(&selectors)),
+            _ => [self.pick(&selectors), self.pick(&selectors)].map(|it| self.pick_end(it)).into(),
         };
         let service = self.pick(&["tcp:1", "tcp:2", "udp:2", "tcp:3", "tcp:2-4", "tcp:5"]);
-        format!(r#"{{"src": ["{source}"], "dst": ["{destination}"], "ip": ["{service}"]}}"#)
+        let same = self.pick_site_field(&["same"]);
+        format!(r#"{{"src": ["{source}"], "dst": ["{destination}"], "ip": ["{service}"]{same}}}"#)
     }
 
     fn render_test(&mut self) -> String {
         let (source, verdict) = (self.pick(&TESTABLE), self.pick(&["accept", "deny"]));
         let (destination, port) = (self.pick(&TESTABLE), 1 + self.pick_index(5));
-        format!(r#"{{"src": "{source}", "{verdict}": ["{destination}:{port}"]}}"#)
+        let [source, destination] = [source, destination].map(|it| self.pick_end(it));
+        let scope = self.pick_site_field(&["same", "different"]);
+        format!(r#"{{"src": "{source}", "{verdict}": ["{destination}:{port}"]{scope}}}"#)
     }
 
     /// Inserts or removes an entry, or a few characters anywhere.
@@ -97,7 +117,12 @@ impl Random {
         let user = self.pick(&[None, Some("u0@x"), Some("u1@x")]).map(Into::into);
         let name =
             format!("n{}", if self.pick_index(20) == 0 { index + 100 } else { index }).into();
-        (Identity { name, tags, user }, Ipv4Addr::new(10, 0, 0, 1 + index as u8))
+        let site = self
+            .1
+            .then(|| self.pick_index(7))
+            .filter(|&it| it < 6)
+            .map(|it| format!("s{it}").into());
+        (Identity { name, tags, user, site }, Ipv4Addr::new(10, 0, 0, 1 + index as u8))
     }
 }
 
@@ -133,8 +158,9 @@ fn describe_policy(policy: &Policy) -> impl PartialEq + std::fmt::Debug + use<> 
 fn a_compiler_gives_the_result_of_a_full_compile() {
     let range = Some("10.0.0.0/16".parse().unwrap());
     let [mut parsed_count, mut reparsed_count, mut failed_count, mut passed_count] = [0; 4];
-    for seed in 0..60 {
+    for seed in 0..110 {
         let (mut random, compiler) = (Random::new(seed), Compiler::default());
+        random.1 = seed >= 60;
         let mut nodes = Nodes((0..14).map(|index| random.build_node(index)).collect(), 0);
         let grants = String::from_iter((0..12).map(|_| random.render_grant() + ",\n"));
         let grants = format!(r#""grants": [{grants}]"#);
@@ -205,6 +231,35 @@ fn scattered_edits_of_a_long_policy_need_no_full_parse() {
         assert_eq!(describe_policy(&actual), describe_policy(&expected), "step={step}");
     }
     assert_eq!(compiler.count_misses().0, 1);
+}
+
+#[test]
+fn comments_around_the_policy_need_no_full_parse() {
+    let comments = ["", "\n", "// built at 1, 2\n", "/* } */ ", "// a\r\n// b\r\n"];
+    let others = ["// open", "/* open", "{}", "[", "]", ",", "*/", "\u{feff}"];
+    let (mut random, compiler) = (Random::new(0), Compiler::default());
+    let mut needs_full_parse = true;
+    for step in 0..2000 {
+        let mut pick_text = || match random.pick_index(8) {
+            0 => (others[random.pick_index(others.len())], false),
+            _ => (comments[random.pick_index(comments.len())], true),
+        };
+        let [(header, is_header_valid), (trailer, is_trailer_valid)] = [pick_text(), pick_text()];
+        let grants = [render_port(1), render_port(2 + step % 3), render_port(9)].join(",\n");
+        let text: Arc<str> =
+            format!("{header}{{\"ssh\": [],\n\"grants\": [{grants}],\n\"acls\": []\n}}{trailer}")
+                .into();
+        let miss_count = compiler.count_misses().0;
+        let (actual, expected) = (compiler.parse(&text), Policy::parse(&text));
+        assert_eq!(
+            actual.as_deref().map(describe_policy),
+            expected.as_ref().map(describe_policy),
+            "{text}"
+        );
+        let is_plain = is_header_valid && is_trailer_valid;
+        assert!(needs_full_parse || !is_plain || compiler.count_misses().0 == miss_count, "{text}");
+        needs_full_parse = !is_plain;
+    }
 }
 
 #[test]

@@ -3,6 +3,9 @@
 //! A rotation signs the new root with the old key, and controllers present that cross-certificate
 //! in their chain. A node, token or operator file that knows only an old root therefore still
 //! reaches the controllers, however long it was away.
+//!
+//! The root's name constraints exclude the controllers' own hosts. Clients that verify those trust a
+//! second certificate of the same root, from [`CertificateAuthority::issue_trust_anchor`].
 
 use std::fmt;
 use std::sync::Arc;
@@ -12,7 +15,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
     GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
 };
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
 use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +92,8 @@ impl CertificateAuthority {
         // It stays in the chain after the successor has itself been replaced, and has expired.
         let mut params = successor.build_root_params();
         params.not_after = rcgen::date_time_ymd(9999, 12, 31);
+        // Those of the client's trust anchor apply to the whole chain, and can permit more hosts.
+        params.name_constraints = None;
         let cross_certificate =
             params.signed_by(&successor.load_key_pair()?, &self.build_issuer()?)?;
         successor.cross_certificates = std::iter::once(cross_certificate.der().to_vec())
@@ -108,6 +113,15 @@ impl CertificateAuthority {
     /// Returns the trusted roots as DER, the current one first.
     pub fn get_trust_anchors(&self) -> Vec<Vec<u8>> {
         std::iter::once(&self.certificate).chain(&self.previous_roots).cloned().collect()
+    }
+
+    /// Returns the current root as DER, with name constraints that also permit exactly `hosts`.
+    pub fn issue_trust_anchor(&self, hosts: &[ServerName]) -> Result<Vec<u8>, AuthorityError> {
+        let mut params = self.build_root_params();
+        params.name_constraints = Some(build_name_constraints(hosts));
+        // NSS refuses two certificates with one issuer and serial number.
+        params.serial_number = Some(rand::random::<u64>().into());
+        Ok(params.self_signed(&self.load_key_pair()?)?.der().to_vec())
     }
 
     /// Returns a message authentication code, which only a holder of this root's key can compute.
@@ -136,11 +150,27 @@ impl CertificateAuthority {
         &self,
         algorithm: LeafKeyAlgorithm,
     ) -> Result<CertifiedKey, AuthorityError> {
+        let names = [tls::CONTROLLER_NAME, &format!("*.{DOMAIN}"), LOCALHOST].map(String::from);
+        self.issue_leaf(algorithm, names.into())
+    }
+
+    /// Issues a certificate for `host` alone, which needs an anchor from [`Self::issue_trust_anchor`].
+    pub fn issue_host_certificate(
+        &self,
+        host: &ServerName,
+    ) -> Result<CertifiedKey, AuthorityError> {
+        self.issue_leaf(LeafKeyAlgorithm::EcdsaP256, vec![host.to_str().into()])
+    }
+
+    fn issue_leaf(
+        &self,
+        algorithm: LeafKeyAlgorithm,
+        names: Vec<String>,
+    ) -> Result<CertifiedKey, AuthorityError> {
         let key_pair = KeyPair::generate_for(match algorithm {
             LeafKeyAlgorithm::Ed25519 => &rcgen::PKCS_ED25519,
             LeafKeyAlgorithm::EcdsaP256 => &rcgen::PKCS_ECDSA_P256_SHA256,
         })?;
-        let names = [tls::CONTROLLER_NAME, &format!("*.{DOMAIN}"), LOCALHOST].map(String::from);
         let mut params = self.build_params("controller");
         params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
         params.extended_key_usages =
@@ -172,13 +202,7 @@ impl CertificateAuthority {
         let mut params = self.build_params(&self.name);
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let all_addresses = [CidrSubnet::V4([0; 4], [0; 4]), CidrSubnet::V6([0; 16], [0; 16])];
-        params.name_constraints = Some(NameConstraints {
-            permitted_subtrees: [DOMAIN, LOCALHOST]
-                .map(|name| GeneralSubtree::DnsName(name.into()))
-                .into(),
-            excluded_subtrees: all_addresses.map(GeneralSubtree::IpAddress).into(),
-        });
+        params.name_constraints = Some(build_name_constraints(&[]));
         params
     }
 
@@ -189,6 +213,34 @@ impl CertificateAuthority {
     fn build_issuer(&self) -> Result<Issuer<'static, KeyPair>, rcgen::Error> {
         Ok(Issuer::new(self.build_root_params(), self.load_key_pair()?))
     }
+}
+
+fn build_name_constraints(hosts: &[ServerName]) -> NameConstraints {
+    let (mut names, mut addresses) = (vec![DOMAIN.to_owned(), LOCALHOST.into()], Vec::new());
+    for host in hosts {
+        match host {
+            // The prefix length is capped at that of the family.
+            ServerName::IpAddress(ip) => {
+                addresses.push(CidrSubnet::from_addr_prefix((*ip).into(), 128))
+            }
+            name => names.push(name.to_str().into()),
+        }
+    }
+    // A permitted name includes its subdomains. An excluded one with a leading dot is only those.
+    let is_within = |name: &str, parent: &str| format!(".{name}").ends_with(&format!(".{parent}"));
+    let leaf_names = names[2..].iter().filter(|name| {
+        !names[..2].iter().any(|domain| is_within(name, domain))
+            && !names.iter().any(|other| other != *name && is_within(other, name))
+    });
+    let mut excluded_subtrees =
+        Vec::from_iter(leaf_names.map(|name| GeneralSubtree::DnsName(format!(".{name}"))));
+    if addresses.is_empty() {
+        let all_addresses = [CidrSubnet::V4([0; 4], [0; 4]), CidrSubnet::V6([0; 16], [0; 16])];
+        excluded_subtrees.extend(all_addresses.map(GeneralSubtree::IpAddress));
+    }
+    let names = names.into_iter().map(GeneralSubtree::DnsName);
+    let permitted_subtrees = names.chain(addresses.into_iter().map(GeneralSubtree::IpAddress));
+    NameConstraints { permitted_subtrees: permitted_subtrees.collect(), excluded_subtrees }
 }
 
 impl fmt::Debug for CertificateAuthority {
@@ -252,24 +304,42 @@ mod tests {
     }
 
     #[test]
-    fn key_of_the_root_certifies_no_unrelated_host() {
-        let authority = CertificateAuthority::generate(SystemTime::now(), MAX_LIFETIME).unwrap();
-        let verifier = build_verifier(&authority);
-        let (key_pair, issuer) =
-            (authority.load_key_pair().unwrap(), authority.build_issuer().unwrap());
-        for host in ["one.ceview.internal", "example.com", "192.0.2.1", "2001:db8::1"] {
-            let leaf = CertificateParams::new([host.into()])
-                .unwrap()
-                .signed_by(&key_pair, &issuer)
-                .unwrap();
-            let result = verifier.verify_server_cert(
-                leaf.der(),
-                &[],
-                &host.try_into().unwrap(),
-                &[],
-                UnixTime::now(),
-            );
-            assert_eq!(result.is_ok(), host.ends_with(DOMAIN), "host={host} result={result:?}");
+    fn key_of_the_root_or_of_its_successor_certifies_only_the_hosts_of_the_anchor() {
+        let parse = |host: &'static str| ServerName::try_from(host).unwrap();
+        let first = CertificateAuthority::generate(SystemTime::now(), MAX_LIFETIME).unwrap();
+        let second = first.rotate(SystemTime::now(), MAX_LIFETIME).unwrap();
+        let candidates = [
+            "one.ceview.internal",
+            "example.com",
+            "one.example.com",
+            "www.one.example.com",
+            "two.example.com",
+            "192.0.2.1",
+            "192.0.2.2",
+            "2001:db8::1",
+            "2001:db8::2",
+        ];
+        let test_cases: [&[&str]; 5] = [
+            &[],
+            &["one.example.com", "two.example.com", "localhost"],
+            &["192.0.2.1"],
+            &["2001:db8::1", "one.example.com"],
+            &["internal", "ceview.internal"],
+        ];
+        for hosts in test_cases {
+            let anchors = match Vec::from_iter(hosts.iter().copied().map(parse)).as_slice() {
+                [] => first.get_trust_anchors(),
+                hosts => vec![first.issue_trust_anchor(hosts).unwrap()],
+            };
+            let verifier = tls::build_server_verifier(&anchors).unwrap();
+            for (host, authority) in candidates.iter().flat_map(|it| [(it, &first), (it, &second)])
+            {
+                let (name, now) = (parse(host), UnixTime::now());
+                let chain = authority.issue_host_certificate(&name).unwrap().cert;
+                let result = verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], now);
+                let is_expected = host.ends_with(DOMAIN) || hosts.contains(host);
+                assert_eq!(result.is_ok(), is_expected, "hosts={hosts:?} host={host} {result:?}");
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustls::server::Acceptor;
 use tokio::net::TcpStream;
 
-use crate::node_tls::PROXY_PROTOCOL;
+use crate::node_tls::{PROXY_PROTOCOL, QUEUE_PROTOCOL, RELAY_UPLINK_PROTOCOL};
 use crate::relay_tls::RELAY_PROTOCOL;
 
 const PEEK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -15,8 +15,12 @@ const PEEK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub enum ClientKind {
     /// Also any client that is none of the others, whose handshake then fails.
     Node,
+    /// A node behind a proxy that can wait for its turn.
+    QueuedNode,
     Relay,
     Proxy,
+    /// A dedicated relay.
+    RelayUplink,
 }
 
 impl ClientKind {
@@ -42,6 +46,8 @@ impl ClientKind {
         let to_kind = |name| match str::from_utf8(name) {
             Ok(RELAY_PROTOCOL) => Some(Self::Relay),
             Ok(PROXY_PROTOCOL) => Some(Self::Proxy),
+            Ok(RELAY_UPLINK_PROTOCOL) => Some(Self::RelayUplink),
+            Ok(QUEUE_PROTOCOL) => Some(Self::QueuedNode),
             _ => None,
         };
         let kind = accepted?.client_hello().alpn().and_then(|mut names| names.find_map(to_kind));

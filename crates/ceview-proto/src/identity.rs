@@ -64,6 +64,12 @@ impl IdentityKeyPair {
         IdentityProof { key: self.get_public_key(), signature }
     }
 
+    /// Returns a self-signed certificate, for a server whose clients know its public key.
+    pub fn create_certificate(&self) -> Result<CertifiedKey, rcgen::Error> {
+        let certificate = rcgen::CertificateParams::default().self_signed(self)?;
+        Ok(CertifiedKey::new(vec![certificate.der().clone()], Arc::new(self.clone())))
+    }
+
     /// Returns the key as a TLS raw public key credential (RFC 7250).
     pub fn to_certified_key(&self) -> CertifiedKey {
         let spki = [&SPKI_PREFIX[..], &self.get_public_key().0].concat();
@@ -89,6 +95,22 @@ impl SigningKey for IdentityKeyPair {
 
     fn algorithm(&self) -> SignatureAlgorithm {
         SignatureAlgorithm::ED25519
+    }
+}
+
+impl rcgen::PublicKeyData for IdentityKeyPair {
+    fn der_bytes(&self) -> &[u8] {
+        self.0.public_key().as_ref()
+    }
+
+    fn algorithm(&self) -> &'static rcgen::SignatureAlgorithm {
+        &rcgen::PKCS_ED25519
+    }
+}
+
+impl rcgen::SigningKey for IdentityKeyPair {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rcgen::Error> {
+        Ok(self.0.sign(message).as_ref().to_vec())
     }
 }
 

@@ -10,6 +10,7 @@ mod client_kind;
 mod curve25519;
 mod file_lock;
 mod frame;
+mod frame_queue;
 mod identity;
 mod neighbor_filter;
 pub mod netlink;
@@ -19,7 +20,9 @@ mod record_socket;
 mod record_stream;
 mod relay_tls;
 mod resolver;
+mod scrape;
 mod secret_file;
+mod send_window;
 mod server_verifier;
 mod socket;
 mod stream_age;
@@ -33,6 +36,7 @@ pub use bounded_stream::BoundedStream;
 pub use client_kind::ClientKind;
 pub use file_lock::retry_while_locked;
 pub use frame::{FrameError, MessageStream, StreamEvent, encode_frame};
+pub use frame_queue::{FrameQueue, FrameSender, create_frame_queue};
 pub use identity::{ChannelBinding, IdentityKeyPair};
 pub use neighbor_filter::NeighborFilter;
 pub use node_stream::NodeSideStream;
@@ -43,11 +47,9 @@ pub use node_tls::{
 pub use record_stream::RecordStream;
 #[cfg(any(test, feature = "fuzzing"))]
 pub use record_stream::fuzz;
-pub use relay_tls::{
-    FrameQueue, FrameSender, MAX_UNSENT_BYTES, RelayAcceptor, RelayStream, SEGMENT_PROBE,
-    create_frame_queue,
-};
+pub use relay_tls::{MAX_UNSENT_BYTES, MeasuredStream, RelayAcceptor, RelayStream, SEGMENT_PROBE};
 pub use resolver::{resolve_host, resolve_host_with_fallback, resolve_or_use_cache};
+pub use scrape::{METRICS_CONTENT_TYPE, answer_scrape};
 pub use secret_file::{
     create_private_directory, inherit_file_owner, replace_secret_file, write_secret_file,
 };

@@ -31,6 +31,10 @@ pub const NODE_PROTOCOL: &str = "ceview-node/2";
 const OBSOLETE_NODE_PROTOCOL: &str = "ceview-node/1";
 /// Carries the frames of `ceview-proxy`. A proxy authenticates as the node that it is.
 pub(crate) const PROXY_PROTOCOL: &str = "ceview-proxy/1";
+/// Carries the messages between a dedicated relay and a controller.
+pub(crate) const RELAY_UPLINK_PROTOCOL: &str = "ceview-relay-uplink/1";
+/// A second name in a ClientHello, which no controller selects.
+pub(crate) const QUEUE_PROTOCOL: &str = "ceview-queue";
 /// The limit on a frame from a node that is not yet authorized.
 pub const MAX_HELLO_FRAME_BYTES: usize = 12 << 10;
 /// The limit on a frame from an authorized node.
@@ -63,7 +67,8 @@ impl NodeAcceptor {
     pub fn new(certificate: Arc<ReplaceableCertificate>) -> Self {
         let mut config =
             tls::build_server_config(certificate, Arc::new(AnyIdentityKey), NODE_PROTOCOL);
-        config.alpn_protocols.extend([PROXY_PROTOCOL.into(), OBSOLETE_NODE_PROTOCOL.into()]);
+        let protocols = [PROXY_PROTOCOL, RELAY_UPLINK_PROTOCOL, OBSOLETE_NODE_PROTOCOL];
+        config.alpn_protocols.extend(protocols.map(Vec::from));
         config.enable_secret_extraction = true;
         Self(config.into())
     }
@@ -91,8 +96,24 @@ impl NodeAcceptor {
         &self,
         socket: TcpStream,
     ) -> Result<(RecordStream<TcpStream>, IdentityKey), HandshakeError> {
+        self.accept_uplink(socket, PROXY_PROTOCOL).await
+    }
+
+    /// Like [`Self::accept_proxy`], for a dedicated relay.
+    pub async fn accept_relay(
+        &self,
+        socket: TcpStream,
+    ) -> Result<(RecordStream<TcpStream>, IdentityKey), HandshakeError> {
+        self.accept_uplink(socket, RELAY_UPLINK_PROTOCOL).await
+    }
+
+    async fn accept_uplink(
+        &self,
+        socket: TcpStream,
+        protocol: &'static str,
+    ) -> Result<(RecordStream<TcpStream>, IdentityKey), HandshakeError> {
         let handshake = self.run_handshake(socket).await?;
-        let identity_key = get_client_key(&handshake.connection, PROXY_PROTOCOL)?;
+        let identity_key = get_client_key(&handshake.connection, protocol)?;
         Ok((handshake.into_stream().map_err(classify_error)?, identity_key))
     }
 
@@ -134,7 +155,31 @@ impl NodeConnector {
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let tls_stream = self.connect_tls(RecordSocket::new(io), identity, NODE_PROTOCOL).await?;
+        self.connect_session(io, identity, &[NODE_PROTOCOL]).await
+    }
+
+    /// Like [`Self::connect`], and tells the controller that the node can wait for its turn.
+    pub async fn connect_in_turn<S>(
+        &self,
+        io: S,
+        identity: &IdentityKeyPair,
+    ) -> Result<ConnectedController<S>, HandshakeError>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        self.connect_session(io, identity, &[NODE_PROTOCOL, QUEUE_PROTOCOL]).await
+    }
+
+    async fn connect_session<S>(
+        &self,
+        io: S,
+        identity: &IdentityKeyPair,
+        protocols: &[&'static str],
+    ) -> Result<ConnectedController<S>, HandshakeError>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        let tls_stream = self.connect_tls(RecordSocket::new(io), identity, protocols).await?;
         let binding = export_binding(tls_stream.get_ref().1)?;
         let stream = NodeSideStream::new(tls_stream, &binding);
         Ok(ConnectedController { stream, binding })
@@ -146,17 +191,27 @@ impl NodeConnector {
         io: S,
         identity: &IdentityKeyPair,
     ) -> Result<client::TlsStream<S>, HandshakeError> {
-        self.connect_tls(io, identity, PROXY_PROTOCOL).await
+        self.connect_tls(io, identity, &[PROXY_PROTOCOL]).await
+    }
+
+    /// Opens the uplink of a dedicated relay, under the same conditions as [`Self::connect`].
+    pub async fn connect_as_relay(
+        &self,
+        socket: TcpStream,
+        identity: &IdentityKeyPair,
+    ) -> Result<client::TlsStream<TcpStream>, HandshakeError> {
+        self.connect_tls(socket, identity, &[RELAY_UPLINK_PROTOCOL]).await
     }
 
     async fn connect_tls<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         io: S,
         identity: &IdentityKeyPair,
-        protocol: &'static str,
+        protocols: &[&'static str],
     ) -> Result<client::TlsStream<S>, HandshakeError> {
+        let protocol = protocols[0];
         let mut config = rustls::ClientConfig::clone(&self.0);
-        config.alpn_protocols = vec![protocol.into()];
+        config.alpn_protocols = protocols.iter().map(|&it| it.into()).collect();
         config.client_auth_cert_resolver =
             Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.to_certified_key().into()));
         let handshake =

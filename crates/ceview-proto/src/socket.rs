@@ -19,9 +19,11 @@ pub enum SegmentSize {
 }
 
 /// The kernel's counters of one connection.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct StreamStatistics {
     pub acked_byte_count: u64,
+    /// Written, and not yet acknowledged.
+    pub unacked_byte_count: u64,
     pub received_byte_count: u64,
     pub sent_segment_count: u64,
     pub received_segment_count: u64,
@@ -49,6 +51,10 @@ impl StreamStatistics {
         }
         Ok(Self {
             acked_byte_count: info.tcpi_bytes_acked,
+            // The acknowledged bytes can include the SYN.
+            unacked_byte_count: (info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans))
+                .saturating_sub(info.tcpi_bytes_acked)
+                + u64::from(info.tcpi_notsent_bytes),
             received_byte_count: info.tcpi_bytes_received,
             sent_segment_count: info.tcpi_segs_out.into(),
             received_segment_count: info.tcpi_segs_in.into(),

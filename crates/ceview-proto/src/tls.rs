@@ -115,7 +115,8 @@ pub(crate) fn build_server_verifier(
     let roots = build_root_store(trust_anchors)?.into();
     let verifier =
         WebPkiServerVerifier::builder_with_provider(roots, get_crypto_provider()).build();
-    Ok(ControllerVerifier(verifier.expect("there is a root, and no revocation list")))
+    let authority = verifier.expect("there is a root, and no revocation list");
+    Ok(ControllerVerifier { authority, pinned_keys: Vec::new() })
 }
 
 /// Returns a configuration that trusts only `trust_anchors` and presents no certificate.
@@ -123,15 +124,22 @@ pub fn build_client_config(
     trust_anchors: &[Vec<u8>],
     protocol: &str,
 ) -> Result<ClientConfig, HandshakeError> {
+    Ok(build_config_with_verifier(build_server_verifier(trust_anchors)?, protocol))
+}
+
+pub(crate) fn build_config_with_verifier(
+    verifier: ControllerVerifier,
+    protocol: &str,
+) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(get_crypto_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3 cipher suites")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(build_server_verifier(trust_anchors)?))
+        .with_custom_certificate_verifier(Arc::new(verifier))
         .with_no_client_auth();
     config.alpn_protocols = vec![protocol.into()];
     config.resumption = Resumption::disabled();
-    Ok(config)
+    config
 }
 
 pub fn build_server_config(

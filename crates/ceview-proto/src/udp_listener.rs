@@ -66,7 +66,8 @@ impl UdpListener {
         Ok(())
     }
 
-    fn try_receive_from(&self, buffer: &mut [u8]) -> io::Result<(usize, UdpClient)> {
+    /// Like [`Self::receive_from`], but fails if no datagram is queued.
+    pub fn try_receive_from(&self, buffer: &mut [u8]) -> io::Result<(usize, UdpClient)> {
         let mut slices = [IoSliceMut::new(buffer)];
         let mut options = nix::cmsg_space!(libc::in_pktinfo, libc::in6_pktinfo);
         let (descriptor, flags) = (self.0.as_raw_fd(), MsgFlags::empty());

@@ -3,6 +3,8 @@
 use std::io::ErrorKind;
 use std::time::{Duration, SystemTime};
 
+use ceview_model::RelayInfo;
+use ceview_model::control::ClusterInfo;
 use ceview_proto::tls::{self, ReplaceableCertificate};
 use ceview_proto::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -13,10 +15,12 @@ use tokio_rustls::client::TlsStream;
 
 const LIFETIME: Duration = Duration::from_secs(3600);
 
-fn build_acceptor(issued_at: SystemTime) -> (RelayAcceptor, Vec<Vec<u8>>) {
+fn build_acceptor(issued_at: SystemTime) -> (RelayAcceptor, ClusterInfo) {
     let authority = CertificateAuthority::generate(issued_at, LIFETIME).unwrap();
     let certificate = authority.issue_certificate(LeafKeyAlgorithm::Ed25519).unwrap();
-    (RelayAcceptor::new(ReplaceableCertificate::new(certificate)), authority.get_trust_anchors())
+    let cluster =
+        ClusterInfo { trust_anchors: authority.get_trust_anchors(), ..Default::default() };
+    (RelayAcceptor::new(ReplaceableCertificate::new(certificate)), cluster)
 }
 
 async fn connect_sockets() -> (TcpStream, TcpStream) {
@@ -26,9 +30,9 @@ async fn connect_sockets() -> (TcpStream, TcpStream) {
 }
 
 async fn connect_raw_client() -> (TlsStream<TcpStream>, RelayStream<BoundedStream>) {
-    let ((acceptor, anchors), (client, server)) =
+    let ((acceptor, cluster), (client, server)) =
         (build_acceptor(SystemTime::now()), connect_sockets().await);
-    let config = tls::build_client_config(&anchors, "ceview-relay/1").unwrap();
+    let config = tls::build_client_config(&cluster.trust_anchors, "ceview-relay/1").unwrap();
     let connect =
         TlsConnector::from(std::sync::Arc::new(config)).connect(tls::get_controller_name(), client);
     tokio::try_join!(connect, acceptor.accept(server)).unwrap()
@@ -36,13 +40,13 @@ async fn connect_raw_client() -> (TlsStream<TcpStream>, RelayStream<BoundedStrea
 
 #[tokio::test]
 async fn a_full_queue_drops_new_frames_and_the_others_arrive_in_order() {
-    let ((acceptor, anchors), (client, server)) =
+    let ((acceptor, cluster), (client, server)) =
         (build_acceptor(SystemTime::now()), connect_sockets().await);
     let accept = async {
         assert_eq!(ClientKind::peek(&server).await.unwrap(), ClientKind::Relay);
         acceptor.accept(server).await.unwrap()
     };
-    let (client, server) = tokio::join!(RelayStream::connect(client, &anchors), accept);
+    let (client, server) = tokio::join!(RelayStream::connect(client, &cluster), accept);
     let [(frames, mut client_queue), (_unused, mut server_queue)] =
         [(); 2].map(|()| create_frame_queue());
     let offered = (1..1400).map(|size| vec![size as u8; size]);
@@ -56,7 +60,7 @@ async fn a_full_queue_drops_new_frames_and_the_others_arrive_in_order() {
         }
     };
     tokio::select! {
-        result = client.unwrap().0.exchange_frames(&mut client_queue, &inbound, |it| it) => panic!("{result:?}"),
+        result = client.unwrap().exchange_frames(&mut client_queue, &inbound, |it| it) => panic!("{result:?}"),
         result = server.exchange_frames(&mut server_queue, &inbound, |it| it) => panic!("{result:?}"),
         () = compare_frames => {}
     }
@@ -64,16 +68,16 @@ async fn a_full_queue_drops_new_frames_and_the_others_arrive_in_order() {
 
 #[tokio::test]
 async fn frames_that_a_stalled_connection_held_are_discarded_in_both_directions() {
-    let ((acceptor, anchors), (client, mut client_side), (mut server_side, server)) =
+    let ((acceptor, cluster), (client, mut client_side), (mut server_side, server)) =
         (build_acceptor(SystemTime::now()), connect_sockets().await, connect_sockets().await);
     let [(client_frames, mut client_queue), (server_frames, mut server_queue)] =
         [(); 2].map(|()| create_frame_queue());
     let (inbound, mut received) = mpsc::channel(4);
     let run_ends = async {
         let (client, server) =
-            tokio::join!(RelayStream::connect(client, &anchors), acceptor.accept(server));
+            tokio::join!(RelayStream::connect(client, &cluster), acceptor.accept(server));
         tokio::try_join!(
-            client.unwrap().0.exchange_frames(&mut client_queue, &inbound, |it| it),
+            client.unwrap().exchange_frames(&mut client_queue, &inbound, |it| it),
             server.unwrap().exchange_frames(&mut server_queue, &inbound, |it| it),
         )
     };
@@ -134,7 +138,7 @@ async fn other_protocols_are_not_taken_for_the_relay() {
     assert_eq!(ClientKind::peek(&server).await.unwrap(), ClientKind::Node);
 
     let ((client, server), identity) = (connect_sockets().await, IdentityKeyPair::generate());
-    let connector = NodeConnector::new(&build_acceptor(SystemTime::now()).1).unwrap();
+    let connector = NodeConnector::new(&build_acceptor(SystemTime::now()).1.trust_anchors).unwrap();
     tokio::select! {
         _ = connector.connect(client, &identity) => panic!("the server has not answered"),
         kind = ClientKind::peek(&server) => assert_eq!(kind.unwrap(), ClientKind::Node),
@@ -145,11 +149,29 @@ async fn other_protocols_are_not_taken_for_the_relay() {
 async fn a_wrong_clock_is_told_from_a_foreign_certificate() {
     let (now, year) = (SystemTime::now(), Duration::from_secs(365 * 86_400));
     for (issued_at, is_trusted) in [(now - year, true), (now, false)] {
-        let ((acceptor, anchors), (client, server)) =
+        let ((acceptor, cluster), (client, server)) =
             (build_acceptor(issued_at), connect_sockets().await);
-        let anchors = if is_trusted { anchors } else { build_acceptor(now).1 };
+        let cluster = if is_trusted { cluster } else { build_acceptor(now).1 };
         let (result, _) =
-            tokio::join!(RelayStream::connect(client, &anchors), acceptor.accept(server));
+            tokio::join!(RelayStream::connect(client, &cluster), acceptor.accept(server));
         assert_eq!(result.err().unwrap().is_outside_validity_period(), is_trusted);
     }
+}
+
+#[tokio::test]
+async fn a_dedicated_relay_is_accepted_only_while_listed_and_never_as_a_controller() {
+    let (key, (_, mut cluster)) = (IdentityKeyPair::generate(), build_acceptor(SystemTime::now()));
+    let certificate = ReplaceableCertificate::new(key.create_certificate().unwrap());
+    let acceptor = RelayAcceptor::new(certificate.clone());
+    for (listed_key, is_accepted) in [(&IdentityKeyPair::generate(), false), (&key, true)] {
+        cluster.relays = vec![RelayInfo { address: "".into(), key: listed_key.get_public_key() }];
+        let (client, server) = connect_sockets().await;
+        let (result, _) =
+            tokio::join!(RelayStream::connect(client, &cluster), acceptor.accept(server));
+        assert_eq!(result.is_ok(), is_accepted);
+    }
+    let ((client, server), acceptor) = (connect_sockets().await, NodeAcceptor::new(certificate));
+    let connector = NodeConnector::new(&cluster.trust_anchors).unwrap();
+    let (result, _) = tokio::join!(connector.connect(client, &key), acceptor.accept(server));
+    assert!(matches!(result, Err(HandshakeError::UntrustedCertificate(_))));
 }

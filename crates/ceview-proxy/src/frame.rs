@@ -43,6 +43,28 @@ impl Balance {
     }
 }
 
+/// What a controller asks of a proxy in each pong. A proxy of release 0.4.0 ignores it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Advice {
+    pub balance: Balance,
+    pub min_ping_interval: Duration,
+}
+
+impl Advice {
+    fn encode(self) -> u32 {
+        u32::from(encode_interval(self.min_ping_interval)) << 16 | self.balance as u32
+    }
+
+    fn decode(value: u32) -> Self {
+        let min_ping_interval = Duration::from_millis((value >> 16).into());
+        Self { balance: Balance::decode(value & 0xffff), min_ping_interval }
+    }
+}
+
+fn encode_interval(interval: Duration) -> u16 {
+    interval.as_millis().try_into().unwrap_or(u16::MAX)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {
     /// Only a proxy opens streams. The value is 1 if it knows the frames from `EnableRecords` on.
@@ -56,9 +78,9 @@ pub(crate) enum Frame<'a> {
     Close(StreamId),
     /// The value is the time until the next ping, in milliseconds.
     Ping { interval: Duration },
-    /// The value is 1 if the controller has a leader and can write its log. `balance` takes the place
-    /// of the stream ID.
-    Pong { is_serving: bool, balance: Balance },
+    /// The value is 1 if the controller has a leader and can write its log. `advice` replaces the stream
+    /// ID, with the interval in milliseconds in its upper half.
+    Pong { is_serving: bool, advice: Advice },
     /// The node on this stream may send short records.
     EnableRecords(StreamId),
     /// A short record for each of several nodes. The value is the length of the body.
@@ -81,8 +103,8 @@ impl<'a> Frame<'a> {
             Self::Data(id, _) => (1, id, length),
             Self::Credit(id, unit_count) => (2, id, unit_count),
             Self::Close(id) => (3, id, 0),
-            Self::Ping { interval } => (4, 0, interval.as_millis().try_into().unwrap_or(u16::MAX)),
-            Self::Pong { is_serving, balance } => (5, balance as u32, is_serving.into()),
+            Self::Ping { interval } => (4, 0, encode_interval(interval)),
+            Self::Pong { is_serving, advice } => (5, advice.encode(), is_serving.into()),
             Self::EnableRecords(id) => (6, id, 0),
             Self::Shared(_) => (7, 0, length),
             Self::Report(id, _) => (8, id, length),
@@ -110,7 +132,7 @@ impl<'a> Frame<'a> {
             2 => Self::Credit(id, value),
             3 => Self::Close(id),
             4 => Self::Ping { interval: Duration::from_millis(value.into()) },
-            5 => Self::Pong { is_serving: value == 1, balance: Balance::decode(id) },
+            5 => Self::Pong { is_serving: value == 1, advice: Advice::decode(id) },
             6 => Self::EnableRecords(id),
             7 => Self::Shared(body),
             8 => Self::Report(id, body),
@@ -127,13 +149,16 @@ mod tests {
 
     #[test]
     fn frames_keep_the_bytes_of_version_1() {
-        let test_cases: [(Frame, &[u8]); 6] = [
+        let advice =
+            Advice { balance: Balance::Move, min_ping_interval: Duration::from_millis(258) };
+        let test_cases: [(Frame, &[u8]); 7] = [
             (Frame::Open { id: 0x0102_0304, has_records: false }, &[0, 1, 2, 3, 4, 0, 0]),
             (Frame::Data(9, b"ab"), &[1, 0, 0, 0, 9, 0, 2, b'a', b'b']),
             (Frame::Credit(9, 258), &[2, 0, 0, 0, 9, 1, 2]),
             (Frame::Close(9), &[3, 0, 0, 0, 9, 0, 0]),
             (Frame::Ping { interval: Duration::from_millis(150) }, &[4, 0, 0, 0, 0, 0, 150]),
-            (Frame::Pong { is_serving: true, balance: Balance::Light }, &[5, 0, 0, 0, 0, 0, 1]),
+            (Frame::Pong { is_serving: true, advice: Advice::default() }, &[5, 0, 0, 0, 0, 0, 1]),
+            (Frame::Pong { is_serving: true, advice }, &[5, 1, 2, 0, 2, 0, 1]),
         ];
         for (frame, expected_bytes) in test_cases {
             let mut bytes = Vec::new();

@@ -20,9 +20,9 @@ mod shared_frames;
 mod uplink;
 
 pub use codec::{CodecError, ControllerCodec, MAX_REPORT_BYTES, NodeCodec, ShortReport};
-pub use frame::{Balance, ProtocolError, StreamId};
+pub use frame::{Advice, Balance, ProtocolError, StreamId};
 pub use merger::{MergedReport, ReportMerger, Verdict};
-pub use monitor::{MonitorAction, UplinkMonitor};
+pub use monitor::{MonitorAction, UplinkMonitor, compute_extra_timeout};
 pub use multiplexer::{MAX_STREAM_COUNT, Multiplexer, RemoteStatus, Role};
 pub use record::{RecordScanner, Segment, encode_record};
 pub use seal::{MAX_SEALED_BYTES, SealedPayload, Sealer, TAG_BYTES, Tag};

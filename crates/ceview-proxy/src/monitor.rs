@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use crate::{Balance, RemoteStatus};
 
 const PING_INTERVAL: Duration = Duration::from_millis(150);
+/// The longest interval that a controller can ask for.
+const MAX_PING_INTERVAL: Duration = Duration::from_millis(1000);
 /// The interval on a standby uplink, and on every uplink of a metered proxy.
 const SLOW_PING_INTERVAL: Duration = Duration::from_secs(5);
 /// A ping that is unanswered for this long, plus a round trip, starts pings on the standby uplinks.
@@ -22,8 +24,25 @@ const SELECTION_DELAY: Duration = Duration::from_millis(150);
 /// A controller that connects this much later than the choice has returned from a failure. After
 /// the same time again it gets back the sessions of the proxies that prefer it.
 const RETURN_DELAY: Duration = Duration::from_secs(10);
+const OUTAGE_DELAY: Duration = Duration::from_secs(1);
 /// A smaller difference between two round trips does not decide.
 const MIN_GAIN: Duration = Duration::from_millis(12);
+
+impl RemoteStatus {
+    /// Returns whether the proxy at the other end watches this uplink as its active one.
+    pub fn is_pinging_often(&self) -> bool {
+        self.ping_interval.is_some_and(|interval| interval <= MAX_PING_INTERVAL)
+    }
+}
+
+/// Returns how much longer each end waits for the other, if the controller asks for `min_ping_interval`.
+pub fn compute_extra_timeout(min_ping_interval: Duration) -> Duration {
+    (limit_ping_interval(min_ping_interval) - PING_INTERVAL) / 2
+}
+
+fn limit_ping_interval(interval: Duration) -> Duration {
+    interval.clamp(PING_INTERVAL, MAX_PING_INTERVAL)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MonitorAction<Id> {
@@ -48,7 +67,7 @@ struct UplinkState {
 impl UplinkState {
     fn can_take_sessions(&self) -> bool {
         let has_answered = self.pinged_at.is_some() && self.unanswered_since.is_none();
-        has_answered && self.remote.is_serving && self.remote.balance == Balance::Light
+        has_answered && self.remote.is_serving && self.remote.advice.balance == Balance::Light
     }
 }
 
@@ -79,6 +98,13 @@ impl<Id: Copy + Ord> UplinkMonitor<Id> {
     /// Returns the uplink for new sessions.
     pub fn get_active_id(&self) -> Option<Id> {
         self.selection.as_ref().map(|selection| selection.id)
+    }
+
+    /// Returns whether the active uplink's controller has been without a leader for longer than an
+    /// election takes. New sessions then wait at the proxy, where they cost no controller a packet.
+    pub fn is_in_outage(&self, now: Instant) -> bool {
+        let suspected_at = self.selection.as_ref().and_then(|it| it.suspected_at);
+        suspected_at.is_some_and(|time| now >= time + OUTAGE_DELAY)
     }
 
     /// Among equally near controllers the lowest `rank` is preferred, so random ranks share the load.
@@ -124,12 +150,16 @@ impl<Id: Copy + Ord> UplinkMonitor<Id> {
         }
         let mut actions = Vec::from_iter(closed_ids.into_iter().map(MonitorAction::Close));
         let is_suspecting = self.selection.as_ref().is_some_and(|it| it.suspected_at.is_some());
+        // Every proxy suspects its controller while a majority is lost.
+        let urgent_interval =
+            if self.is_in_outage(now) { MAX_PING_INTERVAL } else { PING_INTERVAL };
         let active_id = self.get_active_id();
         for (&id, uplink) in &mut self.uplinks {
+            let short_interval = limit_ping_interval(uplink.remote.advice.min_ping_interval);
             let is_watched = Some(id) == active_id && !self.is_metered;
-            let interval = if is_watched { PING_INTERVAL } else { SLOW_PING_INTERVAL };
+            let interval = if is_watched { short_interval } else { SLOW_PING_INTERVAL };
             let is_urgent = is_suspecting && uplink.unanswered_since.is_none() && !self.is_metered;
-            let delay = if is_urgent { PING_INTERVAL } else { interval };
+            let delay = if is_urgent { urgent_interval.min(interval) } else { interval };
             let is_first_check =
                 self.selection.as_ref().and_then(|it| it.suspected_at) == Some(now);
             if is_first_check || uplink.pinged_at.is_none_or(|time| now >= time + delay) {
@@ -150,11 +180,12 @@ impl<Id: Copy + Ord> UplinkMonitor<Id> {
             return preferred_id.filter(|_| now >= first_connected_at + SELECTION_DELAY);
         };
         let active = &self.uplinks[&selection.id];
-        let timeout = SUSPICION_DELAY + active.round_trip_time;
+        let extra_timeout = compute_extra_timeout(active.remote.advice.min_ping_interval);
+        let timeout = SUSPICION_DELAY + extra_timeout + active.round_trip_time;
         let is_silent = active.unanswered_since.is_some_and(|time| now >= time + timeout);
         if !is_silent && active.remote.is_serving {
             (selection.suspected_at, selection.outperformed_at) = (None, None);
-            if active.remote.balance == Balance::Move {
+            if active.remote.advice.balance == Balance::Move {
                 return find_preferred(&self.uplinks, |_, it| it.can_take_sessions());
             }
             let preferred_id = find_preferred(&self.uplinks, |_, it| it.remote.is_serving)?;
@@ -174,7 +205,8 @@ impl<Id: Copy + Ord> UplinkMonitor<Id> {
             better.min_by_key(|(_, it)| (!it.remote.is_serving, it.rank)).map(|(&id, _)| id);
         selection.outperformed_at = better_id.map(|_| selection.outperformed_at.unwrap_or(now));
         // A controller shows that it is serving again only in its next pong.
-        let delay = FAILOVER_DELAY + if is_silent { Duration::ZERO } else { PING_INTERVAL };
+        let delay =
+            FAILOVER_DELAY + extra_timeout + if is_silent { Duration::ZERO } else { PING_INTERVAL };
         better_id.filter(|_| {
             selection
                 .outperformed_at

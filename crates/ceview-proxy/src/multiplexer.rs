@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, BufMut, BytesMut};
 use foldhash::HashMap;
 
-use crate::frame::{Balance, CREDIT_UNIT_BYTES, Frame, HEADER_BYTES, ProtocolError, StreamId};
+use crate::frame::{Advice, CREDIT_UNIT_BYTES, Frame, HEADER_BYTES, ProtocolError, StreamId};
 use crate::shared_frames::SharedFrames;
 use crate::{MergedReport, RecordScanner, ReportMerger, Segment};
 
@@ -57,7 +57,7 @@ pub struct RemoteStatus {
     pub last_received_at: Instant,
     /// That of a controller's last pong.
     pub is_serving: bool,
-    pub balance: Balance,
+    pub advice: Advice,
     /// That of a proxy's last ping.
     pub ping_interval: Option<Duration>,
 }
@@ -68,7 +68,7 @@ impl RemoteStatus {
         Self {
             last_received_at: now,
             is_serving: true,
-            balance: Balance::default(),
+            advice: Advice::default(),
             ping_interval: None,
         }
     }
@@ -123,7 +123,7 @@ pub struct Multiplexer {
     is_output_urgent: bool,
     remote: RemoteStatus,
     /// For the next pongs.
-    pub(crate) balance: Balance,
+    pub(crate) advice: Advice,
     is_ping_unanswered: bool,
     is_closed: bool,
 }
@@ -143,7 +143,7 @@ impl Multiplexer {
             blocked_writers: Vec::new(),
             is_output_urgent: false,
             remote: RemoteStatus::new(now),
-            balance: Balance::default(),
+            advice: Advice::default(),
             is_ping_unanswered: false,
             is_closed: false,
         }
@@ -209,8 +209,8 @@ impl Multiplexer {
             Frame::Ping { interval } => {
                 (self.remote.ping_interval, self.is_ping_unanswered) = (Some(interval), true);
             }
-            Frame::Pong { is_serving, balance } => {
-                (self.remote.is_serving, self.remote.balance) = (is_serving, balance)
+            Frame::Pong { is_serving, advice } => {
+                (self.remote.is_serving, self.remote.advice) = (is_serving, advice)
             }
             Frame::EnableRecords(stream_id) => {
                 self.streams.get_mut(&stream_id).into_iter().for_each(|it| it.has_records = true);
@@ -255,6 +255,16 @@ impl Multiplexer {
         self.streams[&stream_id].is_closed_remotely
     }
 
+    /// Like [`Self::poll_read`], and leaves the bytes in the stream.
+    pub fn poll_peek(&mut self, stream_id: StreamId, waker: &Waker) -> Poll<&[u8]> {
+        let stream = self.streams.get_mut(&stream_id).expect("the stream is open locally");
+        if stream.received.is_empty() && !stream.is_closed_remotely {
+            stream.reader = Some(waker.clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(&stream.received)
+    }
+
     /// Moves received bytes into `buffer`. It adds none at the end of the stream.
     pub fn poll_read(
         &mut self,
@@ -262,11 +272,8 @@ impl Multiplexer {
         buffer: &mut impl BufMut,
         waker: &Waker,
     ) -> Poll<()> {
+        std::task::ready!(self.poll_peek(stream_id, waker));
         let stream = self.streams.get_mut(&stream_id).expect("the stream is open locally");
-        if stream.received.is_empty() && !stream.is_closed_remotely {
-            stream.reader = Some(waker.clone());
-            return Poll::Pending;
-        }
         let byte_count = stream.received.len().min(buffer.remaining_mut());
         buffer.put_slice(&stream.received[..byte_count]);
         consume_bytes(&mut stream.received, byte_count);
@@ -352,8 +359,7 @@ impl Multiplexer {
     /// Answers the pings that have arrived, if any.
     pub fn answer_pings(&mut self, is_serving: impl FnOnce() -> bool) {
         if std::mem::take(&mut self.is_ping_unanswered) {
-            Frame::Pong { is_serving: is_serving(), balance: self.balance }
-                .encode(&mut self.control);
+            Frame::Pong { is_serving: is_serving(), advice: self.advice }.encode(&mut self.control);
             self.is_output_urgent |= self.shared_frames.is_empty();
         }
     }

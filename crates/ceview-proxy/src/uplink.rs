@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use crate::frame::StreamId;
 use crate::{
-    Balance, MergedReport, Multiplexer, ProtocolError, RemoteStatus, ReportMerger, Role,
+    Advice, MergedReport, Multiplexer, ProtocolError, RemoteStatus, ReportMerger, Role,
     SealedPayload, Tag,
 };
 
@@ -112,8 +112,8 @@ impl Uplink {
         self.edit_multiplexer(|multiplexer| multiplexer.send_ping(interval));
     }
 
-    pub fn set_balance(&self, balance: Balance) {
-        self.0.lock().multiplexer.balance = balance;
+    pub fn set_advice(&self, advice: Advice) {
+        self.0.lock().multiplexer.advice = advice;
     }
 
     pub fn get_remote_status(&self) -> RemoteStatus {
@@ -245,6 +245,14 @@ impl Stream {
     /// See [`Multiplexer::send_record`].
     pub fn send_record(&self, sealed: &SealedPayload, tag: Tag) -> bool {
         self.uplink.edit_multiplexer(|multiplexer| multiplexer.send_record(self.id, sealed, tag))
+    }
+
+    /// Waits for the first bytes or the end of the stream, and leaves them for a read.
+    pub async fn peek<T>(&self, inspect: impl Fn(&[u8]) -> T) -> T {
+        poll_fn(|context| {
+            self.uplink.0.lock().multiplexer.poll_peek(self.id, context.waker()).map(&inspect)
+        })
+        .await
     }
 
     /// Returns whether the other end has closed the stream, even if bytes are left to read.

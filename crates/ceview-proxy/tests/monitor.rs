@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use ceview_proxy::{Balance, MonitorAction, RemoteStatus, UplinkMonitor};
+use ceview_proxy::{Advice, Balance, MonitorAction, RemoteStatus, UplinkMonitor};
 
 const STEP: Duration = UplinkMonitor::<usize>::INTERVAL;
 /// Controller 0 is far. Controllers 1 and 2 are near, and 1 has the lower rank.
@@ -56,7 +56,7 @@ impl Fixture {
                         let is_serving = conditions[id] != Detached;
                         let status = RemoteStatus {
                             is_serving,
-                            balance,
+                            advice: Advice { balance, ..Advice::default() },
                             ..RemoteStatus::new(self.now + STEP / 2)
                         };
                         self.monitor.update_status(id, status);

@@ -66,8 +66,10 @@ impl Bench {
             user: None,
             remaining_uses: None,
             allows_other_names: false,
+            site: None,
         };
-        let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+        let token =
+            Token { scope, expires_unix_ms: None, is_revoked: false, ephemeral_lease: None };
         self.apply(self.prepare(Action::CreateToken { hash, token }));
         let enrollments = (self.node_count..self.node_count + count).map(|index| {
             let bytes = *blake3::hash(&index.to_le_bytes()).as_bytes();

@@ -35,12 +35,18 @@ impl Bench {
         bench.submit(Action::Initialize { range: "10.0.0.0/12".parse().unwrap() }).unwrap();
         let mut enrollments = Vec::new();
         for index in 0..NODE_COUNT {
-            let Identity { name, tags, user } = make_identity(index, 0);
+            let Identity { name, tags, user, .. } = make_identity(index, 0);
             let bytes = *blake3::hash(name.as_bytes()).as_bytes();
             let hash = TokenHash::from_secret(&bytes);
-            let scope =
-                TokenScope::Enroll { tags, user, remaining_uses: None, allows_other_names: false };
-            let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+            let scope = TokenScope::Enroll {
+                tags,
+                user,
+                remaining_uses: None,
+                allows_other_names: false,
+                site: None,
+            };
+            let token =
+                Token { scope, expires_unix_ms: None, is_revoked: false, ephemeral_lease: None };
             bench.submit(Action::CreateToken { hash, token }).unwrap();
             let keys = PublicKeys { wireguard: WireguardKey(bytes), identity: IdentityKey(bytes) };
             enrollments.push(Enrollment::new(hash, name, keys));
@@ -194,7 +200,7 @@ fn make_identity(index: u32, site_offset: u32) -> Identity {
     let site = format!("tag:site-{}", (index / 200 + site_offset) % 200);
     let tags = [site, format_tag(index)].into_iter().filter(|_| index % 2 == 1).map(Into::into);
     let user = index.is_multiple_of(2).then(|| format_user(index).into());
-    Identity { name: format_name(index).into(), tags: tags.collect(), user }
+    Identity { name: format_name(index).into(), tags: tags.collect(), user, site: None }
 }
 
 fn join_items(count: u32, format_item: impl Fn(u32) -> String) -> String {
@@ -420,16 +426,42 @@ fn measure_site_changes(mut bench: Bench, has_parts: bool, has_tests: bool) {
         times[0].push(prepared_at - started_at);
         bench.settle();
     }
-    let [prepare, apply] = times.map(|mut times| {
-        times.sort();
-        format!(
-            "median {:>8.2?}, p90 {:>8.2?}",
-            times[times.len() / 2],
-            times[times.len() * 9 / 10]
-        )
-    });
+    let [prepare, apply] = times.map(format_times);
     println!(
         "  has_parts={has_parts:<5} has_tests={has_tests:<5}  prepare: {prepare}  apply: {apply}"
+    );
+    if has_parts && !has_tests {
+        measure_advances(bench.clone(), "tag:site-0");
+        measure_advances(bench, "*");
+    }
+}
+
+fn format_times(mut times: Vec<Duration>) -> String {
+    times.sort();
+    format!("median {:>8.2?}, p90 {:>8.2?}", times[times.len() / 2], times[times.len() * 9 / 10])
+}
+
+/// Stages a port from `source` to the 20,000 tagged nodes in `main`, and advances half of the sites.
+fn measure_advances(mut bench: Bench, source: &str) {
+    let format_text =
+        |service| format_policy("", [format_grant(source, "autogroup:tagged", service)]);
+    bench.submit_text(&format_text("tcp:80")).unwrap();
+    bench.settle();
+    let staging = Staging { is_staged: true, revert_after: None };
+    let request = bench.mesh.plan_policy(&format_text("tcp:443"), Vec::new()).unwrap().0;
+    let mut measure_action = |action| {
+        let (request, started_at) = (bench.prepare(action).unwrap(), Instant::now());
+        let (id, elapsed) = (bench.propose(request).unwrap().unwrap(), started_at.elapsed());
+        bench.settle();
+        (id, elapsed)
+    };
+    let (id, start) = measure_action(Action::ApplyPolicy(PolicyRequest { staging, ..request }));
+    let selections = (0..100).map(|site| NodeSelection::Tag(format!("tag:site-{site}").into()));
+    let advances = selections.map(|selection| measure_action(Action::Advance { id, selection }).1);
+    let advances = format_times(advances.collect());
+    let end = measure_action(Action::Advance { id, selection: NodeSelection::All }).1;
+    println!(
+        "  staged from {source:<10}  start {start:>8.2?}  advance: {advances}  end {end:>8.2?}"
     );
 }
 

@@ -2,11 +2,12 @@
 
 mod allocation;
 
-use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
+
+use crate::address_map::AddressMap;
 
 /// A one-to-one map from old addresses to new ones. The two sets are disjoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,8 +15,8 @@ pub struct AddressPlan {
     pub old_range: Ipv4Net,
     /// Disjoint from `old_range`, or equal to it when only some nodes move.
     pub new_range: Ipv4Net,
-    new_by_old: BTreeMap<Ipv4Addr, Ipv4Addr>,
-    old_by_new: BTreeMap<Ipv4Addr, Ipv4Addr>,
+    new_by_old: AddressMap<Ipv4Addr>,
+    old_by_new: AddressMap<Ipv4Addr>,
 }
 
 impl AddressPlan {
@@ -24,25 +25,29 @@ impl AddressPlan {
     }
 
     pub fn get_new(&self, old: Ipv4Addr) -> Option<Ipv4Addr> {
-        self.new_by_old.get(&old).copied()
+        self.new_by_old.get(old)
     }
 
     pub(crate) fn get_old(&self, new: Ipv4Addr) -> Option<Ipv4Addr> {
-        self.old_by_new.get(&new).copied()
+        self.old_by_new.get(new)
     }
 
     /// Iterates over the `(old, new)` pairs in order of the old address.
-    pub fn iter_moves(&self) -> impl ExactSizeIterator<Item = (Ipv4Addr, Ipv4Addr)> {
-        self.new_by_old.iter().map(|(&old, &new)| (old, new))
+    pub fn iter_moves(&self) -> impl Iterator<Item = (Ipv4Addr, Ipv4Addr)> {
+        self.new_by_old.iter()
+    }
+
+    pub fn count_moves(&self) -> usize {
+        self.new_by_old.len()
     }
 
     /// Adds a move, in place of any move of a removed node that had either address.
     pub(crate) fn insert(&mut self, old: Ipv4Addr, new: Ipv4Addr) {
         if let Some(replaced) = self.new_by_old.insert(old, new) {
-            self.old_by_new.remove(&replaced);
+            self.old_by_new.remove_all([replaced]);
         }
         if let Some(replaced) = self.old_by_new.insert(new, old) {
-            self.new_by_old.remove(&replaced);
+            self.new_by_old.remove_all([replaced]);
         }
     }
 
@@ -83,7 +88,7 @@ impl AddressPlan {
             let old = self.new_range.contains(&new).then(|| self.find_counterpart(new))??;
             self.get_new(old).is_none().then_some(old)
         };
-        self.old_by_new.get(&new).copied().or_else(find_unused).unwrap_or(new)
+        self.old_by_new.get(new).or_else(find_unused).unwrap_or(new)
     }
 
     /// Returns [`Self::translate_exactly`] with a cache of its results.
@@ -149,12 +154,12 @@ impl AddressPlan {
     }
 
     fn verify_selection(&self, before: Ipv4Net, after: Ipv4Net) -> Result<(), String> {
-        let mut selected_before = self.new_by_old.range(before.network()..=before.broadcast());
-        if let Some((old, new)) = selected_before.find(|(_, new)| !after.contains(*new)) {
+        let mut selected_before = self.new_by_old.iter_within(before);
+        if let Some((old, new)) = selected_before.find(|(_, new)| !after.contains(new)) {
             return Err(format!("{before} selects {old}, which moves to {new}, outside {after}"));
         }
-        let mut selected_after = self.old_by_new.range(after.network()..=after.broadcast());
-        if let Some((new, old)) = selected_after.find(|(_, old)| !before.contains(*old)) {
+        let mut selected_after = self.old_by_new.iter_within(after);
+        if let Some((new, old)) = selected_after.find(|(_, old)| !before.contains(old)) {
             return Err(format!(
                 "{before} does not select {old}, which moves to {new}, inside {after}"
             ));

@@ -13,6 +13,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::allocator::AddressAllocator;
+use crate::address_map::AddressMap;
 use crate::address_plan::overlaps;
 use crate::invariant::ensure;
 use crate::membership::Members;
@@ -31,7 +32,7 @@ const MAX_QUARANTINE_COUNT: usize = 1 << 17;
 pub(crate) struct AddressPool {
     /// The range of the addresses that rules match: the new one during a renumber.
     range: Option<Ipv4Net>,
-    owners: Arc<BTreeMap<Ipv4Addr, NodeId>>,
+    owners: AddressMap<NodeId>,
     /// Freed addresses, which are reused only when the range has no other, the oldest first.
     quarantine: Arc<BTreeMap<Ipv4Addr, ClusterTime>>,
     /// Where the search for a free address continues in each range.
@@ -138,16 +139,25 @@ impl AddressPool {
     }
 
     pub fn get_owner(&self, address: Ipv4Addr) -> Option<NodeId> {
-        self.owners.get(&address).copied()
+        self.owners.get(address)
+    }
+
+    /// Counts the host addresses of `range` that have no owner and are outside `withheld`.
+    pub fn count_free(&self, range: Ipv4Net, withheld: &NetworkSet) -> usize {
+        let (first, last) = get_host_bounds(range);
+        let withheld_owners = withheld.0.iter().flat_map(|&it| self.iter_owners(it));
+        withheld.count_outside(first..last + 1) as usize
+            + withheld_owners.filter(|it| range.contains(&it.0)).count()
+            - self.iter_owners(range).count()
     }
 
     /// Iterates over the addresses that have an owner, in ascending order.
     pub fn iter_owned(&self) -> impl Iterator<Item = Ipv4Addr> {
-        self.owners.keys().copied()
+        self.owners.iter().map(|(address, _)| address)
     }
 
     pub fn iter_owners(&self, network: Ipv4Net) -> impl Iterator<Item = (Ipv4Addr, NodeId)> {
-        self.owners.range(network.network()..=network.broadcast()).map(|(&it, &owner)| (it, owner))
+        self.owners.iter_within(network)
     }
 
     /// Returns an address in `network` that is quarantined, or that a retained plan has retired.
@@ -158,7 +168,7 @@ impl AddressPool {
     }
 
     pub fn assign(&mut self, address: Ipv4Addr, node_id: NodeId) {
-        Arc::make_mut(&mut self.owners).insert(address, node_id);
+        self.owners.extend([(address, node_id)]);
         if self.quarantine.contains_key(&address) {
             Arc::make_mut(&mut self.quarantine).remove(&address);
         }
@@ -168,22 +178,22 @@ impl AddressPool {
     fn iter_new_owners(&self, plan: &AddressPlan) -> impl Iterator<Item = (Ipv4Addr, NodeId)> {
         let mut owners = self.owners.iter();
         plan.iter_moves().map(move |(old, new)| {
-            let owner = owners.find(|&(&address, _)| address == old);
-            (new, *owner.expect("a plan moves owned addresses").1)
+            let owner = owners.find(|&(address, _)| address == old);
+            (new, owner.expect("a plan moves owned addresses").1)
         })
     }
 
     /// Assigns the new addresses of `plan`, and returns them with their owners, in ID order.
     pub fn assign_plan(&mut self, plan: &AddressPlan) -> Vec<(Ipv4Addr, NodeId)> {
         let mut assigned = Vec::from_iter(self.iter_new_owners(plan));
-        Arc::make_mut(&mut self.owners).append(&mut assigned.iter().copied().collect());
+        self.owners.extend(assigned.iter().copied());
         Arc::make_mut(&mut self.quarantine).retain(|&address, _| plan.get_old(address).is_none());
         assigned.sort_by_key(|&(_, node_id)| node_id);
         assigned
     }
 
     pub fn release(&mut self, address: Ipv4Addr, now: ClusterTime) {
-        Arc::make_mut(&mut self.owners).remove(&address);
+        self.owners.remove_all([address]);
         Arc::make_mut(&mut self.quarantine).insert(address, now);
     }
 
@@ -203,7 +213,7 @@ impl AddressPool {
     pub fn translate_quarantine(&mut self, plan: &AddressPlan) {
         let freed = self.quarantine.range(plan.old_range.network()..plan.old_range.broadcast());
         let shifted = freed.filter_map(|(&old, &at)| Some((plan.shift_to_new_range(old)?, at)));
-        let mut unowned = shifted.filter(|(new, _)| !self.owners.contains_key(new)).collect();
+        let mut unowned = shifted.filter(|&(new, _)| self.owners.get(new).is_none()).collect();
         Arc::make_mut(&mut self.quarantine).append(&mut unowned);
     }
 
@@ -215,11 +225,7 @@ impl AddressPool {
         mut released: Vec<Ipv4Addr>,
         now: ClusterTime,
     ) {
-        released.sort();
-        let mut remaining = released.iter().peekable();
-        let owners =
-            self.owners.iter().filter(|(address, _)| remaining.next_if_eq(address).is_none());
-        self.owners = Arc::new(owners.map(|(&address, &owner)| (address, owner)).collect());
+        self.owners.remove_all(released.iter().copied());
         self.cursors.retain(|range, _| *range == plan.new_range);
         let quarantine = Arc::make_mut(&mut self.quarantine);
         quarantine.retain(|address, _| plan.new_range.contains(address));
@@ -241,7 +247,7 @@ impl AddressPool {
 
     /// Forgets the oldest plans that exceed the limits, up to the first that `is_needed` accepts.
     pub fn trim_retired_plans(&mut self, is_needed: impl Fn(&AddressPlan) -> bool) {
-        let get_cost = |plan: &AddressPlan| plan.iter_moves().len().max(MIN_PLAN_COST);
+        let get_cost = |plan: &AddressPlan| plan.count_moves().max(MIN_PLAN_COST);
         let mut total_cost: usize = self.iter_retired_plans().map(|(_, plan)| get_cost(plan)).sum();
         while self.retired_plans.len() > MIN_RETIRED_PLAN_COUNT {
             let (_, oldest) = &self.retired_plans[0];

@@ -38,8 +38,12 @@ pub enum Behavior {
     TrustedStops,
     /// A request that repeats the saved policy and tags records its outcome, and saves no change (R1).
     RepeatedChanges,
+    /// The audit entry of an import names the first nodes that it adds.
+    NamedImports,
     /// Nodes can share an old mesh, which an adoption replaces (R35).
     Adoptions,
+    /// Every controller passes diagnostic queries to its nodes, and a token can have the scope `diagnose`.
+    Diagnostics,
     /// Every controller can merge a policy edit that another one forwards (R23).
     ForwardedEdits,
     /// The start of a queued rule change outdates no edit that is being prepared (R23).
@@ -50,14 +54,37 @@ pub enum Behavior {
     PacedWaves,
     /// A pass over the peerings takes many entries, and a generation stores a new peer once (R23).
     SlicedPeeringPasses,
+    /// The search for open flows takes many entries, and so does forgetting the closed ones (R23).
+    SlicedSearches,
+    /// The nodes that a sweep cuts off are divided among the following entries (R23).
+    SlicedCutOffs,
     /// The policy is a union of parts, each with its own queue (R9).
     PolicyParts,
+    /// A node can have a site, and rules can select or compare sites (R36).
+    Sites,
+    /// Operators can grant access for a time, which the nodes count down (R39).
+    AccessGrants,
+    /// Relays can run apart from the controllers (R41).
+    DedicatedRelays,
+    /// A rule change can be staged, or aborted unless it is confirmed (R38).
+    StagedChanges,
+    /// A token can enroll nodes that are removed once they have no lease (R17).
+    EphemeralNodes,
 }
 
 impl FormatVersion {
     /// Returns whether a state of this version has `behavior`.
     pub fn supports(self, _behavior: Behavior) -> bool {
         self >= Self::V6
+    }
+
+    /// Returns how much work one entry does of what `behavior` divides: `limit`, or all of it.
+    pub(crate) fn limit_slice(self, behavior: Behavior, limit: usize) -> usize {
+        match self.supports(behavior) {
+            true if crate::waves::has_single_node_waves() => 1,
+            true => limit,
+            false => usize::MAX,
+        }
     }
 
     /// Refuses `feature`, a noun phrase such as "adding a device", unless this version has `behavior`.

@@ -34,6 +34,9 @@ pub enum ChangeKind {
     Revocation,
     #[display("adoption")]
     Adoption,
+    /// The start or the end of an access grant.
+    #[display("access")]
+    Access,
 }
 
 /// States only advance, in this order. `Complete` and `Aborted` are final.
@@ -60,7 +63,7 @@ pub struct Change {
     pub state: ChangeState,
     pub actor: SmolStr,
     pub description: String,
-    /// The generation that started the change.
+    /// The generation that started the change, or the latest step of a staged rule change.
     pub generation: Option<Generation>,
     /// How many nodes that generation affected or a rotation selected, offline ones included.
     pub audience_count: u64,
@@ -212,6 +215,12 @@ impl ChangeLog {
         change.state = ChangeState::Running;
     }
 
+    pub fn mark_step_started(&mut self, id: ChangeId, generation: Generation, common: &Common) {
+        let change = self.get_mut(id);
+        (change.generation, change.enforced_unix_ms) = (Some(generation), None);
+        change.audience_count = common.generations.get_pending(generation).len();
+    }
+
     pub fn set_audience_count(&mut self, id: ChangeId, count: u64) {
         self.get_mut(id).audience_count = count;
     }
@@ -220,8 +229,10 @@ impl ChangeLog {
     pub fn mark_enforced(&mut self, id: ChangeId, unix_ms: u64) -> bool {
         let change = self.get_mut(id);
         change.enforced_unix_ms = Some(unix_ms);
-        let has_advanced = change.state < ChangeState::Enforced;
-        change.state = change.state.max(ChangeState::Enforced);
+        let has_advanced = change.state < ChangeState::Enforced && !change.is_aborting;
+        if has_advanced {
+            change.state = ChangeState::Enforced;
+        }
         has_advanced
     }
 

@@ -1,6 +1,7 @@
 //! Groups nodes that a list of rules cannot tell apart, so that rules are evaluated once for each
 //! class and not once for each node (R3).
 
+mod few_nodes;
 mod partition;
 mod relations;
 mod set_partition;
@@ -12,6 +13,7 @@ use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
+pub(crate) use self::few_nodes::select_rules_among;
 pub(crate) use self::partition::Partition;
 pub(crate) use self::relations::{MAX_LISTED_COUNT, Relations, ServiceSets, SetIds};
 use self::set_partition::split_nodes;
@@ -26,6 +28,7 @@ pub(crate) struct Classifier<'a> {
     selector_indexes: HashMap<&'a Selector, u32>,
     prefix_lengths: u64,
     compares_users: bool,
+    compares_sites: bool,
     classes: HashMap<Signature, u32>,
     signatures: Vec<Signature>,
 }
@@ -35,7 +38,16 @@ impl<'a> Classifier<'a> {
     const MAX_LINEAR_SELECTOR_COUNT: usize = 12;
 
     pub fn new(rules: impl IntoIterator<Item = &'a Rule>) -> Self {
-        Self::from_selectors(rules.into_iter().flat_map(|rule| [&rule.source, &rule.destination]))
+        let mut compares_sites = false;
+        let rules = rules.into_iter().inspect(|rule| compares_sites |= rule.is_same_site);
+        let classifier = Self::from_selectors(rules.flat_map(|it| [&it.source, &it.destination]));
+        Self { compares_sites, ..classifier }
+    }
+
+    /// Returns whether a verdict also depends on whether the two nodes share a site. A class says nothing
+    /// about that, so that the number of classes does not grow with the number of sites.
+    pub fn compares_sites(&self) -> bool {
+        self.compares_sites
     }
 
     pub fn from_selectors(selectors: impl Iterator<Item = &'a Selector>) -> Self {

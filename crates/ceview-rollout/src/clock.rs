@@ -11,7 +11,7 @@ pub struct Stamp {
     /// Random for each process. Only readings with the same `clock_id` are compared.
     pub clock_id: u64,
     pub monotonic_ms: u64,
-    /// Used for display and token expiry, never by a gate.
+    /// Used for display and for the expiry of tokens and access grants, never by a gate.
     pub unix_ms: u64,
 }
 
@@ -74,6 +74,10 @@ impl Clock {
 
     pub fn unix_ms(&self) -> u64 {
         self.last_stamp.unix_ms
+    }
+
+    pub fn read_both(&self) -> ceview_model::ClusterClocks {
+        ceview_model::ClusterClocks { replicated_ms: self.now.0, unix_ms: self.unix_ms() }
     }
 
     pub fn to_unix_ms(self, time: ClusterTime) -> u64 {

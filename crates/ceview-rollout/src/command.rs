@@ -302,7 +302,7 @@ pub enum Action {
         deadline: Duration,
     },
     /// Lets a renumber switch the selected nodes (R26). Selecting one node also overrides its
-    /// listeners (R25).
+    /// listeners (R25). In a staged rule change, it puts them on the new version (R38).
     Advance {
         id: ChangeId,
         selection: NodeSelection,
@@ -363,6 +363,13 @@ pub enum Action {
     },
     /// Removes a part that has no rules and no open change, with its history and its token scopes.
     RemovePart(PartName),
+    /// Allows flows for a time, beside the policy and its queues (R39).
+    GrantAccess(Box<crate::AccessRequest>),
+    /// Ends the grant that this change created.
+    RevokeAccess(ChangeId),
+    Relay(crate::RelayAction),
+    /// Keeps a rule change that `revert_after` would abort (R38).
+    Confirm(ChangeId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -395,6 +402,8 @@ pub struct PolicyRequest {
     pub part: PartName,
     #[serde(with = "ceview_model::encoding::added")]
     pub part_basis: Option<PartBasis>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub staging: crate::Staging,
 }
 
 /// The state of the other parts against which the tests of `main` ran for a request.
@@ -466,6 +475,7 @@ pub enum NodeSelection {
     All,
     Tag(SmolStr),
     Node(SmolStr),
+    Site(SmolStr),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

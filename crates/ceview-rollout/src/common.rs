@@ -28,6 +28,8 @@ pub(crate) struct Common {
     pub generations: GenerationLog,
     #[serde(with = "ceview_model::encoding::added")]
     pub legacy_peers: crate::adoption::LegacyPeers,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub access: crate::access::AccessTable,
 }
 
 impl Common {
@@ -38,6 +40,11 @@ impl Common {
     /// Applies the record edits of `draft`, and appends it as the next generation.
     pub fn publish(&mut self, mut draft: Draft, observer: &mut dyn Observer) -> Generation {
         self.legacy_peers.forward_identities(&mut draft);
+        self.access.follow_retags(
+            &mut draft,
+            self.generations.get_next_generation(),
+            &self.members,
+        );
         let has_key_steps = draft.has_only_key_steps(&self.members);
         for operation in draft.iter_record_edits() {
             if let Operation::SetIdentity(node_id, identity) = operation
@@ -123,7 +130,8 @@ impl Common {
 
     /// Returns whether `node_id` never ran an agent, so that it enforces no generation (R35).
     pub fn is_unenrolled(&self, node_id: NodeId) -> bool {
-        self.members.get(node_id).is_some_and(Node::has_never_enrolled)
+        !self.members.active().contains(node_id.0)
+            && self.members.get(node_id).is_some_and(Node::has_never_enrolled)
     }
 
     /// Returns since when `node` has been offline or has left a generation unacknowledged.

@@ -3,16 +3,19 @@
 //! A device is an ordinary node, which the active gateway of its group runs. This state says only
 //! which gateway may enroll it. Rules, gates and transitions do not read it.
 
+mod exposures;
+
 use std::collections::BTreeSet;
 
 use ceview_model::{
-    ChangeId, ClientConfigs, DeviceGroup, DeviceLink, GatewayAssignment, GatewaySecret, Generation,
-    NodeId, WireguardKey,
+    ChangeId, ClientConfig, ClientConfigs, DeviceGroup, DeviceLink, GatewayAssignment,
+    GatewaySecret, Generation, NodeId, WireguardKey,
 };
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use self::exposures::Exposures;
 use crate::invariant::ensure;
 use crate::membership::{Members, Membership};
 use crate::{Gate, InvariantError, StepProgress, TokenHash};
@@ -95,7 +98,17 @@ pub(crate) struct Devices {
     /// The owner of each key in [`Device::configs`] or [`Device::link`].
     pub client_keys: OrdMap<WireguardKey, NodeId>,
     pub client_rotations: OrdMap<ChangeId, ClientRotation>,
+    pub exposures: Exposures,
+    /// The fingerprint of each client key that was replaced, cut off or revoked. None is valid again.
+    retired_keys: OrdSet<u64>,
     last_revision: u64,
+    /// For each revoked or removed device, the gateways that may still run its node. No set is empty.
+    pub stopping_gateways: OrdMap<NodeId, BTreeSet<NodeId>>,
+}
+
+/// Omits the last byte, whose top bit X25519 ignores.
+fn get_fingerprint(key: WireguardKey) -> u64 {
+    u64::from_le_bytes(*key.0.first_chunk().expect("a key has 32 bytes"))
 }
 
 impl Devices {
@@ -148,19 +161,85 @@ impl Devices {
         }
     }
 
-    /// Returns the `via` of `node_id` if it was a device.
-    pub fn remove_device(&mut self, node_id: NodeId) -> Option<SmolStr> {
+    pub fn retire_key(&mut self, key: WireguardKey) {
+        self.retired_keys.insert(get_fingerprint(key));
+    }
+
+    pub fn is_key_retired(&self, key: WireguardKey) -> bool {
+        self.retired_keys.contains(&get_fingerprint(key))
+    }
+
+    /// Makes `config` the next file of the client `node_id`, and retires the key of the one that it replaces.
+    pub fn set_next_file(&mut self, node_id: NodeId, config: ClientConfig) {
+        let configs = &mut self.devices[&node_id].configs;
+        let Some(replaced) = configs.next.replace(config) else { return };
+        match configs.current {
+            Some(_) => configs.replaced_keys.push(replaced.key),
+            None => _ = self.client_keys.remove(&replaced.key),
+        }
+        self.retire_key(replaced.key);
+    }
+
+    /// Retires the current key of the client `node_id`, which then has only its next one.
+    pub fn retire_current_file(&mut self, node_id: NodeId) {
+        let configs = &mut self.devices[&node_id].configs;
+        let remaining = ClientConfigs { next: configs.next.take(), ..ClientConfigs::default() };
+        let ClientConfigs { current, replaced_keys, .. } = std::mem::replace(configs, remaining);
+        replaced_keys.iter().for_each(|key| _ = self.client_keys.remove(key));
+        current.inspect(|config| self.retire_key(config.key));
+    }
+
+    /// Makes the next file of the client `node_id` its current one, and retires the key before it.
+    pub fn promote_next_file(&mut self, node_id: NodeId) {
+        let Some(config) = self.devices[&node_id].configs.next.take() else { return };
+        self.retire_current_file(node_id);
+        let device = &mut self.devices[&node_id];
+        let previous = std::mem::replace(&mut device.link, DeviceLink::Wireguard(config.key));
+        device.configs.current = Some(config);
+        let group = &mut self.groups[&device.via];
+        group.devices.remove(&previous);
+        group.devices.insert(device.link, node_id);
+        if let DeviceLink::Wireguard(previous_key) = previous {
+            self.client_keys.remove(&previous_key);
+        }
+        self.exposures.record_loaded_file(node_id);
+    }
+
+    /// Returns the `via` of `node_id` if it was a device. Unless `is_revoked`, its valid keys can be
+    /// added again, which is how a client gets another `via`.
+    pub fn remove_device(&mut self, node_id: NodeId, is_revoked: bool) -> Option<SmolStr> {
         let Device { via, link, configs, .. } = self.devices.remove(&node_id)?;
         if let DeviceLink::Wireguard(key) = link {
+            configs.iter().filter(|_| is_revoked).for_each(|it| self.retire_key(it.key));
             self.client_keys.remove(&key);
-            configs.next.inspect(|next| _ = self.client_keys.remove(&next.key));
+            configs.iter_successors().for_each(|key| _ = self.client_keys.remove(&key));
+            self.exposures.remove_client(node_id);
             self.finish_client_rotations(node_id);
         }
+        let Group { active_gateway, standby_gateways, unconfirmed_gateways, .. } =
+            &self.groups[&via];
+        let gateways = active_gateway.iter().chain(standby_gateways).chain(unconfirmed_gateways);
+        let gateways = BTreeSet::from_iter(gateways.copied());
+        self.stopping_gateways.extend((!gateways.is_empty()).then_some((node_id, gateways)));
         self.groups[&via].devices.remove(&link);
         if self.groups[&via].devices.is_empty() {
             self.groups.remove(&via);
         }
         Some(via)
+    }
+
+    /// Records that the gateways for which `is_stopped` holds run no revoked device, and returns the
+    /// devices that no gateway can run any more.
+    pub fn confirm_stops(&mut self, is_stopped: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let mut stopped_devices = Vec::new();
+        for (node_id, mut gateways) in std::mem::take(&mut self.stopping_gateways) {
+            gateways.retain(|&id| !is_stopped(id));
+            match gateways.is_empty() {
+                true => stopped_devices.push(node_id),
+                false => _ = self.stopping_gateways.insert(node_id, gateways),
+            }
+        }
+        stopped_devices
     }
 
     pub fn check_invariants(&self, members: &Members) -> Result<(), InvariantError> {
@@ -188,12 +267,11 @@ impl Devices {
         let mut key_count = 0;
         for (node_id, device) in &self.devices {
             let DeviceLink::Wireguard(key) = device.link else { continue };
-            let ClientConfigs { current, next } = &device.configs;
             ensure!(
-                current.iter().all(|it| it.key == key),
+                device.configs.current.iter().all(|it| it.key == key),
                 "the link of node_id={node_id} has another key than its file"
             );
-            for key in next.iter().map(|it| it.key).chain([key]) {
+            for key in device.configs.iter_successors().chain([key]) {
                 let is_indexed = self.client_keys.get(&key) == Some(node_id);
                 ensure!(is_indexed, "key={key} of node_id={node_id} is not in the index");
                 key_count += 1;

@@ -13,6 +13,14 @@ pub enum Gate {
     RetaggedParts,
     /// The queue of a part other than `main` waits for the flows that this part removed (R9).
     PartQueue,
+    /// A destination holds only the rules of its own version of a staged change (R38).
+    StagedRules,
+    /// The end of a staged change waits for a destination that may lack its last step (R38).
+    StagedDestination,
+    /// A removal waits for its destination if a staged rule makes the source pass the flow (R38).
+    StagedSource,
+    /// A stage waits for a destination that lacks the removal of a flow which it adds (R38).
+    ReopenedFlows,
     /// A node with a barrier receives no generation until its return is committed (R8).
     AdmissionBarrier,
     /// Only a node that has stopped is removed without its offline peers (R8).
@@ -83,6 +91,16 @@ pub enum Gate {
     Fence,
     /// A process renews its lease if another one has had a later lease (R34).
     LatestLease,
+    /// A node ends an access grant by its own clock (R39).
+    AccessCountdown,
+    /// The end of an access grant, or a retag, stays open while a pair can use what it took away (R39).
+    WithdrawnAccess,
+    /// A node that changes its site loses the flows of same-site rules, like a retagged one (R36).
+    SiteMoves,
+    /// Such a move holds each part with a same-site rule for the node (R36).
+    MovedParts,
+    /// A removal is not complete while an old disk with a lease could carry it (R33).
+    SuspectedDisk,
     /// A rotation stays open until each WireGuard client has a new key or is cut off (R12).
     ClientKey,
     /// The nodes of a gateway that has lost its devices count until it confirms their stop (R28).
@@ -90,13 +108,17 @@ pub enum Gate {
 }
 
 impl Gate {
-    /// Omits the two gates that only a mesh with devices has.
-    pub const ALL: [Self; 40] = [
+    /// Omits the two gates that only a mesh with devices has. Scenarios remove those.
+    pub const ALL: [Self; 49] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::SkippedRuleChanges,
         Self::RetaggedParts,
         Self::PartQueue,
+        Self::StagedRules,
+        Self::StagedDestination,
+        Self::StagedSource,
+        Self::ReopenedFlows,
         Self::AdmissionBarrier,
         Self::StoppedNode,
         Self::EnforcedBacklog,
@@ -132,6 +154,11 @@ impl Gate {
         Self::LostHistory,
         Self::Fence,
         Self::LatestLease,
+        Self::AccessCountdown,
+        Self::WithdrawnAccess,
+        Self::SiteMoves,
+        Self::MovedParts,
+        Self::SuspectedDisk,
     ];
 
     /// Returns `condition`, unless a test has removed this gate.

@@ -48,6 +48,8 @@ const MIN_WIDE_AUDIENCE_COUNT: u64 = 4096;
 /// its delta. That of a node which keeps up needs no allocation.
 pub(crate) type Backlog = SmallVec<[(Generation, u32); 3]>;
 
+type Backlogs = NodeMap<Backlog, 64>;
+
 fn list_entries_after(backlog: &Backlog, generation: Generation) -> &[(Generation, u32)] {
     match backlog.first() {
         // A long backlog is rarely acknowledged in part, so this usually reads one cache line.
@@ -79,7 +81,7 @@ impl History {
 pub(crate) struct GenerationLog {
     #[serde(with = "shared_edits")]
     history: History,
-    backlogs: NodeMap<Backlog>,
+    backlogs: Backlogs,
     #[serde(skip)]
     index: LogIndex,
 }
@@ -130,16 +132,29 @@ impl GenerationLog {
             + self.iter_unacked_wide(node_id, acked).count()
     }
 
-    /// Returns a superset of those of `nodes` that have not acknowledged a generation from `emitted_by`
-    /// or earlier.
-    pub fn list_late_candidates(
+    /// Returns those of `nodes` that have not acknowledged a generation from `emitted_by` or earlier. It
+    /// reads no node, and only the backlogs of those that have acknowledged nothing later.
+    pub fn list_late_nodes(
         &self,
         nodes: &RoaringBitmap,
         emitted_by: ClusterTime,
+        members: &Members,
     ) -> RoaringBitmap {
-        let wide = self.iter_wide_after(Generation(0)).map(|(_, pending)| pending);
-        let late = wide.take_while(|it| it.emitted_at <= emitted_by).map(|it| &it.nodes);
-        late.chain([&self.index.unacked_backlogs]).map(|late| late & nodes).union()
+        let mut pending = self.history.pending.iter().rev();
+        let Some((&last, _)) = pending.find(|(_, it)| it.emitted_at <= emitted_by) else {
+            return RoaringBitmap::new();
+        };
+        let is_late = |&index: &u32| {
+            let (node_id, acked) = (NodeId(index), members.get_acked(NodeId(index)));
+            acked < last
+                && list_entries_after(&self.backlogs[node_id], acked)
+                    .first()
+                    .is_some_and(|it| it.0 <= last)
+        };
+        let listed = collect_sorted((&self.index.unacked_backlogs & nodes).iter().filter(is_late));
+        let wide =
+            self.iter_wide_after(Generation(0)).take_while(|(generation, _)| *generation <= last);
+        wide.map(|(_, pending)| &pending.nodes & nodes).chain([listed]).union()
     }
 
     pub fn insert_node(&mut self, node_id: NodeId) {

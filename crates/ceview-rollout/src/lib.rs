@@ -5,6 +5,8 @@
 //! [`Observer`] and their [`Session`]s. Nothing here reads a clock or does I/O, so every replica
 //! takes the same steps at the same log index (R1).
 
+mod access;
+mod address_map;
 mod address_plan;
 mod address_pool;
 mod address_reports;
@@ -42,9 +44,14 @@ mod rotation;
 mod rule_change;
 mod session;
 mod settings;
+mod stages;
 mod tokens;
 mod waves;
 
+pub use crate::mesh::agent_support::{
+    find_end_without_sites, is_rule_supported, list_granted_services, list_supported_services,
+};
+pub use access::{AccessEnd, AccessRecord, AccessRequest};
 pub use address_plan::AddressPlan;
 pub use address_reports::Collision;
 pub use behavior::Behavior;
@@ -60,7 +67,8 @@ pub use invariant::InvariantError;
 pub use membership::{CutOffReason, Lease, Node, NodeState};
 pub use mesh::{
     Admission, AdmissionRequest, DecodeError, FormatVersion, HostAddresses, Mesh, PartSummary,
-    PolicySnapshot, validate_tag_count,
+    PolicyCacheKey, PolicySnapshot, Relay, RelayAction, Site, SiteState, StageSummary,
+    lacks_countdown, validate_tag_count,
 };
 pub use node_set::NodeSet;
 pub use observer::{Notice, Observer};
@@ -76,6 +84,7 @@ pub use report_sets::{Ack, AckSets, KeyOffers, group_reports};
 pub use retired_ranges::RetiredRange;
 pub use session::{Session, SessionEnd, SessionOutput, sanitize_error};
 pub use settings::{Settings, format_duration};
+pub use stages::Staging;
 pub use tokens::{Token, TokenHash, TokenScope, WriteScope};
 #[cfg(feature = "gate-mutation")]
 pub use waves::set_single_node_waves;

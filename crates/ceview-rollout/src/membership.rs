@@ -7,6 +7,7 @@ mod leases;
 mod node;
 mod node_table;
 mod presence;
+mod site_index;
 mod stale_enrollments;
 mod subjects;
 mod tag_index;
@@ -26,16 +27,19 @@ use smol_str::SmolStr;
 
 pub(crate) use self::failover::MAX_REPORT_INTERVAL;
 use self::instances::Recovery;
+pub(crate) use self::leases::compute_lease_end;
 pub(crate) use self::node::Membership;
 pub use self::node::{CutOffReason, Lease, Node, NodeState};
 pub(crate) use self::node_table::AckState;
 use self::node_table::NodeTable;
 use self::presence::ReplicaPresence;
+use self::site_index::SiteIndex;
 pub(crate) use self::stale_enrollments::StalenessCheck;
 use self::subjects::SubjectVersion;
 pub(crate) use self::subjects::Subjects;
 use self::tag_index::TagIndex;
 use crate::invariant::ensure;
+use crate::node_map::collect_sorted;
 use crate::{ClusterTime, InvariantError, Notice, Observer, Refusal, ReplicaId, Settings};
 
 /// Counters that nodes compare jump by this much in a new epoch, past any value that was lost.
@@ -57,13 +61,18 @@ pub(crate) struct Members {
     active: RoaringBitmap,
     /// The nodes for which [`Node::is_reachable`] holds.
     reachable: RoaringBitmap,
-    /// Renewed by each change to what rules see: the nodes, their identities and their addresses.
+    /// Renewed by each change to the nodes that rules see, or to their identities.
     #[serde(skip)]
     subject_version: SubjectVersion,
+    /// Renewed when a generation changes a target address.
+    #[serde(skip)]
+    address_version: SubjectVersion,
     recovery: Recovery,
     /// An enrollment that was validated before this generation is stale.
     #[serde(with = "ceview_model::encoding::added")]
     min_enrollment_generation: Generation,
+    #[serde(with = "ceview_model::encoding::added")]
+    by_site: SiteIndex,
 }
 
 impl Members {
@@ -91,10 +100,13 @@ impl Members {
     }
 
     pub fn iter_removed(&self) -> impl Iterator<Item = &Node> {
+        self.iter_inactive().filter(|node| node.membership == Membership::Removed)
+    }
+
+    pub fn iter_inactive(&self) -> impl Iterator<Item = &Node> {
         let mut inactive = RoaringBitmap::new();
         inactive.insert_range(..self.get_next_id().0);
-        let nodes = (inactive - &self.active).into_iter().filter_map(|id| self.get(NodeId(id)));
-        nodes.filter(|node| node.membership == Membership::Removed)
+        (inactive - &self.active).into_iter().filter_map(|id| self.get(NodeId(id)))
     }
 
     pub fn iter_all(&self) -> impl Iterator<Item = &Node> {
@@ -112,6 +124,14 @@ impl Members {
     /// Like [`Node::is_member`], without reading an active node.
     pub fn is_member(&self, node_id: NodeId) -> bool {
         self.active.contains(node_id.0) || self.get(node_id).is_some_and(Node::is_member)
+    }
+
+    /// Returns the nodes that [`Self::is_member`] accepts. It reads only the inactive ones.
+    pub fn list_members(&self) -> RoaringBitmap {
+        let mut inactive = RoaringBitmap::new();
+        inactive.insert_range(..self.get_next_id().0);
+        inactive -= &self.active;
+        &self.active | collect_sorted(inactive.iter().filter(|&it| self.is_member(NodeId(it))))
     }
 
     pub fn list_ids(&self, predicate: impl Fn(&Node) -> bool) -> Vec<NodeId> {
@@ -168,6 +188,7 @@ impl Members {
         assert_eq!(node.id(), self.get_next_id(), "node IDs must be dense");
         self.by_name.insert(node.name().clone(), node.id());
         self.by_tag.insert(&node.record);
+        self.by_site.move_node(node.id(), &None, &node.record.identity.site);
         self.subject_version.renew();
         self.nodes.insert(node.id(), node);
     }
@@ -182,6 +203,7 @@ impl Members {
         assert!(self.is_deletable(node_id), "node_id={node_id} must not be deleted");
         self.expire_enrollments_before(self.nodes[node_id].membership_generation);
         self.by_tag.remove(&self.nodes[node_id].record);
+        self.by_site.move_node(node_id, &self.nodes[node_id].record.identity.site, &None);
         self.nodes.remove(node_id);
     }
 
@@ -194,9 +216,16 @@ impl Members {
                 self.by_name.insert(identity.name.clone(), node_id);
             }
             self.by_tag.replace_tags(node_id, &record.identity.tags, &identity.tags);
+            self.by_site.move_node(node_id, &record.identity.site, &identity.site);
+        }
+        if let Operation::SetAddresses(_, addresses) = operation
+            && addresses.target() != record.addresses.target()
+        {
+            self.address_version.renew();
         }
         self.nodes.edit_record(node_id, |record| operation.edit_record(record));
-        if matches!(operation, Operation::SetIdentity(..) | Operation::SetAddresses(..)) {
+        if let Operation::SetIdentity(..) = operation {
+            self.nodes.index_identity(node_id);
             self.subject_version.renew();
         }
     }
@@ -255,7 +284,7 @@ impl Members {
         observer: &mut dyn Observer,
     ) {
         let node = &mut self.nodes[node_id];
-        let duration = settings.get_lease_duration(&node.record.identity);
+        let duration = node.get_lease_terms(settings).duration;
         node.incarnation += 1;
         node.snapshot_generation = snapshot_generation;
         node.cut_off_at = node.cut_off_at.max(now + duration);
@@ -334,7 +363,7 @@ impl Members {
     }
 
     pub fn set_path(&mut self, node_id: NodeId, path: ControlPath) {
-        self.nodes[node_id].path = path;
+        self.nodes.set_path(node_id, path);
     }
 
     pub fn set_proxy_listener(&mut self, node_id: NodeId, listener: Arc<ProxyListener>) {
@@ -409,6 +438,7 @@ impl Members {
         ensure!(self.by_name.len() == self.iter().count(), "by_name has a deleted node");
         let by_tag = TagIndex::new(self.iter_all().map(|node| &node.record));
         ensure!(self.by_tag == by_tag, "by_tag differs from the records");
+        ensure!(self.by_site == SiteIndex::new(self), "by_site differs from the records");
         let active_count = self.iter().filter(|node| node.is_active()).count() as u64;
         ensure!(self.active.len() == active_count, "active has a deleted node");
         ensure!(self.reachable.is_subset(&self.active), "reachable has an inactive node");

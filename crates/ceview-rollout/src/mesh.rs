@@ -3,10 +3,12 @@
 //! [`Mesh`] composes parts that own their state. Its submodules only coordinate them: they validate
 //! a request, ask a part for a draft, and publish it.
 
+mod access;
 mod actions;
 mod address_reports;
 mod admission;
 mod adoptions;
+pub(crate) mod agent_support;
 mod captured_networks;
 mod changes;
 mod cleanup;
@@ -16,6 +18,7 @@ mod cut_off;
 mod deadlines;
 mod devices;
 mod enrollment;
+mod ephemeral_nodes;
 mod exclusions;
 mod fences;
 mod format;
@@ -27,11 +30,14 @@ mod new_addresses;
 mod open_flows;
 mod parts;
 mod peerings;
+mod pending_cut_offs;
 mod policies;
+mod policy_cache;
 mod policy_history;
 mod preparation;
 mod progress;
 mod ranges;
+mod relays;
 mod renames;
 mod renumbers;
 mod reports;
@@ -39,6 +45,8 @@ mod revocations;
 mod rotations;
 mod rule_changes;
 mod sessions;
+mod sites;
+mod stages;
 mod sweep;
 mod tokens;
 mod upgrade;
@@ -52,13 +60,18 @@ use ceview_model::control::ClusterInfo;
 use ceview_model::{Generation, Head, NodeId, NodeView};
 use serde::{Deserialize, Serialize};
 
+pub use self::access::lacks_countdown;
 pub use self::admission::{Admission, AdmissionRequest};
 pub use self::controller_hosts::HostAddresses;
 pub use self::enrollment::validate_tag_count;
 pub use self::format::{DecodeError, FormatVersion};
 pub(crate) use self::lost_history::SkipOffset;
 pub use self::parts::PartSummary;
+pub use self::policy_cache::PolicyCacheKey;
 pub use self::policy_history::PolicySnapshot;
+pub use self::relays::{Relay, RelayAction};
+pub use self::sites::{Site, SiteState};
+pub use self::stages::StageSummary;
 use crate::address_pool::AddressPool;
 use crate::address_reports::AddressReports;
 use crate::change::{ChangeLog, Deadlines, Enforcements};
@@ -135,6 +148,17 @@ pub struct Mesh {
     pub(crate) wave_credit: crate::waves::WaveCredit,
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) parts: crate::parts::Parts,
+    #[serde(with = "ceview_model::encoding::added")]
+    relays: relays::Relays,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) stages: crate::stages::Stages,
+    /// Includes some that are no longer members.
+    #[serde(with = "ceview_model::encoding::added")]
+    ephemeral_nodes: Arc<roaring::RoaringBitmap>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pending_cut_offs: Vec<pending_cut_offs::PendingCutOffs>,
+    #[serde(with = "ceview_model::encoding::added")]
+    former_access: crate::stages::FormerAccessLog,
 }
 
 impl Mesh {
@@ -171,9 +195,11 @@ impl Mesh {
         if self.check_timers(observer) {
             self.advance_rule_changes(observer);
         }
+        self.continue_cut_offs(observer);
         self.sweep_due_cohort(observer);
         self.advance_transitions(observer);
         self.advance_revocations();
+        self.advance_access_changes();
         reply
     }
 
@@ -192,7 +218,11 @@ impl Mesh {
         }
         self.common.members.advance_recovery(now);
         self.common.generations.compact_generations(now, self.common.version);
+        self.check_access_timers(observer);
         self.refresh_exclusions(observer);
+        self.revert_unconfirmed_changes(observer);
+        let rules = self.get_rules_in_force().clone();
+        self.rule_changes.examine_outage(&rules, &self.common, observer);
         self.advance_enforcements();
         self.forget_dropped_peerings();
         self.reconcile_gateways(Default::default(), observer);
@@ -238,12 +268,17 @@ impl Mesh {
         &self,
         selection: &'a NodeSelection,
     ) -> Result<(Vec<NodeId>, &'a str), Refusal> {
+        let members = &self.common.members;
+        let list_ids = |nodes: &roaring::RoaringBitmap| {
+            let ids = crate::node_map::iter_ids(nodes);
+            ids.filter(|&id| members[id].membership != crate::membership::Membership::Removed)
+                .collect()
+        };
         Ok(match selection {
-            NodeSelection::All => (self.common.members.iter_ids().collect(), "all nodes"),
-            NodeSelection::Tag(tag) => {
-                (self.common.members.list_ids(|it| it.record.identity.tags.contains(tag)), &**tag)
-            }
+            NodeSelection::All => (members.iter_ids().collect(), "all nodes"),
+            NodeSelection::Tag(tag) => (list_ids(members.get_tagged(tag)), &**tag),
             NodeSelection::Node(name) => (vec![self.find_node(name)?.id()], &**name),
+            NodeSelection::Site(site) => (list_ids(members.get_site_nodes(site)), &**site),
         })
     }
 
@@ -262,6 +297,15 @@ impl Mesh {
     /// Iterates over the same nodes as [`Mesh::iter_nodes`], in name order.
     pub fn iter_nodes_by_name(&self) -> impl Iterator<Item = &Node> {
         self.common.members.by_name().values().map(|&node_id| &self.common.members[node_id])
+    }
+
+    /// Iterates over the names from `first` on with their nodes, and reads no node.
+    pub fn iter_names_from(
+        &self,
+        first: &str,
+    ) -> impl Iterator<Item = (&smol_str::SmolStr, NodeId)> + use<'_> {
+        let names = self.common.members.by_name().range(smol_str::SmolStr::from(first)..);
+        names.map(|(name, &node_id)| (name, node_id))
     }
 
     /// Iterates over the replicas that are reporting, with the number of nodes on each.
@@ -310,10 +354,11 @@ impl Mesh {
             head: self.head(),
             local: self.rotations.to_local_record(record),
             key_request: self.get_key_request(node_id),
-            rules: self.select_rules(record.as_subject()),
+            rules: self.select_rules(node_id, record.as_subject()),
             peers: (peerings.map(|(&id, end)| (id, self.build_peer(id, end.created))))
                 .chain(self.iter_legacy_peers(node_id))
                 .collect(),
+            access: self.common.access.select_grants(record.as_subject()).into(),
         }
     }
 }

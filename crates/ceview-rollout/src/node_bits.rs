@@ -11,6 +11,15 @@ fn split_index(NodeId(id): NodeId) -> (usize, u64) {
     (id as usize / 64, 1 << (id % 64))
 }
 
+/// Iterates over the indexes of the set bits of `word`, the lowest first.
+pub(crate) fn iter_set_bits(mut word: u64) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let index = (word != 0).then(|| word.trailing_zeros())?;
+        word &= word - 1;
+        Some(index)
+    })
+}
+
 impl NodeBits {
     /// Returns whether `node_id` is new.
     pub fn insert(&mut self, node_id: NodeId) -> bool {
@@ -23,11 +32,14 @@ impl NodeBits {
         word & bit == 0
     }
 
+    pub fn contains(&self, node_id: NodeId) -> bool {
+        let (index, bit) = split_index(node_id);
+        self.words.get(index).is_some_and(|word| word & bit != 0)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = NodeId> {
         self.words.iter().zip((0..).step_by(64)).flat_map(|(&word, first_id)| {
-            let clear_lowest = |&word: &u64| Some(word & word.wrapping_sub(1));
-            let words = std::iter::successors(Some(word), clear_lowest).take_while(|&it| it != 0);
-            words.map(move |word| NodeId(first_id + word.trailing_zeros()))
+            iter_set_bits(word).map(move |index| NodeId(first_id + index))
         })
     }
 

@@ -47,6 +47,8 @@ pub enum Notice {
     Unreachable,
     /// From the API, not the mesh.
     QueryUsage(Arc<UsageQuery>),
+    /// Likewise.
+    QueryDiagnostics(Arc<ceview_model::diagnostics::DiagnosticQuery>),
     LeaseTerms(LeaseTerms),
     /// The state now records reports that it dropped until now.
     StateUpgraded,
@@ -59,6 +61,15 @@ pub enum Notice {
 /// gates are evaluated.
 pub trait Observer {
     fn notify(&mut self, node_id: NodeId, notice: Notice);
+
+    /// Takes one `notice` for each of `nodes`. An observer that serves many nodes keeps the set.
+    fn notify_all(&mut self, nodes: &RoaringBitmap, notice: Notice) {
+        for node_id in nodes.iter().map(NodeId) {
+            if self.is_watching(node_id) {
+                self.notify(node_id, notice.clone());
+            }
+        }
+    }
 
     /// Takes a new generation. An observer that serves many nodes keeps a clone, and builds the
     /// notices after the entry.
@@ -78,6 +89,8 @@ pub trait Observer {
 
 impl Observer for () {
     fn notify(&mut self, _: NodeId, _: Notice) {}
+
+    fn notify_all(&mut self, _: &RoaringBitmap, _: Notice) {}
 
     fn publish(&mut self, _: &Publication) {}
 }

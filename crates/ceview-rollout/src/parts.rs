@@ -12,7 +12,9 @@ use ceview_policy::Policy;
 use serde::{Deserialize, Serialize};
 
 use self::destinations::MAX_DESTINATION_COUNT;
-pub(crate) use self::destinations::{check_destinations, translate_destinations};
+pub(crate) use self::destinations::{
+    check_destinations, contains_selector, translate_destinations,
+};
 pub use self::names::PartName;
 pub(crate) use self::names::PartSet;
 pub(crate) use self::union::RuleUnion;
@@ -33,7 +35,7 @@ pub(crate) struct Parts {
     pub by_name: imbl::OrdMap<PartName, Arc<Part>>,
     /// The parts whose queue is not empty, so that a log entry visits no others.
     pub queued: imbl::OrdSet<PartName>,
-    /// `None` while `main` is the only part.
+    /// `None` while `main` is the only part, and has no stage.
     pub union: Option<RuleUnion>,
     /// Increases whenever a part other than `main` is edited, created or removed. It is at least the
     /// revision of each one's store, also of a removed part.

@@ -54,6 +54,15 @@ fn sort_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
     (first.min(second), first.max(second))
 }
 
+/// Grows a full list by a quarter. Doubling would leave a third of the largest table unused.
+fn reserve_peering(peerings: &mut LiteMap<NodeId, Peering>) {
+    let mut ends = std::mem::take(peerings).into_tuple_vec();
+    if ends.len() == ends.capacity() {
+        ends.reserve_exact(ends.len() / 4 + 2);
+    }
+    *peerings = LiteMap::from_sorted_store_unchecked(ends);
+}
+
 impl Peerings {
     /// Returns the peerings of `node_id`, including the dropped ones that still count in gates.
     pub fn get(&self, node_id: NodeId) -> &NodePeerings {
@@ -178,7 +187,9 @@ impl Peerings {
         };
         for (node_id, peer) in [(first, second), (second, first)] {
             let peering = Peering { created, is_idle: false, is_dropped: false };
-            Arc::make_mut(&mut self.by_node[node_id]).insert(peer, peering);
+            let peerings = Arc::make_mut(&mut self.by_node[node_id]);
+            reserve_peering(peerings);
+            peerings.insert(peer, peering);
         }
         Some(created)
     }

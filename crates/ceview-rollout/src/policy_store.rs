@@ -23,9 +23,6 @@ use crate::membership::Members;
 use crate::rule_change::RuleQueue;
 use crate::{Behavior, CompiledPolicy, InvariantError, PartName, PolicyEdit, Refusal};
 
-/// The text of a mesh that has no policy yet, which denies everything.
-pub const INITIAL_POLICY_TEXT: &str = "{\n  \"grants\": [],\n}\n";
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct QueuedRuleChange {
     pub id: ChangeId,
@@ -35,6 +32,8 @@ pub(crate) struct QueuedRuleChange {
     pub is_overlapping: bool,
     pub is_serial: bool,
     pub version: Arc<PolicyVersion>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub staging: crate::Staging,
 }
 
 impl QueuedRuleChange {
@@ -53,6 +52,8 @@ pub struct PolicyStep {
     pub queued_id: Option<ChangeId>,
     pub rules: Arc<RuleDelta>,
     pub retags: Arc<[(NodeId, Arc<Identity>)]>,
+    /// The destinations to which a step of a staged change applies. `None` stands for all.
+    pub destinations: Option<Arc<roaring::RoaringBitmap>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,9 +90,7 @@ pub(crate) struct PolicyStore {
 
 impl Default for PolicyStore {
     fn default() -> Self {
-        let text = Arc::<str>::from(INITIAL_POLICY_TEXT);
-        let current = CompiledPolicy { text: text.clone(), ..CompiledPolicy::default() };
-        Self::from_parts(current, ChangeId(0), TextLog::new(text), 0, Vec::new())
+        Self::new_part(PartName::MAIN, 0, 0)
     }
 }
 
@@ -127,9 +126,10 @@ impl PolicyStore {
 
     /// Returns the store of the new, empty `part`.
     pub fn new_part(part: PartName, revision: u64, address_version: u64) -> Self {
-        let mut store = Self { part, revision, ..Self::default() };
-        store.current.address_version = address_version;
-        store
+        let text = part.build_initial_text();
+        let current = CompiledPolicy { text: text.clone(), rules: Arc::default(), address_version };
+        let store = Self::from_parts(current, ChangeId(0), TextLog::new(text), 0, Vec::new());
+        Self { part, revision, ..store }
     }
 
     pub fn part(&self) -> &PartName {

@@ -37,6 +37,12 @@ pub enum Hold {
     Drain { ends_at: ClusterTime },
     /// This many nodes of a staged renumber wait for `Action::Advance` (R26).
     Stage { node_count: u64 },
+    /// This many destinations of a staged rule change are on its old version (R38).
+    StagedRules { node_count: u64 },
+    /// This many destinations of a queued stage lack a removal, and would accept a flow that it adds (R38).
+    ReopenedFlows { node_count: u64 },
+    /// A rule change is aborted at `revert_at`, unless `Action::Confirm` comes first (R38).
+    Confirmation { revert_at: ClusterTime },
     /// Services listen only on addresses that are going away (R25). `Mesh::list_listeners` names them.
     Listeners,
     /// This many machines of the old mesh have no agent yet (R35).
@@ -115,6 +121,9 @@ pub struct OpenFlow {
     /// The flow needs an instance that is only suspected (R33).
     #[serde(skip)]
     pub is_suspected: bool,
+    /// For a flow of an access grant, when the nodes have ended it by themselves (R39).
+    #[serde(skip)]
+    pub countdown_end: Option<ClusterTime>,
 }
 
 impl OpenFlow {

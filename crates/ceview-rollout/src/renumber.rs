@@ -26,7 +26,8 @@ use crate::events::format_examples;
 use crate::generations::Draft;
 use crate::invariant::ensure;
 use crate::membership::Membership;
-use crate::node_map::iter_ids;
+use crate::node_bits::NodeBits;
+use crate::node_map::{collect_sorted, iter_ids};
 use crate::waves::take_wave;
 use crate::{AddressPlan, ClusterTime, Gate, InvariantError, Refusal, RenumberRequest};
 
@@ -83,7 +84,8 @@ impl Renumber {
         common: &Common,
     ) -> (Self, Draft) {
         let moves = pool.assign_plan(&plan);
-        let mut participants = RoaringBitmap::from_iter(moves.iter().map(|(_, node_id)| node_id.0));
+        let movers = NodeBits::from_iter(moves.iter().map(|&(_, node_id)| node_id));
+        let mut participants = collect_sorted(movers.iter().map(|node_id| node_id.0));
         for &(_, node_id) in moves.iter().take_while(|_| plan.is_within_range()) {
             let peers = common.peerings.get(node_id).keys();
             let members = peers.filter(|&&id| {

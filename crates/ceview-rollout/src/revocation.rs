@@ -45,6 +45,11 @@ impl Revocations {
         self.open.keys().copied()
     }
 
+    /// Returns the node of the open revocation `id`, unless that is trusted to have stopped.
+    pub fn find_hostile_node(&self, id: ChangeId) -> Option<NodeId> {
+        self.open.get(&id).filter(|_| !self.stopped.contains(&id)).map(|&(node_id, _)| node_id)
+    }
+
     pub fn is_revoking(&self, node_id: NodeId) -> bool {
         self.open.values().any(|&(revoked, _)| revoked == node_id)
     }
@@ -127,8 +132,17 @@ impl Revocations {
 
     /// Returns whether revocation `id` has open flows, and each needs a suspected instance (R33).
     pub fn awaits_only_suspects(&self, id: ChangeId, common: &Common) -> bool {
-        let mut flows = self.iter_flows(id, common).peekable();
-        flows.peek().is_some() && flows.all(|flow| flow.is_suspected)
+        let ((revoked, generation), members) = (self.open[&id], &common.members);
+        // `iter_flows` omits the peers that were revoked first.
+        let peers = common.peerings.get(revoked).keys().copied();
+        let revoked_pairs = (peers.filter(|&peer| !members.is_member(peer)))
+            .filter(|&peer| {
+                members.may_all_enforce_older(&[peer, revoked], generation, common.now())
+            })
+            .map(|peer| !common.is_peering_in_use(peer, revoked));
+        let flows = self.iter_flows(id, common).map(|flow| flow.is_suspected);
+        let mut suspicions = flows.chain(revoked_pairs).peekable();
+        suspicions.peek().is_some() && suspicions.all(|is_suspected| is_suspected)
     }
 
     /// Lists the peers that may still accept traffic from the revoked node.
@@ -152,7 +166,7 @@ impl Revocations {
     /// revoked earlier at a peer that is revoked too.
     pub fn list_flows_of(&self, id: ChangeId, common: &Common) -> Vec<OpenFlow> {
         let earlier = self.revoked_peers.range(..(id, NodeId(0)));
-        let earlier = earlier.map(|(id, peer)| self.build_flow(*id, *peer, false));
+        let earlier = earlier.map(|(id, peer)| self.build_revoked_peer_flow(*id, *peer, common));
         let own = self.open.contains_key(&id).then(|| self.iter_flows(id, common));
         own.into_iter().flatten().chain(earlier).collect()
     }
@@ -164,13 +178,26 @@ impl Revocations {
         let peers = peers.filter(move |&peer| may_run && may_accept_revoked(peer, revoked, common));
         let flows = peers
             .map(move |peer| self.build_flow(id, peer, !common.is_peering_in_use(peer, revoked)));
-        let other_peers = self.iter_revoked_peers(id).chain(self.iter_device_peers(id));
-        flows.chain(other_peers.map(move |peer| self.build_flow(id, peer, false)))
+        let revoked_peers = self.iter_revoked_peers(id);
+        (flows.chain(revoked_peers.map(move |peer| self.build_revoked_peer_flow(id, peer, common))))
+            .chain(self.iter_device_peers(id).map(move |peer| self.build_flow(id, peer, false)))
+    }
+
+    fn build_revoked_peer_flow(&self, id: ChangeId, peer: NodeId, common: &Common) -> OpenFlow {
+        let is_lagging = common.members.are_all_lagging(&[peer], self.open[&id].1, common.now());
+        self.build_flow(id, peer, !is_lagging)
     }
 
     fn build_flow(&self, id: ChangeId, peer: NodeId, is_suspected: bool) -> OpenFlow {
         let (source, generation) = self.open[&id];
-        OpenFlow { source, destination: peer, services: [].into(), generation, is_suspected }
+        OpenFlow {
+            source,
+            destination: peer,
+            services: [].into(),
+            generation,
+            is_suspected,
+            countdown_end: None,
+        }
     }
 
     pub fn check_invariants(&self, common: &Common) -> Result<(), InvariantError> {

@@ -3,12 +3,12 @@
 //! Each node moves through the steps by itself. Nodes that are ready at the same time share a wave.
 
 mod confirmations;
+mod key_index;
 mod keys;
 mod old_keys;
 mod progress;
 mod replacement;
 mod resync;
-mod sharded_map;
 mod takeover;
 mod waves;
 
@@ -143,6 +143,11 @@ pub(crate) struct Rotations {
 impl Rotations {
     pub fn keys(&self) -> &KeyTable {
         &self.keys
+    }
+
+    /// Keeps the key index, which only release 0.4.0 reads, out of the encoding.
+    pub fn omit_stored_index(&mut self) {
+        self.keys.omits_stored_index = true;
     }
 
     pub fn open(&self) -> &BTreeMap<ChangeId, Rotation> {

@@ -4,17 +4,20 @@ mod barriers;
 mod drafts;
 mod flow_index;
 mod forecast;
+mod lagging_pairs;
 mod lost_flows;
 mod open_flows;
 mod queue;
 mod rule_edits;
 mod service_lookup;
+mod shared_search;
 mod silent_pairs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, Generation, Identity, NodeId, RuleDelta, RuleSet, Subject};
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use self::barriers::Barriers;
@@ -22,6 +25,9 @@ pub(crate) use self::drafts::draft_readdressed_rules;
 use self::drafts::{changes_relations, draft_retags, draft_rule_edits};
 pub(crate) use self::flow_index::OpenFlowIndex;
 pub(crate) use self::forecast::list_offline_pairs;
+use self::lagging_pairs::PairSearch;
+pub(crate) use self::lagging_pairs::list_lagging_candidates;
+pub(crate) use self::lost_flows::iter_unsynced_nodes;
 use self::queue::QueueReview;
 pub(crate) use self::queue::{Blocker, QueueContext, RuleQueue};
 use self::rule_edits::draft_reclassified_rules;
@@ -33,7 +39,7 @@ use crate::generations::Draft;
 use crate::invariant::ensure;
 use crate::node_map::iter_ids;
 use crate::parts::PartSet;
-use crate::policy_store::QueuedRuleChange;
+use crate::stages::RuleEdits;
 use crate::{Behavior, Change, Observer, PartName};
 use crate::{ClusterTime, Gate, InvariantError, OpenFlow, PendingResponse, ResponseKind};
 
@@ -67,6 +73,13 @@ enum Exposure {
         /// If the change has several parts, the previous rules of each, in the same order.
         #[serde(with = "ceview_model::encoding::added")]
         previous_part_rules: Vec<Arc<RuleSet>>,
+        /// As in [`StageEffect`].
+        #[serde(with = "ceview_model::encoding::added")]
+        closed_destinations: Arc<RoaringBitmap>,
+        /// Set once a slice of the search has put its flows into [`SilentPairs`]. The changes that have
+        /// one share it.
+        #[serde(with = "ceview_model::encoding::added")]
+        search: Option<Arc<PairSearch>>,
     },
     /// The search has put the flows into [`SilentPairs`]. The list is always empty, and keeps the
     /// position of a field of release 0.2.0.
@@ -78,6 +91,21 @@ impl RuleChange {
         matches!(self.exposure, Exposure::Flows(_))
     }
 
+    fn get_search(&self) -> Option<&PairSearch> {
+        match &self.exposure {
+            Exposure::Unknown { search, .. } => search.as_deref(),
+            Exposure::Flows(_) => None,
+        }
+    }
+
+    /// Returns the rules before and after this change, which must not have been searched.
+    fn get_rule_sets<'a>(&'a self, current_rules: &'a RuleSet) -> [&'a RuleSet; 2] {
+        let Exposure::Unknown { previous_rules, rules, .. } = &self.exposure else {
+            unreachable!("rule change {} has been searched", self.id);
+        };
+        [previous_rules, rules.as_deref().unwrap_or(current_rules)]
+    }
+
     /// Returns `None` once the change has been searched.
     fn get_previous_identities(&self) -> Option<&Identities> {
         match &self.exposure {
@@ -87,9 +115,10 @@ impl RuleChange {
     }
 }
 
-/// A change that leaves the queue.
+/// A change that leaves the queue, or a step of a staged one.
 pub(crate) struct RuleStart<'a> {
-    pub queued: &'a QueuedRuleChange,
+    pub id: ChangeId,
+    pub retags: &'a [(NodeId, Arc<Identity>)],
     pub parts: PartSet,
     /// The rules of all parts before and after the change, and their difference.
     pub previous_rules: Arc<RuleSet>,
@@ -97,6 +126,17 @@ pub(crate) struct RuleStart<'a> {
     pub delta: RuleDelta,
     /// As in [`Exposure::Unknown`].
     pub previous_part_rules: Vec<Arc<RuleSet>>,
+    pub stage: StageEffect,
+}
+
+/// What a [`RuleStart`] does to staged changes (R38).
+#[derive(Default)]
+pub(crate) struct StageEffect {
+    pub edits: RuleEdits,
+    /// Both versions of the change stay in force, so it removes nothing yet.
+    pub is_intermediate: bool,
+    /// The nodes that have stopped accepting the removed rules in an earlier step.
+    pub closed_destinations: RoaringBitmap,
 }
 
 /// The rule changes of all parts that have started and are not complete, in the order of their generations.
@@ -114,6 +154,12 @@ pub(crate) struct RuleChanges {
     /// Those of the rule changes that a node may lack, complete ones included.
     #[serde(with = "ceview_model::encoding::added")]
     pub generations: imbl::OrdSet<Generation>,
+    /// Set while a search has further slices: when the next one is due.
+    #[serde(with = "ceview_model::encoding::added")]
+    next_slice_at: Option<ClusterTime>,
+    /// The last entry has left closed pairs in `silent_pairs`.
+    #[serde(with = "ceview_model::encoding::added")]
+    has_closed_pairs: bool,
 }
 
 impl RuleChanges {
@@ -147,6 +193,7 @@ impl RuleChanges {
     /// each [`SWEEP_INTERVAL`], and whenever `is_urgent` is set.
     pub fn mark_provisional(&mut self, is_urgent: bool, common: &Common) {
         if !common.version.supports(Behavior::ProvisionalChanges)
+            || self.has_closed_pairs
             || !is_urgent && common.now() < self.next_provisional_check_at
         {
             return;
@@ -180,9 +227,18 @@ impl RuleChanges {
         common: &mut Common,
         observer: &mut dyn Observer,
     ) -> (Generation, bool) {
-        let RuleStart { queued, parts, previous_rules, rules, delta, previous_part_rules } = start;
+        let RuleStart {
+            id,
+            retags,
+            parts,
+            previous_rules,
+            rules,
+            delta,
+            previous_part_rules,
+            stage,
+        } = start;
         let mut draft = Draft::default();
-        let identities = draft_retags(&mut draft, &queued.retags, common);
+        let identities = draft_retags(&mut draft, retags, common);
         let has_retags = !identities.is_empty();
         draft_rule_edits(&mut draft, &delta, common, identities.keys().copied());
         if has_retags {
@@ -192,6 +248,7 @@ impl RuleChanges {
             });
             draft_reclassified_rules(&mut draft, [&previous_rules, rules], &delta, subjects);
         }
+        draft.append_rule_edits(stage.edits);
         let affects_peerings = has_retags || changes_relations(&delta, &previous_rules, rules);
         if (has_retags || !delta.added.is_empty())
             && common.version.supports(Behavior::ExactRemovedFlows)
@@ -219,6 +276,8 @@ impl RuleChanges {
                 previous_identities,
                 rules: None,
                 previous_part_rules,
+                closed_destinations: Arc::new(stage.closed_destinations),
+                search: None,
             }
         };
         let (generation, started_at) = (common.publish(draft, observer), common.now());
@@ -229,15 +288,9 @@ impl RuleChanges {
         if has_retags {
             self.reviews.clear();
         }
-        let id = queued.id;
-        self.open.push(RuleChange {
-            id,
-            generation,
-            started_at,
-            exposure,
-            is_provisional: false,
-            parts,
-        });
+        let change =
+            RuleChange { id, generation, started_at, exposure, is_provisional: false, parts };
+        self.open.extend((!stage.is_intermediate).then_some(change));
         if common.version.supports(Behavior::EnforcedBacklogs) {
             let oldest = common.generations.find_oldest_pending().unwrap_or(generation);
             self.generations.insert(generation);
@@ -249,6 +302,18 @@ impl RuleChanges {
             self.forget_allowed_flows(rules, common);
         }
         (generation, affects_peerings)
+    }
+
+    /// Sets the barriers of a large outage ahead of the next change, one slice at a time (R23).
+    pub fn examine_outage(
+        &mut self,
+        rules: &RuleSet,
+        common: &Common,
+        observer: &mut dyn Observer,
+    ) {
+        if common.version.supports(Behavior::ExactRemovedFlows) && !self.has_unsearched_change() {
+            self.barriers.insert_outage_pairs(rules, &self.silent_pairs, common, observer);
+        }
     }
 
     pub fn remove(&mut self, id: ChangeId) {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use ceview_model::control::{ANSWER_TIMEOUT, ControllerMessage, Hello, NodeMessage, PeerTarget};
 use ceview_model::{
-    Capabilities, Delta, Endpoints, Generation, Head, IdentityKey, NodeId, Operation, Update,
+    Capabilities, Capability, Delta, Endpoints, Generation, Head, IdentityKey, NodeId, Operation,
+    Update,
 };
 use smol_str::SmolStr;
 
@@ -149,6 +150,9 @@ impl Session {
                 }),
             },
             Notice::QueryUsage(query) => output.messages.push(ControllerMessage::QueryUsage(query)),
+            Notice::QueryDiagnostics(query) => {
+                output.messages.push(ControllerMessage::QueryDiagnostics(query))
+            }
             Notice::LeaseTerms(terms) => output.messages.push(ControllerMessage::LeaseTerms(terms)),
             Notice::StateUpgraded => return Err(SessionEnd::Readmit),
             Notice::LeaseReleased => output.messages.push(ControllerMessage::LeaseReleased),
@@ -267,8 +271,8 @@ impl Session {
                 status.sanitize(Report::MAX_LIST_LENGTH);
                 Some(Report::Gateway { token_hash, status })
             }
-            // Usage is never committed.
-            NodeMessage::Usage(_) => None,
+            // The answers to queries are never committed.
+            NodeMessage::Usage(_) | NodeMessage::Diagnostics(_) => None,
             // The caller reports a listener, together with the node's source address.
             NodeMessage::ProxyListener(_) => None,
             NodeMessage::Pong => None,
@@ -353,11 +357,15 @@ impl Session {
     }
 }
 
-/// Removes the states of an adoption, which concern no agent that lacks the capability.
+/// Removes the states of an adoption, which concern no agent that lacks the capability, and the access
+/// grants that such an agent could not end (R39).
 pub(crate) fn remove_unknown_operations(delta: &mut Delta, capabilities: Capabilities) {
-    let is_known = |operation: &Operation| !matches!(operation, Operation::SetLegacyState(..));
-    if !capabilities.contains(ceview_model::Capability::LegacyStates) && !delta.iter().all(is_known)
-    {
+    let is_known = |operation: &Operation| match operation {
+        Operation::SetLegacyState(..) => capabilities.contains(Capability::LegacyStates),
+        Operation::EditAccess(_) => capabilities.contains(Capability::AccessGrants),
+        _ => true,
+    };
+    if !capabilities.contains_all(Capabilities::SUPPORTED) && !delta.iter().all(is_known) {
         *delta = delta.iter().filter(|it| is_known(it)).cloned().collect();
     }
 }

@@ -49,6 +49,11 @@ pub struct Settings {
     /// away (`journal/proxies.md`).
     #[serde(with = "ceview_model::encoding::added")]
     pub proxy_tags: BTreeSet<SmolStr>,
+    /// The nodes of these sites, or of all for [`Settings::ALL_SITES`], resume from disk without a
+    /// controller. Empty by default, because no node can tell a rolled-back disk from its own; set it for
+    /// sites that must survive a reboot during a WAN outage (R19, `journal/offline-start.md`).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub offline_start_sites: BTreeSet<SmolStr>,
 }
 
 impl Default for Settings {
@@ -67,11 +72,18 @@ impl Default for Settings {
             prepeer_large_group_size: 1024,
             key_lifetime: None,
             proxy_tags: BTreeSet::new(),
+            offline_start_sites: BTreeSet::new(),
         }
     }
 }
 
 impl Settings {
+    pub const ALL_SITES: &str = "*";
+
+    pub fn has_offline_start(&self, site: &str) -> bool {
+        [site, Self::ALL_SITES].iter().any(|&it| self.offline_start_sites.contains(it))
+    }
+
     /// Lists each setting under the name that operators know it by.
     fn list_values(&self) -> Vec<(&'static str, String)> {
         let format = format_duration;
@@ -94,6 +106,7 @@ impl Settings {
             ("prepeer_large_group_size", self.prepeer_large_group_size.to_string()),
             ("key_lifetime", self.key_lifetime.map_or("none".into(), format)),
             ("proxy_tags", format_tags(&self.proxy_tags)),
+            ("offline_start_sites", format_tags(&self.offline_start_sites)),
         ]
     }
 
@@ -117,7 +130,8 @@ impl Settings {
 
     pub(crate) fn get_lease_terms(&self, identity: &Identity) -> LeaseTerms {
         let allows_offline_start =
-            identity.tags.iter().any(|tag| self.offline_start_tags.contains(tag));
+            identity.tags.iter().any(|tag| self.offline_start_tags.contains(tag))
+                || identity.site.as_ref().is_some_and(|site| self.has_offline_start(site));
         LeaseTerms { duration: self.get_lease_duration(identity), allows_offline_start }
     }
 }
@@ -141,6 +155,8 @@ pub(crate) fn validate_settings(settings: &Settings) -> Result<(), Refusal> {
             return Err(Refusal::invalid(message));
         }
     }
+    let mut sites = settings.offline_start_sites.iter().filter(|&site| site != Settings::ALL_SITES);
+    sites.try_for_each(|site| ceview_policy::validate_site(site).map_err(Refusal::invalid))?;
     let mut tags = settings
         .offline_deadline_by_tag
         .keys()

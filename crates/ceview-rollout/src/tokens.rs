@@ -32,6 +32,9 @@ pub struct Token {
     pub scope: TokenScope,
     pub expires_unix_ms: Option<u64>,
     pub is_revoked: bool,
+    /// Makes the nodes that enroll ephemeral, with at most this lease.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub ephemeral_lease: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +48,10 @@ pub enum TokenScope {
         /// Also enrolls names that are not reserved, although an inventory has matching rows.
         #[serde(with = "ceview_model::encoding::added")]
         allows_other_names: bool,
+        /// The site of a new name, and the only one in which the token claims a reserved name. Without
+        /// it, a reservation can have any site.
+        #[serde(with = "ceview_model::encoding::added")]
+        site: Option<SmolStr>,
     },
     /// Enrolls once under `name`, with the address and tags of the node that it revokes.
     Replace { name: SmolStr },
@@ -68,6 +75,7 @@ pub enum WriteScope {
     /// `Policy`, for the rules of one part.
     #[display("policy:{_0}")]
     PolicyPart(PartName),
+    Diagnose,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

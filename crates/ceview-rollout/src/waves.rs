@@ -19,8 +19,7 @@ const MAX_WAVE_COST: usize = 250_000;
 const OWNER_COST: usize = 100;
 /// Bounds what a wave adds to the queue of each replica, and so to a rule change behind it.
 const MAX_RECIPIENTS_PER_REPLICA: usize = 2048;
-/// A request for keys loads the controllers like this many other updates, because of its answer.
-const REQUEST_WEIGHT: usize = 4;
+const MIN_REQUEST_WEIGHT: usize = 4;
 
 /// The owners whose records one generation edits.
 #[derive(Default)]
@@ -35,12 +34,23 @@ fn count_replicas(common: &Common) -> usize {
     common.members.iter_replica_loads().filter(|&(_, load)| load > 0).count().clamp(2, 16)
 }
 
+/// Returns how many other updates a request for keys counts as. The leader's one interface sends each
+/// answer to every follower, so the requests that may be unanswered do not grow with their number.
+fn get_request_weight(common: &Common) -> usize {
+    MIN_REQUEST_WEIGHT.max(count_replicas(common) - 1)
+}
+
 fn get_max_recipient_count(common: &Common) -> usize {
+    common
+        .version
+        .limit_slice(Behavior::PacedWaves, MAX_RECIPIENTS_PER_REPLICA * count_replicas(common))
+}
+
+pub(crate) fn has_single_node_waves() -> bool {
     #[cfg(feature = "gate-mutation")]
-    if HAS_SINGLE_NODE_WAVES.get() {
-        return 1;
-    }
-    MAX_RECIPIENTS_PER_REPLICA * count_replicas(common)
+    return HAS_SINGLE_NODE_WAVES.get();
+    #[cfg(not(feature = "gate-mutation"))]
+    false
 }
 
 /// Takes the next wave from `ready`. It drops nodes that `is_eligible` rejects, as it meets them.
@@ -66,7 +76,7 @@ pub(crate) fn take_request_wave(ready: &mut RoaringBitmap, common: &Common) -> R
     if !common.version.supports(Behavior::PacedWaves) {
         return std::mem::take(ready);
     }
-    let max_count = get_max_recipient_count(common).div_ceil(REQUEST_WEIGHT);
+    let max_count = get_max_recipient_count(common).div_ceil(get_request_weight(common));
     let nodes = ready.iter().take(max_count).collect();
     *ready -= &nodes;
     nodes
@@ -97,7 +107,8 @@ thread_local! {
     static HAS_SINGLE_NODE_WAVES: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
-/// Limits each wave on the calling thread to one node, so that a mesh of two has several in a step.
+/// Limits each wave, and each slice of other work, on the calling thread to one node, so that a mesh of
+/// two has several in a step.
 #[cfg(feature = "gate-mutation")]
 pub fn set_single_node_waves(is_enabled: bool) {
     HAS_SINGLE_NODE_WAVES.set(is_enabled);

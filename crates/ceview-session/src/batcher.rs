@@ -5,17 +5,21 @@
 //! Acknowledgements commute, so while that one commits they can leave in batches of their own. An
 //! acknowledgement and another report of the same node keep their order, unless
 //! [`Report::commutes_with_acks`].
+//!
+//! The key offers that exceed one command go into further **parts** of the same batch. The parts have
+//! its sequence number and no node in common, so they are in flight together and commit in any order.
 
 mod ack_lane;
 mod item_queue;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
 use ceview_rollout::{
     Behavior, Command, Enrollment, FormatVersion, Refusal, ReplicaId, Reply, Report, group_reports,
 };
+use foldhash::HashSet;
 
 use self::ack_lane::AckLane;
 use self::item_queue::{ItemQueue, NodeCounts};
@@ -23,12 +27,28 @@ use crate::work_limit::{ApplyDelay, WorkLimit, is_cluster_overloaded};
 
 /// Caps the rate of batches of each kind, which would otherwise take CPU from fan-out.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// Every replica applies the entries of all, so the interval grows by this for each beyond the fifth.
+const BATCH_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(3);
 /// An empty batch at this interval keeps this replica's nodes live.
 pub(crate) const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than an election, so that a failover moves no node that it does not have to.
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(3500);
 /// In the unit of [`Report::estimate_cost`].
 const ENROLLMENT_COST: usize = 8;
+
+/// A replica that commits in 100 ms then takes 40,000 key offers a second (`journal/wave-credit.md`).
+const MAX_PART_COUNT: usize = 4;
+
+/// Returns the least time between two batches. An entry has a fixed cost, so replicas that are behind
+/// catch up on fewer, larger ones. The median leaves out a replica that is broken.
+fn compute_batch_interval(delays: &[ApplyDelay]) -> Duration {
+    let mut sorted = Vec::from_iter(delays.iter().map(|it| it.delay));
+    sorted.sort_unstable();
+    let median = sorted.get(sorted.len() / 2).copied().unwrap_or_default();
+    let extra_count = delays.len().saturating_sub(5) as u32;
+    let base = MIN_BATCH_INTERVAL + BATCH_INTERVAL_PER_REPLICA * extra_count;
+    base.max(median / 2).min(MAX_BATCH_INTERVAL)
+}
 
 #[derive(Debug)]
 pub enum BatchItem {
@@ -41,6 +61,14 @@ impl BatchItem {
         match self {
             Self::Report(_, report) => report.estimate_cost(),
             Self::Enrollment(_) => ENROLLMENT_COST,
+        }
+    }
+
+    fn get_offering_node(&self) -> Option<NodeId> {
+        if let &Self::Report(node_id, Report::OfferKeys { .. }) = self {
+            Some(node_id)
+        } else {
+            None
         }
     }
 
@@ -90,8 +118,8 @@ pub struct Batcher<Waiter> {
     ordered_nodes: NodeCounts,
     /// The commands of the current ordered batch that are not proposed yet.
     commands: VecDeque<(Command, OrderedCommand<Waiter>)>,
-    /// The ordered command in flight, and when its timeout started.
-    in_flight: Option<(Instant, OrderedCommand<Waiter>)>,
+    /// The ordered commands in flight, and when their timeout started. Several are parts of one batch.
+    in_flight: Option<(Instant, BTreeMap<BatchId, OrderedCommand<Waiter>>)>,
     /// The earliest start of the next batch, and the latest.
     next_batch_times: (Instant, Instant),
     health: Health,
@@ -109,7 +137,7 @@ impl<Waiter> Batcher<Waiter> {
             version: FormatVersion::V5,
             are_acks_urgent: false,
             items: ItemQueue::new(),
-            acks: AckLane::new(now),
+            acks: AckLane::new(now, MIN_BATCH_INTERVAL),
             ordered_nodes: NodeCounts::default(),
             commands: VecDeque::new(),
             in_flight: None,
@@ -137,7 +165,14 @@ impl<Waiter> Batcher<Waiter> {
     /// Returns whether the queue fills the next ordered batch. That takes `MAX_ITEM_COUNT` of the
     /// cheapest items and fewer of the others, so that no batch delays a rule change for long (R23).
     pub fn has_full_batch(&self) -> bool {
-        self.items.cost() >= Self::MAX_ITEM_COUNT
+        let offer_cost = self.items.offer_cost();
+        self.items.cost() - offer_cost + offer_cost / self.get_max_part_count()
+            >= Self::MAX_ITEM_COUNT
+    }
+
+    /// At state version 5 no credit limits the offers that wait for the leader's interface.
+    fn get_max_part_count(&self) -> usize {
+        if self.version.supports(Behavior::PacedWaves) { MAX_PART_COUNT } else { 1 }
     }
 
     /// Queues `report` if it is an acknowledgement that needs no room in an ordered batch, and returns
@@ -199,11 +234,14 @@ impl<Waiter> Batcher<Waiter> {
 
     fn poll_ordered_command(&mut self, now: Instant) -> Option<Command> {
         let is_due = self.get_ordered_timeout().is_some_and(|time| time <= now);
-        if self.in_flight.is_some() {
+        if let Some((_, parts)) = &mut self.in_flight {
             if is_due {
                 self.health = Health::Stalled;
             }
-            return None;
+            let (command, part) =
+                self.commands.pop_front_if(|it| !matches!(it.0, Command::Enroll(_)))?;
+            parts.insert(self.next_id, part);
+            return Some(command);
         }
         // A process that was paused has heard no node meanwhile, as if it had stalled.
         if let Health::Committing { since } = &mut self.health
@@ -215,12 +253,13 @@ impl<Waiter> Batcher<Waiter> {
             self.start_batch(now);
         }
         let (command, ordered) = self.commands.pop_front()?;
-        self.in_flight = Some((now, ordered));
+        self.in_flight = Some((now, [(self.next_id, ordered)].into()));
         Some(command)
     }
 
     /// Takes the delays of the controllers that answer, every [`WorkLimit::INTERVAL`].
     pub fn handle_apply_delays(&mut self, delays: &[ApplyDelay], now: Instant) {
+        self.acks.interval = compute_batch_interval(delays);
         self.work_limit.handle_delays(delays, now);
         if is_cluster_overloaded(delays) {
             self.record_cluster_delay(now);
@@ -246,8 +285,9 @@ impl<Waiter> Batcher<Waiter> {
         if self.health == Health::Stalled {
             self.health = Health::Committing { since: now };
         }
-        let (_, OrderedCommand { waiters, ordered_nodes }) =
-            self.in_flight.take().expect("a command is in flight");
+        let ordered = self.in_flight.as_mut().and_then(|(_, parts)| parts.remove(&id));
+        let OrderedCommand { waiters, ordered_nodes } = ordered.expect("the command is in flight");
+        self.in_flight.take_if(|(_, parts)| parts.is_empty());
         ordered_nodes.into_iter().for_each(|node_id| self.ordered_nodes.remove(node_id));
         let results = if let Reply::Enrolled(results) = reply { results } else { Vec::new() };
         let outcomes = results.into_iter().map(|it| it.map(drop)).chain(std::iter::repeat(Ok(())));
@@ -258,8 +298,8 @@ impl<Waiter> Batcher<Waiter> {
         let (mut reports, mut report_waiters) = (Vec::new(), Vec::new());
         let (mut enrollments, mut enrollment_waiters) = (Vec::new(), Vec::new());
         let (mut ordered_nodes, mut cost) = (Vec::new(), 0);
-        let max_cost = self.work_limit.get_allowance(now).min(Self::MAX_ITEM_COUNT);
-        while cost < max_cost
+        let allowance = self.work_limit.get_allowance(now);
+        while cost < allowance.min(Self::MAX_ITEM_COUNT)
             && let Some((item, waiter)) = self.items.pop_item()
         {
             cost += item.estimate_cost();
@@ -275,6 +315,14 @@ impl<Waiter> Batcher<Waiter> {
                 }
             }
         }
+        let mut offer_parts = Vec::new();
+        if self.items.peek_offer().is_some() {
+            let mut nodes = HashSet::from_iter(reports.iter().map(|report| report.0));
+            offer_parts.extend(
+                (1..self.get_max_part_count())
+                    .map_while(|_| self.take_offer_part(&mut nodes, &mut cost, allowance)),
+            );
+        }
         self.work_limit.record_batch(cost, now);
         let (replica, sequence) = (self.replica, self.next_sequence);
         let command = if self.version.supports(Behavior::ReportSets) {
@@ -285,12 +333,39 @@ impl<Waiter> Batcher<Waiter> {
         };
         self.commands
             .push_back((command, OrderedCommand { waiters: report_waiters, ordered_nodes }));
+        self.commands.extend(offer_parts);
         if !enrollments.is_empty() {
             let ordered = OrderedCommand { waiters: enrollment_waiters, ordered_nodes: Vec::new() };
             self.commands.push_back((Command::Enroll(enrollments), ordered));
         }
         self.next_sequence += 1;
-        self.next_batch_times = (now + MIN_BATCH_INTERVAL, now + MAX_BATCH_INTERVAL);
+        self.next_batch_times = (now + self.acks.interval, now + MAX_BATCH_INTERVAL);
+    }
+
+    /// Takes the offers at the front of the queue, up to the first of a node in `nodes`. It adds to
+    /// `nodes` and `cost`, which are those of the batch so far.
+    fn take_offer_part(
+        &mut self,
+        nodes: &mut HashSet<NodeId>,
+        cost: &mut usize,
+        allowance: usize,
+    ) -> Option<(Command, OrderedCommand<Waiter>)> {
+        let max_cost = allowance.min(*cost + Self::MAX_ITEM_COUNT);
+        let (mut reports, mut waiters) = (Vec::new(), Vec::new());
+        while *cost < max_cost
+            && self.items.peek_offer().is_some_and(|node_id| nodes.insert(node_id))
+            && let Some((BatchItem::Report(node_id, report), waiter)) = self.items.pop_item()
+        {
+            *cost += report.estimate_cost();
+            reports.push((node_id, report));
+            waiters.extend(waiter.map(Some));
+        }
+        (!reports.is_empty()).then(|| {
+            let (replica, sequence, reports) =
+                (self.replica, self.next_sequence, group_reports(reports));
+            let command = Command::ReportSets { replica, sequence, acks: Vec::new(), reports };
+            (command, OrderedCommand { waiters, ordered_nodes: Vec::new() })
+        })
     }
 }
 

@@ -258,7 +258,8 @@ impl CheckRequester {
         if self.checked.1.is_some_and(|time| now < time + MIN_LATE_ACK_INTERVAL) {
             return;
         }
-        let is_urgent = |kind| matches!(kind, ChangeKind::Policy | ChangeKind::Revocation);
+        let is_urgent =
+            |kind| matches!(kind, ChangeKind::Policy | ChangeKind::Revocation | ChangeKind::Access);
         // A change can complete past a silent node, so the open ones are not enough.
         let newest = mesh.iter_changes().rev().take(MAX_RECENT_CHANGE_COUNT);
         let generations = (newest.chain(mesh.iter_open_changes()))

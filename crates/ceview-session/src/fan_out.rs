@@ -1,23 +1,28 @@
 //! Decides which connections send next: rule changes first, transitions last, and no faster than
 //! the interface carries their packets (R31, R32).
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
 use ceview_rollout::Notice;
+use foldhash::HashMap;
 
 use crate::mailbox::Priority;
 use crate::pacer::Pacer;
 use crate::packet_count::PacketCounter;
-use crate::{Mailbox, Receipt};
+use crate::{Mailbox, Receipt, prefetch_shared, prefetch_waker};
 
 /// The most packets that may be in the interface's queue, which commonly holds 1,000. The
 /// remainder is for Raft, and for the TCP ACKs that the previous burst still causes.
 const WINDOW: f64 = 600.0;
 /// The part of the window that a transition may fill, which is what a rule change waits behind.
 const TRANSITION_WINDOW: f64 = 450.0;
+
+/// How many mailboxes of a proxy are loaded ahead of the one that is being released.
+const PREFETCH_COUNT: usize = 16;
 
 enum Entry {
     Direct(Arc<Mailbox>),
@@ -44,19 +49,28 @@ impl Queue {
         group.push_back(mailbox);
     }
 
-    fn pop_mailbox(&mut self) -> Option<Arc<Mailbox>> {
-        let proxy_id = match self.order.pop_front()? {
-            Entry::Direct(mailbox) => return Some(mailbox),
-            Entry::Proxy(proxy_id) => proxy_id,
+    /// Passes the mailboxes of the first entry to `release`, until that returns false. Returns whether
+    /// there was an entry.
+    fn release_entry(&mut self, mut release: impl FnMut(&Mailbox) -> bool) -> bool {
+        let proxy_id = match self.order.pop_front() {
+            None => return false,
+            Some(Entry::Direct(mailbox)) => {
+                release(&mailbox);
+                return true;
+            }
+            Some(Entry::Proxy(proxy_id)) => proxy_id,
         };
-        let group = self.proxied.get_mut(&proxy_id).expect("a queued proxy has a group");
-        let mailbox = group.pop_front();
-        if group.is_empty() {
-            self.proxied.remove(&proxy_id);
-        } else {
+        let mut group = self.proxied.remove(&proxy_id).expect("a queued proxy has a group");
+        let prefetch_mailbox = |mailbox| prefetch_shared(Arc::as_ptr(mailbox));
+        group.iter().take(PREFETCH_COUNT).for_each(prefetch_mailbox);
+        while group.pop_front().is_some_and(|mailbox| release(&mailbox)) {
+            group.get(PREFETCH_COUNT - 1).inspect(|next| prefetch_shared(Arc::as_ptr(next)));
+        }
+        if !group.is_empty() {
+            self.proxied.insert(proxy_id, group);
             self.order.push_front(Entry::Proxy(proxy_id));
         }
-        mailbox
+        true
     }
 }
 
@@ -115,15 +129,21 @@ impl FanOut {
         let windows =
             [WINDOW, WINDOW, if self.has_report_backlog { 0.0 } else { TRANSITION_WINDOW }];
         let mut queue_length = self.pacer.estimate_queue_length(now);
-        let mut counter = PacketCounter::default();
+        let (mut counter, mut wakers) = (PacketCounter::default(), Vec::new());
         for (queue, window) in self.queues.iter_mut().zip(windows) {
             while queue_length < window
-                && let Some(mailbox) = queue.pop_mailbox()
+                && queue.release_entry(|mailbox| {
+                    let waker =
+                        mailbox.release(self.paces_loopback, &mut counter, |packet_count| {
+                            queue_length += packet_count;
+                            self.pacer.record_sent(packet_count, now)
+                        });
+                    wakers.extend(waker.inspect(prefetch_waker));
+                    queue_length < window
+                })
             {
-                mailbox.release(self.paces_loopback, &mut counter, |packet_count| {
-                    queue_length += packet_count;
-                    self.pacer.record_sent(packet_count, now)
-                });
+                // The task of a proxy then finds all its sessions ready, and seals one frame.
+                wakers.drain(..).for_each(Waker::wake);
             }
         }
     }

@@ -5,8 +5,10 @@
 //! Notices reach a connection through its [`Mailbox`], which the replica's [`FanOut`] releases.
 //! The controller and the simulation drive the same types.
 
+mod admission_pacer;
 mod batcher;
 mod capacity;
+mod check_request_limit;
 mod check_requester;
 mod chunks;
 mod connection;
@@ -15,6 +17,7 @@ mod mailbox;
 mod negotiation;
 mod pacer;
 mod packet_count;
+mod prefetch;
 mod proxy_directory;
 mod proxy_watch;
 mod redirects;
@@ -22,8 +25,10 @@ mod route;
 mod uplink_moves;
 mod work_limit;
 
+pub use admission_pacer::{AdmissionPacer, InterfaceState};
 pub use batcher::{BatchId, BatchItem, Batcher, Health};
 pub use capacity::{ConnectionLoad, count_excess_connections};
+pub use check_request_limit::CheckRequestLimit;
 pub use check_requester::{AddressedCheckRequest, CheckRequester};
 pub use chunks::ChunkStore;
 pub use connection::{CloseReason, Connection, OfflineTimer, ReplicaStatus, SendProgress};
@@ -31,6 +36,7 @@ pub use fan_out::FanOut;
 pub use mailbox::{Mailbox, MailboxClosed, UsageSupport};
 pub use negotiation::{Negotiation, NegotiationStep};
 pub use pacer::{Receipt, ReceiptId};
+pub use prefetch::{prefetch_bytes, prefetch_shared, prefetch_waker};
 pub use proxy_directory::ProxyDirectory;
 pub use proxy_watch::{ProxyWatch, UplinkEnd};
 pub use redirects::Redirects;

@@ -4,7 +4,7 @@ use std::task::{Poll, Waker};
 
 use ceview_model::{KeyStep, Keys, NodeId, Operation};
 use ceview_rollout::Notice;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 use crate::packet_count::PacketCounter;
 use crate::{ReceiptId, Route};
@@ -20,7 +20,12 @@ pub(crate) enum Priority {
 
 impl From<&Notice> for Priority {
     fn from(notice: &Notice) -> Self {
-        let Notice::Delta { delta, .. } = notice else { return Self::Other };
+        let delta = match notice {
+            Notice::Delta { delta, .. } => delta,
+            // A renumber starts with these, for every node. They must not take its step past the backlog.
+            Notice::Ranges(_) | Notice::Exclusions(_) => return Self::Transition,
+            _ => return Self::Other,
+        };
         let classify = |operation: &Operation| match operation {
             Operation::AddPeer(_) => Self::Other,
             _ if operation.is_transition_step() => Self::Transition,
@@ -33,6 +38,10 @@ impl From<&Notice> for Priority {
         delta.iter().map(classify).min().unwrap_or(Self::Other)
     }
 }
+
+/// What a request for keys counts for its answer, which is verified and copied to every follower. Those
+/// of a whole fleet at once would delay the next rule change.
+const OFFER_BYTES: usize = 215;
 
 /// A connection this far behind is closed. Its node loses nothing, because it can replay.
 /// One batch can bring a hub a notice for each of its peers, so the limit is above that count.
@@ -91,7 +100,7 @@ impl Mailbox {
         Self { proxy_id, is_paced, inner: Mutex::default() }
     }
 
-    pub(crate) fn get_proxy_id(&self) -> Option<NodeId> {
+    pub fn get_proxy_id(&self) -> Option<NodeId> {
         self.proxy_id
     }
 
@@ -116,31 +125,28 @@ impl Mailbox {
         true
     }
 
-    /// Wakes the connection, unless it has taken its notices meanwhile. `record_sent` gets the
-    /// number of packets that they will take.
+    /// Returns the connection's waker, unless it has taken its notices meanwhile. `record_sent` gets
+    /// the number of packets that they will take.
     pub(crate) fn release(
         &self,
         paces_loopback: bool,
         counter: &mut PacketCounter,
         record_sent: impl FnOnce(f64) -> ReceiptId,
-    ) {
+    ) -> Option<Waker> {
         let mut inner = self.inner.lock();
-        let Pacing::Waiting(priority) = inner.pacing else { return };
-        // Each answer to a request for keys is verified, and copied to every follower. Those of a
-        // whole fleet at once would delay the next rule change.
+        let Pacing::Waiting(priority) = inner.pacing else { return None };
         let awaits_offer =
             priority == Priority::Transition && inner.notices.iter().any(is_key_request);
-        let proxy_id = self.proxy_id.filter(|_| !awaits_offer);
-        let receipt_id = ((self.is_paced || paces_loopback) && inner.byte_count > 0).then(|| {
-            let is_shared = inner.has_records && proxy_id.is_some();
+        let byte_count = inner.byte_count + if awaits_offer { OFFER_BYTES } else { 0 };
+        let receipt_id = ((self.is_paced || paces_loopback) && byte_count > 0).then(|| {
+            let proxy_id = self.proxy_id;
+            let is_shared = inner.has_records && proxy_id.is_some() && !awaits_offer;
             let packet_count =
                 is_shared.then(|| counter.add_record(proxy_id, &inner.notices)).flatten();
-            record_sent(
-                packet_count.unwrap_or_else(|| counter.add_message(proxy_id, inner.byte_count)),
-            )
+            record_sent(packet_count.unwrap_or_else(|| counter.add_message(proxy_id, byte_count)))
         });
         inner.pacing = Pacing::Released(receipt_id);
-        wake_connection(inner);
+        inner.waker.take()
     }
 
     /// Tells the pacer that the session's updates go into shared frames.
@@ -163,7 +169,9 @@ impl Mailbox {
         let mut inner = self.inner.lock();
         inner.notices = Vec::new();
         inner.closed = inner.closed.filter(|&it| it == MailboxClosed::Superseded).or(Some(reason));
-        wake_connection(inner);
+        let waker = inner.waker.take();
+        drop(inner);
+        waker.into_iter().for_each(Waker::wake);
     }
 
     /// Moves the queued notices into `notices`, which must be empty. Returns what the node's
@@ -220,12 +228,6 @@ impl Inner {
     }
 }
 
-fn wake_connection(mut inner: MutexGuard<'_, Inner>) {
-    let waker = inner.waker.take();
-    drop(inner);
-    waker.into_iter().for_each(Waker::wake);
-}
-
 fn is_key_request(notice: &Notice) -> bool {
     matches!(notice, Notice::Delta { delta, .. } if matches!(delta[..], [Operation::SetKeyRequest(Some(_))]))
 }
@@ -243,7 +245,7 @@ fn estimate_byte_count(notice: &Notice) -> usize {
 pub(crate) fn estimate_delta_bytes(delta: &[Operation], has_key_steps: bool) -> usize {
     let estimate_operation = |operation: &Operation| match operation {
         Operation::EditRules(delta) => 40 * (delta.added.len() + delta.removed.len()),
-        Operation::AddPeer(_) => 120,
+        Operation::AddPeer(_) | Operation::EditAccess(_) => 120,
         Operation::SetKeys(..) if !has_key_steps => 70,
         Operation::SetIdentity(..) => 70,
         Operation::SetKeys(_, keys) if matches!(**keys, Keys::Accepting { .. }) => 37,

@@ -144,7 +144,12 @@ mod tests {
             .map(|proxy| {
                 (
                     NodeId(proxy.0),
-                    Arc::new(Identity { name: proxy.1.into(), tags: Vec::new(), user: None }),
+                    Arc::new(Identity {
+                        name: proxy.1.into(),
+                        tags: Vec::new(),
+                        user: None,
+                        site: None,
+                    }),
                 )
             })
             .collect();

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
-use ceview_proxy::RemoteStatus;
+use ceview_proxy::{RemoteStatus, compute_extra_timeout};
 
 use crate::{ProxyDirectory, ProxyRoute, Redirects};
 
@@ -28,12 +28,23 @@ pub struct ProxyWatch {
     checks_at: Instant,
     /// The earliest time of the next check requests.
     check_requests_at: Instant,
+    ping_tolerance: Duration,
 }
 
 impl ProxyWatch {
     pub fn new(route: ProxyRoute) -> Self {
         let now = route.opened_at;
-        Self { route, checks_at: now + MAX_CHECK_INTERVAL, check_requests_at: now }
+        Self {
+            route,
+            checks_at: now + MAX_CHECK_INTERVAL,
+            check_requests_at: now,
+            ping_tolerance: PING_TOLERANCE,
+        }
+    }
+
+    /// Takes what the replica asks of its proxies.
+    pub fn set_min_ping_interval(&mut self, interval: Duration) {
+        self.ping_tolerance = PING_TOLERANCE + compute_extra_timeout(interval);
     }
 
     pub fn poll_timeout(&self) -> Instant {
@@ -59,7 +70,7 @@ impl ProxyWatch {
         }
         let due_at = remote.last_received_at
             + remote.ping_interval.unwrap_or(SILENCE_TIMEOUT)
-            + PING_TOLERANCE;
+            + self.ping_tolerance;
         let latest = now + MAX_CHECK_INTERVAL;
         self.checks_at = if due_at > now { due_at.min(latest) } else { latest };
         let is_silent = has_sessions && now >= due_at.max(self.check_requests_at);

@@ -54,12 +54,8 @@ impl Redirects {
 
     pub fn new(replica: ReplicaId, mesh: &Mesh) -> Self {
         // A replica that has failed stays in the state, without nodes, until `replica_timeout`.
-        let mut loads = BTreeMap::from_iter(mesh.iter_reporting_replicas().map(|id| (id, [0; 2])));
-        for node in mesh.iter_nodes() {
-            if let Some(counts) = node.replica.and_then(|id| loads.get_mut(&id)) {
-                counts[usize::from(node.path.proxy_id.is_some())] += 1;
-            }
-        }
+        let loads = mesh.iter_reporting_replicas().map(|id| (id, mesh.count_sessions(id)));
+        let loads = BTreeMap::from_iter(loads);
         let [direct, proxied] =
             [0, 1].map(|index| Vec::from_iter(loads.iter().map(|(&id, it)| (id, it[index]))));
         let uplink_moves = UplinkMoves::new(replica, &proxied);

@@ -4,7 +4,10 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use ceview_sim::simulation::{Coverage, run_seed, run_seed_with_parts};
+use ceview_sim::simulation::{
+    Coverage, run_seed, run_seed_with_access, run_seed_with_parts, run_seed_with_sites,
+    run_seed_with_stages,
+};
 use clap::Parser;
 
 #[global_allocator]
@@ -24,11 +27,24 @@ struct Arguments {
     /// Spreads the rule changes over several parts of the policy.
     #[arg(long)]
     parts: bool,
+    /// Also grants and revokes access.
+    #[arg(long, conflicts_with = "parts")]
+    access: bool,
+    /// Like `--parts`, and also moves nodes between sites.
+    #[arg(long, conflicts_with = "access")]
+    sites: bool,
+    /// Stages some rule changes, and leaves some unconfirmed.
+    #[arg(long, conflicts_with_all = ["parts", "access", "sites"])]
+    stages: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, thread_count, trace, parts } = Arguments::parse();
+    let Arguments { first_seed, seed_count, thread_count, trace, parts, access, sites, stages } =
+        Arguments::parse();
     let run_seed = if parts { run_seed_with_parts } else { run_seed };
+    let run_seed = if access { run_seed_with_access } else { run_seed };
+    let run_seed = if sites { run_seed_with_sites } else { run_seed };
+    let run_seed = if stages { run_seed_with_stages } else { run_seed };
     let (next_index, failure_count, started_at) =
         (AtomicU64::new(0), AtomicU64::new(0), Instant::now());
     let run_index = |index: u64| {

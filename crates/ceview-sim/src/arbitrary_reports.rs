@@ -96,6 +96,7 @@ impl Generator {
                 is_overlapping: self.sample_range(4) == 0,
                 is_serial: self.sample_range(2) == 0,
                 part: 0,
+                ..RuleChange::default()
             }),
             3 => Operation::ChangeRules(RuleChange::from_grants([Grant::between(slot, other, 1)])),
             4 => Operation::Renumber("10.20.0.0/29".parse().unwrap()),

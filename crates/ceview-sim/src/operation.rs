@@ -7,8 +7,8 @@ use ceview_model::control::IdentityProof;
 use ceview_model::{AddressReport, Addresses, Binding, InterfaceReport, Listener, TCP};
 use ceview_node::KeyPair;
 use ceview_rollout::{
-    Action, ChangeKind, Command, Mesh, NodeSelection, PartName, PolicyRequest, RenumberRequest,
-    Report, Request, Settings, Token, TokenHash, TokenScope,
+    AccessRequest, Action, ChangeKind, Command, Mesh, NodeSelection, PartName, PolicyRequest,
+    RenumberRequest, Report, Request, Settings, Token, TokenHash, TokenScope,
 };
 use ipnet::Ipv4Net;
 
@@ -27,6 +27,13 @@ pub enum Operation {
     /// Takes one node of the open renumber back, or all of them.
     Revert(Option<Slot>),
     ApproveRetire,
+    /// Puts one node, or all of them, on the new or the old version of the oldest staged rule change.
+    MoveStage {
+        slot: Option<Slot>,
+        is_advanced: bool,
+    },
+    /// Confirms the oldest staged rule change.
+    Confirm,
     /// The node reports where its service listens.
     SetService(Slot, ServiceState),
     /// The node reports an interface of an old mesh.
@@ -39,6 +46,9 @@ pub enum Operation {
     Abort(ChangeKind),
     /// Starts the oldest queued rule change, although removed flows can pass.
     StartQueued,
+    GrantAccess(crate::Grant, Duration),
+    /// Revokes the oldest active access grant.
+    RevokeAccess,
     Revoke(Slot),
     ConfirmDown(Slot),
     Other(Action),
@@ -83,6 +93,7 @@ impl Operation {
                 user: None,
                 remaining_uses: None,
                 allows_other_names: true,
+                site: None,
             };
             Self::create_token(get_token_secret(tag), scope)
         });
@@ -92,7 +103,8 @@ impl Operation {
     }
 
     pub(crate) fn create_token(secret: [u8; 32], scope: TokenScope) -> Self {
-        let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+        let token =
+            Token { scope, expires_unix_ms: None, is_revoked: false, ephemeral_lease: None };
         Self::Other(Action::CreateToken { hash: TokenHash::from_secret(&secret), token })
     }
 
@@ -130,6 +142,8 @@ impl Operation {
                 .map(|it| it.id)
                 .or(mesh.get_open_adoption_id())
         };
+        let find_stage =
+            || Some(mesh.iter_open_changes().find(|it| mesh.summarize_stage(it).is_some())?.id);
         let part = format_part(self.get_rule_change().map_or(0, |change| change.part));
         let Ok(mesh) = &mesh.select_part(&part) else {
             return Self::create_part(part).to_command(mesh, idempotency_key, deadline);
@@ -144,6 +158,10 @@ impl Operation {
                     retags,
                     is_overlapping,
                     is_serial: change.is_serial,
+                    staging: ceview_rollout::Staging {
+                        is_staged: change.is_staged,
+                        revert_after: change.revert_after,
+                    },
                     deadline,
                     ..PolicyRequest::default()
                 })
@@ -155,6 +173,13 @@ impl Operation {
             Self::Revert(slot) => {
                 Action::Revert { id: find_renumber()?, selection: select_nodes(*slot) }
             }
+            &Self::MoveStage { slot, is_advanced: true } => {
+                Action::Advance { id: find_stage()?, selection: select_nodes(slot) }
+            }
+            &Self::MoveStage { slot, is_advanced: false } => {
+                Action::Revert { id: find_stage()?, selection: select_nodes(slot) }
+            }
+            Self::Confirm => Action::Confirm(find_stage()?),
             Self::ApproveRetire => Action::ApproveRetire(find_renumber()?),
             &Self::SetService(slot, state) => return report_service(mesh, slot, state),
             &Self::ReportLegacyInterface(slot) => {
@@ -174,6 +199,15 @@ impl Operation {
             Self::StartQueued => {
                 Action::StartChange(mesh.iter_open_changes().find(|it| it.generation.is_none())?.id)
             }
+            Self::GrantAccess(grant, duration) => Action::GrantAccess(Box::new(AccessRequest {
+                source: mesh.parse_grant_source(&grant.source.format()).ok()?,
+                destination: mesh.parse_grant_destination(&grant.destination.format()).ok()?,
+                services: Mesh::parse_grant_services(&[format!("udp:{}", grant.port)]).ok()?,
+                duration: *duration,
+                part: PartName::MAIN,
+                basis: None,
+            })),
+            Self::RevokeAccess => Action::RevokeAccess(mesh.iter_active_grants().next()?.grant.id),
             Self::Revoke(slot) => Action::Revoke(format_name(*slot)),
             Self::ConfirmDown(slot) => Action::ConfirmDown(format_name(*slot)),
             Self::Other(action) => action.clone(),

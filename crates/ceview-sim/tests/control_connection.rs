@@ -837,3 +837,18 @@ fn a_metered_node_without_check_requests_stays_live_after_a_route_loss() {
     simulation.operate(Operation::ChangeRules(change), None).unwrap();
     simulation.run_for(15 * SECOND).unwrap();
 }
+
+/// A known issue: see `journal/bugs/metered-node-misses-prompts.md`.
+#[test]
+#[should_panic(expected = "has no fault, but is")]
+fn a_metered_node_that_restarts_behind_nat_in_a_long_outage_returns_with_the_majority() {
+    let mut simulation = start_mesh(5, |machine| {
+        (machine.is_metered, machine.attachment.is_behind_nat) = (true, true);
+    })
+    .unwrap();
+    let outage = 30 * MINUTE;
+    simulation.stop_controllers(outage.as_millis() as u64);
+    simulation.run_for(MINUTE).unwrap();
+    (0..5).for_each(|slot| simulation.crash_machine(slot, 1000));
+    simulation.run_for(outage).unwrap();
+}

@@ -1,7 +1,9 @@
 //! The quick configurations hold in every state, and fail without any one gate.
 
 use ceview_rollout::Gate;
-use ceview_sim::model_check::{check_configuration, list_quick_configurations};
+use ceview_sim::model_check::{
+    build_old_disk_queue, check_configuration, list_quick_configurations,
+};
 
 #[test]
 fn every_schedule_keeps_the_promises() {
@@ -25,7 +27,12 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::RemovedFlows => ("rules", "P2"),
             Gate::PreviousRuleChange => ("rules-serial", "P2"),
             Gate::SkippedRuleChanges => ("rules-queued-rollback", "P2"),
+            Gate::SiteMoves => ("sites-move", "R9"),
+            Gate::MovedParts => ("sites-move-part", "P2"),
+            Gate::SuspectedDisk => ("sites-old-disk", "R9"),
             Gate::PartQueue => ("parts", "P2"),
+            Gate::StagedRules => ("stage", "P6"),
+            Gate::StagedDestination => ("stage", "passes both ends"),
             Gate::RetaggedParts => ("parts-retag", "P2"),
             Gate::AdmissionBarrier => ("rules-unreceived", "passes both ends"),
             Gate::StoppedNode => ("remove", "accepts the revoked"),
@@ -46,6 +53,8 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::EarlierInstance => ("rules-clone", "R9"),
             Gate::FirstInstance => ("rules-clone", "R28"),
             Gate::Fence | Gate::LatestLease => ("exact-clone", "R34"),
+            Gate::AccessCountdown => ("access-restart", "R39"),
+            Gate::WithdrawnAccess => ("access-retag", "no grant in force"),
             Gate::LostHistory => ("rules-restore", "R21"),
             Gate::Stage => ("addresses-staged", "R26"),
             Gate::Listeners | Gate::StoppedListener => ("addresses-listener", "R25"),
@@ -61,6 +70,8 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::ClientKey | Gate::FormerGateway => {
                 unreachable!("scenarios/devices.rs removes it")
             }
+            Gate::StagedSource => ("stage-before-removal", "a stage keeps"),
+            Gate::ReopenedFlows => ("stage-after-removal", "a stage keeps"),
             Gate::ControllerFailover => ("addresses-silent-controller", "R18"),
         };
         let configuration = configurations.iter().find(|it| it.name == name).unwrap();
@@ -82,4 +93,11 @@ fn an_adoption_needs_the_gate_of_dropped_peerings() {
     let counterexample =
         check_configuration(configuration, Some(Gate::DroppedPeering)).unwrap_err();
     assert!(counterexample.violation.to_string().contains("share no path"), "{counterexample}");
+}
+
+#[test]
+fn an_offline_start_from_an_old_disk_can_outlast_the_next_rule_change() {
+    let counterexample = check_configuration(&build_old_disk_queue(), None).unwrap_err();
+    println!("{counterexample}");
+    assert!(counterexample.violation.to_string().contains("P2"), "{counterexample}");
 }

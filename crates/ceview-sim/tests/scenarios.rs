@@ -1,11 +1,15 @@
 //! Scripted runs in virtual time. The simulation checks P1 to P6 at each step of them.
 
+#[path = "scenarios/access.rs"]
+mod access;
 #[path = "scenarios/devices.rs"]
 mod devices;
 #[path = "scenarios/fences.rs"]
 mod fences;
 #[path = "scenarios/queue.rs"]
 mod queue;
+#[path = "scenarios/stages.rs"]
+mod stages;
 
 use std::time::Duration;
 
@@ -529,6 +533,38 @@ fn takeovers_during_a_rotation_get_fresh_keys_and_keep_those_of_offline_peers() 
         simulation.converge(2 * MINUTE)?;
         simulation.run_for(5 * SECOND)?;
         assert_eq!(simulation.machines[SERVER].disk.header.keys.len(), 1);
+    }
+    Ok(())
+}
+
+/// The server has confirmed its new key, and still initiates from both when its tunnels return. The
+/// offline gateway delays the retirement. `old_keys.rs` has the check.
+#[test]
+fn tunnel_that_returns_after_both_confirmations_uses_the_new_key() -> Result<()> {
+    let mut simulation = start_mesh()?;
+    simulation.flows = vec![Flow::new(SERVER, SCANNER, 1)];
+    simulation.set_max_delay(100);
+    simulation.step_ms = 20;
+    for _ in 0..8 {
+        set_offline(&mut simulation, GATEWAY, true);
+        simulation.machines[SCANNER].block_tunnels(u64::MAX);
+        for slot in [SERVER, SCANNER] {
+            simulation.crash_machine(slot, 0);
+        }
+        simulation.run_for(12 * SECOND)?;
+        submit(&mut simulation, Operation::Rotate(Some(SERVER)), None)?;
+        let server_id = simulation.machines[SERVER].get_view().unwrap().local.id;
+        simulation.run_until(MINUTE, |simulation| {
+            let clients = [SERVER, SCANNER].map(|slot| simulation.machines[slot].get_client());
+            clients.iter().flatten().filter(|it| it.has_confirmed_keys(server_id)).count() == 2
+        })?;
+        simulation.run_for(SECOND)?;
+        let now_ms = simulation.now_ms();
+        simulation.machines[SCANNER].block_tunnels(now_ms);
+        simulation.run_for(3 * SECOND)?;
+        assert!(simulation.flows[0].last_delivered_ms > Some(now_ms));
+        set_offline(&mut simulation, GATEWAY, false);
+        simulation.converge(MINUTE)?;
     }
     Ok(())
 }

@@ -1,11 +1,16 @@
 //! The quick set of seeds. `examples/simulate.rs` runs larger sets.
 
 use ceview_rollout::Gate;
-use ceview_sim::simulation::{Coverage, run_seed, run_seed_with_parts};
+use ceview_sim::simulation::{
+    Coverage, run_seed, run_seed_beside_stage, run_seed_with_access, run_seed_with_parts,
+    run_seed_with_sites, run_seed_with_stages,
+};
 
 const THREAD_COUNT: u64 = 8;
 const SEED_COUNT: u64 = 400;
 const PART_SEED_COUNT: u64 = 80;
+const ACCESS_SEED_COUNT: u64 = 40;
+const SITE_SEED_COUNT: u64 = 40;
 
 fn check_seed(seed: u64) -> Coverage {
     run_seed(seed, false).unwrap_or_else(|error| panic!("seed={seed}: {error:#}"))
@@ -58,4 +63,49 @@ fn seeds_with_parts_keep_the_promises() {
     };
     let coverage: Coverage = (0..PART_SEED_COUNT).map(check_seed).sum();
     assert!(coverage.rule_change_count >= 2 * PART_SEED_COUNT, "{coverage:?}");
+}
+
+#[test]
+fn seeds_with_access_grants_keep_the_promises_and_need_the_countdown() {
+    let check_seed = |seed| {
+        run_seed_with_access(seed, false).unwrap_or_else(|error| panic!("seed={seed}: {error:#}"))
+    };
+    let coverage: Coverage = (0..ACCESS_SEED_COUNT).map(check_seed).sum();
+    assert!(coverage.access_change_count >= 4 * ACCESS_SEED_COUNT, "{coverage:?}");
+    Gate::set_removed(Some(Gate::AccessCountdown));
+    assert!((0..ACCESS_SEED_COUNT).any(|seed| run_seed_with_access(seed, false).is_err()));
+}
+
+#[test]
+fn seeds_with_sites_keep_the_promises() {
+    let check_seed = |seed| {
+        run_seed_with_sites(seed, false).unwrap_or_else(|error| panic!("seed={seed}: {error:#}"))
+    };
+    let coverage: Coverage = (0..SITE_SEED_COUNT).map(check_seed).sum();
+    assert!(coverage.rule_change_count >= 2 * SITE_SEED_COUNT, "{coverage:?}");
+    Gate::set_removed(Some(Gate::SiteMoves));
+    assert!((0..SEED_COUNT).any(|seed| run_seed_with_sites(seed, false).is_err()));
+}
+
+#[test]
+fn seeds_with_stages_keep_the_promises_and_notice_a_removed_gate() {
+    let check_seed = |seed| {
+        run_seed_with_stages(seed, false).unwrap_or_else(|error| panic!("seed={seed}: {error:#}"))
+    };
+    let coverage: Coverage = (0..PART_SEED_COUNT).map(check_seed).sum();
+    let counts = [coverage.advance_count, coverage.revert_count, coverage.abort_count];
+    assert!(counts.iter().all(|&count| count >= 20), "{coverage:?}");
+    Gate::set_removed(Some(Gate::StagedRules));
+    assert!((0..PART_SEED_COUNT).any(|seed| run_seed_with_stages(seed, false).is_err()));
+}
+
+#[test]
+fn seeds_beside_a_stage_keep_the_promises_and_notice_a_removal_that_only_its_source_has_acknowledged()
+ {
+    for seed in 0..ACCESS_SEED_COUNT {
+        run_seed_beside_stage(seed, false).unwrap_or_else(|error| panic!("seed={seed}: {error:#}"));
+    }
+    Gate::set_removed(Some(Gate::StagedSource));
+    let error = (0..ACCESS_SEED_COUNT).find_map(|seed| run_seed_beside_stage(seed, false).err());
+    assert!(format!("{error:?}").contains("a stage keeps"), "{error:?}");
 }

@@ -1,7 +1,7 @@
 //! The state that the sockets and the driver share.
 
 use std::io::{self, ErrorKind};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,6 +63,23 @@ impl Stack {
         let local_addresses = &mut self.lock().local_addresses;
         local_addresses.clear();
         local_addresses.extend(addresses);
+    }
+
+    /// Selects none of `ports` for a new socket, because another stack on the same link uses them.
+    pub fn set_reserved_ports(&self, ports: impl IntoIterator<Item = u16>) {
+        let state = &mut *self.lock();
+        state.tcp.ports.reserved_ports = ports.into_iter().collect();
+        state.udp.ports.reserved_ports.clone_from(&state.tcp.ports.reserved_ports);
+    }
+
+    /// Lists the local and the remote end of each TCP connection that has not closed.
+    pub fn list_connections(&self) -> Vec<(SocketAddrV4, SocketAddrV4)> {
+        self.lock().tcp.list_connections()
+    }
+
+    /// Lists each bound UDP port, with the local address and the remote end of its [`crate::UdpFlow`]s.
+    pub fn list_udp_ports(&self) -> Vec<(u16, Vec<(Ipv4Addr, SocketAddrV4)>)> {
+        self.lock().udp.list_ports()
     }
 
     /// Returns the source address of a new flow to `destination`.

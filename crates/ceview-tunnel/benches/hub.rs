@@ -1,8 +1,9 @@
 //! Measures the CPU time of the data plane on one thread, without sockets.
 //!
-//! Usage: `cargo bench -p ceview-tunnel --bench hub -- [LEAF_COUNT] [--fences]`
+//! Usage: `cargo bench -p ceview-tunnel --bench hub -- [LEAF_COUNT] [--fences] [--flow-log]`
 //!
-//! With `--fences`, every node has a fence, as after a restore (R34).
+//! With `--fences`, every node has a fence, as after a restore (R34). With `--flow-log`, every
+//! node aggregates its flows.
 
 #[allow(dead_code, unused_imports, reason = "the benchmark uses a part of the module")]
 #[path = "../tests/data_plane/support/mod.rs"]
@@ -147,6 +148,9 @@ fn main() {
             Arc::make_mut(&mut peer.endpoints).fence = is_fence.then(|| token.into());
         }
         star.call(index, |plane, context| plane.set_fencing_token(context, token));
+        if std::env::args().any(|argument| argument == "--flow-log") {
+            star.network[index].data_plane.enable_flow_log([].into());
+        }
     }
     star.cpu_times = Default::default();
 

@@ -26,6 +26,15 @@ impl Directory {
         self.owners_by_address.get(&address) == Some(&None)
     }
 
+    pub fn iter_retired(&self) -> impl Iterator<Item = Ipv4Addr> {
+        self.owners_by_address.iter().filter(|(_, owner)| owner.is_none()).map(|(&it, _)| it)
+    }
+
+    /// Does nothing if `address` has an owner.
+    pub fn mark_retired(&mut self, address: Ipv4Addr) {
+        self.owners_by_address.entry(address).or_insert(None);
+    }
+
     /// Forgets the retired addresses, which a new renumber can assign again.
     pub fn forget_retired(&mut self) {
         self.owners_by_address.retain(|_, owner| owner.is_some());

@@ -42,7 +42,7 @@ pub struct FlowRefusal {
     pub reason: RefusalReason,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display)]
 pub enum RefusalReason {
     #[display("denied by policy")]
     DeniedByPolicy,

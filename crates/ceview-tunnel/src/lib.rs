@@ -10,6 +10,7 @@ mod directory;
 mod entropy;
 mod event;
 mod filter;
+mod flow_log;
 mod fragment;
 mod handshake;
 mod idle;
@@ -30,13 +31,14 @@ mod wire_samples;
 
 pub use ceview_wireguard::{PrivateKey, generate_secret};
 pub use context::{Config, Context};
-pub use data_plane::{DataPlane, DatagramBatch, DecryptedBatch, OldFlowScan};
+pub use data_plane::{DataPlane, DataPlaneSnapshot, DatagramBatch, DecryptedBatch, OldFlowScan};
 pub use entropy::Entropy;
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};
-pub use filter::{FlowClock, FlowWrite, HostConnections, StoredFlows};
+pub use filter::{FlowClock, FlowWrite, HostConnections, MirroredFlows, StoredFlows};
+pub use flow_log::{FlowBatch, FlowGroup, FlowLog, FlowNode, FlowRemote, FlowService, FlowTotals};
 pub use handshake::{ComputedHandshakes, HandshakeBatch, HandshakeClass};
 pub use output::{Output, PendingTransmit, StreamCommand, Transmit};
-pub use packet::{AddressAliases, DeviceMapping};
+pub use packet::{AddressAliases, DeviceMapping, MappingSnapshot};
 pub use shedding::{Backlog, LoadShedder};
 
 /// The overlay's MTU. A tunnel fragments the datagrams that its path may not carry.

@@ -6,7 +6,7 @@ use ceview_wireguard::{PrivateKey, Timestamp};
 use crate::HashMap;
 
 /// The two static keys of a session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct StaticKeys {
     pub local: WireguardKey,
     pub remote: WireguardKey,
@@ -49,6 +49,14 @@ impl LocalKeys {
     /// See [`Keys::list_intermediate`].
     pub fn list_intermediate(&self, local: &Keys) -> Vec<WireguardKey> {
         local.list_intermediate(self.0.iter().map(|key| key.private_key.public_key()))
+    }
+
+    /// Iterates over the newest timestamps that [`Self::accept_timestamp`] has recorded.
+    pub fn iter_timestamps(&self) -> impl Iterator<Item = (StaticKeys, Timestamp)> {
+        self.0.iter().flat_map(|key| {
+            let local = key.private_key.public_key();
+            key.timestamps.iter().map(move |(&remote, &it)| (StaticKeys { local, remote }, it))
+        })
     }
 
     /// Records the `timestamp` of an initiation. Returns false for a replay. Before the table grows,

@@ -61,7 +61,8 @@ impl Segments {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StreamCommand<'a> {
     /// Sends one frame, which may be dropped like a datagram. A node connects first if it has to.
-    Send(SocketAddr, &'a [u8]),
+    /// Frames with the same number are one flow, and keep their order.
+    Send(SocketAddr, &'a [u8], u64),
     Close(SocketAddr),
     /// Dials a successor while the connection stays in use. If that opens before another frame
     /// arrives, the driver switches to it, and reports the end of the connection.
@@ -69,8 +70,8 @@ pub enum StreamCommand<'a> {
 }
 
 enum StreamAction {
-    /// Has the range of the frame in `Output::stream_bytes`.
-    Send(Range<usize>),
+    /// Has the range of the frame in `Output::stream_bytes`, and its flow.
+    Send(Range<usize>, u64),
     Close,
     Replace,
 }
@@ -138,8 +139,8 @@ impl Output {
 
     pub fn iter_stream_commands(&self) -> impl Iterator<Item = StreamCommand<'_>> {
         self.stream_commands.iter().map(|&(remote, ref action)| match action {
-            StreamAction::Send(range) => {
-                StreamCommand::Send(remote, &self.stream_bytes.bytes[range.clone()])
+            StreamAction::Send(range, flow) => {
+                StreamCommand::Send(remote, &self.stream_bytes.bytes[range.clone()], *flow)
             }
             StreamAction::Close => StreamCommand::Close(remote),
             StreamAction::Replace => StreamCommand::Replace(remote),
@@ -247,16 +248,16 @@ impl Output {
     }
 
     /// Appends a relay frame of `size > 0` bytes, all of which the caller must overwrite.
-    pub(crate) fn append_frame(&mut self, hop: Hop, size: usize) -> &mut [u8] {
+    pub(crate) fn append_frame(&mut self, hop: Hop, size: usize, flow: u64) -> &mut [u8] {
         let Hop::Tls(remote) = hop else { return self.append_datagram(hop.get_address(), size) };
         let range = self.stream_bytes.reserve(size);
         self.stream_bytes.length = range.end;
-        self.stream_commands.push((remote, StreamAction::Send(range.clone())));
+        self.stream_commands.push((remote, StreamAction::Send(range.clone(), flow)));
         &mut self.stream_bytes.bytes[range]
     }
 
     pub(crate) fn send_frame(&mut self, hop: Hop, frame: &[u8]) {
-        self.append_frame(hop, frame.len()).copy_from_slice(frame);
+        self.append_frame(hop, frame.len(), 0).copy_from_slice(frame);
     }
 
     pub(crate) fn close_stream(&mut self, remote: SocketAddr) {

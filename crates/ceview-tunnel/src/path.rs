@@ -8,7 +8,7 @@ use crate::DropReason;
 
 /// The way to or from a peer. That of a received datagram is a claim that anyone can forge, with
 /// or without a relay. Only a cookie or the datagram's own authentication proves anything.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Path {
     Direct(SocketAddr),
     Relayed { relay: SocketAddr, peer_id: NodeId },

@@ -1,6 +1,7 @@
 //! The state that all tunnels on one socket share.
 
 use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
 use ceview_model::{FencingToken, NodeId, Peer};
@@ -11,6 +12,7 @@ use crate::entropy::RandomSource;
 use crate::fragment::{FRAGMENT_TYPE, HEADER_SIZE, Reassembler};
 use crate::handshake::{HandshakeQueue, InitiationDigest};
 use crate::local_keys::LocalKeys;
+use crate::packet::{Packet, Payload};
 use crate::path::Path;
 use crate::relay::RelayClient;
 use crate::retry_budget::RetryBudget;
@@ -33,6 +35,8 @@ pub(crate) struct SharedState {
     /// Has a secret seed, for maps whose keys come from the network.
     pub hasher: FixedState,
     pub clock: TimestampClock,
+    #[cfg(feature = "untagged-handshakes")]
+    pub ignores_fallback_tags: bool,
     pub handshakes: HandshakeQueue,
     pub retry_budget: RetryBudget,
     pub relays: RelayClient,
@@ -58,6 +62,8 @@ impl SharedState {
             change_counts: ChangeCounts::default(),
             cookies: CookieIssuer::new(random.generate_value()),
             clock: TimestampClock::new(now, config.unix_time),
+            #[cfg(feature = "untagged-handshakes")]
+            ignores_fallback_tags: false,
             handshakes: HandshakeQueue::new(&hasher),
             retry_budget: RetryBudget::new(now),
             relays: RelayClient::new(random.generate_value()),
@@ -75,6 +81,17 @@ impl SharedState {
     /// See [`RelayClient::select_relay`].
     pub fn get_relay_path(&self, peer: &Peer) -> Option<Path> {
         self.relays.select_relay(peer).map(|relay| Path::Relayed { relay, peer_id: peer.record.id })
+    }
+
+    /// Returns a number other than 0 that the packets of one flow share. It shows a relay no port.
+    pub fn compute_flow_label(&self, packet: &[u8]) -> u8 {
+        let flow = Packet::parse(packet).map(|packet| match packet.payload {
+            Payload::Segment(it) if packet.fragment_id.is_none() => {
+                (packet.protocol, it.source_port, it.destination_port)
+            }
+            _ => (packet.protocol, 0, 0),
+        });
+        (self.hasher.hash_one(flow) % u64::from(u8::MAX)) as u8 + 1
     }
 
     /// Returns an unused index for a new session with `peer_id`.

@@ -82,6 +82,11 @@ impl TimestampClock {
         self.newest
     }
 
+    /// Like [`Self::issue_timestamp`], at least `spacing` after the previous result.
+    pub fn issue_spaced_timestamp(&mut self, now: Instant, spacing: Duration) {
+        self.newest = now.max(self.newest + spacing);
+    }
+
     /// Returns the newest timestamp as a time since the Unix epoch.
     pub fn get_high_water(&self) -> Duration {
         self.origin_unix_time + (self.newest - self.origin)

@@ -22,7 +22,18 @@ use crate::noise::{HANDSHAKE_STACK_SIZE, PRESHARED_KEY, SymmetricState, run_and_
 use crate::transport::{Cipher, TransportKeys};
 
 /// A TAI64N label. Its bytes are ordered like the times that they stand for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 pub struct Timestamp([u8; 12]);
 
 impl Timestamp {

@@ -28,4 +28,4 @@ pub use message::{
     CookieReply, HandshakeMessage, Initiation, Mac, Message, Response, SessionIndex,
     TransportHeader, get_datagram_size,
 };
-pub use transport::{Cipher, TransportKeys};
+pub use transport::{Cipher, CipherSnapshot, TransportKeys};

@@ -22,7 +22,9 @@ pub type Mac = [u8; 16];
 /// The random number by which one end knows a session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 #[repr(transparent)]
-#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[derive(
+    FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned, serde::Serialize, serde::Deserialize,
+)]
 pub struct SessionIndex(pub [u8; 4]);
 
 /// A datagram of a known type and a valid size. Nothing in it has been authenticated.

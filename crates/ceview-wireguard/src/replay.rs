@@ -21,6 +21,17 @@ fn locate_bit(counter: u64) -> (usize, u64) {
 }
 
 impl ReplayWindow {
+    /// Returns `end`, and the words of `missing` if any has a set bit.
+    pub fn export(&self) -> (u64, Vec<u64>) {
+        let missing = self.missing.as_deref().filter(|words| words.iter().any(|&word| word != 0));
+        (self.end, missing.map_or(Vec::new(), |words| words.to_vec()))
+    }
+
+    /// With another number of `words`, every counter below `end` counts as accepted.
+    pub fn import((end, words): (u64, Vec<u64>)) -> Self {
+        Self { end, missing: words.try_into().ok() }
+    }
+
     pub fn is_newest(&self, counter: u64) -> bool {
         counter >= self.end
     }

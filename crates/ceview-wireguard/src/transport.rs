@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::agreement::Secret;
@@ -71,6 +72,15 @@ impl Cipher {
         Self { keys, remote_index, next_counter: 0, replay_window: ReplayWindow::default() }
     }
 
+    pub fn export(&self) -> CipherSnapshot {
+        CipherSnapshot {
+            keys: self.keys.clone(),
+            remote_index: self.remote_index,
+            next_counter: self.next_counter,
+            replay_window: self.replay_window.export(),
+        }
+    }
+
     pub fn get_keys(&self) -> &TransportKeys {
         &self.keys
     }
@@ -110,5 +120,39 @@ impl Cipher {
     pub fn accept_counter(&mut self, header: TransportHeader) -> bool {
         let counter = header.counter.get();
         counter < REJECT_AFTER_MESSAGES && self.replay_window.accept_counter(counter)
+    }
+}
+
+/// A copy of a [`Cipher`] for another process.
+///
+/// The original and the copy would encrypt with the same nonces. So either the copy is never used, or
+/// the original sends nothing after [`Cipher::export`].
+#[derive(Serialize, Deserialize)]
+pub struct CipherSnapshot {
+    #[serde(serialize_with = "serialize_keys", deserialize_with = "deserialize_keys")]
+    keys: TransportKeys,
+    remote_index: SessionIndex,
+    next_counter: u64,
+    replay_window: (u64, Vec<u64>),
+}
+
+fn serialize_keys<S: Serializer>(keys: &TransportKeys, serializer: S) -> Result<S::Ok, S::Error> {
+    [&*keys.0.sending, &*keys.0.receiving].serialize(serializer)
+}
+
+fn deserialize_keys<'de, D: Deserializer<'de>>(deserializer: D) -> Result<TransportKeys, D::Error> {
+    let keys = zeroize::Zeroizing::new(<[[u8; 32]; 2]>::deserialize(deserializer)?);
+    Ok(TransportKeys::new(&keys[0], &keys[1]))
+}
+
+impl From<CipherSnapshot> for Cipher {
+    fn from(snapshot: CipherSnapshot) -> Self {
+        let CipherSnapshot { keys, remote_index, next_counter, replay_window } = snapshot;
+        Self {
+            keys,
+            remote_index,
+            next_counter,
+            replay_window: ReplayWindow::import(replay_window),
+        }
     }
 }

@@ -16,9 +16,11 @@ enum Status {
     Failed = 1,
     Usage = 2,
     Unknown = 3,
+    Different = 4,
 }
 
 /// An error with its own exit status or a next step. Any other error exits with status 1.
+/// One with an empty message prints nothing, for a command whose output has the cause.
 #[derive(Debug, thiserror::Error)]
 #[error("{message}")]
 pub struct Failure {
@@ -41,6 +43,11 @@ impl Failure {
         Self { status: Status::Unknown, ..Self::failed(message) }
     }
 
+    /// The result of `policy diff --exit-code`, whose output has the differences.
+    pub fn different() -> Self {
+        Self { status: Status::Different, ..Self::failed("") }
+    }
+
     pub fn with_help(self, help: impl Into<String>) -> Self {
         Self { help: Some(help.into()), ..self }
     }
@@ -57,6 +64,9 @@ pub fn report(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
     let has_saved_write = HAS_SAVED_WRITE.load(Ordering::Relaxed);
     let (status, help) = match (error.downcast_ref::<Failure>(), error.downcast_ref()) {
+        (Some(Failure { status, message, .. }), _) if message.is_empty() => {
+            return ExitCode::from(*status as u8);
+        }
         (Some(failure), _) => (failure.status, failure.help.as_deref()),
         _ if has_saved_write => (Status::Unknown, Some(AUDIT_HELP)),
         (_, Some(ClientError::Refused(problem))) => (Status::Failed, problem.help.as_deref()),

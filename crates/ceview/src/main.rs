@@ -40,10 +40,12 @@ enum Command {
     Agent(Box<commands::agent::Arguments>),
     /// Show the state of the node on this machine
     Status(commands::status::Arguments),
-    /// Test the network of the node on this machine, and name what to repair
+    /// Test the network of a node, and name what to repair
     Doctor(commands::doctor::Arguments),
     /// Send echo requests from the node on this machine to a peer
     Ping(commands::ping::Arguments),
+    /// Replace the running agent with the installed program, and keep its connections
+    Reload(commands::reload::Arguments),
     /// Delete the interface, routes and firewall rules that a stopped `agent --tun` has left
     RemoveTun {
         #[arg(default_value = ceview_agent::apps::DEFAULT_INTERFACE_NAME)]
@@ -52,6 +54,9 @@ enum Command {
     /// Finish the streams that a stopping agent passes on
     #[command(hide = true, name = ceview_agent::apps::DELIVERY_COMMAND)]
     DeliverStreams,
+    /// Stand for an agent that a reload has moved to another process
+    #[command(hide = true, name = ceview_agent::WAIT_COMMAND)]
+    WaitForAgent,
     /// Print a shell completion script
     Completions(commands::completions::Arguments),
 }
@@ -65,17 +70,24 @@ fn main() -> ExitCode {
         return exit::report(Err(error));
     }
     let log_guard = logging::initialize(options.log_format);
+    let mut replacement = None;
     let result = match command {
         #[cfg(feature = "operator")]
         Command::Operator(command) => command.run(&options),
-        Command::Agent(arguments) => commands::agent::run(*arguments),
+        Command::Agent(arguments) => commands::agent::run(*arguments).map(|it| replacement = it),
         Command::Status(arguments) => commands::status::run(arguments, &options),
         Command::Doctor(arguments) => commands::doctor::run(arguments, &options),
         Command::Ping(arguments) => commands::ping::run(arguments, &options),
+        Command::Reload(arguments) => commands::reload::run(arguments, &options),
+        Command::WaitForAgent => ceview_agent::wait_for_agent(),
         Command::RemoveTun { name } => ceview_agent::apps::remove_interface(&name),
         Command::DeliverStreams => ceview_agent::apps::deliver_inherited_streams(),
         Command::Completions(arguments) => commands::completions::run(arguments),
     };
     drop(log_guard);
+    if let Some(mut command) = replacement {
+        let error = anyhow::Error::from(std::os::unix::process::CommandExt::exec(&mut command));
+        return exit::report(Err(error.context("cannot execute the agent's program again")));
+    }
     exit::report(result)
 }

@@ -2,7 +2,7 @@
 
 mod support;
 
-use support::Cluster;
+use support::{Cluster, wait_until};
 
 const ALERTS: &str = include_str!("../../../packaging/prometheus/alerts.yml");
 
@@ -20,7 +20,12 @@ fn parse_selector(selector: &str) -> (&str, Vec<String>) {
 
 #[test]
 fn alerts_select_exported_series() {
-    let metrics = Cluster::start(1).scrape_metrics();
+    // Some series exist only for an isolated site.
+    let cluster = Cluster::start(1);
+    cluster.run_ok(&["node", "add", "dock", "--tag", "dock", "--site", "north"]);
+    cluster.start_agent("dock", &[]).kill();
+    wait_until(|| cluster.run_ok(&["site", "list"]), |text| text.contains("isolated"));
+    let metrics = cluster.scrape_metrics();
 
     let selectors =
         ALERTS.match_indices("ceview_").map(|(index, _)| parse_selector(&ALERTS[index..]));

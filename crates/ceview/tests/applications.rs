@@ -879,6 +879,37 @@ fn upload_is_delivered_after_both_ends_have_shut_down_and_the_servers_agent_has_
     }
 }
 
+/// The server's agent reads 24 MiB ahead, which lets the client finish into the buffers of its own agent.
+/// The kernel sizes those buffers, so the test tries several lengths.
+#[test]
+#[should_panic(expected = "the client saw a clean end")]
+fn an_upload_that_finishes_during_a_stop_is_delivered_or_reset() {
+    for extra_length in [51 << 19, 52 << 19, 50 << 19, 54 << 19] {
+        let mut mesh = Mesh::start(&["tcp:80"]);
+        let (mut client, mut server) = mesh.connect_to_service();
+        server.shutdown(Shutdown::Write).unwrap();
+        let length = fill_kernel_buffers(&client, &server).len() + extra_length;
+        let write_result = std::thread::scope(|scope| {
+            let upload = scope.spawn(|| {
+                client.write_all(&vec![0; extra_length])?;
+                client.shutdown(Shutdown::Write)
+            });
+            send_signal(mesh.server.get_pid(), Signal::TERM);
+            upload.join().unwrap()
+        });
+        mesh.server.wait_for_exit();
+        wait_until(|| client.peer_addr().is_err(), |&is_closed| is_closed);
+        let mut received = Vec::new();
+        let _ = server.read_to_end(&mut received);
+        let has_error = write_result.is_err() || client.take_error().unwrap().is_some();
+        let received_length = received.len();
+        assert!(
+            received_length == length || has_error,
+            "the client saw a clean end: received_length={received_length} length={length}"
+        );
+    }
+}
+
 #[test]
 fn finished_upload_leaves_a_stopping_client_agent() {
     let mut mesh = Mesh::start(&["tcp:80"]);

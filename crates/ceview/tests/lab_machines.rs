@@ -77,6 +77,73 @@ faults = [
     }
 }
 
+/// Sends SIGTERM to machine 0, and returns the report of the failed run.
+fn interrupt_run(cluster: &Cluster, coordinator: &mut RunningProcess) -> serde_json::Value {
+    let pid = rustix::process::Pid::from_child(&coordinator.0);
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    coordinator.wait_for_line("ending the run early");
+    assert_eq!(coordinator.0.wait().unwrap().code(), Some(1));
+    cluster.run.read_report()
+}
+
+const ENDLESS_TIMELINE: &str = r#"
+changes = [
+  { name = "close", action.policy.remove = "legacy" },
+  { name = "rotate", action.rotate_keys = {} },
+  { name = "renumber", action.renumber.range = "100.64.0.0/10" },
+  { name = "late", pause = "50s", action.policy.add = "legacy" },
+]"#;
+
+#[test]
+fn interrupted_timeline_reports_its_phases_and_is_checked() {
+    let cluster = Cluster::new(ENDLESS_TIMELINE, 6);
+    let mut machines = Vec::from_iter((0..6).map(|index| cluster.spawn_machine(index)));
+    machines[0].wait_for_line("phase renumber");
+    let report = interrupt_run(&cluster, &mut machines[0]);
+    let violations = report["violations"].to_string();
+    assert!(violations.contains("after an interrupt"), "violations={violations}");
+    let phases = report["phases"].as_array().unwrap();
+    let names = Vec::from_iter(phases.iter().map(|phase| phase["name"].as_str().unwrap()));
+    assert_eq!(
+        names,
+        ["enrollment", "first policy", "first contact", "close", "rotate", "renumber"]
+    );
+    let node_counts = Vec::from_iter(phases.iter().map(|it| it["node_count"].as_u64().unwrap()));
+    assert_eq!(node_counts, [12, 12, 10, 12, 12, 12]);
+    // The checker derives the same times from the history.
+    for (phase, change) in phases[3..].iter().zip(report["changes"].as_array().unwrap()) {
+        let times = [
+            &phase["nodes"]["last_ms"],
+            &phase["clock_error_ms"],
+            &change["node_max_ms"],
+            &change["submit_delay_ms"],
+            &report["clock_error_ms"],
+        ];
+        let [actual, error, expected, delay, run_error] = times.map(|it| it.as_f64().unwrap());
+        // `sent_at` follows the event `Requested`, and the thread can be preempted between them.
+        let difference = (actual + delay - expected).abs();
+        assert!(difference <= error + run_error + 50.0, "phase={phase}, change={change}");
+    }
+    for times in phases[3]["controllers"].as_array().unwrap() {
+        assert!(times["stages_ms"]["applied"].is_number(), "times={times}");
+    }
+    let load = &phases[0]["load_until_p90"]["nodes"];
+    assert_eq!(load["machine_count"], 2);
+    assert!(load["max"]["sent_packets_per_second"].as_f64().unwrap() > 0.0, "load={load}");
+}
+
+#[test]
+fn run_that_loses_a_machine_reports_its_phases_without_a_verdict() {
+    let cluster = Cluster::new(ENDLESS_TIMELINE, 6);
+    let mut machines = Vec::from_iter((0..6).map(|index| cluster.spawn_machine(index)));
+    machines[0].wait_for_line("rotate: starting");
+    machines[5].kill();
+    let report = interrupt_run(&cluster, &mut machines[0]);
+    assert!(report["error"].as_str().unwrap().contains("machine 5"), "report={report}");
+    assert!(report.get("violation_count").is_none(), "report={report}");
+    assert_eq!(report["phases"][0]["node_count"], 12);
+}
+
 #[test]
 fn machine_with_another_plan_is_refused() {
     let cluster = Cluster::new("", 2);

@@ -33,7 +33,8 @@ fn format_status(cluster: &Cluster, agent: &Agent) -> String {
 #[test]
 fn every_report_names_the_proxy_until_its_tag_leaves_the_setting() {
     let cluster = start_cluster();
-    let [server, scanner] = ["server", "scanner"].map(|name| cluster.start_agent(name, &[]));
+    let (server, scanner) =
+        (cluster.start_proxy_agent("server"), cluster.start_agent("scanner", &[]));
     cluster.wait_for_proxy(&["server", "scanner"], Some("server"));
     assert_eq!(cluster.apply_policy(ALLOW_ALL, "complete")["state"], "complete");
 
@@ -89,7 +90,8 @@ fn a_proxy_reports_a_port_in_use_and_listens_once_it_is_free() {
 #[test]
 fn a_node_leaves_a_paused_proxy_and_a_rule_change_reaches_it() {
     let cluster = start_cluster();
-    let [server, scanner] = ["server", "scanner"].map(|name| cluster.start_agent(name, &[]));
+    let (server, scanner) =
+        (cluster.start_proxy_agent("server"), cluster.start_agent("scanner", &[]));
     cluster.wait_for_proxy(&["scanner"], Some("server"));
     send_signal(server.get_pid(), Signal::STOP);
     cluster.apply_policy(ALLOW_ALL, "enforced");

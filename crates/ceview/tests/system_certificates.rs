@@ -54,6 +54,65 @@ fn curl_verifies_the_api_with_an_imported_trust_anchor_across_rotations() {
     }
 }
 
+/// Connects to `address` with Python's `ssl`, which `requests` uses, and trusts only the PEM text `anchor`.
+fn run_python(cluster: &Cluster, address: &str, anchor: &str) -> Output {
+    let path = cluster.get_path("anchor.pem");
+    std::fs::write(&path, anchor).unwrap();
+    // Python 3.13 and later set this flag by default.
+    let script = "import http.client, ssl, sys
+context = ssl.create_default_context(cafile=sys.argv[1])
+context.verify_flags |= ssl.VERIFY_X509_STRICT
+connection = http.client.HTTPSConnection(sys.argv[2], context=context, timeout=60)
+connection.request('GET', '/healthz')
+assert connection.getresponse().status == 200";
+    Command::new("python3").args(["-c", script]).arg(path).arg(address).output().unwrap()
+}
+
+#[test]
+#[ignore = "needs curl and python3"]
+fn the_printed_trust_anchor_verifies_the_host_of_each_controller_across_rotations() {
+    let cluster = Cluster::start(3);
+    let print_anchor = || cluster.run_ok(&["controller", "trust-anchor"]);
+    let (first_anchor, config) = (print_anchor(), load_config(&cluster));
+    for command in ["refresh-config", "rotate-ca", "retire-ca", "rotate-ca"] {
+        cluster.run_ok(&["controller", command]);
+        cluster.run_ok(&["controller", "status", "--wait"]);
+        for anchor in [&first_anchor, &print_anchor()] {
+            for address in &config.controllers {
+                let output = run_python(&cluster, address, anchor);
+                assert!(output.status.success(), "command={command} {address}: {output:?}");
+            }
+            for host in [&config.controllers[0], "controller.ceview.internal"] {
+                assert_verified(&cluster, host, anchor);
+            }
+        }
+        // The root in the operator's file permits no address.
+        assert_untrusted(&cluster, &config.controllers[0], &config.trust_anchors);
+    }
+}
+
+#[test]
+#[ignore = "needs curl"]
+fn a_restarted_controller_has_a_certificate_for_the_name_in_its_api_address() {
+    let cluster = Cluster::start(1);
+    let script = r#"file=$(find lab -name controller.toml)
+        sed -i '/^\[api\]/,/^$/{/^address/d}; /^\[api\]/a address = "One.Mesh.test:7102"' "$file""#;
+    let mut command = Command::new("sh");
+    assert!(
+        command.args(["-ec", script]).current_dir(cluster.get_path("")).status().unwrap().success()
+    );
+    let mut controller = cluster.restart_controller(0);
+    let authority = wait_until(
+        || cluster.run_json(&["controller", "trust-anchor"]),
+        |authority| authority["hosts"][0] == "one.mesh.test",
+    );
+    let anchor = authority["trust_anchor"].as_str().unwrap();
+    assert_verified(&cluster, "one.mesh.test", anchor);
+    assert_untrusted(&cluster, "two.mesh.test", anchor);
+    assert_verified(&cluster, "one.ceview.internal", &load_config(&cluster).trust_anchors);
+    controller.kill().and_then(|()| controller.wait()).unwrap();
+}
+
 /// Restarts the controller with a chain for `mesh.example.com`, whose anchor is in `root.pem`.
 fn supply_certificate(cluster: &Cluster, key_type: &str) -> Child {
     let script = format!(

@@ -118,10 +118,8 @@ fn relayed_traffic_passes_a_path_that_drops_full_segments_in_one_direction() {
     }
 }
 
-/// An open bug: `journal/bugs/saturated-relay-connection.md`.
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
-#[should_panic(expected = "an echo exceeds the limit")]
 fn a_saturated_link_without_udp_delays_no_other_connection_beyond_the_limit() {
     let (cluster, _controllers) = start_controllers(3);
     let site = Site::create(1, SYMMETRIC);

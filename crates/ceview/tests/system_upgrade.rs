@@ -8,10 +8,14 @@ mod app_support;
 mod cluster;
 #[path = "system_upgrade/controllers.rs"]
 mod controllers;
+#[path = "system_upgrade/sites.rs"]
+mod sites;
 
+mod reload_support;
 #[path = "controllers/slow_link.rs"]
 mod slow_link;
 mod support;
+mod trace_support;
 
 use std::fs::File;
 use std::net::{SocketAddr, TcpStream};
@@ -440,4 +444,51 @@ fn a_rolling_upgrade_in_the_middle_of_each_kind_of_change_keeps_traffic() {
     });
     deployment.run_all_changes(CURRENT_RELEASE, 2);
     deployment.assert_no_node_resynced();
+}
+
+#[test]
+#[ignore = "needs the previous release"]
+fn reload_from_or_to_the_previous_release_is_refused_and_keeps_the_agent() {
+    let Some(previous_release) = find_previous_release() else { return };
+    let cluster = Cluster::start(1);
+    let mut agent = cluster.start_agent("dock", &[]);
+    let installation = reload_support::Installation::create(&mut agent);
+    installation.install_program(&previous_release);
+    for expected_error in ["refused the command line", "release 0.4.0 or earlier"] {
+        let error = agent.try_reload().unwrap_err();
+        assert!(error.contains(expected_error), "expected={expected_error:?} error={error}");
+        agent.wait_until_forwarding();
+        agent.restart();
+        agent.wait_until_forwarding();
+    }
+    installation.install_current();
+    agent.restart();
+    agent.wait_until_forwarding();
+    agent.reload();
+}
+
+#[test]
+#[ignore = "needs the previous release"]
+fn trace_says_which_end_has_the_previous_release() {
+    let Some(previous_release) = find_previous_release() else { return };
+    let mut deployment = Deployment::start(previous_release);
+    deployment.agents[0].restart(CURRENT_RELEASE);
+    deployment.replace_controllers(CURRENT_RELEASE);
+    deployment.assert_refused("trace dock gateway 7", "needs state version 6");
+    deployment.finalize_upgrade();
+    deployment.wait_for_agent_versions([
+        env!("CARGO_PKG_VERSION"),
+        PREVIOUS_VERSION,
+        PREVIOUS_VERSION,
+    ]);
+
+    let cluster = &deployment.cluster;
+    let trace =
+        trace_support::expect_trace(cluster, "dock gateway 7 --peer", "reachable", "reaches");
+    assert_eq!(trace["destination"]["missing_report"], "release 0.4.0 cannot be asked");
+    let expected_text = "gateway has an agent of release 0.4.0, which cannot be asked";
+    trace_support::expect_trace(cluster, "gateway dock 7", "unknown old_agent", expected_text);
+    let (status, finding) =
+        trace_support::expect_check(cluster, "gateway", "response", "inconclusive");
+    assert_eq!((status, finding.as_str()), (3, expected_text));
 }

@@ -131,6 +131,24 @@ fn socks_flow_follows_its_name_to_another_node() {
 }
 
 #[test]
+fn draining_socks_flows_follow_their_name_to_another_node() {
+    let mesh = Mesh::start();
+    let [early, late] = [(); 2].map(|()| mesh.connect_socks("first"));
+    let source = early.exchange_with(&mesh.services[0]);
+    // The second reload puts another draining process between the associations and the node.
+    mesh.client.reload();
+    mesh.client.reload();
+    assert_eq!(early.exchange_with(&mesh.services[0]), source);
+    late.exchange_with(&mesh.services[0]);
+    for (name, new_name) in [("first", "spare"), ("second", "first")] {
+        mesh.cluster.run_ok(&["node", "rename", name, new_name]);
+    }
+    mesh.client.wait_for_status(|status| status["peers"].to_string().contains("spare"));
+    early.exchange_with(&mesh.services[1]);
+    late.exchange_with(&mesh.services[1]);
+}
+
+#[test]
 fn socks_flow_outlasts_the_rename_of_its_peer_and_needs_no_controller() {
     let mesh = Mesh::start();
     let client = mesh.connect_socks("first");

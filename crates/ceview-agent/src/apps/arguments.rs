@@ -34,6 +34,9 @@ pub struct AppArgs {
     /// nameservers of /etc/resolv.conf, if that lists the agent]
     #[arg(long, value_name = "IP[:PORT]", requires = "dns", value_parser = parse_nameserver)]
     pub(crate) dns_upstream: Vec<SocketAddr>,
+    /// Serve this node's /metrics on this address, over HTTP and without a token
+    #[arg(long, alias = "metrics-listen", value_name = "ADDR", value_parser = parse_listen_address)]
+    pub(super) metrics: Option<SocketAddr>,
     /// Create a kernel interface instead of the userspace stack; needs CAP_NET_ADMIN
     // Off by default because it needs privileges and edits the machine's routes. Turn it on for
     // programs that cannot use a proxy or a forward. See journal/tun-interface.md.
@@ -57,8 +60,19 @@ fn parse_nameserver(text: &str) -> Result<SocketAddr, std::net::AddrParseError> 
 impl AppArgs {
     /// Returns the number of kernel sockets that the services bind. DNS has one for each transport.
     pub(super) fn count_listeners(&self) -> usize {
-        let addresses = [self.socks5, self.http_proxy, self.dns, self.dns];
+        let addresses = [self.socks5, self.http_proxy, self.dns, self.dns, self.metrics];
         addresses.iter().flatten().count() + self.forward.len()
+    }
+
+    /// Lists the port and the target of each `--expose`.
+    pub(crate) fn list_exposed_ports(&self) -> Vec<(ceview_model::Listener, String)> {
+        Vec::from_iter(self.expose.iter().map(|&Expose { transport, port, ref target }| {
+            let protocol = match transport {
+                Transport::Tcp => ceview_model::TCP,
+                Transport::Udp => ceview_model::UDP,
+            };
+            (ceview_model::Listener { protocol, port }, target.to_string())
+        }))
     }
 
     /// Returns whether no service is requested.

@@ -19,7 +19,7 @@ use crate::descriptors::{look_up_host, reserve_descriptor_for};
 use crate::log_limit::log_limited;
 
 /// How long a peer's connect waits for the exposed service's. A later refusal arrives as a reset.
-const MAX_HANDSHAKE_DELAY: Duration = Duration::from_millis(300);
+pub(crate) const MAX_HANDSHAKE_DELAY: Duration = Duration::from_millis(300);
 
 /// Carries a local connection to `target` in the mesh.
 pub(super) async fn forward_client(

@@ -5,10 +5,13 @@
 mod arguments;
 mod credentials;
 mod dns;
+mod drain;
 mod forward;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzz;
+mod handover;
 mod http;
+mod listeners;
 mod ping;
 mod server;
 mod sockets;
@@ -27,6 +30,8 @@ use ceview_proto::UdpListener;
 pub use ceview_stack::{Datagram, Stack, TcpListener, TcpStream, UdpSocket};
 pub(crate) use dns::build_response as build_dns_response;
 pub(crate) use dns::{Directory, build_client_response};
+pub(crate) use forward::MAX_HANDSHAKE_DELAY;
+use futures::future::OptionFuture;
 pub use ping::{PingReply, PingRequest};
 pub use sockets::Sockets;
 pub use splice::{DELIVERY_COMMAND, deliver_inherited_streams};
@@ -37,7 +42,10 @@ pub use tun::{DEFAULT_INTERFACE_NAME, remove_interface};
 
 use self::arguments::{Expose, Forward, Transport};
 use self::credentials::Credentials;
-use self::server::{bind_tcp, bind_udp, serve_connections};
+pub(crate) use self::drain::SuccessorLink;
+pub(crate) use self::handover::{AppsSnapshot, InheritedApps};
+use self::listeners::{DESCRIPTORS_PER_LISTENER, Listeners};
+use self::server::serve_connections;
 use crate::NodeHandle;
 use crate::descriptors::{DescriptorPermit, reserve_descriptor};
 
@@ -48,46 +56,79 @@ const RESET_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Apps {
     /// `None` if a kernel interface has the packet port.
     sockets: Option<Sockets>,
+    interface: Option<tun::InterfaceHandle>,
+    listeners: Listeners,
+    exposed_udp_ports: Vec<u16>,
     _tasks: JoinSet<()>,
     _listener_permits: Vec<DescriptorPermit>,
 }
 
 /// Binds every listener that `arguments` names. It does not wait for the node to enroll.
 pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<Apps> {
-    let mut tasks = JoinSet::new();
-    let mut sockets = None;
-    let permits = (0..arguments.count_listeners()).map(|_| reserve_descriptor());
-    let _listener_permits =
-        permits.collect::<Result<_, _>>().context("cannot bind the listeners")?;
-    if let Some(name) = &arguments.tun {
-        tasks.spawn(
-            tun::start_interface(node.clone(), name, arguments.legacy_interface.as_deref()).await?,
-        );
-    } else {
-        let sockets = sockets.insert(Sockets::open(node));
-        start_proxies(sockets, arguments, &mut tasks)?;
-        for expose in &arguments.expose {
-            start_expose(sockets, expose, &mut tasks)
-                .with_context(|| format!("cannot start --expose {expose}"))?;
-        }
-        for forward in &arguments.forward {
-            start_forward(sockets, forward, &mut tasks).await?;
-        }
-    }
-    if let Some(address) = arguments.dns {
-        let socket = bind_udp("--dns", address).await?;
-        let listener = bind_tcp("--dns", socket.local_addr()?)?;
-        tasks.spawn(dns::serve(
-            UdpListener::new(socket)?,
-            listener,
-            node.clone(),
-            arguments.dns_upstream.clone(),
-        ));
-    }
-    Ok(Apps { sockets, _tasks: tasks, _listener_permits })
+    Apps::start(node, arguments, None).await
 }
 
 impl Apps {
+    /// With `inherited`, it does not wait for the node either, which runs only after the commit.
+    pub(crate) async fn start(
+        node: &NodeHandle,
+        arguments: &AppArgs,
+        inherited: Option<InheritedApps>,
+    ) -> anyhow::Result<Self> {
+        let InheritedApps { listeners, interface: inherited_interface, predecessor } =
+            inherited.unwrap_or_default();
+        let (mut tasks, listeners) = (JoinSet::new(), Listeners::new(listeners));
+        let (mut sockets, mut interface) = (None, None);
+        let permits = (0..DESCRIPTORS_PER_LISTENER * arguments.count_listeners())
+            .map(|_| reserve_descriptor());
+        let _listener_permits =
+            permits.collect::<Result<_, _>>().context("cannot bind the listeners")?;
+        if let Some(name) = &arguments.tun {
+            let legacy_name = arguments.legacy_interface.as_deref();
+            let (handle, task) =
+                tun::start_interface(node.clone(), name, legacy_name, inherited_interface).await?;
+            tasks.spawn(task);
+            interface = Some(handle);
+        } else {
+            let sockets = sockets.insert(Sockets::open_after(node, predecessor).await);
+            start_proxies(sockets, arguments, &listeners, &mut tasks)?;
+            for expose in &arguments.expose {
+                start_expose(sockets, expose, &mut tasks)
+                    .with_context(|| format!("cannot start --expose {expose}"))?;
+            }
+            for forward in &arguments.forward {
+                start_forward(sockets, forward, &listeners, &mut tasks)?;
+            }
+        }
+        if let Some(address) = arguments.dns {
+            let socket = listeners.bind_udp("--dns", address)?;
+            let listener = listeners.bind_tcp("--dns", socket.local_addr()?)?;
+            tasks.spawn(dns::serve(
+                UdpListener::new(socket)?,
+                listener,
+                node.clone(),
+                arguments.dns_upstream.clone(),
+            ));
+        }
+        if let Some(address) = arguments.metrics {
+            let (listener, node) = (listeners.bind_tcp("--metrics", address)?, node.clone());
+            tasks.spawn(serve_connections(listener, Default::default(), move |client| {
+                let node = node.clone();
+                ceview_proto::answer_scrape(client, async move { node.render_metrics().await })
+            }));
+        }
+        let exposed_udp = arguments.expose.iter().filter(|it| it.transport == Transport::Udp);
+        let exposed_udp_ports = exposed_udp.map(|it| it.port).collect();
+        Ok(Self {
+            sockets,
+            interface,
+            listeners,
+            exposed_udp_ports,
+            _tasks: tasks,
+            _listener_permits,
+        })
+    }
+
     pub fn has_tun(&self) -> bool {
         self.sockets.is_none()
     }
@@ -95,9 +136,12 @@ impl Apps {
     /// Sends the peers their complete streams and resets, before the node shuts down. Returns the
     /// complete streams that local readers have yet to take.
     pub(crate) async fn end_connections(&self) -> Vec<UndeliveredStream> {
+        self.listeners.close_duplicates();
         let Some(sockets) = &self.sockets else { return Vec::new() };
         sockets.stack().stop_accepting();
-        sockets.stop.finish_connections().await;
+        let stop_predecessor =
+            OptionFuture::from(sockets.predecessor.as_ref().map(|it| it.end_connections()));
+        tokio::join!(sockets.stop.finish_connections(), stop_predecessor);
         let _ = tokio::time::timeout(RESET_TIMEOUT, sockets.reset_connections()).await;
         // A connection whose handshake was under way is spliced only now.
         sockets.stop.finish_connections().await;
@@ -115,19 +159,21 @@ impl Apps {
 fn start_proxies(
     sockets: &Sockets,
     arguments: &AppArgs,
+    listeners: &Listeners,
     tasks: &mut JoinSet<()>,
 ) -> anyhow::Result<()> {
     let credentials = arguments.proxy_credentials.as_deref().map(Credentials::load).transpose()?;
     if let Some(address) = arguments.socks5 {
-        let (listener, sockets) = (bind_proxy("--socks5", address, credentials)?, sockets.clone());
-        tasks.spawn(serve_connections(listener, sockets.stop.is_stopping.clone(), move |client| {
+        let (listener, sockets) =
+            (bind_proxy(listeners, "--socks5", address, credentials)?, sockets.clone());
+        tasks.spawn(serve_connections(listener, sockets.stop.clone(), move |client| {
             socks5::serve_client(client, sockets.clone(), credentials)
         }));
     }
     if let Some(address) = arguments.http_proxy {
         let (listener, sockets) =
-            (bind_proxy("--http-proxy", address, credentials)?, sockets.clone());
-        tasks.spawn(serve_connections(listener, sockets.stop.is_stopping.clone(), move |client| {
+            (bind_proxy(listeners, "--http-proxy", address, credentials)?, sockets.clone());
+        tasks.spawn(serve_connections(listener, sockets.stop.clone(), move |client| {
             http::serve_client(client, sockets.clone(), credentials)
         }));
     }
@@ -136,6 +182,7 @@ fn start_proxies(
 
 /// A proxy reaches whatever the node can, so only loopback may go without credentials.
 fn bind_proxy(
+    listeners: &Listeners,
     flag: &str,
     address: SocketAddr,
     credentials: Option<Credentials>,
@@ -145,7 +192,7 @@ fn bind_proxy(
         "{flag} {address} would let other machines into the mesh without a password; \
          bind it to 127.0.0.1, or add --proxy-credentials FILE"
     );
-    bind_tcp(flag, address)
+    listeners.bind_tcp(flag, address)
 }
 
 fn start_expose(
@@ -166,25 +213,24 @@ fn start_expose(
     Ok(())
 }
 
-async fn start_forward(
+fn start_forward(
     sockets: &Sockets,
     forward: &Forward,
+    listeners: &Listeners,
     tasks: &mut JoinSet<()>,
 ) -> anyhow::Result<()> {
     let (sockets, target) = (sockets.clone(), forward.target.clone());
     match forward.transport {
         Transport::Tcp => {
-            let listener = bind_tcp("--forward", forward.listen)?;
+            let listener = listeners.bind_tcp("--forward", forward.listen)?;
             // A connection inherits this, so it holds from the kernel's handshake.
             splice::reset_on_close(&listener);
-            tasks.spawn(serve_connections(
-                listener,
-                sockets.stop.is_stopping.clone(),
-                move |client| forward::forward_client(client, sockets.clone(), target.clone()),
-            ));
+            tasks.spawn(serve_connections(listener, sockets.stop.clone(), move |client| {
+                forward::forward_client(client, sockets.clone(), target.clone())
+            }));
         }
         Transport::Udp => {
-            let socket = bind_udp("--forward", forward.listen).await?;
+            let socket = listeners.bind_udp("--forward", forward.listen)?;
             tasks.spawn(udp_forward::forward_port(UdpListener::new(socket)?, sockets, target));
         }
     }

@@ -1,52 +1,39 @@
-//! Listening on the kernel's sockets.
+//! Accepts connections and datagrams on the kernel's sockets.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use ceview_proto::{UdpClient, UdpListener};
 use futures::FutureExt;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::task::JoinSet;
-use tokio_util::sync::CancellationToken;
 
-use super::splice::reset_on_close;
+use super::splice::{StopState, reset_on_close};
 use crate::descriptors::reserve_descriptor;
 use crate::log_limit::log_limited;
+use crate::reload::gate::read_input;
 
 /// How long a client has to send its request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after `accept` fails, for example because the system is out of descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const BACKLOG: u32 = 4096;
-
-pub(super) fn bind_tcp(flag: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
-    let listener = ceview_proto::bind_tcp_listener(address, BACKLOG)
-        .with_context(|| format!("cannot bind {flag} to TCP {address}"))?;
-    tracing::info!(address = %listener.local_addr()?, "{flag} listens on TCP");
-    Ok(listener)
-}
-
-pub(super) async fn bind_udp(flag: &str, address: SocketAddr) -> anyhow::Result<UdpSocket> {
-    let socket = UdpSocket::bind(address).await;
-    let socket = socket.with_context(|| format!("cannot bind {flag} to UDP {address}"))?;
-    tracing::info!(address = %socket.local_addr()?, "{flag} listens on UDP");
-    Ok(socket)
-}
 
 /// Runs `serve_client` for each connection, or resets it if applications have no descriptor left.
-/// `is_stopping` closes the listener, and cancelling this future also closes the connections.
+/// `stop` closes the listener, and cancelling this future also closes the connections.
 pub(super) async fn serve_connections<F>(
     listener: TcpListener,
-    is_stopping: CancellationToken,
+    stop: Arc<StopState>,
     serve_client: impl Fn(TcpStream) -> F,
 ) where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
     let mut clients = JoinSet::new();
-    while let Some(accepted) =
-        is_stopping.run_until_cancelled(accept_next(listener.accept(), &mut clients)).await
+    while let Some((accepted, _input_permit)) = stop
+        .is_stopping
+        .run_until_cancelled(accept_next(read_input(listener.accept()), &mut clients))
+        .await
     {
         match accepted {
             Ok((client, _)) => {
@@ -55,7 +42,9 @@ pub(super) async fn serve_connections<F>(
                     continue;
                 };
                 let _ = client.set_nodelay(true);
-                clients.spawn(serve_client(client).inspect(|_| drop(permit)));
+                clients.spawn(
+                    stop.clients.track_future(serve_client(client)).inspect(|_| drop(permit)),
+                );
             }
             Err(error) => {
                 log_limited!(warn, %error, "cannot accept a connection");
@@ -110,6 +99,6 @@ pub(super) async fn receive_datagram(socket: &UdpSocket) -> io::Result<(Vec<u8>,
 /// Like [`receive_datagram`], for a socket that answers several clients.
 pub(super) async fn receive_request(listener: &UdpListener) -> io::Result<(Vec<u8>, UdpClient)> {
     let mut buffer = vec![0; u16::MAX.into()];
-    let (length, client) = listener.receive_from(&mut buffer).await?;
+    let (length, client) = read_input(listener.receive_from(&mut buffer)).await.0?;
     Ok((buffer[..length].to_vec(), client))
 }

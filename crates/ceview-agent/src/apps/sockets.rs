@@ -6,12 +6,16 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{NodeId, NodeView};
+use ceview_model::NodeId;
 use ceview_stack::{Driver, Flow, SocketError, Stack, TcpListener, TcpStream, UdpSocket};
 
+use super::drain::PredecessorLink;
 use super::splice::StopState;
 use super::target::parse_target;
-use crate::{FlowRefusal, NodeHandle, PacketBatch, PacketSender, PortEvent, Refusal, StopReason};
+use crate::node_query::NodeQuery;
+use crate::{
+    FlowRefusal, NodeHandle, PacketBatch, PacketPort, PacketSender, PortEvent, Refusal, StopReason,
+};
 
 /// The most packets that one wakeup of the node encrypts.
 const MAX_BATCH_LENGTH: usize = 128;
@@ -44,15 +48,47 @@ pub struct Sockets {
     node: NodeHandle,
     stack: Stack,
     pub(super) stop: Arc<StopState>,
+    /// Present in a process that a reload has started.
+    pub(super) predecessor: Option<Arc<PredecessorLink>>,
 }
 
 impl Sockets {
     /// Takes over the node's packet port, until the node stops. Call it once for each node.
     pub fn open(node: &NodeHandle) -> Self {
-        let (stack, driver) = Stack::new(ceview_tunnel::DEFAULT_MTU);
-        let sockets = Self { node: node.clone(), stack, stop: Arc::default() };
-        tokio::spawn(sockets.clone().run_driver(driver));
+        Self::open_with_port(node, None, None)
+    }
+
+    /// Also carries the connections of `predecessor`. The node has its port when this returns.
+    pub(super) async fn open_after(
+        node: &NodeHandle,
+        predecessor: Option<PredecessorLink>,
+    ) -> Self {
+        let (predecessor, port) = (predecessor.map(Arc::new), node.open_packet_port().await);
+        let sockets = Self::open_with_port(node, Some(port), predecessor.clone());
+        if let Some(link) = predecessor {
+            link.reserve_ports(&sockets.stack);
+            let (node, stack) = (node.clone(), sockets.stack.clone());
+            tokio::spawn(async move { link.run(&node, &stack).await });
+        }
         sockets
+    }
+
+    fn open_with_port(
+        node: &NodeHandle,
+        port: Option<PacketPort>,
+        predecessor: Option<Arc<PredecessorLink>>,
+    ) -> Self {
+        let (stack, driver) = Stack::new(ceview_tunnel::DEFAULT_MTU);
+        let sockets = Self { node: node.clone(), stack, stop: Arc::default(), predecessor };
+        tokio::spawn(sockets.clone().run_driver(driver, port));
+        sockets
+    }
+
+    /// Returns whether no local connection and no earlier process depends on these sockets.
+    pub(super) fn is_unused(&self) -> bool {
+        self.stop.clients.is_empty()
+            && self.stop.connections.is_empty()
+            && self.predecessor.as_ref().is_none_or(|link| link.is_closed.is_cancelled())
     }
 
     /// Returns the underlying stack, which takes addresses only.
@@ -111,16 +147,11 @@ impl Sockets {
 
     /// Returns the peer that has `address` now.
     pub(super) async fn find_peer(&self, address: Ipv4Addr) -> Option<NodeId> {
-        let find_peer = move |node: &ceview_node::Node| node.data_plane()?.find_peer(address);
-        self.node.read_node(find_peer).await.flatten()
+        self.find_node(NodeQuery::PeerAtAddress(address)).await
     }
 
-    /// Returns `None` if the node has no view.
-    pub(super) async fn read_view<T: Send + 'static>(
-        &self,
-        read: impl FnOnce(&NodeView) -> T + Send + 'static,
-    ) -> Option<T> {
-        self.node.read_node(|node| node.client().view().map(read)).await.flatten()
+    pub(super) async fn find_node(&self, query: NodeQuery) -> Option<NodeId> {
+        self.node.find_node(query).await
     }
 
     /// Resets every connection, and returns once no reset waits for an idle tunnel's handshake.
@@ -143,8 +174,18 @@ impl Sockets {
         }
     }
 
-    async fn run_driver(self, mut driver: Driver) {
-        let mut port = self.node.open_packet_port().await;
+    fn select_own_event(&self, event: PortEvent) -> PortEvent {
+        match &self.predecessor {
+            Some(link) => link.split_event(event),
+            None => event,
+        }
+    }
+
+    async fn run_driver(self, mut driver: Driver, port: Option<PacketPort>) {
+        let mut port = match port {
+            Some(port) => port,
+            None => self.node.open_packet_port().await,
+        };
         let mut state = self.node.watch_state();
         state.mark_changed();
         let mut packets = Vec::new();
@@ -155,10 +196,10 @@ impl Sockets {
                 Ok(()) = state.changed() => self.update_address(),
                 event = port.receiver.recv() => {
                     let Some(event) = event else { return };
-                    handle_event(&mut driver, event);
+                    handle_event(&mut driver, self.select_own_event(event));
                     for _ in 0..port.receiver.len() {
                         let Ok(event) = port.receiver.try_recv() else { break };
-                        handle_event(&mut driver, event);
+                        handle_event(&mut driver, self.select_own_event(event));
                     }
                     poll_fn(|context| {
                         let _ = driver.poll_transmit(context, &mut packets, MAX_BATCH_LENGTH);

@@ -105,8 +105,13 @@ impl NodeDialer {
             let local = stream.get_local_address()?;
             let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
             let handshake_timeout = request.handshake_timeout + 2 * round_trip_time;
-            let handshake =
-                async { connector.connect(stream, &create_identity(&request.keys)).await };
+            let handshake = async {
+                let identity = create_identity(&request.keys);
+                match request.can_wait {
+                    true => connector.connect_in_turn(stream, &identity).await,
+                    false => connector.connect(stream, &identity).await,
+                }
+            };
             let controller = self.dialer.run_handshake(handshake_timeout, handshake).await?;
             let tls_key = request.keys.identity_key;
             Ok(Box::new(Dialed {
@@ -153,38 +158,47 @@ impl NodeDialer {
             .map(drop)
     }
 
-    /// Also returns the controller's time since the Unix epoch.
     pub async fn dial_relay(
         &self,
         remote: SocketAddr,
-    ) -> Result<(RelayStream<Box<dyn ByteStream>>, Duration), DialError> {
+    ) -> Result<RelayStream<Box<dyn ByteStream>>, DialError> {
         let tcp = self.connect_tcp(remote).await?;
-        let handshake = RelayStream::connect(tcp.stream, &self.cluster.trust_anchors);
+        let handshake = RelayStream::connect(tcp.stream, &self.cluster);
         self.dialer.run_handshake(get_auxiliary_timeout(tcp.round_trip_time), handshake).await
     }
 
-    /// Like [`Self::dial_relay`], with full segments only if a probe shows that they pass.
+    /// Like [`Self::dial_relay`], with full segments only if a probe shows that they pass. It also
+    /// sends `first_frame`.
     pub async fn dial_relay_with_probe(
         &self,
         remote: SocketAddr,
+        first_frame: &[u8],
     ) -> Result<(RelayStream<Box<dyn ByteStream>>, SegmentSize), DialError> {
+        let dial_without_probe = |dialer: Self| async move {
+            let mut stream = dialer.dial_relay(remote).await?;
+            stream.send_frames(&[first_frame]).await?;
+            Ok::<_, DialError>((stream, dialer.segment_size))
+        };
         // Every IPv6 path carries full segments.
         if remote.is_ipv6() || self.segment_size == SegmentSize::Minimal {
-            return Ok((self.dial_relay(remote).await?.0, self.segment_size));
+            return dial_without_probe(self.clone()).await;
         }
         let TcpConnection { stream, round_trip_time, _slot, .. } = self.connect_tcp(remote).await?;
-        let handshake = RelayStream::connect_with_probe(stream, &self.cluster.trust_anchors);
+        let handshake = async {
+            let mut stream = RelayStream::connect(stream, &self.cluster).await?;
+            stream.probe_segments(first_frame).await.map(|()| stream)
+        };
         // The timeout also covers the round trips of the fallback.
         let handshake =
             self.dialer.run_handshake(get_auxiliary_timeout(2 * round_trip_time), handshake);
         let fallback = async {
             sleep(SEGMENT_FALLBACK_DELAY + 2 * round_trip_time).await;
-            self.clone().with_minimal_segments().dial_relay(remote).await
+            dial_without_probe(self.clone().with_minimal_segments()).await
         };
         tokio::select! {
             biased;
             result = handshake => Ok((result?, SegmentSize::Full)),
-            Ok((stream, _)) = fallback => Ok((stream, SegmentSize::Minimal)),
+            Ok(dialed) = fallback => Ok(dialed),
         }
     }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use ceview_model::control::ClusterInfo;
 use ceview_node::KeyPair;
 use ceview_proxy::{MAX_STREAM_COUNT, Uplink};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -19,8 +20,10 @@ use super::NodeDialer;
 use crate::descriptors::reserve_descriptor;
 use crate::platform::{ByteStream, StreamListener};
 
-/// After this long without an uplink, a node is better off with another path.
-const UPLINK_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A session waits this long for an uplink, unless its node gives up sooner.
+const UPLINK_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Exceeds what a node sends before a controller answers.
+const MAX_WAITING_BYTES: usize = 4 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// For each direction of a session. Most messages are far shorter.
 const COPY_BUFFER_BYTES: usize = 2 << 10;
@@ -48,13 +51,14 @@ impl Shared {
 
 /// Dropping it closes the listener, the uplinks and every session.
 pub struct ProxyService {
+    pub listener: Arc<dyn StreamListener>,
     shared: Arc<Shared>,
     credentials: watch::Sender<Credentials>,
     _tasks: JoinSet<()>,
 }
 
 impl ProxyService {
-    pub fn start(listener: Box<dyn StreamListener>, dialer: NodeDialer, is_metered: bool) -> Self {
+    pub fn start(listener: Arc<dyn StreamListener>, dialer: NodeDialer, is_metered: bool) -> Self {
         let shared = Arc::new(Shared {
             active: watch::Sender::new(None),
             sessions: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
@@ -62,9 +66,9 @@ impl ProxyService {
         });
         let credentials = watch::Sender::new(Credentials { dialer, keys: None });
         let mut tasks = JoinSet::new();
-        tasks.spawn(accept_sessions(listener, shared.clone()));
+        tasks.spawn(accept_sessions(listener.clone(), shared.clone()));
         tasks.spawn(uplinks::maintain_uplinks(shared.clone(), credentials.subscribe(), is_metered));
-        Self { shared, credentials, _tasks: tasks }
+        Self { listener, shared, credentials, _tasks: tasks }
     }
 
     pub fn count_sessions(&self) -> usize {
@@ -84,7 +88,7 @@ impl ProxyService {
     }
 }
 
-async fn accept_sessions(listener: Box<dyn StreamListener>, shared: Arc<Shared>) {
+async fn accept_sessions(listener: Arc<dyn StreamListener>, shared: Arc<Shared>) {
     let mut sessions = JoinSet::new();
     loop {
         let accepted = listener.accept_stream().await;
@@ -114,9 +118,24 @@ async fn carry_session(socket: Box<dyn ByteStream>, mut active: watch::Receiver<
         stream = uplink.as_ref().and_then(Uplink::open_stream);
         stream.is_some()
     };
-    drop(timeout(UPLINK_WAIT_TIMEOUT, active.wait_for(open_stream)).await);
-    let Some(stream) = stream else { return };
-    let (node_reader, mut node_writer) = tokio::io::split(socket);
+    let (mut node_reader, mut node_writer) = tokio::io::split(socket);
+    let mut first_bytes = Vec::new();
+    // Only a read shows that the node has given up.
+    let wait_for_close = async {
+        while first_bytes.len() < MAX_WAITING_BYTES
+            && node_reader.read_buf(&mut first_bytes).await.is_ok_and(|count| count > 0)
+        {}
+    };
+    tokio::select! {
+        biased;
+        _ = timeout(UPLINK_WAIT_TIMEOUT, active.wait_for(open_stream)) => {}
+        () = wait_for_close => {}
+    }
+    let Some(mut stream) = stream else { return };
+    if !first_bytes.is_empty() && stream.write_all(&std::mem::take(&mut first_bytes)).await.is_err()
+    {
+        return;
+    }
     let (controller_reader, mut controller_writer) = tokio::io::split(stream);
     let mut node_reader = tokio::io::BufReader::with_capacity(COPY_BUFFER_BYTES, node_reader);
     let mut controller_reader =

@@ -50,8 +50,8 @@ impl Default for RelayStreams {
 impl RelayStreams {
     /// Returns false if the command's frame was dropped.
     pub fn run_command(&mut self, command: StreamCommand<'_>, dialer: &NodeDialer) -> bool {
-        let (remote, frame) = match command {
-            StreamCommand::Send(remote, frame) => (remote, frame),
+        let (remote, frame, flow) = match command {
+            StreamCommand::Send(remote, frame, flow) => (remote, frame, flow),
             StreamCommand::Close(remote) => {
                 self.streams.retain(|stream| stream.remote != remote);
                 return true;
@@ -63,30 +63,27 @@ impl RelayStreams {
             }
         };
         self.streams.retain(|stream| !stream.task.is_finished());
-        let index = self.streams.iter().position(|stream| stream.remote == remote);
-        let index = index.unwrap_or_else(|| {
-            let (frames, queue) = create_frame_queue();
-            let (needs_successor, inbound) =
-                (watch::Sender::new(false), self.inbound_sender.clone());
-            // The same cause would probably delay this dial too.
-            let skips_probe =
-                self.streams.iter().any(|it| it.has_failed_probe.load(Ordering::Relaxed));
-            let dialer =
-                if skips_probe { dialer.clone().with_minimal_segments() } else { dialer.clone() };
-            let has_failed_probe = Arc::<AtomicBool>::default();
-            let run = run_stream(
-                dialer,
-                remote,
-                queue,
-                needs_successor.clone(),
-                has_failed_probe.clone(),
-                inbound,
-            );
-            let task = AbortOnDropHandle::new(tokio::spawn(run));
-            self.streams.push(Stream { remote, frames, needs_successor, has_failed_probe, task });
-            self.streams.len() - 1
-        });
-        self.streams[index].frames.send_frame(frame)
+        if let Some(stream) = self.streams.iter().find(|stream| stream.remote == remote) {
+            return stream.frames.send_in_flow(frame, flow);
+        }
+        let (frames, queue) = create_frame_queue();
+        let (needs_successor, inbound) = (watch::Sender::new(false), self.inbound_sender.clone());
+        // The same cause would probably delay this dial too.
+        let skips_probe = self.streams.iter().any(|it| it.has_failed_probe.load(Ordering::Relaxed));
+        let dialer =
+            if skips_probe { dialer.clone().with_minimal_segments() } else { dialer.clone() };
+        let has_failed_probe = Arc::<AtomicBool>::default();
+        let run = run_stream(
+            dialer,
+            remote,
+            (frame.into(), queue),
+            needs_successor.clone(),
+            has_failed_probe.clone(),
+            inbound,
+        );
+        let task = AbortOnDropHandle::new(tokio::spawn(run));
+        self.streams.push(Stream { remote, frames, needs_successor, has_failed_probe, task });
+        true
     }
 
     pub fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<InboundFrame> {
@@ -98,13 +95,14 @@ impl RelayStreams {
 async fn run_stream(
     dialer: NodeDialer,
     remote: SocketAddr,
-    mut queue: FrameQueue,
+    (first_frame, mut queue): (Box<[u8]>, FrameQueue),
     needs_successor: watch::Sender<bool>,
     has_failed_probe: Arc<AtomicBool>,
     inbound: mpsc::Sender<InboundFrame>,
 ) {
     let exchange_frames = async {
-        let (mut stream, segment_size) = Box::pin(dialer.dial_relay_with_probe(remote)).await?;
+        let (mut stream, segment_size) =
+            Box::pin(dialer.dial_relay_with_probe(remote, &first_frame)).await?;
         has_failed_probe.store(segment_size != dialer.segment_size, Ordering::Relaxed);
         // A stall can mean that the path's MTU has shrunk, and a tunnel cannot wait for another probe.
         let dialer = dialer.with_minimal_segments();
@@ -147,7 +145,7 @@ async fn dial_successor(
             biased;
             () = wait_for_flag(false) => {}
             result = Box::pin(dialer.dial_relay(remote)) => match result {
-                Ok((successor, _)) => return successor,
+                Ok(successor) => return successor,
                 Err(_) => set_flag(needs_successor, false),
             },
         }

@@ -140,8 +140,11 @@ fn check_routes(measurements: &Measurements) -> Outcome {
     }
     match paths.clone().next() {
         None => Outcome::skipped("no controller's name resolves"),
-        Some(_) if paths.any(|path| path.source.is_some() || path.tls.is_ok()) => {
+        Some(_) if paths.clone().any(|path| path.source.is_some() || path.tls.is_ok()) => {
             Outcome::ok("the controllers have a route outside the tunnel")
+        }
+        Some(_) if paths.any(|path| path.http_proxy.is_some()) => {
+            Outcome::skipped("the controllers are behind HTTPS_PROXY, and need no route")
         }
         Some(path) => Outcome::without_direct_path(
             measurements,
@@ -233,6 +236,12 @@ fn check_controllers(measurements: &Measurements) -> Outcome {
         Ok(Some(error @ DialError::Handshake(HandshakeError::UntrustedCertificate(_)))) => {
             (error.to_string(), format!("check the clock, and exempt {name} from TLS inspection"))
         }
+        Ok(Some(error)) if let Ok(Some(Path { http_proxy: Some(proxy), .. })) = best_path => (
+            error.to_string(),
+            format!(
+                "check that HTTPS_PROXY {proxy} is reachable, accepts the URL's credentials and allows CONNECT to {name}, and that the controller runs"
+            ),
+        ),
         Ok(Some(error)) if error.is_no_route() => {
             (error.to_string(), "give it a name with an address in this machine's family".into())
         }
@@ -401,6 +410,11 @@ fn check_firewall(measurements: &Measurements) -> Outcome {
             "this machine's firewall drops every flow that the rules allow with the node's peers",
             "accept the --tun interface in the input chain",
         ),
+        Some(FirewallResult::TimedOut) => Outcome(
+            Verdict::Inconclusive,
+            "this machine's firewall seems to drop some flows of the --tun interface".into(),
+            Some("test one flow with `ceview trace SOURCE DESTINATION PORT`".into()),
+        ),
         Some(FirewallResult::Inconclusive(protocol)) => Outcome(
             Verdict::Inconclusive,
             format!(
@@ -424,6 +438,7 @@ mod tests {
         Path {
             remote: ([198, 51, 100, 1], 443).into(),
             source: Some([192, 168, 1, 2].into()),
+            http_proxy: None,
             tls: Ok(TlsMeasurement { clock_offset_s: 0.2, handshake_time, carries_full_segments }),
             public_address: Some(([203, 0, 113, 1], 20_000).into()),
         }
@@ -433,6 +448,22 @@ mod tests {
         let address = ([192, 168, 1, 10], 7200).into();
         measurements.proxies.push((ProxyReport { name: "server".into(), address }, result));
         measurements.current_proxy = Some(address);
+    }
+
+    #[test]
+    fn a_failure_behind_an_http_proxy_names_the_proxy_and_not_the_routes() {
+        let path = Path {
+            source: None,
+            http_proxy: Some("proxy.example:3128".into()),
+            tls: Err(std::io::Error::other("status 407").into()),
+            public_address: None,
+            ..build_healthy_path()
+        };
+        let controllers = vec![Controller { name: "one:443".into(), paths: Ok(vec![path]) }];
+        let checks = diagnose_node(&Measurements { controllers, ..Measurements::default() });
+        let failure = checks.iter().find(|check| check.verdict == Verdict::Failed).unwrap();
+        assert_eq!(failure.name, "controllers");
+        assert!(failure.remedy.as_ref().unwrap().contains("HTTPS_PROXY proxy.example:3128"));
     }
 
     #[test]

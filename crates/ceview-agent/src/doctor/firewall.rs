@@ -10,7 +10,8 @@ use ceview_model::{NodeView, Service, TCP};
 use futures::future::join_all;
 
 use super::packet_probes::{
-    DISCARD_PORT, ProbeResult, probe_inbound_tcp, probe_outbound_tcp, probe_outbound_udp,
+    DISCARD_PORT, OUTBOUND_TIMEOUT, ProbeResult, probe_inbound_tcp, probe_outbound_tcp,
+    probe_outbound_udp,
 };
 use super::probes::find_application_source;
 use crate::NodeHandle;
@@ -33,6 +34,8 @@ pub(super) enum FirewallResult {
     /// No probe passed, but the rules allow flows that were not probed. It has the name of the protocol
     /// whose replies are dropped.
     Inconclusive(&'static str),
+    /// The probes of a remote `doctor` were still waiting for an answer.
+    TimedOut,
 }
 
 /// A TCP flow with a peer.
@@ -62,7 +65,8 @@ pub(super) async fn probe_firewall(node: &NodeHandle) -> Option<FirewallResult> 
     let (local, remote) = remotes.into_iter().find_map(find_local)?;
     let (protocol, result) = match probe_outbound_udp(node, local, remote).await? {
         ProbeResult::Passed => {
-            ("TCP", probe_outbound_tcp(node, local, SocketAddrV4::new(remote, DISCARD_PORT)).await?)
+            let remote = SocketAddrV4::new(remote, DISCARD_PORT);
+            ("TCP", probe_outbound_tcp(node, local, remote, OUTBOUND_TIMEOUT).await?)
         }
         failure => ("UDP", failure),
     };
@@ -83,7 +87,9 @@ async fn probe_allowed_flows(
         node.read_node(|it| it.client().view().map(list_allowed_flows)).await??;
     let probe_flow = async |AllowedFlow { peer, port, is_inbound }| match is_inbound {
         true => probe_inbound_tcp(node, SocketAddrV4::new(local, port), peer).await,
-        false => probe_outbound_tcp(node, local, SocketAddrV4::new(peer, port)).await,
+        false => {
+            probe_outbound_tcp(node, local, SocketAddrV4::new(peer, port), OUTBOUND_TIMEOUT).await
+        }
     };
     let results = join_all(flows.into_iter().map(probe_flow)).await;
     // A port without a listener carries no traffic, whatever the firewall does.
@@ -103,7 +109,7 @@ async fn probe_allowed_flows(
 fn list_allowed_flows(view: &NodeView) -> (BTreeSet<AllowedFlow>, bool) {
     let (local, mut flows) = (view.local.as_subject(), BTreeSet::new());
     let mut is_complete = view.peers.len() <= MAX_PROBED_PEER_COUNT;
-    for rule in view.rules.as_slice() {
+    for rule in view.list_rule_sets().into_iter().flat_map(|rules| rules.as_slice()) {
         let Service { protocol, first_port, last_port } = rule.service;
         let mut has_flow = false;
         for peer in view.peers.values().take(MAX_PROBED_PEER_COUNT).filter(|_| protocol == TCP) {

@@ -19,7 +19,8 @@ pub(super) const DISCARD_PORT: u16 = 9;
 const ATTEMPT_COUNT: u32 = 4;
 /// Shorter than the second after which the kernel repeats a SYN-ACK by itself.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(700);
-const TIME_TO_LIVE: u8 = 64;
+pub(super) const OUTBOUND_TIMEOUT: Duration = REPLY_TIMEOUT.saturating_mul(ATTEMPT_COUNT);
+pub(super) const TIME_TO_LIVE: u8 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ProbeResult {
@@ -29,42 +30,68 @@ pub(super) enum ProbeResult {
     InputDropped,
 }
 
-/// Takes the segments of a TCP probe from the node, since an answer needs their sequence number.
-pub(crate) struct SynCapture {
+/// Takes the packets of a probe from the node, so that its filter neither refuses nor records them.
+pub(crate) struct ProbeCapture {
     remote: SocketAddrV4,
     local_port: u16,
-    headers: mpsc::Sender<TcpHeader>,
+    sender: CaptureSender,
 }
 
-impl SynCapture {
+enum CaptureSender {
+    /// An answer needs the sequence number of the header.
+    Tcp(mpsc::Sender<TcpHeader>),
+    Udp(mpsc::Sender<()>),
+}
+
+impl ProbeCapture {
     pub fn is_open(&self) -> bool {
-        !self.headers.is_closed()
+        match &self.sender {
+            CaptureSender::Tcp(sender) => !sender.is_closed(),
+            CaptureSender::Udp(sender) => !sender.is_closed(),
+        }
     }
 
     /// Returns whether the outbound `packet` belongs to the probe.
     pub fn take_packet(&self, packet: &[u8]) -> bool {
-        if let Ok(SlicedPacket { net: Some(NetSlice::Ipv4(ip)), transport, .. }) =
+        let Ok(SlicedPacket { net: Some(NetSlice::Ipv4(ip)), transport: Some(transport), .. }) =
             SlicedPacket::from_ip(packet)
-            && let Some(TransportSlice::Tcp(tcp)) = transport
-            && SocketAddrV4::new(ip.header().destination_addr(), tcp.destination_port())
-                == self.remote
-            && tcp.source_port() == self.local_port
-        {
-            let _ = self.headers.try_send(tcp.to_header());
-            return true;
+        else {
+            return false;
+        };
+        let is_probe = |source_port, destination_port| {
+            source_port == self.local_port
+                && SocketAddrV4::new(ip.header().destination_addr(), destination_port)
+                    == self.remote
+        };
+        match (&self.sender, transport) {
+            (CaptureSender::Tcp(sender), TransportSlice::Tcp(tcp))
+                if is_probe(tcp.source_port(), tcp.destination_port()) =>
+            {
+                _ = sender.try_send(tcp.to_header())
+            }
+            (CaptureSender::Udp(sender), TransportSlice::Udp(udp))
+                if is_probe(udp.source_port(), udp.destination_port()) =>
+            {
+                _ = sender.try_send(())
+            }
+            _ => return false,
         }
-        false
+        true
     }
 }
 
-async fn capture_segments(
+/// Returns once the node takes the packets. It does so until the receiver is dropped.
+async fn capture_packets<T>(
     node: &NodeHandle,
     local_port: u16,
     remote: SocketAddrV4,
-) -> Option<mpsc::Receiver<TcpHeader>> {
-    let (headers, receiver) = mpsc::channel(1);
-    let capture = SynCapture { remote, local_port, headers };
-    node.commands.send(Command::CaptureSyn(capture)).await.ok().map(|()| receiver)
+    wrap_sender: fn(mpsc::Sender<T>) -> CaptureSender,
+) -> Option<mpsc::Receiver<T>> {
+    let (sender, receiver) = mpsc::channel(1);
+    let capture = ProbeCapture { remote, local_port, sender: wrap_sender(sender) };
+    node.commands.send(Command::CaptureProbe(capture)).await.ok()?;
+    // Commands are ordered among themselves, but not with the interface's packets.
+    node.read_node(|_| ()).await.map(|()| receiver)
 }
 
 /// The node delivers a packet for its own address to the interface.
@@ -75,7 +102,7 @@ async fn deliver_packet(node: &NodeHandle, packet: &[u8]) -> Option<()> {
 }
 
 /// `set_flags` completes a segment from `remote` to `local`.
-fn build_segment(
+pub(super) fn build_segment(
     local: SocketAddrV4,
     remote: SocketAddrV4,
     sequence_number: u32,
@@ -93,11 +120,12 @@ pub(super) async fn probe_outbound_tcp(
     node: &NodeHandle,
     local: Ipv4Addr,
     remote: SocketAddrV4,
+    connect_timeout: Duration,
 ) -> Option<ProbeResult> {
     let socket = TcpSocket::new_v4().ok()?;
     socket.bind((local, 0).into()).ok()?;
     let local = SocketAddrV4::new(local, socket.local_addr().ok()?.port());
-    let mut requests = capture_segments(node, local.port(), remote).await?;
+    let mut requests = capture_packets(node, local.port(), remote, CaptureSender::Tcp).await?;
     let mut has_request = false;
     let answer_requests = async {
         while let Some(request) = requests.recv().await {
@@ -108,7 +136,7 @@ pub(super) async fn probe_outbound_tcp(
         }
     };
     let result = tokio::select! {
-        result = timeout(REPLY_TIMEOUT * ATTEMPT_COUNT, socket.connect(remote.into())) => result,
+        result = timeout(connect_timeout, socket.connect(remote.into())) => result,
         () = answer_requests => return None,
     };
     Some(match result {
@@ -126,7 +154,7 @@ pub(super) async fn probe_inbound_tcp(
     remote: Ipv4Addr,
 ) -> Option<ProbeResult> {
     let (remote, sequence_number) = (SocketAddrV4::new(remote, DISCARD_PORT), rand::random());
-    let mut answers = capture_segments(node, local.port(), remote).await?;
+    let mut answers = capture_packets(node, local.port(), remote, CaptureSender::Tcp).await?;
     let syn = build_segment(local, remote, sequence_number, PacketBuilderStep::syn);
     let mut result = ProbeResult::Passed;
     for wait in [REPLY_TIMEOUT * ATTEMPT_COUNT, REPLY_TIMEOUT] {
@@ -151,20 +179,28 @@ pub(super) async fn probe_outbound_udp(
     local: Ipv4Addr,
     remote: Ipv4Addr,
 ) -> Option<ProbeResult> {
-    // It stays unconnected, so that the node's ICMP error does not reach it.
     let socket = UdpSocket::bind((local, 0)).await.ok()?;
+    let (port, target) =
+        (socket.local_addr().ok()?.port(), SocketAddrV4::new(remote, DISCARD_PORT));
+    let mut requests = capture_packets(node, port, target, CaptureSender::Udp).await?;
     let builder = PacketBuilder::ipv4(remote.octets(), local.octets(), TIME_TO_LIVE);
     let mut reply = Vec::new();
-    builder.udp(DISCARD_PORT, socket.local_addr().ok()?.port()).write(&mut reply, &[]).ok()?;
+    builder.udp(DISCARD_PORT, port).write(&mut reply, &[]).ok()?;
+    let mut failure = ProbeResult::OutputDropped;
     for _ in 0..ATTEMPT_COUNT {
-        if let Err(error) = socket.send_to(&[], (remote, DISCARD_PORT)).await {
+        if let Err(error) = socket.send_to(&[], target).await {
             return (error.kind() == ErrorKind::PermissionDenied)
                 .then_some(ProbeResult::OutputDropped);
         }
-        deliver_packet(node, &reply).await?;
-        if let Ok(result) = timeout(REPLY_TIMEOUT, socket.recv_from(&mut [0])).await {
-            return result.ok().map(|_| ProbeResult::Passed);
+        let answer_request = async {
+            requests.recv().await?;
+            failure = ProbeResult::InputDropped;
+            deliver_packet(node, &reply).await?;
+            socket.recv_from(&mut [0]).await.ok().map(|_| ProbeResult::Passed)
+        };
+        if let Ok(result) = timeout(REPLY_TIMEOUT, answer_request).await {
+            return result;
         }
     }
-    Some(ProbeResult::InputDropped)
+    Some(failure)
 }

@@ -9,13 +9,14 @@ use ceview_node::StopReason;
 use ceview_proto::create_frame_queue;
 use ceview_tunnel::Transmit;
 use ceview_tunnel::relay::{decode_public_address, encode_query};
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use smol_str::SmolStr;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::Subject;
 use super::firewall::FirewallResult;
+use super::time_limit::TimeLimit;
 use crate::ProxyReport;
 use crate::apps::tun::Collisions;
 use crate::control::{DialError, NodeDialer};
@@ -73,6 +74,8 @@ pub(super) struct Path {
     pub remote: SocketAddr,
     /// `None` if the kernel has no route.
     pub source: Option<IpAddr>,
+    /// The `host:port` of the HTTP proxy that carries TCP, which then needs no route to `remote`.
+    pub http_proxy: Option<String>,
     pub tls: Result<TlsMeasurement, DialError>,
     /// `None` if no UDP query was answered.
     pub public_address: Option<SocketAddr>,
@@ -103,7 +106,11 @@ impl Controller {
     }
 }
 
-pub(super) async fn measure_network(subject: &Subject, has_tun: bool) -> Measurements {
+pub(super) async fn measure_network(
+    subject: &Subject,
+    has_tun: bool,
+    limit: &TimeLimit,
+) -> Measurements {
     let Subject { status, dialer, peers, collisions } = subject;
     let names = dialer.cluster.controllers.iter();
     let lacks_family = |remote: &SocketAddr| {
@@ -112,19 +119,24 @@ pub(super) async fn measure_network(subject: &Subject, has_tun: bool) -> Measure
     let other_family_peers = peers.iter().filter(|(.., endpoints)| {
         !endpoints.is_empty() && !status.endpoints.is_empty() && endpoints.iter().all(lacks_family)
     });
-    let is_unrouted = |address: &Ipv4Addr| match find_application_source(*address) {
-        Ok(source) => !status.addresses.iter().any(|&local| source == local),
-        // The agent prohibits a range that it cannot store, and reports that itself.
-        Err(error) => error.kind() != io::ErrorKind::PermissionDenied,
-    };
     let peer_addresses = peers.iter().filter(|_| has_tun).map(|&(_, address, _)| address);
-    let probe_proxy = async |it: ProxyReport| (it.clone(), dialer.probe_proxy(it.address).await);
-    let (controllers, proxies) = join(
-        join_all(names.map(|name| probe_controller(dialer, name))),
+    let peer_addresses = peer_addresses.take(MAX_ROUTE_LOOKUP_COUNT);
+    let probe_proxy = async |it: ProxyReport| {
+        let result = limit.run_probe("proxies", 100, dialer.probe_proxy(it.address)).await;
+        (it, result.unwrap_or(Err(DialError::Timeout)))
+    };
+    let lookups = join_all(names.map(|name| resolve_controller(dialer, name, limit))).await;
+    let relays = Vec::from_iter(lookups.iter().flat_map(|it| it.1.iter().flatten().copied()));
+    let (mut controllers, proxies, udp) = join3(
+        join_all(lookups.into_iter().map(|lookup| probe_controller(dialer, lookup, limit))),
         join_all(status.offered_proxies.clone().into_iter().map(probe_proxy)),
+        probe_udp(subject, &relays, limit),
     )
     .await;
-    let mut measurements = Measurements {
+    let UdpMeasurement { probe_port, public_addresses, mtu } = udp.unwrap_or_default();
+    let paths = controllers.iter_mut().flat_map(|it| it.paths.iter_mut().flatten());
+    paths.zip(public_addresses).for_each(|(path, address)| path.public_address = address);
+    Measurements {
         stop_reason: status.stop_reason,
         agent_error: status.error.clone(),
         network_error: status.network_error.clone(),
@@ -135,14 +147,22 @@ pub(super) async fn measure_network(subject: &Subject, has_tun: bool) -> Measure
         local_addresses: status.endpoints.clone(),
         other_family_peers: other_family_peers.map(|(name, ..)| name.clone()).collect(),
         overlay_addresses: status.addresses.clone(),
-        unrouted_peers: peer_addresses.take(MAX_ROUTE_LOOKUP_COUNT).filter(is_unrouted).collect(),
+        unrouted_peers: peer_addresses.filter(|&it| is_unrouted(it, &status.addresses)).collect(),
         collisions: collisions.clone(),
-        ..Measurements::default()
-    };
-    if let Ok(socket) = dialer.platform.bind_udp((status.listen.ip(), 0).into(), 0) {
-        probe_udp(socket.as_ref(), &mut measurements).await;
+        probe_port,
+        mtu,
+        firewall: None,
     }
-    measurements
+}
+
+/// Returns whether the kernel sends an application's packets for `destination` past the interface,
+/// which has `local_addresses`.
+pub(super) fn is_unrouted(destination: Ipv4Addr, local_addresses: &[Ipv4Addr]) -> bool {
+    match find_application_source(destination) {
+        Ok(source) => !local_addresses.iter().any(|&local| source == local),
+        // The agent prohibits a range that it cannot store, and reports that itself.
+        Err(error) => error.kind() != io::ErrorKind::PermissionDenied,
+    }
 }
 
 /// Returns the source address that the kernel gives an application's packets. It sends nothing.
@@ -150,29 +170,52 @@ pub(super) fn find_application_source(destination: Ipv4Addr) -> io::Result<IpAdd
     ceview_proto::find_source_address((destination, 1).into())
 }
 
-async fn probe_controller(dialer: &NodeDialer, name: &str) -> Controller {
+/// A controller's name, and its addresses.
+type Lookup = (String, Result<Vec<SocketAddr>, String>);
+
+async fn resolve_controller(dialer: &NodeDialer, name: &str, limit: &TimeLimit) -> Lookup {
+    let lookup = timeout(LOOKUP_TIMEOUT, dialer.platform.resolve_host(name));
+    let addresses = match limit.run_probe("controllers", 30, lookup).await {
+        Some(Ok(result)) => result.map_err(|error| error.to_string()),
+        _ => Err("the lookup timed out".into()),
+    };
+    (name.into(), addresses)
+}
+
+async fn probe_controller(dialer: &NodeDialer, lookup: Lookup, limit: &TimeLimit) -> Controller {
     let probe_path = async |remote| Path {
         remote,
         source: find_source_address(remote).ok(),
-        tls: probe_tls(dialer, remote).await,
+        http_proxy: dialer.platform.find_http_proxy(remote),
+        tls: probe_tls(dialer, remote, limit).await,
         public_address: None,
     };
-    let paths = match timeout(LOOKUP_TIMEOUT, dialer.platform.resolve_host(name)).await {
-        Ok(Ok(addresses)) => Ok(join_all(addresses.into_iter().map(probe_path)).await),
-        Ok(Err(error)) => Err(error.to_string()),
-        Err(_) => Err("the lookup timed out".into()),
+    let paths = match lookup.1 {
+        Ok(addresses) => Ok(join_all(addresses.into_iter().map(probe_path)).await),
+        Err(error) => Err(error),
     };
-    Controller { name: name.into(), paths }
+    Controller { name: lookup.0, paths }
 }
 
-async fn probe_tls(dialer: &NodeDialer, remote: SocketAddr) -> Result<TlsMeasurement, DialError> {
+async fn probe_tls(
+    dialer: &NodeDialer,
+    remote: SocketAddr,
+    limit: &TimeLimit,
+) -> Result<TlsMeasurement, DialError> {
     let started_at = Instant::now();
-    let (_, controller_time) = dialer.clone().with_minimal_segments().dial_relay(remote).await?;
+    let read_time = async {
+        let mut stream = dialer.clone().with_minimal_segments().dial_relay(remote).await?;
+        let controller_time = timeout(LARGE_FRAME_TIMEOUT, stream.receive_time()).await;
+        Ok::<_, DialError>(controller_time.map_err(|_| DialError::HandshakeTimeout)??)
+    };
+    let controller_time =
+        limit.run_probe("controllers", 100, read_time).await.ok_or(DialError::Timeout)??;
     let local_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let clock_offset_s = local_time.as_secs_f64() - controller_time.as_secs_f64();
     let handshake_time = started_at.elapsed();
 
-    let carries_full_segments = match probe_full_segments(dialer, remote).await {
+    let result = limit.run_probe("mtu", 100, probe_full_segments(dialer, remote)).await;
+    let carries_full_segments = match result.unwrap_or(Ok(false)) {
         // The controller's certificate is the first large segment.
         Err(DialError::HandshakeTimeout) => false,
         result => result?,
@@ -181,7 +224,7 @@ async fn probe_tls(dialer: &NodeDialer, remote: SocketAddr) -> Result<TlsMeasure
 }
 
 async fn probe_full_segments(dialer: &NodeDialer, remote: SocketAddr) -> Result<bool, DialError> {
-    let (stream, _) = dialer.dial_relay(remote).await?;
+    let stream = dialer.dial_relay(remote).await?;
     let ((frames, mut queue), (sender, mut answers)) = (create_frame_queue(), mpsc::channel(1));
     frames.send_frame(&build_padded_query(0, LARGE_FRAME_SIZE));
     tokio::select! {
@@ -190,32 +233,55 @@ async fn probe_full_segments(dialer: &NodeDialer, remote: SocketAddr) -> Result<
     }
 }
 
-async fn probe_udp(socket: &dyn DatagramSocket, measurements: &mut Measurements) {
-    measurements.probe_port = socket.local_address().port();
-    let queries: Vec<_> = measurements.iter_paths().map(|path| (path.remote, 0)).collect();
-    let answers = exchange_queries(socket, &queries).await;
-    let paths = measurements.controllers.iter_mut().flat_map(|it| it.paths.iter_mut().flatten());
-    paths.zip(answers).for_each(|(path, answer)| path.public_address = answer);
-
-    let relays = measurements.iter_paths().filter(|path| path.public_address.is_some());
-    let Some(relay) = relays.map(|path| path.remote).min() else { return };
-    let header_size = if relay.is_ipv4() { 28 } else { 48 };
-    let answers =
-        exchange_queries(socket, &PROBED_MTUS.map(|mtu| (relay, mtu - header_size))).await;
-    let passed_mtus = answers.iter().zip(PROBED_MTUS).filter_map(|(it, mtu)| it.and(Some(mtu)));
-    measurements.mtu = Some(passed_mtus.max().unwrap_or(0));
+#[derive(Default)]
+struct UdpMeasurement {
+    probe_port: u16,
+    /// What each relay has answered.
+    public_addresses: Vec<Option<SocketAddr>>,
+    mtu: Option<usize>,
 }
 
-/// Sends a query of each size to its relay, and returns the public address in each answer.
+/// Returns `None` if it cannot bind a socket.
+async fn probe_udp(
+    subject: &Subject,
+    relays: &[SocketAddr],
+    limit: &TimeLimit,
+) -> Option<UdpMeasurement> {
+    let socket =
+        subject.dialer.platform.bind_udp((subject.status.listen.ip(), 0).into(), 0).ok()?;
+    let exchange = async |check_name, percent, queries: &[(SocketAddr, usize)]| {
+        let mut answers = vec![None; queries.len()];
+        let exchange = exchange_queries(socket.as_ref(), queries, &mut answers);
+        limit.run_probe(check_name, percent, exchange).await;
+        answers
+    };
+    let queries = Vec::from_iter(relays.iter().map(|&relay| (relay, 0)));
+    let public_addresses = exchange("udp", 65, &queries).await;
+
+    let answering =
+        relays.iter().zip(&public_addresses).filter_map(|(&relay, it)| it.and(Some(relay)));
+    let mut mtu = None;
+    if let Some(relay) = answering.min() {
+        let header_size = if relay.is_ipv4() { 28 } else { 48 };
+        let answers =
+            exchange("mtu", 100, &PROBED_MTUS.map(|mtu| (relay, mtu - header_size))).await;
+        let passed_mtus = answers.iter().zip(PROBED_MTUS).filter_map(|(it, mtu)| it.and(Some(mtu)));
+        mtu = Some(passed_mtus.max().unwrap_or(0));
+    }
+    Some(UdpMeasurement { probe_port: socket.local_address().port(), public_addresses, mtu })
+}
+
+/// Sends a query of each size to its relay, and stores the public address from each answer.
 async fn exchange_queries(
     socket: &dyn DatagramSocket,
     queries: &[(SocketAddr, usize)],
-) -> Vec<Option<SocketAddr>> {
+    answers: &mut [Option<SocketAddr>],
+) {
     let first_nonce = u64::from(rand::random::<u32>()) << 32;
-    let (mut answers, mut buffer) = (vec![None; queries.len()], ReceiveBuffer::default());
+    let mut buffer = ReceiveBuffer::default();
     for _ in 0..QUERY_ROUND_COUNT {
         for ((&(destination, size), answer), nonce) in
-            queries.iter().zip(&answers).zip(first_nonce..)
+            queries.iter().zip(&*answers).zip(first_nonce..)
         {
             if answer.is_none() {
                 let contents = &build_padded_query(nonce, size);
@@ -243,7 +309,6 @@ async fn exchange_queries(
             break;
         }
     }
-    answers
 }
 
 fn build_padded_query(nonce: u64, size: usize) -> Vec<u8> {

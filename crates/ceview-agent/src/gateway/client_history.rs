@@ -33,6 +33,8 @@ pub(super) struct StoredMap<T> {
     pub values: BTreeMap<NodeId, T>,
     /// The contents of the last write.
     stored_values: BTreeMap<NodeId, T>,
+    /// Those of the last write that has ended.
+    written_values: BTreeMap<NodeId, T>,
     path: PathBuf,
     write_task: Option<JoinHandle<()>>,
 }
@@ -41,12 +43,22 @@ impl<T: Clone + PartialEq + Serialize + DeserializeOwned> StoredMap<T> {
     fn load(path: PathBuf) -> Self {
         let bytes = std::fs::read(&path).unwrap_or_default();
         let values: BTreeMap<NodeId, T> = serde_json::from_slice(&bytes).unwrap_or_default();
-        Self { stored_values: values.clone(), values, path, write_task: None }
+        let (stored_values, written_values) = (values.clone(), values.clone());
+        Self { stored_values, written_values, values, path, write_task: None }
+    }
+
+    /// Returns whether a write with this entry has ended. A failed one counts, so that a full disk
+    /// stops no client.
+    pub fn is_written(&self, node_id: NodeId, value: &T) -> bool {
+        self.written_values.get(&node_id) == Some(value)
     }
 
     /// Starts to write `values` if they have changed, unless a write is in progress.
     pub fn start_write(&mut self) {
-        if self.values == self.stored_values || self.write_task.iter().any(|it| !it.is_finished()) {
+        if self.write_task.take_if(|it| it.is_finished()).is_some() {
+            self.written_values.clone_from(&self.stored_values);
+        }
+        if self.values == self.stored_values || self.write_task.is_some() {
             return;
         }
         self.stored_values.clone_from(&self.values);

@@ -1,5 +1,7 @@
 //! The WireGuard sessions with one stock client, and their timers. It does no I/O.
 
+pub(super) mod snapshot;
+
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
@@ -63,6 +65,9 @@ pub(super) struct ClientTunnel {
     configs: ClientConfigs,
     /// The key that this gateway has seen replace another, until an assignment says so too.
     confirmed_key: Option<WireguardKey>,
+    /// The client's packets since that handshake, while a takeover or a restart could forget it. No
+    /// packet passes in either direction meanwhile.
+    held_packets: Option<Vec<Vec<u8>>>,
     pub path: Option<ClientPath>,
     pub received_at: Option<Instant>,
     /// The one in use, its predecessor, and one on which the client has yet to send.
@@ -87,7 +92,7 @@ impl ClientTunnel {
 
     pub fn set_configs(&mut self, configs: ClientConfigs) {
         self.configs = configs;
-        if let Some(key) = self.confirmed_key.take() {
+        for key in [self.configs.used_key, self.confirmed_key.take()].into_iter().flatten() {
             self.confirm_key(key);
         }
         self.close_invalid_sessions();
@@ -101,12 +106,33 @@ impl ClientTunnel {
         self.confirmed_key
     }
 
-    /// Retires the current key, if `key` is the next one.
-    fn confirm_key(&mut self, key: WireguardKey) {
-        if let Some(config) = self.configs.next.take_if(|next| next.key == key) {
-            (self.configs.current, self.confirmed_key) = (Some(config), Some(key));
-            self.close_invalid_sessions();
+    /// Retires the current key and returns `true`, if `key` is one of its successors.
+    fn confirm_key(&mut self, key: WireguardKey) -> bool {
+        if !self.configs.has_successor(key) {
+            return false;
         }
+        self.configs.current = self.configs.next.take_if(|next| next.key == key);
+        self.configs.replaced_keys.clear();
+        self.confirmed_key = Some(key);
+        self.close_invalid_sessions();
+        true
+    }
+
+    /// Takes the decrypted `packets` and returns `true`, if they must wait for [`Self::release_packets`].
+    pub fn hold_packets(&mut self, packets: &[Vec<u8>]) -> bool {
+        let Some(held) = &mut self.held_packets else { return false };
+        held.extend(packets.iter().take(MAX_QUEUED_PACKET_COUNT - held.len()).cloned());
+        true
+    }
+
+    /// Ends the hold and returns its packets, once a controller has recorded the new key's handshake
+    /// or `is_durable` holds for that key.
+    pub fn release_packets(
+        &mut self,
+        is_durable: impl FnOnce(WireguardKey) -> bool,
+    ) -> Option<Vec<Vec<u8>>> {
+        let held = self.held_packets.take_if(|_| self.confirmed_key.is_none_or(is_durable))?;
+        Some(if self.sessions[CURRENT].is_some() { held } else { Vec::new() })
     }
 
     fn close_invalid_sessions(&mut self) {
@@ -174,7 +200,9 @@ impl ClientTunnel {
         let key = session.key;
         self.sessions[PREVIOUS] = self.sessions[CURRENT].replace(session);
         (self.attempt, self.unanswered_since) = (None, None);
-        self.confirm_key(key);
+        if self.confirm_key(key) {
+            self.held_packets = Some(Vec::new());
+        }
     }
 
     /// Decrypts `payload` in place, and returns the length of the padded packet at its start.
@@ -211,11 +239,12 @@ impl ClientTunnel {
     pub fn encrypt_packet(&mut self, packet: &[u8], datagrams: &mut Vec<u8>, now: Instant) {
         let session = self.sessions[CURRENT].as_mut();
         let Some(session) = session.filter(|it| now < it.created_at + REJECT_AFTER_TIME) else {
-            if self.queue.len() < MAX_QUEUED_PACKET_COUNT && !packet.is_empty() {
-                self.queue.push((now + QUEUE_TIMEOUT, packet.to_vec()));
-            }
+            self.queue_packet(packet, now);
             return self.request_session(now);
         };
+        if self.held_packets.is_some() && !packet.is_empty() {
+            return self.queue_packet(packet, now);
+        }
         let start = datagrams.len();
         datagrams.resize(start + get_datagram_size(packet.len()), 0);
         session.cipher.write_encrypted(packet, &mut datagrams[start..]);
@@ -230,6 +259,12 @@ impl ClientTunnel {
         }
     }
 
+    fn queue_packet(&mut self, packet: &[u8], now: Instant) {
+        if self.queue.len() < MAX_QUEUED_PACKET_COUNT && !packet.is_empty() {
+            self.queue.push((now + QUEUE_TIMEOUT, packet.to_vec()));
+        }
+    }
+
     /// Takes the packets that are due: those that waited for a session, or else an empty keepalive.
     pub fn take_due_packets(&mut self, now: Instant) -> Vec<Vec<u8>> {
         self.queue.retain(|&(expires_at, _)| now < expires_at);
@@ -240,8 +275,9 @@ impl ClientTunnel {
         if self.sessions[CURRENT].is_none() {
             return Vec::new();
         }
-        let keepalive = (is_keepalive_due && self.queue.is_empty()).then(Vec::new);
-        self.queue.drain(..).map(|(_, packet)| packet).chain(keepalive).collect()
+        let due_count = if self.held_packets.is_some() { 0 } else { self.queue.len() };
+        let keepalive = (is_keepalive_due && due_count == 0).then(Vec::new);
+        self.queue.drain(..due_count).map(|(_, packet)| packet).chain(keepalive).collect()
     }
 
     /// A client notices a lost session only after 15 s, so a gateway that starts has to open one.

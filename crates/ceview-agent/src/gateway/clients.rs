@@ -14,7 +14,7 @@ use ceview_wireguard::{
     CookieIssuer, CookieReply, EphemeralSource, Initiation, Initiator, Message, PrivateKey,
     Responder, Response, SessionIndex, Timestamp, TransportHeader,
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio_util::sync::CancellationToken;
 
 use super::client_tunnel::{ClientPath, ClientTunnel, REKEY_TIMEOUT};
@@ -113,6 +113,15 @@ impl Client {
         })
     }
 
+    /// Passes the decrypted `packets` to the client's node. `tunnel` is the client's own.
+    fn forward_packets(&self, tunnel: MutexGuard<'_, ClientTunnel>, packets: &mut [Vec<u8>]) {
+        let routes = tunnel.get_configs().current.as_ref().map(|it| it.routes.clone());
+        drop(tunnel);
+        if let Some((device, routes)) = self.device.read().upgrade().zip(routes) {
+            device.forward_client_packets(packets, routes);
+        }
+    }
+
     fn send_due_packets(&self, now: Instant) {
         let packets = self.tunnel.lock().take_due_packets(now);
         self.send_packets(packets.iter().map(Vec::as_slice), |_| Some(()));
@@ -204,12 +213,36 @@ impl ClientServer {
         awaited.for_each(|it| self.admit_initiation(it));
     }
 
+    pub fn list_clients(&self) -> Vec<(NodeId, Arc<Client>)> {
+        self.table.read().by_id.iter().map(|(&id, client)| (id, client.clone())).collect()
+    }
+
+    /// Adds a tunnel of the process's predecessor, before the first [`Self::set_clients`].
+    pub fn insert_tunnel(&self, node_id: NodeId, tunnel: ClientTunnel) {
+        let indexes = Vec::from_iter(tunnel.iter_session_indexes());
+        let (tunnel, sockets) = (Mutex::new(tunnel), self.sockets.clone());
+        let client = Arc::new(Client { tunnel, device: RwLock::default(), sockets });
+        self.by_index.write().extend(indexes.into_iter().map(|it| (it, Arc::downgrade(&client))));
+        self.table.write().by_id.insert(node_id, client);
+    }
+
     fn defer_initiation(&self, received: ReceivedInitiation) {
         let mut deferred = self.deferred.lock();
         if deferred.len() == MAX_DEFERRED_COUNT {
             deferred.pop_front();
         }
         deferred.push_back(received);
+    }
+
+    /// Lets the clients pass packets whose new key `is_durable`. Must run inside the runtime.
+    pub fn release_packets(&self, is_durable: impl Fn(NodeId, WireguardKey) -> bool) {
+        for (&node_id, client) in &self.table.read().by_id {
+            let mut tunnel = client.tunnel.lock();
+            if let Some(mut packets) = tunnel.release_packets(|key| is_durable(node_id, key)) {
+                client.forward_packets(tunnel, &mut packets);
+                client.send_due_packets(Instant::now());
+            }
+        }
     }
 
     pub fn get_client(&self, node_id: NodeId) -> Option<Arc<Client>> {
@@ -227,7 +260,8 @@ impl ClientServer {
             return;
         };
         loop {
-            std::future::poll_fn(|context| socket.poll_receive(context, &mut buffer)).await;
+            let receive = std::future::poll_fn(|context| socket.poll_receive(context, &mut buffer));
+            let ((), _permit) = crate::reload::gate::read_input(receive).await;
             let datagrams = buffer.iter_datagrams();
             self.handle_datagrams(datagrams.map(|(source, it)| (ClientPath::Socket(source), it)));
             tokio::task::coop::consume_budget().await;
@@ -294,10 +328,8 @@ impl ClientServer {
                     count += 1;
                 }
             }
-            let routes = tunnel.get_configs().current.as_ref().map(|it| it.routes.clone());
-            drop(tunnel);
-            if let Some((device, routes)) = client.device.read().upgrade().zip(routes) {
-                device.forward_client_packets(&mut buffers[..count], routes);
+            if !tunnel.hold_packets(&buffers[..count]) {
+                client.forward_packets(tunnel, &mut buffers[..count]);
             }
         });
         client.send_due_packets(now);

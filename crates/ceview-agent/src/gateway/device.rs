@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 
 use super::clients::Client;
 use super::lan::TIME_TO_LIVE;
+use super::mirror::InheritedFlows;
 use super::neighbor::Neighbor;
 use crate::apps::{Directory, build_client_response, build_dns_response};
 use crate::log_limit::log_limited;
@@ -33,11 +34,11 @@ pub(super) enum LastHop {
     Client(Arc<Client>, Arc<[SocketAddr]>),
 }
 
-pub(super) struct Device {
-    pub last_hop: LastHop,
+pub(crate) struct Device {
+    pub(super) last_hop: LastHop,
     pub node: NodeHandle,
     sender: PacketSender,
-    mapping: Mutex<DeviceMapping>,
+    pub mapping: Mutex<DeviceMapping>,
     query_permits: Arc<Semaphore>,
 }
 
@@ -59,7 +60,7 @@ impl LastHop {
 }
 
 impl Device {
-    pub fn new(last_hop: LastHop, node: NodeHandle) -> Self {
+    pub(super) fn new(last_hop: LastHop, node: NodeHandle) -> Self {
         let mut mapping = DeviceMapping::new(last_hop.get_addresses().1);
         if let LastHop::Client(client, _) = &last_hop {
             let aliases = mapping.aliases.insert(AddressAliases::default());
@@ -76,10 +77,15 @@ impl Device {
     }
 
     /// Sends what the node's filter has passed to the device. Returns when the node has stopped.
-    pub async fn forward_inbound_packets(&self) {
+    pub(super) async fn forward_inbound_packets(&self, inherited_flows: Option<InheritedFlows>) {
         let mut port = self.node.open_packet_port().await;
         if matches!(self.last_hop, LastHop::Client(..)) {
             self.restore_aliases().await;
+        }
+        if let Some((flows, exported_at)) = inherited_flows
+            && self.node.wait_until_enrolled().await.is_ok()
+        {
+            self.node.import_udp_flows(flows, exported_at).await;
         }
         self.node.set_listeners_bound().await;
         while let Some(event) = port.receiver.recv().await {

@@ -15,8 +15,11 @@ use tokio::task::JoinHandle;
 
 use super::clients::ClientServer;
 use super::device::{Device, LastHop};
+use super::mirror::InheritedFlows;
 use super::neighbor::Neighbor;
+use super::reload::DeviceSnapshot;
 use super::router::Router;
+use crate::doctor::NodeOwner;
 use crate::log_limit::log_limited;
 use crate::{AgentError, DiskImage, Host, NodeConfig};
 
@@ -29,7 +32,7 @@ pub(super) enum StopMode {
     Suspend,
     /// Ends the node at once, because its keys may be invalid, and erases them.
     Discard,
-    /// Lets a revoked node confirm its stop, and erases its keys.
+    /// Detaches the device at once, lets its revoked node shut down, and erases its keys.
     Remove,
 }
 
@@ -51,6 +54,8 @@ pub(super) struct DeviceContext {
     pub dns_upstreams: Arc<[SocketAddr]>,
     /// The settings of each node, with the gateway's current enrollment token.
     pub config: watch::Sender<NodeConfig>,
+    /// The predecessor's devices that this process has not started.
+    pub inherited_devices: watch::Sender<BTreeMap<NodeId, DeviceSnapshot>>,
 }
 
 struct RunningNode {
@@ -63,6 +68,8 @@ struct RunningNode {
 
 pub(super) struct DeviceNodes {
     pub context: Arc<DeviceContext>,
+    /// For the nodes that start next.
+    pub inherited_flows: BTreeMap<NodeId, InheritedFlows>,
     running: BTreeMap<NodeId, RunningNode>,
     /// The nodes that are stopped, and may have keys on disk.
     suspended: BTreeSet<NodeId>,
@@ -72,15 +79,16 @@ impl DeviceNodes {
     pub fn new(context: DeviceContext) -> Self {
         let names = context.host.list_stored_names();
         let suspended = names.iter().filter_map(|name| parse_device_name(name)).collect();
-        Self { context: Arc::new(context), running: BTreeMap::new(), suspended }
+        let (inherited_flows, running) = Default::default();
+        Self { context: Arc::new(context), inherited_flows, running, suspended }
     }
 
     pub fn get_device(&self, node_id: NodeId) -> Option<Arc<Device>> {
         self.running.get(&node_id)?.device.borrow().clone()
     }
 
-    /// Stops and erases each node for which `get_mode` has a mode. When it returns, only those with
-    /// [`StopMode::Remove`] may still be stopping.
+    /// Stops and erases each node for which `get_mode` has a mode. When it returns, none forwards,
+    /// which the gateway's next status confirms (R8). Those with [`StopMode::Remove`] may still be stopping.
     pub async fn erase_nodes(&mut self, get_mode: impl Fn(NodeId) -> Option<StopMode>) {
         self.stop_nodes(&get_mode).await;
         let unassigned = self.suspended.extract_if(.., |&node_id| get_mode(node_id).is_some());
@@ -104,6 +112,7 @@ impl DeviceNodes {
                 context,
                 device: device_sender,
                 is_paused: pause_receiver,
+                inherited_flows: self.inherited_flows.remove(&node_id),
             };
             let task = tokio::spawn(runner.run(origin, stop_receiver));
             RunningNode { stop, task, device, is_paused }
@@ -126,6 +135,23 @@ impl DeviceNodes {
         devices
     }
 
+    /// Lists the nodes that may have keys on disk, with the devices of those that run.
+    pub fn list_nodes(&self) -> Vec<(NodeId, Option<Arc<Device>>)> {
+        self.running.keys().chain(&self.suspended).map(|&id| (id, self.get_device(id))).collect()
+    }
+
+    /// Forgets the nodes without stopping or restarting them, because another process has them.
+    pub fn abandon_nodes(&mut self) -> impl Future<Output = ()> + use<> {
+        let nodes = Vec::from_iter(std::mem::take(&mut self.running).into_values());
+        nodes.iter().for_each(|node| node.task.abort());
+        // A runner that saw its `stop` close would shut its node down.
+        async {
+            for RunningNode { task, stop: _stop, .. } in nodes {
+                let _ = task.await;
+            }
+        }
+    }
+
     pub async fn suspend_nodes(&mut self) {
         self.suspended.extend(self.running.keys());
         self.stop_nodes(|_| Some(StopMode::Suspend)).await;
@@ -133,12 +159,17 @@ impl DeviceNodes {
 
     async fn stop_nodes(&mut self, get_mode: impl Fn(NodeId) -> Option<StopMode>) {
         let mut tasks = Vec::new();
-        for (node_id, RunningNode { stop, task, .. }) in
+        for (node_id, RunningNode { stop, task, mut device, .. }) in
             self.running.extract_if(.., |&id, _| get_mode(id).is_some())
         {
             let mode = get_mode(node_id).unwrap_or(StopMode::Discard);
             let _ = stop.send(mode);
-            tasks.extend((mode != StopMode::Remove).then_some(task));
+            tasks.push(async move {
+                match mode {
+                    StopMode::Remove => _ = device.wait_for(Option::is_none).await,
+                    StopMode::Suspend | StopMode::Discard => _ = task.await,
+                }
+            });
         }
         join_all(tasks).await;
     }
@@ -168,6 +199,7 @@ struct DeviceRunner {
     context: Arc<DeviceContext>,
     device: watch::Sender<Option<Arc<Device>>>,
     is_paused: watch::Receiver<bool>,
+    inherited_flows: Option<InheritedFlows>,
 }
 
 impl DeviceRunner {
@@ -209,7 +241,7 @@ impl DeviceRunner {
         stop: &mut oneshot::Receiver<StopMode>,
     ) -> Result<StopMode, AgentError> {
         let name = format_device_name(self.node_id);
-        let DeviceContext { host, router, clients, dns_upstreams, config } = &*self.context;
+        let DeviceContext { host, router, clients, dns_upstreams, config, .. } = &*self.context;
         let last_hop = match (self.link, router) {
             (DeviceLink::Lan(address), Some(router)) => {
                 Some(LastHop::Lan(Neighbor::new(address, router.lan.clone())))
@@ -228,6 +260,7 @@ impl DeviceRunner {
         };
         let node = host.start_node(config).await?;
         let device = Arc::new(Device::new(last_hop, node.clone()));
+        node.set_owner(NodeOwner { device: Arc::downgrade(&device), ..NodeOwner::default() }).await;
         match (&device.last_hop, router) {
             (LastHop::Lan(it), Some(router)) => {
                 _ = router.devices.write().insert(it.address, device.clone())
@@ -235,6 +268,7 @@ impl DeviceRunner {
             (LastHop::Client(client, _), _) => *client.device.write() = Arc::downgrade(&device),
             (LastHop::Lan(_), None) => {}
         }
+        self.context.restore_device(self.node_id, &device);
         self.device.send_replace(Some(device.clone()));
         // A pause that ended meanwhile has missed this node.
         if is_control_paused && !*self.is_paused.borrow() {
@@ -242,9 +276,8 @@ impl DeviceRunner {
         }
         let mode = tokio::select! {
             mode = stop => Some(mode.unwrap_or(StopMode::Suspend)),
-            () = device.forward_inbound_packets() => None,
+            () = device.forward_inbound_packets(self.inherited_flows.clone()) => None,
         };
-        self.device.send_replace(None);
         // A new device may already have the address of a removed one.
         if let (LastHop::Lan(neighbor), Some(router)) = (&device.last_hop, router)
             && let Entry::Occupied(entry) = router.devices.write().entry(neighbor.address)
@@ -252,6 +285,7 @@ impl DeviceRunner {
         {
             entry.remove();
         }
+        self.device.send_replace(None);
         match mode {
             Some(StopMode::Discard) => node.crash().await,
             Some(StopMode::Suspend | StopMode::Remove) => node.shut_down().await,

@@ -186,7 +186,8 @@ impl Election {
         let is_uplink_down = uplink == UplinkState::Down;
         self.is_heartbeat_due |=
             is_uplink_down && self.uplink_hold_tick_count < UPLINK_HOLD_TICK_COUNT;
-        self.uplink_hold_tick_count = match is_uplink_down {
+        // A standby probes for the first time in an outage.
+        self.uplink_hold_tick_count = match is_uplink_down || uplink == UplinkState::Silent {
             true => UPLINK_HOLD_TICK_COUNT,
             false => self.uplink_hold_tick_count.saturating_sub(1),
         };

@@ -14,7 +14,7 @@ use super::mirror::SyncRequest;
 /// How long a gateway with a controller waits for the standby's answer.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) enum Handover {
     #[default]
     None,
@@ -80,6 +80,9 @@ impl Handover {
         connected_since.is_some_and(|time| now >= time + RELEASE_TIMEOUT)
     }
 }
+
+#[cfg(test)]
+mod model_check;
 
 #[cfg(test)]
 mod tests {

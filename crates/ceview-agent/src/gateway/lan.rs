@@ -19,13 +19,13 @@ use tun_rs::{GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN, VirtioNetHdr};
 
 use super::frames::{BEACON_ETHER_TYPE, BEACON_MAC, MacAddress, derive_router_mac};
 use crate::PacketBatch;
-use crate::packet_socket::{MAX_FRAME_LENGTH, ReceiveBuffers, set_packet_option};
+use crate::packet_socket::{
+    MAX_FRAME_LENGTH, ReceiveBuffers, UNSENT_HEADER, merge_packets, set_packet_option,
+};
 
 /// Bounds the time until a thread notices that the gateway has stopped, or that a tick is due.
 const READ_TIMEOUT: Duration = Duration::from_millis(20);
 const SOCKET_BUFFER_SIZE: usize = 4 << 20;
-/// No valid offload header. A packet keeps it if it was merged into another one.
-const UNSENT_HEADER: [u8; VIRTIO_NET_HDR_LEN] = [0xff; VIRTIO_NET_HDR_LEN];
 const GSO_UDP_TYPE: u8 = 5;
 const NEEDS_CHECKSUM_FLAG: u8 = 1;
 pub(super) const TIME_TO_LIVE: u8 = 64;
@@ -83,6 +83,20 @@ impl Lan {
         let lan = Self { router_address, router_mac, network, control_socket, data_socket };
         lan.attach_sockets(&link)?;
         Ok(lan)
+    }
+
+    /// Continues on the sockets that [`Self::get_sockets`] has returned in another process.
+    pub fn from_sockets(
+        router_address: Ipv4Addr,
+        network: Ipv4Net,
+        [control_socket, data_socket]: [Socket; 2],
+    ) -> Self {
+        let router_mac = derive_router_mac(router_address);
+        Self { router_address, router_mac, network, control_socket, data_socket }
+    }
+
+    pub fn get_sockets(&self) -> [&Socket; 2] {
+        [&self.control_socket, &self.data_socket]
     }
 
     fn attach_sockets(&self, link: &LinkAddr) -> io::Result<()> {
@@ -201,10 +215,7 @@ impl Lan {
                     count +=
                         usize::from(rewrite(&mut buffers[count][VIRTIO_NET_HDR_LEN..]).is_some());
                 }
-                let _ = table.apply_gro(&mut buffers[..count], VIRTIO_NET_HDR_LEN, false);
-                for buffer in
-                    buffers[..count].iter_mut().filter(|it| !it.starts_with(&UNSENT_HEADER))
-                {
+                for buffer in merge_packets(table, &mut buffers[..count], false) {
                     let (offload, packet) = buffer.split_at_mut(VIRTIO_NET_HDR_LEN);
                     if shift_offsets(offload).is_ok() {
                         let _ = self.send_frame(offload, destination, [packet, &[]]);

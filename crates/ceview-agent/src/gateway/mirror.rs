@@ -1,17 +1,19 @@
 //! What a standby fetches from the active gateway of a group (`journal/gateway-failover.md`).
 //!
 //! It always has a mirror: the devices' private keys, so that a peer without a controller accepts it
-//! after a takeover, and the clients' endpoints and confirmed keys.
+//! after a takeover, their UDP flows, and the clients' endpoints and confirmed keys.
 //! While neither gateway has a controller, it also has a
 //! copy of each node with its view and lease, with which it can take over by itself.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use ceview_model::{ClientConfigs, NodeId, WireguardKey};
 use ceview_node::{Checkpoint, Header, KeyPair, StoredNode};
+use ceview_tunnel::MirroredFlows;
 use ceview_wireguard::PrivateKey;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -29,8 +31,13 @@ use crate::clock::read_clocks;
 use crate::platform::{ByteStream, Platform, StreamListener};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Reading the keys and the flows wakes every node.
+pub(super) const EXPORT_INTERVAL: Duration = Duration::from_secs(1);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CHANNEL_COUNT: usize = 64;
+
+/// It lasts as long as the channel key, because one term can have several [`MirrorClient`]s.
+static NEXT_SEQUENCE: AtomicU64 = AtomicU64::new(1);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Mirror {
@@ -39,6 +46,20 @@ pub(super) struct Mirror {
     pub paths: BTreeMap<NodeId, ClientPath>,
     /// The clients' new keys whose first handshake the controllers have not recorded.
     pub confirmed_keys: BTreeMap<NodeId, WireguardKey>,
+    pub udp_flows: BTreeMap<NodeId, MirroredFlows>,
+    /// No later than the export of `udp_flows`, on this machine's clock.
+    #[serde(skip)]
+    pub flows_exported_at: Option<Instant>,
+}
+
+/// The UDP flows of one device, and when its last gateway had them.
+pub(super) type InheritedFlows = (MirroredFlows, Instant);
+
+impl Mirror {
+    pub fn take_udp_flows(&mut self) -> impl Iterator<Item = (NodeId, InheritedFlows)> + use<> {
+        let (flows, exported_at) = (std::mem::take(&mut self.udp_flows), self.flows_exported_at);
+        flows.into_iter().filter_map(move |(node_id, it)| Some((node_id, (it, exported_at?))))
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -51,7 +72,7 @@ pub(super) struct NodeCopies {
 pub(super) struct SyncRequest {
     pub via: SmolStr,
     pub term: u64,
-    /// Orders the requests of one term across connections.
+    /// Orders the requests of one process across connections.
     pub sequence: u64,
     pub mirror_version: u64,
     pub needs_copies: bool,
@@ -135,15 +156,14 @@ pub(super) struct MirrorClient {
 
 impl MirrorClient {
     pub async fn run(self) {
-        let mut sequence = 0;
         while !self.state.lock().runs_copies {
-            let result = self.follow_active(&mut sequence).await;
+            let result = self.follow_active().await;
             self.state.lock().error = result.err().map(|error| format!("{error:#}"));
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    async fn follow_active(&self, sequence: &mut u64) -> anyhow::Result<()> {
+    async fn follow_active(&self) -> anyhow::Result<()> {
         let address = self.election.lock().get_channel_address(&self.via);
         let address = address.context("it has not heard the active gateway")?;
         let active_key = (*self.active_key.borrow()).context("the group has no active gateway")?;
@@ -152,16 +172,17 @@ impl MirrorClient {
         let mut channel = channel.with_context(|| format!("cannot connect to TCP {address}"))?;
         let mut mirror_version = 0;
         loop {
-            *sequence += 1;
+            let sequence = NEXT_SEQUENCE.fetch_add(1, Ordering::Relaxed);
             let needs_copies = self.election.lock().is_isolated();
             let has_copies = match &*self.state.lock() {
                 StandbyState { runs_copies: true, .. } => return Ok(()),
                 state => state.copies.is_some(),
             };
-            let (via, term, sequence) = (self.via.clone(), self.term, *sequence);
+            let (via, term) = (self.via.clone(), self.term);
             let request =
                 SyncRequest { via, term, sequence, mirror_version, needs_copies, has_copies };
             let asked_at = read_clocks();
+            let flows_exported_at = Instant::now().checked_sub(EXPORT_INTERVAL);
             let exchange = async {
                 channel.send_message(&request).await?;
                 channel.receive_message(MAX_RESPONSE_SIZE).await
@@ -171,15 +192,20 @@ impl MirrorClient {
             for (_, header, _) in copies.iter_mut().flat_map(|it| &mut it.nodes) {
                 header.lease = header.lease.map(|lease| lease.import(asked_at));
             }
+            // The next request acknowledges a key confirmation, for which a client's packets wait.
+            let mut needs_reply = revokes_copies;
             {
                 let mut state = self.state.lock();
                 (state.synced_at, state.error) = (Some(Instant::now()), None);
                 if let Some((version, mirror)) = mirror {
+                    needs_reply |=
+                        state.mirror.iter().any(|it| it.confirmed_keys != mirror.confirmed_keys);
+                    let mirror = Mirror { flows_exported_at, ..mirror };
                     (mirror_version, state.mirror) = (version, Some(mirror));
                 }
                 state.copies = copies.or(state.copies.take()).filter(|_| !revokes_copies);
             }
-            if !revokes_copies {
+            if !needs_reply {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         }

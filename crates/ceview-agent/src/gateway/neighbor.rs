@@ -68,11 +68,20 @@ impl Neighbor {
         }
     }
 
+    pub fn get_mac(&self) -> Option<(MacAddress, Instant)> {
+        self.state.lock().mac
+    }
+
     /// Returns the time of the device's last ARP packet, and asks for another if one is due.
     pub fn probe(&self) -> Option<Instant> {
         let mut state = self.state.lock();
         self.resolve_mac(&mut state, Instant::now());
         state.mac.map(|(_, time)| time)
+    }
+
+    /// Makes an ARP request due now.
+    pub fn expedite_request(&self) {
+        self.state.lock().next_request_at = None;
     }
 
     /// Returns the last known MAC address, and sends an ARP request if one is due.

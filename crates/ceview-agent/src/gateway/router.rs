@@ -77,6 +77,7 @@ impl Router {
     fn run_data_loop(&self, stop: &CancellationToken) {
         let mut buffers = ReceiveBuffers::new();
         while !stop.is_cancelled() {
+            let _permit = crate::reload::gate::acquire_permit_blocking();
             let Some((mac, packets)) = self.lan.receive_packets(&mut buffers) else { continue };
             // The packets of one frame have the same addresses.
             let mut packets = packets.peekable();

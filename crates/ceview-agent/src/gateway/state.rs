@@ -37,6 +37,8 @@ pub struct GroupReport {
 pub enum GroupRole {
     Active,
     ActiveWithoutStandby,
+    /// One of its standbys has stopped fetching the devices' keys.
+    ActiveWithSilentStandby,
     /// A standby that has taken over with copies of the nodes.
     ActiveWithoutController,
     Standby,
@@ -50,6 +52,7 @@ impl std::fmt::Display for GroupRole {
         formatter.write_str(match self {
             Self::Active => "active",
             Self::ActiveWithoutStandby => "active, without a standby",
+            Self::ActiveWithSilentStandby => "active, with a standby that is offline",
             Self::ActiveWithoutController => "active, after a takeover without a controller",
             Self::Standby => "standby",
             Self::StandbyWithCopies => "standby, ready to take over without a controller",
@@ -130,6 +133,11 @@ impl GatewayState {
                 GroupRole::Inactive => (
                     Verdict::Warning,
                     "give both gateways the same --gateway, on one Ethernet segment",
+                ),
+                GroupRole::ActiveWithSilentStandby => (
+                    Verdict::Warning,
+                    "start the standby that `ceview node show DEVICE` names, and allow TCP between \
+                     the gateways' LAN addresses",
                 ),
                 GroupRole::Standby if error.is_some() => {
                     (Verdict::Warning, "allow TCP between the gateways' LAN addresses")

@@ -1,6 +1,7 @@
 //! Follows the assignment of the gateway's node, and gives it the gateway's status to report.
 
 mod groups;
+mod reload;
 mod standbys;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use self::groups::{GroupState, Role};
+pub(super) use self::reload::SupervisorSnapshot;
 use super::SupervisorRequest;
 use super::client_history::ClientHistory;
 use super::client_tunnel::ClientPath;
@@ -98,6 +100,9 @@ impl Supervisor {
                 _ = interval.tick() => self.follow_node().await,
                 Some(request) = requests.recv() => match request {
                     SupervisorRequest::GetState(reply) => _ = reply.send(self.build_state().await),
+                    SupervisorRequest::Freeze(reply) => if self.freeze(reply).await.is_break() {
+                        break;
+                    },
                     SupervisorRequest::Sync(key, request, reply) => {
                         if let Some(response) = self.answer_standby(key, &request).await {
                             let _ = reply.send(response);
@@ -156,6 +161,7 @@ impl Supervisor {
         }
         self.follow_election().await;
         self.store_confirmed_keys();
+        self.release_client_packets();
         if self.election.lock().take_heartbeat_request() {
             self.node.request_heartbeat().await;
         }
@@ -186,10 +192,18 @@ impl Supervisor {
             }
             status.mirrored_groups.extend(state.has_mirror().then_some(index));
         }
-        let confirmations = context.clients.read_tunnels(|tunnel| tunnel.get_confirmed_key());
-        let keys = confirmations.into_iter().take(MAX_CONFIRMATION_COUNT).map(|(_, key)| key);
+        // A standby reports them too, because it may be the only gateway that has seen a handshake.
+        let confirmations = &self.client_history.confirmed_keys.values;
+        let keys = self.iter_groups().flat_map(|(group, state)| {
+            let is_active = matches!(state.role, Role::Active { .. });
+            group.clients.iter().filter_map(move |(node_id, configs)| {
+                let key = *confirmations.get(node_id)?;
+                let is_new = is_active || configs.used_key != Some(key) && !configs.is_next_used();
+                (is_new && configs.has_successor(key)).then_some(key)
+            })
+        });
         GatewayStatus {
-            confirmed_keys: keys.collect(),
+            confirmed_keys: keys.take(MAX_CONFIRMATION_COUNT).collect(),
             endpoint: self.endpoint.clone(),
             channel_key: Some(self.channel_key.public_key()),
             ..status
@@ -235,7 +249,14 @@ impl Supervisor {
                     (GroupRole::ActiveWithoutStandby, None)
                 }
                 Role::Active { handover: Handover::Lost, .. } => (GroupRole::Inactive, None),
-                Role::Active { .. } => (GroupRole::Active, None),
+                Role::Active { followers, .. } => {
+                    let mut standbys =
+                        group.gateways.iter().filter(|it| Some(it.0) != group.active_gateway);
+                    match standbys.any(|it| followers.is_silent(it.1, Instant::now())) {
+                        true => (GroupRole::ActiveWithSilentStandby, None),
+                        false => (GroupRole::Active, None),
+                    }
+                }
                 Role::Standby { state, .. } => match &*state.lock() {
                     it if it.runs_copies => (GroupRole::ActiveWithoutController, None),
                     it if it.copies.is_some() => (GroupRole::StandbyWithCopies, None),

@@ -22,11 +22,13 @@ const BACKOFF_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum UplinkState {
-    /// Not probed, or UDP has never worked.
+    /// Not probed for long enough.
     #[default]
     Unknown,
     Up,
     Down,
+    /// No probe has ever been answered, so either the uplink is down or it carries no UDP.
+    Silent,
 }
 
 #[derive(Default)]
@@ -57,9 +59,10 @@ impl Uplink {
         let probes = self.0.lock();
         match probes.heard_at.map(|time| now < time + SILENCE_TIMEOUT) {
             Some(true) if probes.answered_by.is_some() => UplinkState::Up,
-            Some(false) if probes.has_ever_answered && probes.unanswered_count >= 4 => {
-                UplinkState::Down
-            }
+            Some(false) if probes.unanswered_count >= 4 => match probes.has_ever_answered {
+                true => UplinkState::Down,
+                false => UplinkState::Silent,
+            },
             _ => UplinkState::Unknown,
         }
     }
@@ -110,6 +113,27 @@ impl Probes {
             Some(relay) if self.unanswered_count == 1 => vec![relay],
             _ if silence > BACKOFF_TIME && !self.unanswered_count.is_multiple_of(10) => Vec::new(),
             _ => self.relays.clone(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unanswered_probes_mean_a_failure_only_after_an_answer() {
+        let (uplink, relay) = (Uplink::default(), SocketAddr::from(([192, 0, 2, 1], 7100)));
+        let mut now = Instant::now();
+        uplink.set_relays(vec![relay]);
+        for expected in [UplinkState::Silent, UplinkState::Down] {
+            for _ in 0..8 {
+                uplink.0.lock().take_due_relays(now);
+                now += PROBE_INTERVAL;
+            }
+            assert_eq!(uplink.get_state(now), expected);
+            uplink.0.lock().record_answer(relay, now);
+            assert_eq!(uplink.get_state(now), UplinkState::Up);
         }
     }
 }

@@ -26,7 +26,7 @@ use redb::{
 };
 use smol_str::SmolStr;
 
-const FORMAT_VERSION: u64 = 2;
+pub const FORMAT_VERSION: u64 = 2;
 const ENCODING: Encoding = Encoding::V2;
 const VERSION_KEY: &str = "format_version";
 /// Leaves room for redb's own fields in a 4 KiB page.

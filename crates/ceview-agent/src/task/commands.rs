@@ -4,11 +4,11 @@ use std::net::Ipv4Addr;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use ceview_model::control::PeerTarget;
+use ceview_model::control::{PeerTarget, PeeringRefusal};
 use ceview_node::{Now, Refusal, StopReason};
 use tokio::sync::oneshot;
 
-use super::{NodeTask, TurnContext};
+use super::{HandoverState, NodeTask, TurnContext};
 use crate::command::Command;
 use crate::wakers::Source;
 
@@ -29,6 +29,12 @@ pub(super) struct Lookup {
     /// The end of the lookup, or of the wait for that heartbeat's answer.
     pub deadline: Instant,
     expires_at: Instant,
+}
+
+impl From<Lookup> for Command {
+    fn from(lookup: Lookup) -> Self {
+        Self::Resolve(lookup.target, lookup.reply)
+    }
 }
 
 impl NodeTask {
@@ -67,6 +73,7 @@ impl NodeTask {
                 .for_each(|it| self.node.handle_legacy_packet(it, turn.now, turn.output)),
             Command::OpenPort(port) => self.port = Some(port),
             Command::Resolve(target, reply) => self.start_lookup(target, reply, turn.now),
+            Command::FindNode(query, reply) => _ = reply.send(query.find_node(&self.node)),
             Command::ReadNode(read) => read(&self.node),
             Command::AttachInterface(interface) => self.attach_interface(interface, turn.now),
             Command::TakeInterfaceSnapshot(reply) => {
@@ -80,15 +87,21 @@ impl NodeTask {
             }
             Command::Fail(error) => self.exit = Some(Err(*error)),
             Command::GetStatus(reply) => drop(reply.send(self.build_report(turn.now))),
+            Command::GetMetrics(reply) => drop(reply.send(self.collect_metrics(turn.now))),
             Command::GetDoctorSubject(reply) => {
-                drop(reply.send(self.build_doctor_subject(turn.now)))
+                drop(reply.send(self.build_doctor_subject(usize::MAX, turn.now)))
             }
-            Command::CaptureSyn(capture) => self.syn_captures.push(capture),
+            Command::CaptureProbe(capture) => self.probe_captures.push(capture),
+            Command::Diagnose(command) => self.handle_diagnostic_command(*command, turn),
             Command::SetListenersBound => {
                 self.node.set_listeners_bound();
+                self.finish_start();
                 self.flush_output(turn);
             }
             Command::SetGatewayReport(report) => self.node.set_gateway_report(*report),
+            Command::ImportUdpFlows(flows) => {
+                self.node.import_udp_flows(&flows.0, flows.1, turn.now)
+            }
             Command::SetControlPaused(is_paused) => {
                 self.node.set_control_paused(is_paused, turn.now.instant)
             }
@@ -100,6 +113,9 @@ impl NodeTask {
                 self.node.shut_down();
                 self.node.request_flow_snapshot();
                 self.shutdown_deadline.get_or_insert(turn.now.instant + SHUTDOWN_TIMEOUT);
+            }
+            Command::Freeze(reply) => {
+                self.handover = Some(Box::new(HandoverState::Freezing(reply)))
             }
             Command::Crash => self.exit = Some(Ok(())),
         }
@@ -141,9 +157,10 @@ impl NodeTask {
         }
     }
 
-    pub(super) fn refuse_lookups(&mut self, target: &PeerTarget, refusal: Refusal) {
+    pub(super) fn refuse_lookups(&mut self, target: &PeerTarget, refusal: PeeringRefusal) {
         for lookup in self.lookups.extract_if(.., |lookup| lookup.target == *target) {
-            let _ = lookup.reply.send(Err(refusal));
+            self.node.record_refused_lookup(lookup.target, refusal, Instant::now());
+            let _ = lookup.reply.send(Err(refusal.into()));
         }
     }
 

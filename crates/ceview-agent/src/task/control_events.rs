@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ceview_model::control::NodeMessage;
+use ceview_model::control::{ControllerMessage, NodeMessage};
 use ceview_node::{ClientEvent, LinkAction, LinkExit, Now};
 use smol_str::format_smolstr;
 
@@ -39,6 +39,9 @@ impl NodeTask {
     pub(super) fn drain_inbox(&mut self, turn: &mut TurnContext<'_>) {
         while let Some(message) = self.inbox.pop_message() {
             let now = turn.now;
+            if let ControllerMessage::QueryDiagnostics(query) = &message {
+                self.start_diagnostic_job(query, now);
+            }
             self.flush_send_queues();
             if let Ok(Some(event)) = self.node.handle_message(message, now, turn.output) {
                 self.handle_client_event(event, now);
@@ -202,9 +205,7 @@ impl NodeTask {
             ClientEvent::LeaseGranted(grant) => {
                 self.notify_observer(NodeEvent::LeaseGranted(grant))
             }
-            ClientEvent::PeeringRefused { target, reason } => {
-                self.refuse_lookups(&target, reason.into())
-            }
+            ClientEvent::PeeringRefused { target, reason } => self.refuse_lookups(&target, reason),
             ClientEvent::EndpointsChanged(_) | ClientEvent::RangesChanged => {}
         }
     }

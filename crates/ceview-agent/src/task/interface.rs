@@ -68,6 +68,10 @@ impl InterfaceState {
             && read_address_pair(packet).is_some_and(|pair| self.ambiguous_pairs.contains(&pair))
     }
 
+    pub fn has_ambiguous_pairs(&self) -> bool {
+        !self.ambiguous_pairs.is_empty()
+    }
+
     fn is_kernel_current(&self) -> bool {
         self.kernel.sequence == self.sequence
     }

@@ -25,9 +25,11 @@ pub(super) struct DriverDrops {
 
 impl NodeTask {
     pub(super) fn send_packets(&mut self, batch: &PacketBatch, turn: &mut TurnContext<'_>) {
-        self.syn_captures.retain(|capture| capture.is_open());
+        self.probe_captures.retain(|capture| capture.is_open());
+        self.diagnostics.expire_taps(turn.now.instant);
         for packet in batch.iter() {
-            if !self.syn_captures.iter().any(|capture| capture.take_packet(packet))
+            if !self.probe_captures.iter().any(|capture| capture.take_packet(packet))
+                && !self.diagnostics.take_packet(packet, false)
                 && !self.interface.as_ref().is_some_and(|it| it.is_ambiguous(packet))
             {
                 self.node.handle_packet(packet, turn.now, turn.output);
@@ -61,6 +63,7 @@ impl NodeTask {
                 self.control.run_stream_commands(&context, cluster, commands) as u64;
             for event in turn.output.events.drain(..) {
                 match event {
+                    Event::FlowRefused(refusal) if self.diagnostics.take_refusal(&refusal) => {}
                     Event::FlowRefused(refusal) => {
                         self.port.iter_mut().for_each(|port| port.push_refusal(refusal.into()))
                     }
@@ -139,9 +142,12 @@ impl NodeTask {
 
     fn deliver_packets(&mut self, turn: &mut TurnContext<'_>) {
         let mut batch = PacketBatch::default();
-        if let Some(handler) = &self.config.hooks.packet_handler {
+        let handler = self.config.hooks.packet_handler.as_ref();
+        if self.diagnostics.expire_taps(turn.now.instant) || handler.is_some() {
             for packet in turn.output.iter_packets() {
-                if !handler.handle_packet(packet, &mut turn.replies) {
+                if !self.diagnostics.take_packet(packet, true)
+                    && !handler.is_some_and(|it| it.handle_packet(packet, &mut turn.replies))
+                {
                     batch.push(packet);
                 }
             }

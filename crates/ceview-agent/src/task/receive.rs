@@ -58,6 +58,12 @@ pub(super) struct ReceiveState {
     shedder: Option<Box<LoadShedder>>,
 }
 
+impl ReceiveState {
+    pub fn is_idle(&self) -> bool {
+        self.reads.count_pending() + self.decryptions.count_pending() == 0
+    }
+}
+
 impl Drop for ReceiveState {
     fn drop(&mut self) {
         self.shared_socket.iter().for_each(|socket| *socket.lock() = None);
@@ -137,9 +143,8 @@ impl NodeTask {
         let mut datagram_count = 0;
         while datagram_count < MAX_DATAGRAMS_PER_TURN {
             // A datagram must not overtake those in a job.
-            let ReceiveState { reads, decryptions, is_read_due, .. } = &mut self.receive;
-            *is_read_due = reads.count_pending() + decryptions.count_pending() > 0;
-            if *is_read_due {
+            self.receive.is_read_due = !self.receive.is_idle();
+            if self.receive.is_read_due {
                 return self.start_due_read();
             }
             let context = &mut self.wakers.get_context(Source::Socket);
@@ -211,7 +216,7 @@ impl NodeTask {
             return;
         }
         let can_start = reads.count_pending() == 0 && decryptions.count_pending() < MAX_JOB_COUNT;
-        if !(can_start && std::mem::take(is_read_due)) {
+        if !(can_start && self.handover.is_none() && std::mem::take(is_read_due)) {
             return;
         }
         let share_socket = || Arc::new(Mutex::new(Some(self.socket.clone())));

@@ -9,6 +9,7 @@ use ceview_tunnel::relay::Hop;
 
 use super::NodeTask;
 use crate::doctor::Subject;
+use crate::metrics::NodeMetrics;
 use crate::{PeerReport, ProxyReport, RelayReport, StatusReport};
 
 pub(super) const CUT_OFF_NOTICE: &str =
@@ -16,19 +17,27 @@ pub(super) const CUT_OFF_NOTICE: &str =
 
 impl NodeTask {
     pub(super) fn build_report(&self, now: Now) -> StatusReport {
+        self.build_limited_report(usize::MAX, now)
+    }
+
+    /// `peers` and `tunnel_count` cover only the first `max_peer_count` peers.
+    fn build_limited_report(&self, max_peer_count: usize, now: Now) -> StatusReport {
         let client = self.node.client();
         let view = client.view();
         let local = view.map(|view| &view.local);
-        let peers = view.iter().flat_map(|view| view.peers.values());
+        let peers = view.iter().flat_map(|view| view.peers.values()).take(max_peer_count);
         let peers: Vec<_> = peers.map(|peer| self.build_peer_report(peer, now)).collect();
         let proxy = self.node.get_proxy().filter(|_| self.is_connected);
         let iter_offered =
             || self.node.get_proxy_offer().into_iter().flat_map(ProxyOffer::iter_named_candidates);
         StatusReport {
             gateway: None,
+            flow_log: self.config.flow_exporter.as_ref().map(|it| it.get_report()),
             name: local.map_or(&self.config.name, |local| &local.identity.name).clone(),
             node_id: local.map(|local| local.id),
             tags: local.map(|local| local.identity.tags.clone()).unwrap_or_default(),
+            site: local.and_then(|local| local.identity.site.clone()),
+            can_start_offline: client.can_start_offline(now.boot_ms),
             addresses: local.iter().flat_map(|local| local.addresses.iter()).collect(),
             public_keys: local.map(list_public_keys).unwrap_or_default(),
             generation: view.map(|view| view.head.generation).unwrap_or_default(),
@@ -66,16 +75,28 @@ impl NodeTask {
         }
     }
 
-    pub(super) fn build_doctor_subject(&self, now: Now) -> Subject {
+    pub(super) fn collect_metrics(&self, now: Now) -> NodeMetrics {
+        let counters = self.node.data_plane().map(DataPlane::get_counters);
+        NodeMetrics {
+            status: self.build_limited_report(0, now),
+            peer_count: self.node.client().view().map_or(0, |view| view.peers.len()),
+            tunnel_count: self.node.data_plane().map_or(0, DataPlane::count_tunnels),
+            sent_packet_count: counters.map_or(0, |it| it.sent_packet_count),
+            received_packet_count: counters.map_or(0, |it| it.received_packet_count),
+            session_count: counters.map_or(0, |it| it.session_count),
+        }
+    }
+
+    pub(super) fn build_doctor_subject(&self, max_peer_count: usize, now: Now) -> Subject {
         let client = self.node.client();
         let describe_peer = |Peer { record, endpoints }: &Peer| {
             (record.identity.name.clone(), record.addresses.active(), endpoints.direct.clone())
         };
         let peers = client.view().into_iter().flat_map(|view| view.peers.values());
         Subject {
-            status: self.build_report(now),
+            status: self.build_limited_report(0, now),
             dialer: self.control.create_dialer(client.cluster()),
-            peers: peers.map(describe_peer).collect(),
+            peers: peers.take(max_peer_count).map(describe_peer).collect(),
             collisions: self
                 .interface
                 .as_ref()

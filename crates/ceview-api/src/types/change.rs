@@ -24,6 +24,8 @@ pub enum ChangeKind {
     KeyRotation,
     Revocation,
     Adoption,
+    /// The start or the end of an access grant.
+    Access,
 }
 
 /// States only advance, in this order. `complete` and `aborted` are final.
@@ -50,16 +52,20 @@ pub struct Change {
     pub description: String,
     /// The reason that the operator gave.
     pub message: Option<String>,
-    /// The generation that started the change.
+    /// The generation that started the change, or the latest step of a staged rule change.
     pub generation: Option<u64>,
     /// How many nodes that generation affected, offline ones included.
     pub audience_count: u64,
     /// The change is being undone, and ends as `aborted`.
     pub is_aborting: bool,
     /// The nodes of a renumber that a stage or a listener keeps from switching. They do not delay
-    /// `enforced`.
+    /// `enforced`. For a staged rule change, the destinations that are on the old rules.
     #[serde(default)]
     pub held_node_count: u64,
+    /// Set while a rule change waits for `advance` or `confirm`. `enforced_unix_ms` is then that of its
+    /// latest step, and null until the live nodes have applied that.
+    #[serde(default)]
+    pub stage: Option<RuleStage>,
     /// The change is `enforced`, and waits only for copies and old disks of nodes that the cluster has
     /// never seen and cannot rule out. It holds no queue.
     #[serde(default)]
@@ -87,6 +93,19 @@ pub struct Change {
     /// The deadline of a renumber that waits for the operator. It can be in the past, and applies
     /// again once the retirement is approved.
     pub suspended_deadline_unix_ms: Option<u64>,
+}
+
+/// How far a staged or unconfirmed rule change is. A flow follows the version of its destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RuleStage {
+    /// The nodes that are a destination of a rule which the change adds or removes.
+    pub destination_count: u64,
+    /// Those of them that are on the new rules.
+    pub advanced_count: u64,
+    /// When the change is aborted, unless it is confirmed. Time without a controller majority postpones it.
+    pub revert_unix_ms: Option<u64>,
+    /// Every node is on the new rules, and only the confirmation is missing.
+    pub awaits_confirmation: bool,
 }
 
 /// A change and what it waits for. Once it has ended, it has no steps, hold or stragglers.
@@ -210,7 +229,8 @@ pub struct Straggler {
     pub awaited: String,
     pub since_unix_ms: u64,
     /// When the change stops waiting if the node stays silent. A rule change or revocation waits for the
-    /// end of its lease, also after a cut-off. It is in the year 9999 if a restore has made that unknown.
+    /// end of its lease, also after a cut-off. It is in the year 9999 if a restore has made that unknown,
+    /// or if a revocation awaits a `client_key`.
     pub until_unix_ms: u64,
     /// When the node is cut off if it stays silent. Null if it is cut off already.
     pub cut_off_unix_ms: Option<u64>,
@@ -293,6 +313,7 @@ pub enum NodeSelection {
     All,
     Tag(String),
     Node(String),
+    Site(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

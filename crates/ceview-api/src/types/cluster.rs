@@ -100,4 +100,8 @@ pub struct Settings {
     /// Nodes with these tags carry other nodes' control sessions.
     #[serde(default)]
     pub proxy_tags: BTreeSet<String>,
+    /// The nodes of these sites resume from disk without a controller. `*` stands for every site. It is
+    /// omitted while empty, because the command line of 0.4.0 refuses a setting that it does not know.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub offline_start_sites: BTreeSet<String>,
 }

@@ -46,3 +46,30 @@ pub struct EventQuery {
     /// If there is no such event, wait this long for one; at most 60 s.
     pub timeout_ms: Option<u64>,
 }
+
+/// Selects the audit entries that meet every given condition.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AuditQuery {
+    /// Only entries at or after this time.
+    pub since_unix_ms: Option<u64>,
+    /// Only the requests of the operator token with this name.
+    pub actor: Option<String>,
+    /// Only entries whose message has this node name as a whole word, in any letter case.
+    pub node: Option<String>,
+}
+
+impl AuditQuery {
+    pub fn matches_entry(&self, unix_ms: u64, actor: &str, message: &str) -> bool {
+        self.since_unix_ms.is_none_or(|since| unix_ms >= since)
+            && self.actor.as_ref().is_none_or(|expected| expected == actor)
+            && self.node.as_ref().is_none_or(|name| contains_node_name(message, name))
+    }
+}
+
+/// `dock` is in `dock~7` and `dock:`, and not in `dock-1` or `tag:dock`.
+fn contains_node_name(message: &str, name: &str) -> bool {
+    let is_separator = |it: char| !it.is_alphanumeric() && !"-_:@".contains(it);
+    let mut words = message.split(is_separator).filter(|word| !word.is_empty());
+    words.any(|word| word.split(':').next().is_some_and(|it| it.eq_ignore_ascii_case(name)))
+}

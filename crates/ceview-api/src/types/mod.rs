@@ -4,6 +4,7 @@
 //! misspelled or unsupported option never goes unnoticed. Times are milliseconds since the Unix
 //! epoch, and durations are strings such as `"30s"`.
 
+mod access;
 mod adoption;
 mod change;
 mod cluster;
@@ -14,9 +15,13 @@ mod performance;
 mod policy;
 mod preview;
 mod range;
+mod relay;
+mod site;
 mod token;
+mod trace;
 mod usage;
 
+pub use access::*;
 pub use adoption::*;
 pub use change::*;
 pub use cluster::*;
@@ -27,8 +32,11 @@ pub use performance::*;
 pub use policy::*;
 pub use preview::*;
 pub use range::*;
+pub use relay::*;
 use serde::{Deserialize, Serialize};
+pub use site::*;
 pub use token::*;
+pub use trace::*;
 pub use usage::*;
 use utoipa::{IntoParams, ToSchema};
 
@@ -52,6 +60,8 @@ pub enum ProblemCode {
     NotFound,
     Conflict,
     TooLarge,
+    /// Too many traces or `doctor` runs, of the token or on one node.
+    RateLimited,
     /// This controller cannot reach a majority. Another one may.
     Unavailable,
     /// The write may have been saved. Repeat it with the same `Idempotency-Key`.
@@ -59,13 +69,14 @@ pub enum ProblemCode {
 }
 
 impl ProblemCode {
-    const HTTP_STATUSES: [(Self, u16); 8] = [
+    const HTTP_STATUSES: [(Self, u16); 9] = [
         (Self::Invalid, 400),
         (Self::Unauthenticated, 401),
         (Self::Forbidden, 403),
         (Self::NotFound, 404),
         (Self::Conflict, 409),
         (Self::TooLarge, 413),
+        (Self::RateLimited, 429),
         (Self::Unavailable, 503),
         (Self::OutcomeUnknown, 504),
     ];

@@ -39,11 +39,19 @@ pub struct Node {
     pub target_address: Option<Ipv4Addr>,
     /// Base64 WireGuard keys, the one in use first.
     pub public_keys: Vec<String>,
+    /// Which of two `public_keys` the node had before its rotation.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub old_public_key: Option<String>,
+    /// The searched address, if the node had it before a renumber. Only the first result can have one.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub former_address: Option<Ipv4Addr>,
     pub tags: Vec<String>,
     pub user: Option<String>,
+    pub site: Option<String>,
     /// What the queued rule changes leave. Null unless one of them retags the node.
     pub queued: Option<QueuedIdentity>,
-    /// Identifies the tags and the user that the queued rule changes leave, for an inventory row.
+    /// Identifies the tags, user and site that the queued rule changes leave, for an inventory row.
     pub export_digest: Option<String>,
     /// The newest generation that the node has acknowledged. For a device, the lowest of the
     /// gateways that may run it.
@@ -111,6 +119,7 @@ pub struct WireguardConfig {
 pub struct QueuedIdentity {
     pub tags: Vec<String>,
     pub user: Option<String>,
+    pub site: Option<String>,
 }
 
 /// Where a proxy listens, as it last reported, and its load.
@@ -135,6 +144,9 @@ pub struct NodeDetail {
     pub incarnation: u32,
     /// The token that enrolled the node, unless a gateway or release 0.1.0 did.
     pub token_id: Option<String>,
+    /// The node is removed when it stops, or when its lease ends.
+    #[serde(default)]
+    pub is_ephemeral: bool,
     pub offline_since_unix_ms: Option<u64>,
     /// Null if the node holds no lease.
     pub lease_expires_unix_ms: Option<u64>,
@@ -161,15 +173,20 @@ pub struct NodeDetail {
 pub struct NodeFilter {
     /// Whether the node reports an error.
     pub failing: Option<bool>,
+    /// Whether the node is a device or a WireGuard client.
+    pub device: Option<bool>,
     pub tag: Option<String>,
+    pub site: Option<String>,
     pub state: Option<NodeState>,
     /// Only nodes whose `lag` is at least this.
     pub min_lag: Option<u64>,
-    /// Only nodes with this text in their name, a tag, their user or an address. The node with
-    /// exactly this name or address comes first.
+    /// Only nodes with this text in their name, a tag, their user, their site or an address. The node
+    /// with exactly this name, DNS name, address or former address comes first.
     pub search: Option<String>,
     /// Only nodes whose session the proxy with this name or address carries.
     pub proxy: Option<String>,
+    /// Only nodes whose `agent_version` matches, such as `0.4.0`, `0.4`, `<0.5` or `>=0.4.1, <0.6`.
+    pub version: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -185,7 +202,10 @@ pub struct InventoryRow {
     pub tags: Option<Vec<String>>,
     /// An empty string means no owner. In a retag, null keeps the current one.
     pub user: Option<String>,
-    /// That of the node when this row was read. A retag needs `force` if the node's tags or user
+    /// An empty string means no site. In a retag, null keeps the current one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
+    /// That of the node when this row was read. A retag needs `force` if the node's tags, user or site
     /// have changed since. An import ignores it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub export_digest: Option<String>,
@@ -220,6 +240,9 @@ pub struct TagRequest {
     pub remove: Vec<String>,
     /// The new owner. An empty string clears it, and null keeps it.
     pub user: Option<String>,
+    /// The new site. An empty string clears it, and null keeps it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     pub options: RuleChangeOptions,
 }
 

@@ -22,7 +22,7 @@ pub struct PolicyPart {
 #[serde(deny_unknown_fields)]
 pub struct PartRequest {
     pub name: String,
-    /// Tags, users, node names or CIDRs, as in the `dst` of a grant.
+    /// Tags, sites, users, node names or CIDRs, as in the `dst` of a grant.
     pub destinations: Vec<String>,
 }
 

@@ -20,6 +20,13 @@ pub struct RuleChangeOptions {
     #[serde(with = "crate::duration")]
     #[schema(value_type = Option<String>, example = "24h")]
     pub deadline: Option<Duration>,
+    /// Keep each destination on the old rules until `advance` selects it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub staged: bool,
+    /// Abort the change this long after its start, unless `confirm` comes first.
+    #[serde(with = "crate::duration", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, example = "10m")]
+    pub revert_after: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -163,6 +170,9 @@ pub struct Explanation {
     pub service: String,
     /// The first rule of each part that allows the flow or, for a denied one, the rules between the same nodes.
     pub rules: Vec<RuleLocation>,
+    /// The active access grants that allow the flow.
+    #[serde(default)]
+    pub grants: Vec<crate::AccessGrant>,
     /// Reasons besides the policy for which the flow may not pass.
     pub notes: Vec<String>,
 }

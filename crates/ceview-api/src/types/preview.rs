@@ -72,6 +72,9 @@ pub struct FlowDiff {
 pub struct FlowChange {
     pub source: String,
     pub destination: String,
+    /// The rules apply only within a site.
+    #[serde(default)]
+    pub is_same_site: bool,
     pub services: Vec<String>,
     pub source_count: u64,
     pub destination_count: u64,

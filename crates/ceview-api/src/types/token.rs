@@ -14,6 +14,9 @@ pub enum TokenScope {
         #[serde(default)]
         tags: Vec<String>,
         user: Option<String>,
+        /// The site of new names. A reserved name must be in it. Without it, a reserved name keeps its site.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        site: Option<String>,
         /// Enrolls any number of nodes, unless `remaining_uses` is set. Otherwise it enrolls one.
         #[serde(default)]
         reusable: bool,
@@ -21,6 +24,13 @@ pub enum TokenScope {
         /// Otherwise a token whose tags match imported rows enrolls only those rows.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         allow_other_names: bool,
+        /// The nodes are removed when they stop, or when they have not renewed their lease.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        ephemeral: bool,
+        /// The longest lease of those nodes, from 5 s to 24 h; 2 minutes by default.
+        #[serde(default, with = "crate::duration", skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<String>, example = "2m")]
+        ephemeral_lease: Option<Duration>,
     },
     /// Enrolls once under `name`, with the address and tags of the node that it revokes.
     Replace { name: String },
@@ -57,6 +67,8 @@ pub enum WriteScope {
     Renumber,
     /// Rotate node keys.
     Keys,
+    /// Send the probe of a trace, and run `doctor` on a node.
+    Diagnose,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

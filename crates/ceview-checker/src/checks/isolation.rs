@@ -9,6 +9,7 @@ use foldhash::HashSet;
 
 use super::Context;
 use super::backlog::Backlogs;
+use super::stages::check_staged_packet;
 use crate::history::FlowHistory;
 use crate::reference::Verdicts;
 use crate::report::{Findings, Promise};
@@ -93,9 +94,12 @@ fn check_flow(
     let Closings { revoked_at, revocations, retired_at } = find_closings(context, flow);
     let max_transit = MAX_READ_DELAY + history.get_path_delay(flow);
     let verdicts = &context.reference.verdicts[flow.flow as usize];
+    let periods = context.access_grants.list_periods(history, flow);
+    let is_granted = |from, to| periods.iter().any(|it| it.start <= to && from <= it.end);
     let is_forbidden = |&&time: &&Timestamp| {
         time > revoked_at.min(retired_at)
             || !verdicts.allows_any(context.versions.get_range(time, time))
+                && !is_granted(time, time)
     };
     report.forbidden_sent_count += record.sends.iter().filter(is_forbidden).count() as u64;
     for (is_reply, deliveries) in [false, true].into_iter().zip(&record.deliveries) {
@@ -121,6 +125,10 @@ fn check_flow(
                 Err((Promise::P5, "one end had applied the revocation of the other".into()))
             } else if from > retired_at && !is_reply {
                 Err((Promise::P4, "it used a retired address or key".into()))
+            } else if is_granted(from, to) {
+                Ok(())
+            } else if let Some(result) = check_staged_packet(context, flow, [from, to]) {
+                result
             } else {
                 let received_from = if flow.is_stream {
                     from

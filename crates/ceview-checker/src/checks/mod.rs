@@ -1,5 +1,6 @@
 //! Judges a history. Each submodule checks one or two promises and adds its figures to the report.
 
+mod access;
 mod backlog;
 mod completion;
 mod continuity;
@@ -13,6 +14,7 @@ mod progress;
 mod retirement;
 mod segments;
 mod skips;
+mod stages;
 
 use std::collections::BTreeMap;
 
@@ -31,6 +33,7 @@ struct Context<'a> {
     versions: Versions<'a>,
     plans: AddressPlans,
     reference: Reference,
+    access_grants: access::AccessGrants,
     /// By change: the sorted nodes whose absence can hold it open.
     gating_nodes: BTreeMap<ChangeId, Vec<NodeIndex>>,
 }
@@ -80,6 +83,7 @@ pub fn check_history(history: &History) -> Report {
         versions,
         plans,
         reference,
+        access_grants: access::AccessGrants::new(history),
         gating_nodes: BTreeMap::new(),
     };
     context.gating_nodes = context.list_gating_nodes();
@@ -87,6 +91,7 @@ pub fn check_history(history: &History) -> Report {
     generations::check_generations(&context, &mut findings);
     isolation::check_isolation(&context, &mut findings, &mut report);
     continuity::check_continuity(&context, &mut findings, &mut report);
+    context.access_grants.check_ends(history, &mut findings);
     retirement::check_retirements(&context, &mut findings);
     cut_off::check_cut_offs(&context, &mut findings);
     completion::check_completion(&context, &mut findings, &mut report);

@@ -52,7 +52,7 @@ pub(super) fn list_segments(context: &Context, record: &FlowHistory) -> Vec<Segm
         .chain(record.stopped_at)
         .chain(find_retirement(context, record))
         .fold(history.draining, Timestamp::min);
-    let mut segments = Vec::new();
+    let (mut ranges, mut segments) = (Vec::new(), Vec::new());
     for (opening, closing) in context.reference.verdicts[flow.flow as usize].iter_open_ranges() {
         // P6 checks that live nodes apply the rule. P3 starts once both ends have.
         let opened_at = ends.iter().fold(record.declared_at, |latest, &end| {
@@ -63,7 +63,12 @@ pub(super) fn list_segments(context: &Context, record: &FlowHistory) -> Vec<Segm
         let closed_at = closing.map_or(last_time, |version| {
             context.versions.get_earliest_start(version).min(last_time)
         });
-        split_at_outages(context, record, (opened_at, closed_at), &outages, &mut segments);
+        ranges.push((opened_at, closed_at));
+    }
+    super::stages::follow_stages(context, flow, &mut ranges);
+    for (opened_at, closed_at) in ranges {
+        let range = (opened_at.max(record.declared_at), closed_at.min(last_time));
+        split_at_outages(context, record, range, &outages, &mut segments);
     }
     segments.retain(|segment| segment.end > history.steady);
     segments

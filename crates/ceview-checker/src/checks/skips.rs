@@ -1,9 +1,10 @@
 //! A saved rule change ends without having started only by an abort, or because a later one skips it (P1).
+//! That one starts in the same log entry, and never skips a retag.
 
 use super::Context;
-use crate::ChangeKind;
 use crate::changes::Change;
 use crate::report::{Findings, Promise};
+use crate::{ChangeKind, ChangeState};
 
 /// Returns whether the rule change `change` has ended in the queue, and no operator aborted it.
 pub(super) fn is_skipped(change: &Change) -> bool {
@@ -17,9 +18,12 @@ pub(super) fn check_skips(context: &Context, findings: &mut Findings) {
             later.id > change.id
                 && later.part == change.part
                 && later.generation.is_some()
-                && Some(later.requested_at) <= change.find_end()
+                && Some(later.get_last_time_before(ChangeState::Running)) <= change.find_end()
         });
-        if !has_successor {
+        if change.has_retags() {
+            findings
+                .add(Promise::P1, || format!("change={} has retags, and was skipped", change.id));
+        } else if !has_successor {
             findings.add(Promise::P1, || {
                 format!("change={} was dropped without an abort or a later rule change", change.id)
             });

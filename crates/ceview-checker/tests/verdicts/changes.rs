@@ -45,6 +45,28 @@ fn rule_change_dropped_without_a_successor_fails() {
     fixture.assert_fails(Promise::P1, "change=5 was dropped without an abort");
 }
 
+/// Change 5 ends in the queue at 41 s, and change 6 is last seen queued at `queued_ms`.
+fn create_skip(retags: Vec<(NodeIndex, Vec<String>)>, queued_ms: i64) -> Fixture {
+    let mut fixture = Fixture::new();
+    let action =
+        Action::ApplyPolicy { policy: None, retags, is_overlapping: false, deadline: None };
+    fixture.add_request(5, 40_000, action);
+    fixture.add_request(6, 40_500, create_rule_change(create_policy(80, "100.64.2.0/24"), false));
+    fixture.add_read(5, 41_000, ChangeState::Aborted, None);
+    fixture.add_read(6, queued_ms, ChangeState::Queued, None);
+    fixture.add_read(6, 42_000, ChangeState::Complete, Some(10));
+    fixture
+}
+
+#[test]
+fn a_skip_needs_a_started_successor_and_drops_no_retag() {
+    let report = create_skip(vec![], 40_900).check().to_string();
+    assert!(!report.contains("change=5"), "{report}");
+    create_skip(vec![], 41_500).assert_fails(Promise::P1, "change=5 was dropped without an abort");
+    create_skip(vec![(SCANNER, vec!["tag:new".into()])], 40_900)
+        .assert_fails(Promise::P1, "change=5 has retags, and was skipped");
+}
+
 #[test]
 fn change_saved_twice_fails() {
     let mut fixture = Fixture::new();

@@ -166,7 +166,8 @@ impl Fixture {
             Some(Action::Revoke(_)) => ChangeKind::Revocation,
             _ => ChangeKind::Policy,
         };
-        let is_enforced = matches!(state, ChangeState::Enforced | ChangeState::Complete);
+        let is_enforced = generation.is_some() && state == ChangeState::Aborted
+            || matches!(state, ChangeState::Enforced | ChangeState::Complete);
         let changes = vec![ObservedChange { id, kind, state, generation, is_enforced }];
         let read_started_at = to_timestamp(ms - 1);
         self.add(ms, Event::Observed { read_started_at, changes, is_full_list: false });

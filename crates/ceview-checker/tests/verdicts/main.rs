@@ -6,4 +6,5 @@ mod figures;
 mod files;
 mod fixture;
 mod nodes;
+mod stages;
 mod traffic;

@@ -436,3 +436,54 @@ fn paused_receiver_delivers_only_what_was_allowed_when_it_arrived() {
     create_fixture(9_500).assert_passes();
     create_fixture(11_000).assert_fails(Promise::P2, "deny it");
 }
+
+#[test]
+fn same_site_grant_allows_only_the_nodes_of_one_site() {
+    for (sites, is_allowed) in [
+        (["site:north", "site:north"], true),
+        (["site:north", "site:south"], false),
+        (["site:north", "tag:other"], false),
+        (["tag:other", "tag:other"], false),
+    ] {
+        let mut fixture = Fixture::new();
+        let mut policy = create_policy(80, "100.64.2.0/24");
+        let services = vec![Service::from_port(Protocol::Udp, 9)];
+        let destinations = vec![Selector::Name("server".into()), Selector::SameSite];
+        policy.grants.push(Grant { services, destinations, ..policy.grants[0].clone() });
+        let retags = vec![
+            (SCANNER, vec!["tag:scanner".into(), sites[0].into()]),
+            (SERVER, vec!["tag:server".into(), sites[1].into()]),
+        ];
+        let action = Action::ApplyPolicy {
+            policy: Some(policy),
+            retags,
+            is_overlapping: false,
+            deadline: None,
+        };
+        fixture.add_rule_change(5, 40_000, action, 10);
+        for ms in (40_100..END_MS).step_by(500) {
+            fixture.add_delivery(FORBIDDEN_FLOW, false, ms, ms + 1);
+            fixture.add_delivery(FORBIDDEN_FLOW, true, ms + 1, ms + 2);
+        }
+        match is_allowed {
+            true => _ = fixture.assert_passes(),
+            false => _ = fixture.assert_fails(Promise::P2, "deny it"),
+        }
+    }
+}
+
+#[test]
+fn an_access_grant_justifies_and_needs_deliveries_for_exactly_its_duration() {
+    let build_fixture = |delivered_ms: &[i64]| {
+        let mut fixture = Fixture::new();
+        let grant = Box::new(create_policy(9, "10.10.2.0/24").grants.remove(1));
+        let (requested_at, duration) = (to_timestamp(40_000), Duration::from_secs(10));
+        fixture.add(40_010, Event::AccessGranted { requested_at, duration, grant });
+        delivered_ms.iter().for_each(|&ms| fixture.add_delivery(FORBIDDEN_FLOW, false, ms, ms + 1));
+        fixture
+    };
+    build_fixture(&[40_020, 49_980, 50_100]).assert_passes();
+    build_fixture(&[39_980, 49_980]).assert_fails(Promise::P2, "deny it");
+    build_fixture(&[49_980, 50_120]).assert_fails(Promise::P2, "deny it");
+    build_fixture(&[40_020, 47_980]).assert_fails(Promise::P3, "the last 2 s of its access grant");
+}

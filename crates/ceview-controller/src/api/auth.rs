@@ -31,7 +31,8 @@ impl Caller {
     pub fn authenticate(mesh: &Mesh, token_hash: TokenHash) -> Result<Self, ApiError> {
         let refuse = |message| {
             ApiError::new(ProblemCode::Unauthenticated, message)
-                .with_help("an admin can create another with `ceview token create --operator NAME`")
+                .with_help("an admin can create another with `ceview token create --operator NAME --read-only`, \
+                 or with `--scope SCOPE` instead if it has to write")
         };
         let token =
             mesh.authenticate(token_hash, get_unix_ms()).map_err(|it| refuse(it.message))?;
@@ -88,8 +89,16 @@ impl Caller {
         self.revalidate(&api.read_state())
     }
 
+    pub fn can_write_part(&self, part: &PartName) -> bool {
+        self.scopes.as_ref().is_none_or(|it| has_scope(it, &WriteScope::PolicyPart(part.clone())))
+    }
+
     pub fn require_admin(&self) -> Result<(), ApiError> {
         self.require_scopes(None)
+    }
+
+    pub fn require_scope(&self, scope: WriteScope) -> Result<(), ApiError> {
+        self.require_scopes(Some(&[scope]))
     }
 
     /// Refuses a read-only token, before its request costs any work.

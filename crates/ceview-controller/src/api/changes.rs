@@ -30,6 +30,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(wait_for_change))
         .routes(routes!(abort_change))
         .routes(routes!(start_change))
+        .routes(routes!(confirm_change))
         .routes(routes!(approve_cut_off))
         .routes(routes!(set_deadline))
 }
@@ -88,14 +89,20 @@ async fn wait_for_change(
     }
     // States only advance, so one that was reached is true without asking a majority.
     let until = query.until.min(ChangeState::Complete);
-    let has_reached =
-        |mesh: &Mesh| mesh.get_change(id).ok().is_none_or(|it| to_change_state(it.state) >= until);
+    let is_reached = |change: &rollout::Change| match to_change_state(change.state) {
+        // Each step of a staged rule change is enforced by itself.
+        ChangeState::Enforced if until == ChangeState::Enforced => {
+            change.enforced_unix_ms.is_some()
+        }
+        state => state >= until,
+    };
+    let has_reached = |mesh: &Mesh| mesh.get_change(id).ok().is_none_or(is_reached);
     let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_WAIT_MS));
     caller.long_poll(&api, timeout, read, has_reached).await?;
     Ok(Json(find_change(&api.read_state())?))
 }
 
-/// Abort a queued rule change, a renumber or a rotation
+/// Abort a queued, staged or unconfirmed rule change, a renumber or a rotation
 #[utoipa::path(post, path = "/v1/changes/{id}/abort", tag = "changes", params(("id" = u64, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
 async fn abort_change(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
@@ -112,6 +119,13 @@ async fn start_change(Path(id): Path<ChangeId>, submission: Submission) -> JsonR
         Ok(Action::StartChange(id).into())
     };
     submission.submit(prepare).await
+}
+
+/// Keep a rule change that `revert_after` would abort
+#[utoipa::path(post, path = "/v1/changes/{id}/confirm", tag = "changes", params(("id" = u64, Path), WriteQuery),
+    responses((status = OK, body = Outcome)))]
+async fn confirm_change(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
+    submission.submit_bodiless(Action::Confirm(id)).await
 }
 
 /// Let a change's deadline cut off more than 100 nodes and more than half the fleet

@@ -2,11 +2,11 @@
 
 use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts, State};
-use ceview_api::MAX_BODY_BYTES;
 use ceview_api::controllers::{
     ClusterStatus, JoinRequest, JoinResponse, RemoveControllerRequest, RotateAuthorityRequest,
     SavedAuthority,
 };
+use ceview_api::{MAX_BODY_BYTES, ProblemCode};
 use ceview_rollout::{Action, Command, Request};
 use utoipa_axum::routes;
 
@@ -17,6 +17,7 @@ use super::controller_addresses::{ControllerAddresses, check_new_peer_address};
 use super::error::ApiError;
 use super::extract::{Path, Query};
 use super::scan_permits::ScanKind;
+use crate::api_certificate::parse_server_name;
 use crate::config::validate_addresses;
 use crate::raft::{AdminError, ControllerId, ProposeError};
 
@@ -175,11 +176,21 @@ async fn transfer_leadership(Path(id): Path<u64>, admin: AdminRequest) -> JsonRe
     admin.run_audited(&format!("make controller {id} the leader"), operation).await.map(Json)
 }
 
-/// Get the name of the newest saved certificate authority
+/// Get the newest saved certificate authority, and its trust anchor for the controllers' hosts
 #[utoipa::path(get, path = "/v1/authority", tag = "controllers", responses((status = OK, body = SavedAuthority)))]
 async fn get_authority(caller: Caller, State(api): State<Api>) -> JsonResult<SavedAuthority> {
     caller.linearize(&api).await?;
-    Ok(Json(SavedAuthority { name: api.replica.get_authority_name() }))
+    let (authority, addresses) = api.replica.get_authority();
+    let mut hosts = Vec::from_iter(addresses.iter().filter_map(|it| parse_server_name(it)));
+    hosts.sort_by(|first, second| first.to_str().cmp(&second.to_str()));
+    hosts.dedup();
+    let anchor = authority.issue_trust_anchor(&hosts);
+    let anchor = anchor.map_err(|it| ApiError::new(ProblemCode::Unavailable, it.to_string()))?;
+    Ok(Json(SavedAuthority {
+        name: authority.get_name().into(),
+        trust_anchor: Some(ceview_api::encode_pem(&[anchor])),
+        hosts: hosts.iter().map(|host| host.to_str().into()).collect(),
+    }))
 }
 
 /// Replace the certificate authority and every controller's certificates

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::sse::{self, KeepAlive, Sse};
-use ceview_api::{Event, EventKind, EventQuery, Page, PageQuery, ReadQuery};
+use ceview_api::{AuditQuery, Event, EventKind, EventQuery, Page, PageQuery, ReadQuery};
 use ceview_rollout::{self as rollout, Mesh};
 use futures::{Stream, StreamExt, stream};
 use utoipa_axum::routes;
@@ -62,12 +62,21 @@ fn list_events_after(mesh: &Mesh, sequence: u64, limit: usize) -> Vec<Event> {
 }
 
 /// List who changed what, newest first
-#[utoipa::path(get, path = "/v1/audit", tag = "events", params(PageQuery, ReadQuery),
+#[utoipa::path(get, path = "/v1/audit", tag = "events", params(AuditQuery, PageQuery, ReadQuery),
     responses((status = OK, body = Page<Event>)))]
-async fn list_audit(reader: Reader, Query(paging): Query<PageQuery>) -> JsonResult<Page<Event>> {
+async fn list_audit(
+    reader: Reader,
+    Query(query): Query<AuditQuery>,
+    Query(paging): Query<PageQuery>,
+) -> JsonResult<Page<Event>> {
     reader
         .scan_to_json(move |mesh| {
-            let entries = mesh.iter_audit().rev().map(|event| (event.sequence, event));
+            let is_selected = |event: &&rollout::Event| {
+                matches!(&event.kind, rollout::EventKind::Audit { actor }
+                    if query.matches_entry(event.unix_ms, actor, &event.message))
+            };
+            let entries = mesh.iter_audit().rev().filter(is_selected);
+            let entries = entries.map(|event| (event.sequence, event));
             build_page(&paging, Order::Descending, entries, to_event)
         })
         .await

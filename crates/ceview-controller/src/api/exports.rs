@@ -10,11 +10,13 @@ use super::convert::to_identity;
 
 /// Omits the name, which a rename changes. The prefix keeps a spreadsheet from reading a number.
 pub fn compute_export_digest(identity: &Identity) -> String {
-    let text = format!("{} {}", identity.user.as_deref().unwrap_or(""), identity.tags.join(" "));
+    let site = identity.site.as_ref().map(|site| format!(" site:{site}")).unwrap_or_default();
+    let text =
+        format!("{} {}{site}", identity.user.as_deref().unwrap_or(""), identity.tags.join(" "));
     format!("x{}", &blake3::hash(text.as_bytes()).to_hex()[..12])
 }
 
-/// Refuses the `retags` whose rows in `inventory` were exported with other tags or another user than
+/// Refuses the `retags` whose rows in `inventory` were exported with other tags, user or site than
 /// their nodes have now.
 pub fn check_export_digests(
     mesh: &Mesh,
@@ -40,7 +42,7 @@ pub fn check_export_digests(
     }
     let names = format_examples(stale_names.into_iter(), ", ");
     let message = format!(
-        "the tags or users of these nodes have changed since the inventory was exported: {names}"
+        "the tags, users or sites of these nodes have changed since the inventory was exported: {names}"
     );
     Err(Refusal::conflict(message).with_help(
         "edit a new `ceview inventory export`, or overwrite them with --force, as after a restore",

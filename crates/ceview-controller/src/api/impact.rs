@@ -8,7 +8,10 @@ use ceview_api::{EndedConnections, Impact, NodeNames, NodePair, NodeState};
 use ceview_model::{
     ChangeId, NodeId, Rule, RuleSet, Selector, Service, ServiceUse, subtract_services,
 };
-use ceview_rollout::{FormerPeerings, Mesh, Node, PolicyRequest, PolicyStep, Refusal};
+use ceview_rollout::{
+    Action, FormerPeerings, Mesh, Node, PolicyStep, Refusal, is_rule_supported, lacks_countdown,
+    list_granted_services, list_supported_services,
+};
 use foldhash::HashMap;
 use roaring::RoaringBitmap;
 
@@ -25,27 +28,41 @@ const MAX_GROUP_COUNT: usize = 1000;
 const DEFAULT_EXAMPLE_COUNT: usize = 5;
 const MAX_NAME_COUNT: usize = 100;
 
-/// Asks the nodes which of their flows `change` would end. `mesh` has prepared it.
+/// Asks the nodes which of their flows `action` would end. `mesh` has prepared it. Returns `None` unless it
+/// is a rule change, a step of a staged one, or the revocation of an access grant.
 ///
 /// Connections exist under the policy in force, so those that a queued change ends count too, even
 /// if a later change allows them again. Their groups name that change.
 pub async fn measure_impact(
     api: &Api,
     mesh: Mesh,
-    change: PolicyRequest,
+    action: Action,
     max_examples: Option<usize>,
-) -> Result<Impact, ApiError> {
-    let (mesh, steps, scope) = tokio::task::spawn_blocking(move || -> Result<_, Refusal> {
-        let steps = mesh.list_pending_steps(&change)?;
+) -> Result<Option<Impact>, ApiError> {
+    let plan = tokio::task::spawn_blocking(move || -> Result<_, Refusal> {
+        // The rules of the access grants that remain after `action`.
+        let mut granted = mesh.get_granted_rules().clone();
+        let (mesh, steps) = match (&action, mesh.list_stage_steps(&action)) {
+            (_, Some((part, steps))) => (mesh.select_part(part)?.into_owned(), steps),
+            (Action::ApplyPolicy(change), None) => (mesh.clone(), mesh.list_pending_steps(change)?),
+            (Action::RevokeAccess(_), None) => {
+                let rules = Arc::new(mesh.compute_access_delta(&action).unwrap_or_default());
+                granted.apply_delta(&rules);
+                let step =
+                    PolicyStep { queued_id: None, rules, retags: [].into(), destinations: None };
+                (mesh, vec![step])
+            }
+            (_, None) => return Ok(None),
+        };
         let scope = build_scope(&mesh, &steps);
-        Ok((mesh, steps, scope))
-    })
-    .await??;
+        Ok(Some((mesh, steps, granted, scope)))
+    });
+    let Some((mesh, steps, granted, scope)) = plan.await?? else { return Ok(None) };
     let collect = |request| api.replica.collect_usage(request);
     let survey = Survey::run(&mesh, &scope, Purpose::Impact, collect).await;
     let max_examples = max_examples.unwrap_or(DEFAULT_EXAMPLE_COUNT);
     Ok(tokio::task::spawn_blocking(move || {
-        build_impact(&mesh, &steps, &scope, &survey, max_examples)
+        Some(build_impact(&mesh, (&steps, &granted), &scope, &survey, max_examples))
     })
     .await?)
 }
@@ -80,6 +97,9 @@ fn build_scope(mesh: &Mesh, steps: &[PolicyStep]) -> Scope {
     Scope::new(mesh, removed.as_slice(), retagged.collect(), PERIOD)
 }
 
+/// The steps of an action, and the rules of the access grants that remain after it.
+type Transition<'a> = (&'a [PolicyStep], &'a RuleSet);
+
 /// A source and a destination, and services that the policy in force allows between them.
 type Access<'a> = ([&'a Node; 2], Vec<Service>);
 
@@ -93,14 +113,24 @@ fn build_overlap_test<'a>(rules: impl Iterator<Item = &'a Rule>) -> impl Fn(&Ser
     }
 }
 
-/// Returns a number for each node ID. Whether `steps` deny a flow of two nodes depends only on these.
+/// Returns a number for each node ID. Whether `steps` deny a flow of two nodes depends only on these,
+/// and on whether they share a site.
 fn classify_nodes(mesh: &Mesh, steps: &[PolicyStep]) -> Vec<u32> {
     let retagged = || steps.iter().flat_map(|step| step.retags.iter().map(|(node_id, _)| *node_id));
     let is_removed = build_overlap_test(steps.iter().flat_map(|step| &step.rules.removed));
     let has_retags = retagged().next().is_some();
     let added = steps.iter().flat_map(|step| &step.rules.added);
-    let rules = mesh.get_current_policy().rules.as_slice().iter().chain(added);
-    mesh.partition_nodes(rules.filter(|rule| has_retags || is_removed(&rule.service)), retagged())
+    let rules = mesh.get_rules_in_force().as_slice().iter().chain(added);
+    let rules = rules.chain(mesh.get_granted_rules().as_slice());
+    let rules = rules.filter(|rule| has_retags || is_removed(&rule.service));
+    let mut classes = mesh.partition_nodes(rules, retagged());
+    if let Some(destinations) = steps.last().and_then(|step| step.destinations.as_ref()) {
+        let nodes = classes.iter_mut().zip(0..);
+        nodes.for_each(|(class, index)| {
+            *class = 2 * *class + u32::from(destinations.contains(index))
+        });
+    }
+    classes
 }
 
 #[derive(Clone, Copy, Default)]
@@ -118,12 +148,12 @@ impl PairCounts {
 }
 
 /// Returns for each of `accesses` the first of `steps` that denies a part of it.
-fn find_denials<'a>(
+pub(super) fn find_denials<'a>(
     mesh: &Mesh,
-    steps: &'a [PolicyStep],
+    (steps, granted): Transition<'a>,
     accesses: &[Access<'_>],
 ) -> Vec<Option<&'a PolicyStep>> {
-    let (mut rules, mut identities) = (mesh.get_rules_in_force().clone(), BTreeMap::new());
+    let (mut rules, mut identities) = (mesh.build_unstaged_rules(), BTreeMap::new());
     let mut denials = vec![None; accesses.len()];
     for step in steps.iter().take_while(|_| !accesses.is_empty()) {
         Arc::make_mut(&mut rules).apply_delta(&step.rules);
@@ -132,11 +162,14 @@ fn find_denials<'a>(
         let is_removed = build_overlap_test(step.rules.removed.iter());
         for ((ends, services), denial) in accesses.iter().zip(&mut denials) {
             if denial.is_none()
+                && step.destinations.as_ref().is_none_or(|it| it.contains(ends[1].id().0))
                 && (services.iter().any(&is_removed)
                     || ends.iter().any(|end| retagged.contains(end.id().0)))
             {
-                let [source, destination] = ends.map(|end| end.to_subject(&identities));
-                let allowed = rules.list_services(source, destination);
+                let subjects = ends.map(|end| end.to_subject(&identities));
+                let mut allowed = list_supported_services(&rules, *ends, subjects);
+                allowed.extend(list_granted_services(granted, *ends, subjects));
+                allowed.extend(mesh.list_staged_services(ends[0], ends[1]));
                 *denial =
                     (!subtract_services(services.clone(), allowed).is_empty()).then_some(step);
             }
@@ -150,7 +183,7 @@ fn find_denials<'a>(
 /// replacement counts as a peer of every node. So does any node after an upgrade or a restore.
 fn count_unknown_pairs(
     mesh: &Mesh,
-    steps: &[PolicyStep],
+    transition @ (steps, _): Transition<'_>,
     scope: &Scope,
     survey: &Survey,
 ) -> PairCounts {
@@ -163,6 +196,8 @@ fn count_unknown_pairs(
     let classes = classify_nodes(mesh, steps);
     let describe_unknown = |(class, index): (u32, u32)| {
         let node = mesh.get_node(NodeId(index)).filter(|_| !whole.contains(index))?;
+        // An agent that lacks access grants also lacks sites.
+        let class = 2 * class + u32::from(lacks_countdown(node));
         (node.is_member() && mesh.now() < node.lease.expires_at + PERIOD)
             .then(|| (class, get_node_state(mesh, node) == NodeState::Live, gaps.contains(index)))
     };
@@ -185,10 +220,16 @@ fn count_unknown_pairs(
         peers.flat_map(move |peer| [[node, peer], [peer, node]])
     });
     let max_count = if is_complete { usize::MAX } else { MAX_CANDIDATE_PAIR_COUNT };
+    let added = steps.iter().flat_map(|step| &step.rules.added);
+    let compares_sites =
+        mesh.get_rules_in_force().as_slice().iter().chain(added).any(|it| it.is_same_site);
     let mut groups = HashMap::<_, (_, PairCounts)>::default();
     pairs.take(max_count).for_each(|pair| {
         let (ids, classes) = (pair.map(|it| it.0), pair.map(|(_, (class, ..))| class));
-        let (_, counts) = groups.entry(classes).or_insert((ids, PairCounts::default()));
+        let get_identity = |side: usize| &get_known_node(mesh, ids[side]).record.identity;
+        let shares_site = compares_sites && get_identity(0).shares_site(get_identity(1));
+        let (_, counts) =
+            groups.entry((classes, shares_site)).or_insert((ids, PairCounts::default()));
         counts.total_count += 1;
         counts.live_count += u64::from(pair.iter().all(|&(_, (_, is_live, _))| is_live));
     });
@@ -198,10 +239,9 @@ fn count_unknown_pairs(
     }
     let accesses = Vec::from_iter(groups.values().map(|(ids, _)| {
         let ends = ids.map(|node_id| get_known_node(mesh, node_id));
-        let [source, destination] = ends.map(|end| end.record.as_subject());
-        (ends, mesh.get_rules_in_force().list_services(source, destination))
+        (ends, mesh.list_accepted_services(ends[0], ends[1]))
     }));
-    let denied = groups.values().zip(find_denials(mesh, steps, &accesses));
+    let denied = groups.values().zip(find_denials(mesh, transition, &accesses));
     let counts = denied.filter_map(|((_, counts), denial)| denial.map(|_| *counts));
     counts.fold(PairCounts::default(), PairCounts::add_counts)
 }
@@ -218,9 +258,9 @@ fn may_deny_unknown_peer(steps: &[PolicyStep], ends: [Option<&Node>; 2], key: Fl
     };
     let may_deny = |step: &PolicyStep| {
         let added = step.rules.added.iter().filter(|rule| may_allow(rule));
-        let added = BTreeSet::from_iter(added.map(|rule| [&rule.source, &rule.destination]));
+        let added = BTreeSet::from_iter(added.map(Rule::get_relation));
         let mut removed = step.rules.removed.iter().filter(|rule| may_allow(rule));
-        removed.any(|rule| !added.contains(&[&rule.source, &rule.destination]))
+        removed.any(|rule| !added.contains(&rule.get_relation()))
     };
     [key.source, key.destination].contains(&ServiceUse::UNKNOWN_PEER)
         && steps.iter().any(|it| !it.retags.is_empty() || may_deny(it))
@@ -228,7 +268,7 @@ fn may_deny_unknown_peer(steps: &[PolicyStep], ends: [Option<&Node>; 2], key: Fl
 
 fn build_impact(
     mesh: &Mesh,
-    steps: &[PolicyStep],
+    transition @ (steps, _): Transition<'_>,
     scope: &Scope,
     survey: &Survey,
     max_examples: usize,
@@ -239,16 +279,28 @@ fn build_impact(
     let flows = flows.into_iter().filter_map(|(ends, key, usage)| {
         let ends = Some([ends[0]?, ends[1]?]).filter(|it| it.iter().all(|end| end.is_member()))?;
         let service = Service { protocol: key.protocol, first_port: key.port, last_port: key.port };
-        Some(((ends, vec![service]), (ends, key, usage)))
+        // A source also records what its destination refuses, for its version of a staged change or its release.
+        let is_refused = (mesh.has_stages() || ends.into_iter().any(lacks_countdown))
+            && !mesh
+                .list_accepted_services(ends[0], ends[1])
+                .iter()
+                .any(|it| it.contains(key.protocol, key.port));
+        (!is_refused).then(|| ((ends, vec![service]), (ends, key, usage)))
     });
     let (accesses, flows): (Vec<_>, Vec<_>) = flows.unzip();
-    let denied = flows.into_iter().zip(find_denials(mesh, steps, &accesses));
+    let denied = flows.into_iter().zip(find_denials(mesh, transition, &accesses));
+    let rules_with_grants = mesh.get_rules_with_grants();
     let mut flows_by_rule = BTreeMap::<_, Vec<_>>::new();
     for ((ends, key, usage), denial) in denied {
         let Some(step) = denial else { continue };
         let [source, destination] = ends.map(|end| end.record.as_subject());
-        mesh.get_rules_in_force().any_rule(source, destination, |rule| {
-            let is_match = rule.service.contains(key.protocol, key.port);
+        let rules = match ends.into_iter().any(lacks_countdown) {
+            true => mesh.get_rules_in_force(),
+            false => &rules_with_grants,
+        };
+        rules.any_rule(source, destination, |rule| {
+            let is_match =
+                rule.service.contains(key.protocol, key.port) && is_rule_supported(rule, ends);
             if is_match {
                 flows_by_rule
                     .entry((step.queued_id, rule, key.port))
@@ -263,7 +315,7 @@ fn build_impact(
     );
     groups.sort_by_key(|group| std::cmp::Reverse(group.open_count + group.recent_count));
 
-    let unknown_pairs = count_unknown_pairs(mesh, steps, scope, survey);
+    let unknown_pairs = count_unknown_pairs(mesh, transition, scope, survey);
     Impact {
         open_count: groups.iter().map(|group| group.open_count).sum(),
         recent_count: groups.iter().map(|group| group.recent_count).sum(),

@@ -24,13 +24,13 @@ use super::reader::Reader;
 use super::request_metrics::Labels;
 use super::scan_permits::ScanKind;
 
-const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-const CHANGE_KINDS: [ChangeKind; 5] = [
+const CHANGE_KINDS: [ChangeKind; 6] = [
     ChangeKind::Policy,
     ChangeKind::Renumber,
     ChangeKind::KeyRotation,
     ChangeKind::Revocation,
     ChangeKind::Adoption,
+    ChangeKind::Access,
 ];
 
 pub fn build_routes() -> Routes {
@@ -53,6 +53,7 @@ async fn get_metrics(_: Caller, State(api): State<Api>) -> Result<impl IntoRespo
         .scan(|mesh| Ok(collect_mesh_metrics(mesh)))
         .await?;
     add_replica_metrics(&mut registry, &api.replica.get_status());
+    super::relays::add_relay_metrics(&mut registry, &api);
     for (name, help, counter) in [
         ("proxy_uplinks", "Connections from proxies to this controller", &api.state.uplink_count),
         (
@@ -95,14 +96,14 @@ async fn get_metrics(_: Caller, State(api): State<Api>) -> Result<impl IntoRespo
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("writing to a string cannot fail");
-    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
+    Ok(([(header::CONTENT_TYPE, ceview_proto::METRICS_CONTENT_TYPE)], text))
 }
 
-fn add_gauge(registry: &mut Registry, name: &str, help: &str, value: u64) {
+pub fn add_gauge(registry: &mut Registry, name: &str, help: &str, value: u64) {
     registry.register(name, help, ConstGauge::new(value));
 }
 
-fn add_gauges(
+pub fn add_gauges(
     registry: &mut Registry,
     (name, help): (&str, &str),
     label: &'static str,
@@ -192,6 +193,7 @@ fn collect_mesh_metrics(mesh: &Mesh) -> Registry {
     );
     add_change_metrics(&mut registry, mesh, &overview.open_changes);
     add_part_metrics(&mut registry, &super::parts::describe_parts(mesh));
+    super::site_metrics::add_site_metrics(&mut registry, mesh);
     registry
 }
 
@@ -230,8 +232,8 @@ fn add_change_metrics(registry: &mut Registry, mesh: &Mesh, open_changes: &[Chan
     );
     add(
         "oldest_open_change_age_seconds",
-        "Time since the oldest open change that is not provisional was saved",
-        &|kind| get_age(iter_open(kind).find(|it| !it.is_provisional)),
+        "Time since the oldest open change that is neither provisional nor a staged rule change was saved",
+        &|kind| get_age(iter_open(kind).find(|it| !it.is_provisional && it.stage.is_none())),
     );
     add(
         "oldest_unenforced_change_age_seconds",

@@ -3,6 +3,7 @@
 //! A handler names the credential that it needs with an extractor: [`reader::Reader`] for a read, or
 //! [`submission::Submission`] for a write. Both confirm the token with a majority.
 
+mod access;
 mod adoption;
 mod auth;
 mod bodies;
@@ -39,17 +40,23 @@ mod preview;
 mod progress;
 mod ranges;
 mod reader;
+mod relays;
 mod remedies;
 mod request_metrics;
 mod retirement;
 mod scan_permits;
 mod scopes;
 mod settings;
+mod site_metrics;
+mod sites;
 mod submission;
 mod survey;
 mod tokens;
+mod trace;
 mod transitions;
 mod upgrade;
+#[cfg(test)]
+mod verdict_tests;
 
 use std::sync::Arc;
 
@@ -82,6 +89,7 @@ pub async fn serve(
 
 fn build_router(api: Api) -> Router {
     let routes = Routes::new()
+        .merge(access::build_routes())
         .merge(adoption::build_routes())
         .merge(changes::build_routes())
         .merge(controllers::build_routes())
@@ -92,14 +100,17 @@ fn build_router(api: Api) -> Router {
         .merge(nodes::build_routes())
         .merge(devices::build_routes())
         .merge(parts::build_routes())
+        .merge(sites::build_routes())
         .merge(policy::build_routes())
         .merge(policy_queries::build_routes())
         .merge(policy_usage::build_routes())
         .merge(policy_versions::build_routes())
         .merge(ranges::build_routes())
         .merge(exclusions::build_routes())
+        .merge(relays::build_routes())
         .merge(settings::build_routes())
         .merge(tokens::build_routes())
+        .merge(trace::build_routes())
         .merge(transitions::build_routes());
     openapi::add_document(routes)
         .merge(crate::web::build_router())

@@ -8,8 +8,10 @@ use ceview_api::{
     ConfirmDownRequest, DetailQuery, Inventory, InventoryRow, Node, NodeDetail, NodeFilter,
     NodeState, Outcome, Page, PageQuery, QueuedIdentity, ReadQuery, RenameRequest, WriteQuery,
 };
-use ceview_model::{Identity, NodeId};
+use ceview_model::{Identity, Keys, NodeId};
 use ceview_rollout::{self as rollout, Action, Mesh, Refusal, Reservation};
+use roaring::RoaringBitmap;
+use semver::{Prerelease, Version, VersionReq};
 use smol_str::SmolStr;
 use utoipa_axum::routes;
 
@@ -54,11 +56,18 @@ fn to_node(
         old_address: record.addresses.iter().nth(1).map(|_| record.addresses.original()),
         target_address: record.addresses.retiring().map(|_| record.addresses.target()),
         public_keys: keys.map(|key| key.to_string()).collect(),
+        old_public_key: match record.keys {
+            Keys::Accepting { old, .. } | Keys::Switched { old, .. } => Some(old.to_string()),
+            Keys::Single(_) => None,
+        },
+        former_address: None,
         tags: record.identity.tags.iter().map(SmolStr::to_string).collect(),
         user: record.identity.user.as_deref().map(String::from),
+        site: record.identity.site.as_deref().map(String::from),
         queued: queued.get(&node.id()).map(|identity| QueuedIdentity {
             tags: identity.tags.iter().map(SmolStr::to_string).collect(),
             user: identity.user.as_deref().map(String::from),
+            site: identity.site.as_deref().map(String::from),
         }),
         export_digest: Some(compute_export_digest(node.to_subject(queued).identity)),
         generation: mesh.get_enforced_generation(node).0,
@@ -72,15 +81,33 @@ fn to_node(
     }
 }
 
-/// `lowercase_text` is searched for in the name, tags, user and addresses of `node`.
+/// `lowercase_text` is searched for in the name, tags, user, site and addresses of `node`.
 fn matches_search(node: &rollout::Node, lowercase_text: &str) -> bool {
-    let Identity { name, tags, user } = &*node.record.identity;
+    let Identity { name, tags, user, site } = &*node.record.identity;
     let is_numeric = lowercase_text.bytes().all(|byte| byte == b'.' || byte.is_ascii_digit());
-    let mut attributes = tags.iter().chain(user);
+    let mut attributes = tags.iter().chain(user).chain(site);
     let mut addresses = node.record.addresses.iter();
     name.contains(lowercase_text)
         || attributes.any(|text| text.to_lowercase().contains(lowercase_text))
         || is_numeric && addresses.any(|address| address.to_string().contains(lowercase_text))
+}
+
+/// A bare version is exact, where Cargo's syntax would add the later compatible ones.
+fn parse_version_requirement(text: &str) -> Result<VersionReq, ApiError> {
+    let bare = text.trim().trim_start_matches('v');
+    let operator = if bare.starts_with(|it: char| it.is_ascii_digit()) { "=" } else { "" };
+    format!("{operator}{bare}").parse().map_err(|error| {
+        ApiError::invalid(format!("invalid version={text:?}: {error}"))
+            .with_help("write 0.4.0, 0.4, '<0.5' or '>=0.4.1, <0.6'")
+    })
+}
+
+/// A pre-release also counts as its release, because otherwise no range would match it.
+fn matches_version(requirement: &VersionReq, text: &str) -> bool {
+    Version::parse(text).is_ok_and(|version| {
+        requirement.matches(&version)
+            || requirement.matches(&Version { pre: Prerelease::EMPTY, ..version })
+    })
 }
 
 /// List nodes in name order
@@ -92,29 +119,58 @@ async fn list_nodes(
     Query(paging): Query<PageQuery>,
 ) -> Result<Response, ApiError> {
     let tag = filter.tag.as_deref().map(|tag| qualify_tag(&tag.to_ascii_lowercase()));
+    let site = filter.site.as_deref().map(super::convert::parse_site);
     let search = filter.search.map(|text| text.trim().to_lowercase());
+    let requirement = filter.version.as_deref().map(parse_version_requirement).transpose()?;
     reader
         .scan(move |mesh| {
             let proxy = filter.proxy.map(|name| resolve_node(mesh, &name)).transpose()?;
             let exact_match = search.as_ref().and_then(|text| resolve_node(mesh, text).ok());
-            let others = mesh.iter_nodes_by_name().filter(|node| {
-                exact_match.is_none_or(|it| it.id() != node.id())
-                    && search.as_ref().is_none_or(|text| matches_search(node, text))
-            });
-            // No name sorts before this key.
-            let first = exact_match.map(|node| (SmolStr::new_static("!"), node));
-            let nodes = first.into_iter().chain(others.map(|node| (node.name().clone(), node)));
-            let nodes = nodes.filter(|(_, node)| {
+            let is_selected = |node: &&rollout::Node| {
                 tag.as_ref().is_none_or(|tag| node.record.identity.tags.contains(tag))
+                    && site.as_ref().is_none_or(|site| node.record.identity.site == *site)
                     && filter.state.is_none_or(|state| state == get_node_state(mesh, node))
                     && filter.min_lag.is_none_or(|lag| mesh.count_backlog(node.id()) as u64 >= lag)
                     && filter.failing.is_none_or(|it| it == get_node_error(mesh, node).is_some())
+                    && filter.device.is_none_or(|it| it == mesh.get_device(node.id()).is_some())
                     && proxy.is_none_or(|proxy| get_proxy_id(mesh, node) == Some(proxy.id()))
+                    && requirement.as_ref().is_none_or(|requirement| {
+                        let version = mesh.get_agent_version(node);
+                        version.is_some_and(|it| matches_version(requirement, it))
+                    })
+            };
+            // In ID order the nodes are read from consecutive memory.
+            let others = mesh.iter_nodes().filter(is_selected).filter(|node| {
+                exact_match.is_none_or(|it| it.id() != node.id())
+                    && search.as_ref().is_none_or(|text| matches_search(node, text))
             });
+            let others = RoaringBitmap::from_sorted_iter(others.map(|node| node.id().0))
+                .expect("the nodes are in ID order");
+            // No name sorts before this key.
+            let first =
+                exact_match.filter(is_selected).map(|node| (SmolStr::new_static("!"), node.id()));
+            let total_count = others.len() + u64::from(first.is_some());
+            let names = mesh.iter_names_from(paging.after.as_deref().unwrap_or_default());
+            let names = names.filter(|(_, node_id)| others.contains(node_id.0));
+            // The cursor's own node precedes the page, and one more shows whether another page follows.
+            let names = names
+                .map(|(name, node_id)| (name.clone(), node_id))
+                .take(resolve_limit(paging.limit) + 2);
+            let page =
+                build_page(&paging, Order::Ascending, first.into_iter().chain(names), |it| it)?;
             let session_counts = &SessionCounts::default();
-            let page = build_page(&paging, Order::Ascending, nodes, |node| node)?;
             let queued = mesh.list_queued_identities();
-            Ok(encode_page(page, |node| to_node(mesh, node, &queued, session_counts)))
+            let address = search.as_ref().and_then(|text| text.parse().ok());
+            let to_view = |node_id| {
+                let node = get_known_node(mesh, node_id);
+                let is_exact = exact_match.is_some_and(|it| it.id() == node_id);
+                Node {
+                    former_address: address
+                        .filter(|&address| is_exact && !node.record.addresses.contains(address)),
+                    ..to_node(mesh, node, &queued, session_counts)
+                }
+            };
+            Ok(encode_page(Page { total_count, ..page }, to_view))
         })
         .await
 }
@@ -133,7 +189,7 @@ async fn get_node(
         .await
 }
 
-fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail {
+pub fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail {
     let get_time_if = |condition: bool, time| condition.then(|| mesh.to_unix_ms(time));
     let awaiting_changes = mesh.list_awaiting_changes(node.id());
     let mut peers: Vec<_> =
@@ -147,6 +203,7 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
             _ => None,
         },
         incarnation: node.incarnation,
+        is_ephemeral: node.ephemeral_lease.is_some(),
         token_id: node
             .token_id
             .as_deref()

@@ -15,8 +15,8 @@ use ceview_rollout::Refusal;
 use serde::Serialize;
 
 const DEFAULT_LIMIT: usize = 100;
-/// The other cores stay with the sessions and with Raft.
-const MAX_THREAD_COUNT: usize = 4;
+/// A page takes at most half of the cores, so that the others stay with the sessions and with Raft.
+const MAX_THREAD_COUNT: usize = 8;
 /// The fewest items that are worth a thread.
 const MIN_CHUNK_LENGTH: usize = 4096;
 
@@ -78,7 +78,9 @@ pub fn encode_page<Item: Copy + Sync, View: Serialize>(
         }
         Bytes::from(bytes)
     };
-    let mut chunks = items.chunks(items.len().div_ceil(MAX_THREAD_COUNT).max(MIN_CHUNK_LENGTH));
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = (core_count / 2).clamp(1, MAX_THREAD_COUNT);
+    let mut chunks = items.chunks(items.len().div_ceil(thread_count).max(MIN_CHUNK_LENGTH));
     let first = chunks.next().unwrap_or_default();
     let (first, others) = std::thread::scope(|scope| {
         let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(|| encode_items(chunk))));

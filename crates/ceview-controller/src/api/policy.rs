@@ -113,7 +113,7 @@ async fn roll_back_policy(submission: Submission) -> JsonResult<Outcome> {
     submission.submit(prepare).await
 }
 
-/// Edit a node's tags or user
+/// Edit a node's tags, user or site
 ///
 /// Refused if that makes one of the saved policy's tests fail.
 #[utoipa::path(post, path = "/v1/nodes/{name}/tags", tag = "nodes", params(("name" = String, Path), WriteQuery),
@@ -152,6 +152,7 @@ fn build_request(
         is_overlapping: options.overlap,
         is_serial: options.no_overlap,
         deadline: options.deadline,
+        staging: rollout::Staging { is_staged: options.staged, revert_after: options.revert_after },
         ..rollout::PolicyRequest::default()
     })
 }
@@ -161,6 +162,7 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
     if !inventory.is_empty() && !mesh.get_selected_part().is_main() {
         return Err(Refusal::invalid("an inventory can only be applied with the part main"));
     }
+    mesh.check_declared_part(text)?;
     let mut request = build_request(mesh, *options, !inventory.is_empty())?;
     let (plan, mut warnings) = mesh.plan_policy(text, list_retags(mesh, inventory)?)?;
     (request.retags, request.if_match) = (plan.retags, request.if_match.or(plan.if_match));
@@ -223,7 +225,10 @@ fn describe_unseen_changes(
 }
 
 fn describe_restored_tags(retags: &[Identity]) -> Option<String> {
-    let nodes = retags.iter().map(|it| format!("{} [{}]", it.name, it.tags.join(" ")));
+    let nodes = retags.iter().map(|it| {
+        let site = it.site.as_ref().map(|site| format!(" in site {site}")).unwrap_or_default();
+        format!("{} [{}]{site}", it.name, it.tags.join(" "))
+    });
     let nodes = format_examples(nodes, ", ");
     (!retags.is_empty()).then(|| format!("the rollback also restores tags: {nodes}"))
 }
@@ -287,6 +292,9 @@ fn edit_identity(current: &Identity, edit: &TagRequest) -> Result<Identity, Refu
     }
     identity.tags.sort();
     identity.tags.dedup();
+    if let Some(site) = &edit.site {
+        identity.site = super::convert::parse_site(site);
+    }
     if let Some(user) = &edit.user {
         identity.user = (!user.is_empty()).then(|| user.into());
     }
@@ -310,7 +318,10 @@ fn check_tests_after_retag(
     let run_tests = |retags, required_end| -> Result<_, Refusal> {
         let identities = mesh.list_future_identities(retags)?;
         let (subjects, range) = (&mesh.list_subjects(&identities), mesh.get_range());
-        Ok(mesh.run_policy_tests(&policy, TestedNodes { subjects, range, required_end }))
+        Ok(mesh.run_policy_tests(
+            &policy,
+            TestedNodes { required_end, ..TestedNodes::new(subjects, range) },
+        ))
     };
     let retags = std::slice::from_ref(identity);
     let mut result = run_tests(retags, None)?;

@@ -3,11 +3,12 @@
 use ceview_api::{
     ExplainQuery, Explanation, FlowChange, FlowDiff, NodeState, ReadQuery, RuleLocation,
 };
-use ceview_model::{RuleSet, Selector, Service, Subject};
+use ceview_model::{Identity, RuleSet, Selector, Service, Subject};
 use ceview_policy::{self as policy, Policy, RuleMatch};
-use ceview_rollout::{Mesh, Node, Refusal};
+use ceview_rollout::{Mesh, Node, Refusal, find_end_without_sites};
 use utoipa_axum::routes;
 
+use super::access::{explain_access, explain_ended_access};
 use super::context::{JsonResult, Routes};
 use super::convert::{get_node_state, resolve_node};
 use super::extract::Query;
@@ -50,6 +51,7 @@ fn to_flow_change(change: &policy::FlowChange) -> FlowChange {
     FlowChange {
         source: change.source.to_string(),
         destination: change.destination.to_string(),
+        is_same_site: change.is_same_site,
         services: change.services.iter().map(Service::to_string).collect(),
         source_count: change.source_count,
         destination_count: change.destination_count,
@@ -86,22 +88,57 @@ fn resolve_end<'a>(mesh: &'a Mesh, policy: &Policy, name: &str) -> Result<&'a No
     }
 }
 
-fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, Refusal> {
+pub fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, Refusal> {
     let (protocol, port) = policy::parse_probe(&query.service).map_err(Refusal::invalid)?;
     let policy = parse_saved_policy(&mesh.get_current_policy().text)?;
     let source = resolve_end(mesh, &policy, &query.source)?;
     let destination = resolve_end(mesh, &policy, &query.destination)?;
     let [from, to] = [source, destination].map(|node| node.record.as_subject());
+    // An agent without sites enforces the rules as if neither node had a site.
+    let end_without_sites = find_end_without_sites([source, destination]);
+    let identities = [from, to].map(|Subject { identity, .. }| Identity {
+        site: identity.site.clone().filter(|_| end_without_sites.is_none()),
+        ..identity.clone()
+    });
+    let enforced_from = Subject { identity: &identities[0], ..from };
+    let enforced_to = Subject { identity: &identities[1], ..to };
     let (mut is_allowed, mut rules) = (false, Vec::new());
-    for part in mesh.iter_parts().filter(|part| part.current.rules.any_rule(from, to, |_| true)) {
-        let parsed =
-            (!part.name.is_main()).then(|| parse_saved_policy(&part.current.text)).transpose()?;
+    let (mut stage_notes, mut release_note) = (Vec::new(), None);
+    for part in mesh.iter_parts() {
+        let (version, stage) = mesh.get_policy_of_destination(part.name, destination.id());
+        if let Some((id, is_advanced)) = stage {
+            let selected = mesh.select_part(part.name)?;
+            let versions = [selected.get_current_policy(), selected.get_saved_policy().1];
+            let [old, new] = versions.map(|it| it.rules.allows(from, to, protocol, port));
+            let (name, side) = (destination.name(), if is_advanced { "new" } else { "old" });
+            let effect = if new { "allows" } else { "denies" };
+            stage_notes.extend((old != new).then(|| {
+                format!(
+                    "the staged change {id} {effect} this flow, and {name} is on the {side} rules"
+                )
+            }));
+        }
+        if !version.rules.any_rule(from, to, |_| true) {
+            continue;
+        }
+        if let Some(end) = end_without_sites
+            && version.rules.allows(from, to, protocol, port)
+            && !version.rules.allows(enforced_from, enforced_to, protocol, port)
+        {
+            release_note = Some(format!(
+                "a rule with sites has no effect on this flow, because the agent of {} lacks sites; upgrade that agent",
+                end.name()
+            ));
+        }
+        let is_parsed = std::ptr::eq(version, mesh.get_current_policy());
+        let parsed = (!is_parsed).then(|| parse_saved_policy(&version.text)).transpose()?;
         let to_location = |RuleMatch { location, rule }| RuleLocation {
             part: to_part_field(part.name),
             line: location.line as u64,
             text: rule.to_string(),
         };
-        match parsed.as_ref().unwrap_or(&policy).explain(from, to, protocol, port) {
+        match parsed.as_ref().unwrap_or(&policy).explain(enforced_from, enforced_to, protocol, port)
+        {
             policy::Explanation::Allowed(rule) => {
                 if !std::mem::replace(&mut is_allowed, true) {
                     rules.clear();
@@ -117,13 +154,23 @@ fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, R
     let states = [source, destination].map(|node| (node.name(), get_node_state(mesh, node)));
     let absent = states.into_iter().filter(|&(_, state)| state != NodeState::Live);
     let notes = absent.map(|(name, state)| format!("{name} is {state}"));
+    let notes = notes.chain(stage_notes).chain(release_note);
     let notes = notes.chain(list_flow_notes(mesh, [source, destination], protocol, port));
+    let (grants, access_notes) = explain_access(mesh, [source, destination], protocol, port);
+    rules.retain(|_| is_allowed || grants.is_empty());
+    let is_denied = !is_allowed && grants.is_empty();
+    let site_note =
+        is_denied.then(|| super::sites::explain_denial(mesh, [from, to], protocol, port));
+    let ended_note =
+        is_denied.then(|| explain_ended_access(mesh, [source, destination], protocol, port));
+    let notes = notes.chain(site_note.flatten()).chain(ended_note.flatten());
     Ok(Explanation {
-        is_allowed,
+        is_allowed: is_allowed || !grants.is_empty(),
+        grants,
         source: source.name().to_string(),
         destination: destination.name().to_string(),
         service: Service::format_port(protocol, port),
         rules,
-        notes: notes.collect(),
+        notes: notes.chain(access_notes).collect(),
     })
 }

@@ -25,14 +25,30 @@ use super::progress::{
 /// Previews `request`, which `before` has prepared.
 pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refusal> {
     let Action::ApplyPolicy(change) = &request.action else {
-        return simulate_request(before, request);
+        let flows = diff_access_flows(before, &request.action);
+        return Ok(Preview { flows, ..simulate_request(before, request)? });
     };
+    let ended = end_staged_change(before)?;
+    let before = ended.as_ref().unwrap_or(before);
     let compare = || diff_requested_flows(before, change);
     let (flows, preview) = run_in_parallel(compare, || simulate_request(before, request.clone()));
     let is_unchanged = before.find_identical_change(change, &request.actor).is_some();
     let holds_queue = before.check_queue_hold(&request.action).is_some();
     let retag_count = change.retags.len() as u64;
     Ok(Preview { flows: Some(flows?), retag_count, is_unchanged, holds_queue, ..preview? })
+}
+
+/// Returns `mesh` with only the new version of the selected part's staged change in force, if it has one. A
+/// later change is previewed on that.
+fn end_staged_change(mesh: &Mesh) -> Result<Option<Mesh>, Refusal> {
+    let Some(id) = mesh.find_staged_change() else { return Ok(None) };
+    let mut copy = mesh.clone();
+    let advance = Action::Advance { id, selection: ceview_rollout::NodeSelection::All };
+    // Each of these is refused if the change is past it.
+    for action in [Action::StartChange(id), advance, Action::Confirm(id)] {
+        copy = apply_to_copy(&copy, Request::new(0, "dry run", action)).map_or(copy, |it| it.0);
+    }
+    Ok(Some(copy.select_part(mesh.get_selected_part())?.into_owned()))
 }
 
 /// Compares the newest saved policy and tags with those that the prepared `change` leaves.
@@ -46,13 +62,20 @@ fn diff_requested_flows(mesh: &Mesh, change: &PolicyRequest) -> Result<FlowDiff,
     Ok(diff_flows((old_rules, &old_subjects), (&mesh.build_rules_after(change), &new_subjects)))
 }
 
+/// Returns the flows that open or close if `action` starts or ends an access grant.
+fn diff_access_flows(mesh: &Mesh, action: &Action) -> Option<FlowDiff> {
+    let (delta, rules) = (mesh.compute_access_delta(action)?, mesh.get_rules_with_grants());
+    let subjects = Vec::from_iter(iter_unrevoked_nodes(mesh).map(|node| node.record.as_subject()));
+    Some(diff_flows((&rules, &subjects), (&rules.with_delta(&delta), &subjects)))
+}
+
 /// Refuses the prepared `action` if it opens flows for more than `max_count` pairs of nodes.
 pub fn check_opened_pairs(mesh: &Mesh, action: &Action, max_count: u64) -> Result<(), Refusal> {
-    let Action::ApplyPolicy(change) = action else {
-        return Err(Refusal::invalid("max_opened applies only to rule changes"));
+    let FlowDiff { opened, opened_pair_count, is_incomplete, .. } = match action {
+        Action::ApplyPolicy(change) => diff_requested_flows(mesh, change)?,
+        _ => diff_access_flows(mesh, action)
+            .ok_or_else(|| Refusal::invalid("max_opened applies only to rule changes"))?,
     };
-    let FlowDiff { opened, opened_pair_count, is_incomplete, .. } =
-        diff_requested_flows(mesh, change)?;
     let message = match opened.first() {
         Some(FlowChange { source, destination, .. }) if opened_pair_count > max_count => format!(
             "the change would open flows for pairs of nodes: {opened_pair_count} exceed the limit of {max_count}, most of them from {source} to {destination}"
@@ -122,7 +145,9 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
     );
     let audience_count = match (&request.action, &address_map) {
         (Action::Advance { .. } | Action::Revert { .. }, Some(map)) => map.moves.len() as u64,
-        (Action::Advance { .. } | Action::Revert { .. }, None) => {
+        (Action::Advance { .. } | Action::Revert { .. }, None)
+            if change.kind != ChangeKind::Policy =>
+        {
             before.count_held_nodes(id).abs_diff(after.count_held_nodes(id))
         }
         _ => change.audience_count,
@@ -146,9 +171,10 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
 
 fn list_released_changes(before: &Mesh, after: &Mesh) -> Vec<u64> {
     let released = before.iter_open_changes().filter(|change| {
-        after
-            .get_change(change.id)
-            .is_ok_and(|it| it.state == ChangeState::Complete || it.generation != change.generation)
+        after.get_change(change.id).is_ok_and(|it| {
+            it.state == ChangeState::Complete
+                || it.generation.is_some() && change.generation.is_none()
+        })
     });
     released.map(|change| change.id.0).collect()
 }
@@ -196,7 +222,7 @@ fn apply_to_copy(mesh: &Mesh, request: Request) -> Result<(Mesh, Option<ChangeId
     // One entry starts only a part of a long queue.
     let mut previous_count = 0;
     while let count @ 1.. = count_queued_changes(&copy)
-        && count != previous_count
+        && (copy.finish_slices() || count != previous_count)
     {
         previous_count = count;
         apply_command(&mut copy, Command::Tick);
@@ -219,7 +245,7 @@ pub fn predict_rollback_release(mesh: &Mesh, target_id: ChangeId) -> Result<bool
 }
 
 pub fn holds_queue(flow: &OpenFlow) -> bool {
-    !flow.is_suspected && !flow.is_from_revoked_node()
+    !flow.is_suspected && !flow.is_from_revoked_node() && flow.countdown_end.is_none()
 }
 
 /// Returns what change `id` would still wait for after every live node has done its part.
@@ -245,6 +271,13 @@ fn predict_stragglers(mesh: &Mesh, id: ChangeId, kind: ChangeKind) -> Progress {
     let mut progress = mesh.get_progress(id);
     progress.pending_responses.retain(|response| is_absent(response.node_id));
     progress.open_flows.retain(|flow| is_absent(flow.destination));
+    if kind == ChangeKind::Access {
+        progress.open_flows.retain(|flow| is_absent(flow.source));
+        let ends = BTreeSet::from_iter(
+            progress.open_flows.iter().flat_map(|it| [it.source, it.destination]),
+        );
+        progress.pending_responses.retain(|response| ends.contains(&response.node_id));
+    }
     // An old key is retired only once the owner's peers have confirmed the new one (R12).
     if kind == ChangeKind::KeyRotation {
         let is_rotating = |node_id: NodeId| mesh.get_rotation(node_id) == Some(id);

@@ -65,8 +65,8 @@ pub fn describe_restore_holds(mesh: &Mesh, id: ChangeId) -> Vec<Hold> {
 
 /// Describes at most `limit` of `flows`, with the suspected ones last.
 pub fn describe_flows(mesh: &Mesh, flows: &[rollout::OpenFlow], limit: usize) -> Vec<OpenFlow> {
-    let (suspected, known): (Vec<_>, Vec<_>) = flows.iter().partition(|flow| flow.is_suspected);
-    known.iter().chain(&suspected).take(limit).map(|flow| describe_flow(mesh, flow)).collect()
+    let select = |is_suspected| flows.iter().filter(move |flow| flow.is_suspected == is_suspected);
+    select(false).chain(select(true)).take(limit).map(|flow| describe_flow(mesh, flow)).collect()
 }
 
 fn describe_lagging_nodes(mesh: &Mesh, id: ChangeId, limit: usize) -> LaggingNodes {
@@ -140,6 +140,31 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
             &format!("an operator has to advance {node_count} of the nodes"),
             Some(format!("ceview change advance {id} --tag TAG")),
         ),
+        rollout::Hold::StagedRules { node_count: 0 } => build(
+            HoldKind::Stage,
+            "an operator has to end the stage, which keeps the old rules for nodes that enroll later",
+            Some(format!("ceview change advance {id} --all")),
+        ),
+        rollout::Hold::StagedRules { node_count } => build(
+            HoldKind::Stage,
+            &format!("an operator has to advance {node_count} of the destinations"),
+            Some(format!("ceview change advance {id} --all")),
+        ),
+        rollout::Hold::ReopenedFlows { node_count } => build(
+            HoldKind::EarlierChange,
+            &format!(
+                "destinations that lack an earlier removal, and would accept a staged flow before their advance: {node_count}"
+            ),
+            None,
+        ),
+        rollout::Hold::Confirmation { revert_at } => Hold {
+            until_unix_ms: Some(mesh.to_unix_ms(revert_at)),
+            ..build(
+                HoldKind::Stage,
+                "an operator has to confirm the change, or it is undone",
+                Some(format!("ceview change confirm {id}")),
+            )
+        },
         rollout::Hold::Listeners => {
             let nodes = mesh.list_listeners().into_iter().map(|(node_id, listeners)| {
                 let services =
@@ -223,7 +248,8 @@ pub fn list_awaited_nodes<'a>(
     let waits = progress.pending_responses.iter().zip(mesh.predict_waits(id, progress));
     let mut awaited = Vec::from_iter(waits.map(|(&response, wait)| {
         let node = get_known_node(mesh, response.node_id);
-        let until_unix_ms = match is_removal && mesh.has_unknown_lease(node) {
+        let needs_file = response.kind == rollout::ResponseKind::ClientKey;
+        let until_unix_ms = match is_removal && (needs_file || mesh.has_unknown_lease(node)) {
             true => UNKNOWN_END_UNIX_MS,
             false => mesh.to_unix_ms(wait.ends_at),
         };
@@ -237,11 +263,15 @@ pub fn list_awaited_nodes<'a>(
 pub fn describe_stragglers(mesh: &Mesh, awaited: Vec<AwaitedNode<'_>>, limit: usize) -> Stragglers {
     let mut stragglers = Stragglers { total_count: awaited.len() as u64, ..Stragglers::default() };
     // In ID order the nodes are read from consecutive memory.
-    let mut nodes = Vec::from_iter(awaited.iter().map(|it| (it.response.node_id, it.node)));
-    nodes.sort_unstable_by_key(|&(node_id, _)| node_id);
+    let mut nodes = Vec::from_iter(
+        awaited.iter().map(|it| (it.response.node_id, it.node, it.wait.is_for_earlier_instance)),
+    );
+    nodes.sort_unstable_by_key(|&(node_id, ..)| node_id);
     let mut count_by_tag = foldhash::HashMap::<_, u64>::default();
-    for (_, node) in nodes {
-        stragglers.live_count += u64::from(get_node_state(mesh, node) == NodeState::Live);
+    for (_, node, is_for_earlier_instance) in nodes {
+        // No controller serves an earlier instance, whatever the state of its node.
+        stragglers.live_count +=
+            u64::from(!is_for_earlier_instance && get_node_state(mesh, node) == NodeState::Live);
         node.record.identity.tags.iter().for_each(|tag| *count_by_tag.entry(tag).or_default() += 1);
     }
     stragglers.until_unix_ms = awaited.iter().map(|it| it.until_unix_ms).max();
@@ -280,6 +310,8 @@ fn describe_flow(mesh: &Mesh, flow: &rollout::OpenFlow) -> OpenFlow {
             (flow.services.iter().map(ToString::to_string).collect(), source.1.min(destination.1))
         }
     };
+    let until_unix_ms =
+        flow.countdown_end.map_or(until_unix_ms, |it| until_unix_ms.min(mesh.to_unix_ms(it)));
     OpenFlow { source: source.0, destination: destination.0, services, until_unix_ms }
 }
 

@@ -1,7 +1,6 @@
 //! Lists the commands that end or explain the wait of a change, for the command line and the page.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 
 use ceview_api::{Change, ChangeKind, ChangeState, Hold, HoldKind, NodeState, Remedy};
 use ceview_model::ChangeId;
@@ -23,6 +22,9 @@ pub fn list_remedies(
     awaited: &[AwaitedNode<'_>],
     flows: &[OpenFlow],
 ) -> Vec<Remedy> {
+    if let Some(stage) = change.stage {
+        return list_stage_remedies(change.id, stage);
+    }
     let other_holds =
         restore_holds.iter().filter(|it| hold.is_none_or(|hold| hold.command != it.command));
     let holds = hold.into_iter().chain(other_holds);
@@ -31,7 +33,42 @@ pub fn list_remedies(
     if change.kind == ChangeKind::Policy && change.state < ChangeState::Complete {
         remedies.extend(list_queue_remedies(mesh, change, hold, flows));
     }
+    if remedies.is_empty() && change.state < ChangeState::Complete {
+        return list_default_remedies(mesh, change.id, awaited);
+    }
     remedies
+}
+
+/// For a wait that needs no operator: a drain, or the answers of live nodes.
+fn list_default_remedies(mesh: &Mesh, id: u64, awaited: &[AwaitedNode<'_>]) -> Vec<Remedy> {
+    let live = awaited.iter().find(|it| get_node_state(mesh, it.node) == NodeState::Live);
+    let check = live.map(|it| {
+        let command = format!("ceview doctor --node {}", it.node.name());
+        build_remedy(command, "if the wait lasts, check that node's network")
+    });
+    let wait = build_remedy(format!("ceview change wait {id}"), "it goes on without an operator");
+    [wait].into_iter().chain(check).collect()
+}
+
+fn list_stage_remedies(id: u64, stage: ceview_api::RuleStage) -> Vec<Remedy> {
+    let (is_staged, has_old_nodes) =
+        (!stage.awaits_confirmation, stage.advanced_count < stage.destination_count);
+    let commands = [
+        (
+            has_old_nodes,
+            "advance",
+            " --site SITE",
+            "put some destinations on the new rules; also --tag or --node",
+        ),
+        (is_staged, "advance", " --all", "put every node on the new rules"),
+        (stage.revert_unix_ms.is_some(), "confirm", "", "cancel the automatic abort"),
+        (stage.advanced_count > 0, "revert", " --site SITE", "put some back on the old rules"),
+        (true, "abort", "", "undo the change"),
+    ];
+    let to_remedy = |(is_listed, verb, options, purpose): (bool, _, _, &str)| {
+        is_listed.then(|| build_remedy(format!("ceview change {verb} {id}{options}"), purpose))
+    };
+    commands.into_iter().filter_map(to_remedy).collect()
 }
 
 fn list_hold_remedies(change: &Change, hold: &Hold) -> Vec<Remedy> {
@@ -64,12 +101,16 @@ fn list_node_remedies(
     awaited: &[AwaitedNode<'_>],
     flows: &[OpenFlow],
 ) -> Vec<Remedy> {
-    let mut flow_counts = HashMap::new();
+    let mut flow_counts = foldhash::HashMap::default();
     for end in flows.iter().flat_map(|flow| [flow.source, flow.destination]) {
         *flow_counts.entry(end).or_insert(0) += 1;
     }
+    // No confirmation makes a WireGuard client distrust a revoked gateway.
+    let gateway = mesh.find_exposing_gateway(ChangeId(change.id));
+    let needs_file = |it: &&AwaitedNode<'_>| it.response.kind == rollout::ResponseKind::ClientKey;
+    let machines = || awaited.iter().filter(|it| gateway.is_none() || !needs_file(it));
     let find_name = |is_candidate: &dyn Fn(&&AwaitedNode<'_>) -> bool| {
-        let candidates = awaited.iter().filter(is_candidate);
+        let candidates = machines().filter(is_candidate);
         candidates
             .min_by_key(|it| Reverse(flow_counts.get(&it.node.id())))
             .map(AwaitedNode::get_name)
@@ -78,7 +119,7 @@ fn list_node_remedies(
     let is_reserved = |awaited: &AwaitedNode<'_>| get_state(awaited) == NodeState::Reserved;
     let names = [
         (
-            awaited.iter().any(is_reserved).then(|| "--state reserved".into()),
+            machines().any(is_reserved).then(|| "--state reserved".into()),
             "only if no machine runs under a reserved name",
         ),
         (
@@ -96,6 +137,10 @@ fn list_node_remedies(
             change.is_provisional.then(|| Node::SUSPECTED_INSTANCES_NAME.into()),
             "only if that is true of every node",
         ),
+        (
+            gateway.map(rollout::Node::get_unique_name),
+            "only if it is off, and nobody has copied the key that its WireGuard clients trust",
+        ),
     ];
     let confirmations = names.into_iter().filter_map(|(name, purpose)| {
         Some(build_remedy(format!("ceview node confirm-down {}", name?), purpose))
@@ -104,7 +149,7 @@ fn list_node_remedies(
     let failing = members.find(|it| it.node.status.error.is_some()).map(|it| {
         build_remedy(format!("ceview node show {}", it.node.name()), "see why it is failing")
     });
-    let client = awaited.iter().find(|it| it.response.kind == rollout::ResponseKind::ClientKey);
+    let client = awaited.iter().find(needs_file);
     let new_file = client.map(|it| {
         let command = format!("ceview node set-key {} --write-config FILE", it.node.name());
         build_remedy(command, "write a file with a new key, and load it on that WireGuard client")

@@ -37,6 +37,12 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<Vec<WriteSco
         | Action::ConfirmAllDown(_)
         | Action::Revoke(_)
         | Action::Remove(_) => vec![Nodes],
+        Action::Advance { id, .. } | Action::Revert { id, .. } | Action::Confirm(id)
+            if let Ok(change) = mesh.get_change(*id)
+                && change.kind == ChangeKind::Policy =>
+        {
+            vec![PolicyPart(change.part.clone())]
+        }
         Action::Renumber(_)
         | Action::Adopt { .. }
         | Action::ReleaseRange(_)
@@ -45,6 +51,11 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<Vec<WriteSco
         | Action::Advance { .. }
         | Action::Revert { .. }
         | Action::ApproveRetire(_) => vec![Renumber],
+        Action::GrantAccess(request) => vec![PolicyPart(request.part.clone())],
+        // The state machine refuses an unknown grant.
+        Action::RevokeAccess(id) => {
+            Vec::from_iter(mesh.find_grant(*id).map(|it| PolicyPart(it.part.clone())))
+        }
         Action::RotateKeys { .. } => vec![Keys],
         Action::Abort(id) | Action::StartChange(id) | Action::SetDeadline { id, .. } => {
             let change = mesh.get_change(*id).ok()?;
@@ -58,7 +69,7 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<Vec<WriteSco
                 {
                     vec![policy, Nodes]
                 }
-                ChangeKind::Policy => vec![policy],
+                ChangeKind::Policy | ChangeKind::Access => vec![policy],
                 ChangeKind::Renumber | ChangeKind::Adoption => vec![Renumber],
                 ChangeKind::KeyRotation => vec![Keys],
                 ChangeKind::Revocation => vec![Nodes],

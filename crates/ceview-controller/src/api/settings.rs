@@ -40,6 +40,8 @@ fn apply_patch(
     mut patch: Map<String, Value>,
 ) -> Result<rollout::Settings, Refusal> {
     let mut document = serde_json::json!(describe_settings(current));
+    // The serialization omits it while it is empty.
+    document["offline_start_sites"] = serde_json::json!(current.offline_start_sites);
     if let Some(name) = patch.keys().find(|name| document.get(name).is_none()) {
         return Err(Refusal::invalid(format!("there is no setting {name:?}"))
             .with_help("`ceview settings get` prints the names"));
@@ -73,6 +75,11 @@ fn apply_patch(
         prepeer_large_group_size: settings.prepeer_large_group_size,
         key_lifetime: settings.key_lifetime,
         proxy_tags: settings.proxy_tags.iter().map(|tag| qualify_tag(tag)).collect(),
+        offline_start_sites: settings
+            .offline_start_sites
+            .iter()
+            .map(|it| ceview_policy::normalize_site(it))
+            .collect(),
     })
 }
 
@@ -84,6 +91,7 @@ fn describe_settings(settings: &rollout::Settings) -> Settings {
             .map(|(tag, &duration)| (tag.to_string(), duration.into()))
             .collect(),
         offline_start_tags: settings.offline_start_tags.iter().map(|tag| tag.to_string()).collect(),
+        offline_start_sites: settings.offline_start_sites.iter().map(|it| it.to_string()).collect(),
         overlap: settings.is_overlapping,
         step_timeout: settings.step_timeout,
         drain: settings.drain,

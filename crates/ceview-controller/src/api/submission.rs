@@ -224,8 +224,13 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
 
     /// Submits an action that does not depend on the state.
     pub async fn submit_action(mut self, action: Action) -> JsonResult<Outcome> {
-        self.is_revocation =
-            matches!(action, Action::RevokeToken(_) | Action::Revoke(_) | Action::Remove(_));
+        self.is_revocation = matches!(
+            action,
+            Action::RevokeToken(_)
+                | Action::RevokeAccess(_)
+                | Action::Revoke(_)
+                | Action::Remove(_)
+        );
         self.submit(move |_| Ok(action.clone().into())).await
     }
 
@@ -254,6 +259,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             let request = Request { message: message.clone(), ..Request::new(key, &actor, action) };
             let request = mesh.prepare_request(request)?;
             warnings.extend(mesh.check_queue_hold(&request.action));
+            warnings.extend(mesh.check_granted_removals(&request.action));
             max_opened.map(|count| check_opened_pairs(mesh, &request.action, count)).transpose()?;
             Ok((request, warnings))
         };
@@ -294,19 +300,15 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
 
     async fn build_preview(&self, prepare: Arc<Prepare>) -> Result<Outcome, ApiError> {
         let (result, reader) = self.prepare_copy(prepare).await?;
-        let (request, warnings) = result?;
-        let impact = match &request.action {
-            Action::ApplyPolicy(change) => Some(measure_impact(
-                &self.api,
-                reader.mesh.clone(),
-                change.clone(),
-                self.query.max_examples,
-            )),
-            _ => None,
-        };
+        let (request, mut warnings) = result?;
+        let (mesh, action) = (reader.mesh.clone(), request.action.clone());
+        if matches!(action, Action::ApplyPolicy(_)) {
+            warnings.extend(mesh.ensure_no_staged_change().err().map(|refusal| refusal.message));
+        }
+        let impact = measure_impact(&self.api, mesh, action, self.query.max_examples);
         let preview = reader.scan(move |mesh| preview_request(mesh, request));
-        let (impact, preview) = tokio::join!(OptionFuture::from(impact), preview);
-        let preview = Preview { impact: impact.transpose()?, ..preview? };
+        let (impact, preview) = tokio::join!(impact, preview);
+        let preview = Preview { impact: impact?, ..preview? };
         if let Some((impact, max_count)) = preview.impact.as_ref().zip(self.query.max_ended) {
             check_impact(impact, max_count)?;
         }
@@ -320,19 +322,22 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
     ) -> Result<Option<Refusal>, ApiError> {
         let Some(max_count) = self.query.max_ended else { return Ok(None) };
         let (result, reader) = self.prepare_copy(prepare.clone()).await?;
-        let change = match result {
-            Ok((Request { action: Action::ApplyPolicy(change), .. }, _)) => change,
+        let action = match result {
             // Its `prepare` checks the limit.
             Ok((Request { action: Action::ApproveRetire(_), .. }, _)) => return Ok(None),
-            Ok(_) => {
-                return Err(ApiError::invalid(
-                    "max_ended applies only to rule changes and approve-retire",
-                ));
-            }
+            Ok((request, _)) => request.action,
             Err(refusal) => return Ok(Some(refusal)),
         };
-        let impact = measure_impact(&self.api, reader.mesh.clone(), change, None).await?;
-        Ok(check_impact(&impact, max_count).err())
+        // The state machine refuses a step that has no impact to measure, unless an earlier attempt was saved.
+        let is_rule_step = matches!(action, Action::Advance { id, .. } | Action::Revert { id, .. }
+            if reader.mesh.is_rule_change(id));
+        match measure_impact(&self.api, reader.mesh.clone(), action, None).await? {
+            Some(impact) => Ok(check_impact(&impact, max_count).err()),
+            None if is_rule_step => Ok(None),
+            None => Err(ApiError::invalid(
+                "max_ended applies only to rule changes, their steps and approve-retire",
+            )),
+        }
     }
 
     async fn commit(&self, prepare: Arc<Prepare>) -> Result<Committed, ApiError> {

@@ -8,7 +8,7 @@ use ceview_rollout::{Mesh, Node};
 use foldhash::HashMap;
 use roaring::RoaringBitmap;
 
-use crate::usage_queries::{UsageRequest, UsageResponse};
+use crate::node_queries::{UsageRequest, UsageResponse};
 
 /// A longer list would cost more bytes than it saves.
 const MAX_FILTER_LENGTH: usize = 16;
@@ -128,13 +128,15 @@ pub struct Survey {
     reports: HashMap<FlowKey, [Option<FlowUse>; 2]>,
     /// The nodes that were needed and gave no whole report.
     pub unheard_nodes: RoaringBitmap,
-    /// The nodes whose record does not reach back far enough, mostly because of a restart.
+    /// The nodes whose record does not reach back far enough, mostly because its file was lost.
     pub partial_nodes: RoaringBitmap,
     pub heard_nodes: RoaringBitmap,
     /// Those of `heard_nodes` whose record is whole even without [`MESH_START_TOLERANCE`].
     whole_nodes: RoaringBitmap,
     /// How far back the report of each of `heard_nodes` is complete.
     coverages: HashMap<NodeId, Duration>,
+    /// How long each of `heard_nodes` has run.
+    uptimes: HashMap<NodeId, Duration>,
     metered_nodes: RoaringBitmap,
 }
 
@@ -232,18 +234,18 @@ impl Survey {
             .collect()
     }
 
-    /// An end keeps a flow until a timeout if the other end has restarted, so the end with the
-    /// shorter record knows best. A metered node's report can omit the peer.
+    /// An end keeps a flow until a timeout if the other end has restarted, so the end that
+    /// started last knows best. A metered node's report can omit the peer.
     fn count_open_flows(&self, ids: [NodeId; 2], reports: &[Option<FlowUse>; 2]) -> u32 {
         let counts = reports.map(|report| report.map_or(0, |it| it.open_count));
-        let coverages = [0, 1].map(|side| {
+        let uptimes = [0, 1].map(|side| {
             let is_omitted = reports[side].is_none() && self.metered_nodes.contains(ids[side].0);
-            self.coverages.get(&ids[side]).filter(|_| !is_omitted)
+            self.uptimes.get(&ids[side]).filter(|_| !is_omitted)
         });
-        let [Some(source), Some(destination)] = coverages else { return counts[0].max(counts[1]) };
-        let (side, coverage) = if source < destination { (0, source) } else { (1, destination) };
+        let [Some(source), Some(destination)] = uptimes else { return counts[0].max(counts[1]) };
+        let (side, uptime) = if source < destination { (0, source) } else { (1, destination) };
         // The rounds are not simultaneous, so the other end can know a newer flow.
-        let is_new = |it: FlowUse| u64::from(it.age_s) < coverage.as_secs();
+        let is_new = |it: FlowUse| u64::from(it.age_s) < uptime.as_secs();
         match reports[side].is_none() && reports[1 - side].is_some_and(is_new) {
             true => counts[1 - side],
             false => counts[side],
@@ -264,6 +266,7 @@ impl Survey {
             if !report.is_truncated {
                 self.heard_nodes.insert(node_id.0);
                 self.coverages.insert(node_id, report.coverage);
+                self.uptimes.insert(node_id, report.uptime.unwrap_or(report.coverage));
                 let is_whole = missing_time <= tolerance.min(ENROLLMENT_TOLERANCE);
                 self.whole_nodes.extend(is_whole.then_some(node_id.0));
             }

@@ -1,5 +1,7 @@
 //! Creates, lists and revokes tokens. Only the hash of a secret is replicated.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -22,13 +24,16 @@ use super::paging::{Order, build_page};
 use super::reader::Reader;
 use super::submission::Submission;
 
+/// A node renews it every 40 s, so it outlasts an election and the move to another controller.
+const DEFAULT_EPHEMERAL_LEASE: Duration = Duration::from_mins(2);
 const MAX_OPERATOR_NAME_BYTES: usize = 128;
-const SCOPES: [(WriteScope, rollout::WriteScope); 5] = [
+const SCOPES: [(WriteScope, rollout::WriteScope); 6] = [
     (WriteScope::Policy, rollout::WriteScope::Policy),
     (WriteScope::Nodes, rollout::WriteScope::Nodes),
     (WriteScope::Enroll, rollout::WriteScope::Enroll),
     (WriteScope::Renumber, rollout::WriteScope::Renumber),
     (WriteScope::Keys, rollout::WriteScope::Keys),
+    (WriteScope::Diagnose, rollout::WriteScope::Diagnose),
 ];
 
 pub fn build_routes() -> Routes {
@@ -66,6 +71,7 @@ async fn create_token(
         None => submission.derive_secret(&headers),
     };
     let lifetime = request.expires_in.map_or(request.scope.get_default_lifetime(), |it| *it);
+    let ephemeral_lease = get_ephemeral_lease(&request.scope)?;
     let scope = to_stored_scope(request.scope)?;
     let operator_text = matches!(scope, rollout::TokenScope::Operator { .. })
         .then(|| format_operator_token(&secret));
@@ -73,7 +79,7 @@ async fn create_token(
     let expires_unix_ms = lifetime.map(|duration| {
         get_unix_ms().saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX))
     });
-    let token = rollout::Token { scope, expires_unix_ms, is_revoked: false };
+    let token = rollout::Token { scope, expires_unix_ms, is_revoked: false, ephemeral_lease };
     let Json(_) = submission.submit_action(Action::CreateToken { hash, token }).await?;
 
     let mesh = api.read_state();
@@ -103,19 +109,38 @@ fn parse_secret(text: &str) -> Result<[u8; 32], ApiError> {
     secret.ok_or_else(|| ApiError::invalid("`secret` must be 32 bytes in base64"))
 }
 
+fn get_ephemeral_lease(scope: &TokenScope) -> Result<Option<Duration>, ApiError> {
+    match *scope {
+        TokenScope::Enroll { ephemeral: true, ephemeral_lease, .. } => {
+            Ok(Some(ephemeral_lease.unwrap_or(DEFAULT_EPHEMERAL_LEASE)))
+        }
+        TokenScope::Enroll { ephemeral_lease: Some(_), .. } => {
+            Err(ApiError::invalid("`ephemeral_lease` needs ephemeral=true"))
+        }
+        _ => Ok(None),
+    }
+}
+
 fn to_stored_scope(scope: TokenScope) -> Result<rollout::TokenScope, ApiError> {
     Ok(match scope {
         TokenScope::Enroll { remaining_uses: Some(0), .. } => {
             return Err(ApiError::invalid("remaining_uses=0 must be at least 1"));
         }
-        TokenScope::Enroll { tags, user, reusable, remaining_uses, allow_other_names } => {
-            rollout::TokenScope::Enroll {
-                tags: tags.iter().map(|tag| qualify_tag(tag)).collect(),
-                user: user.map(SmolStr::from),
-                remaining_uses: remaining_uses.or((!reusable).then_some(1)),
-                allows_other_names: allow_other_names,
-            }
-        }
+        TokenScope::Enroll {
+            tags,
+            user,
+            site,
+            reusable,
+            remaining_uses,
+            allow_other_names,
+            ..
+        } => rollout::TokenScope::Enroll {
+            tags: tags.iter().map(|tag| qualify_tag(tag)).collect(),
+            user: user.map(SmolStr::from),
+            site: site.as_deref().map(ceview_policy::normalize_site),
+            remaining_uses: remaining_uses.or((!reusable).then_some(1)),
+            allows_other_names: allow_other_names,
+        },
         TokenScope::Replace { name } => rollout::TokenScope::Replace { name: name.into() },
         TokenScope::Operator { read_only: true, scopes: Some(_), .. } => {
             return Err(ApiError::invalid("read_only=true excludes `scopes`"));
@@ -150,13 +175,16 @@ fn to_stored_scope(scope: TokenScope) -> Result<rollout::TokenScope, ApiError> {
 
 fn describe_token(hash: TokenHash, token: &rollout::Token) -> Token {
     let scope = match &token.scope {
-        rollout::TokenScope::Enroll { tags, user, remaining_uses, allows_other_names } => {
+        rollout::TokenScope::Enroll { tags, user, site, remaining_uses, allows_other_names } => {
             TokenScope::Enroll {
                 tags: tags.iter().map(SmolStr::to_string).collect(),
                 user: user.as_deref().map(String::from),
+                site: site.as_deref().map(String::from),
                 reusable: remaining_uses.is_none_or(|count| count > 1),
                 remaining_uses: *remaining_uses,
                 allow_other_names: *allows_other_names,
+                ephemeral: token.ephemeral_lease.is_some(),
+                ephemeral_lease: token.ephemeral_lease,
             }
         }
         rollout::TokenScope::Replace { name } => TokenScope::Replace { name: name.to_string() },

@@ -52,7 +52,7 @@ async fn start_renumber(State(api): State<Api>, submission: BulkSubmission) -> J
     submission.submit(prepare).await
 }
 
-/// Switch nodes in a staged renumber. Selecting one node also overrides its listeners
+/// Switch nodes in a staged renumber, adoption or rule change. Selecting one node also overrides its listeners
 #[utoipa::path(post, path = "/v1/changes/{id}/advance", tag = "changes", params(("id" = u64, Path), WriteQuery), request_body = NodeSelection,
     responses((status = OK, body = Outcome)))]
 async fn advance_renumber(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
@@ -60,7 +60,7 @@ async fn advance_renumber(Path(id): Path<ChangeId>, submission: Submission) -> J
     submission.submit_action(Action::Advance { id, selection }).await
 }
 
-/// Take nodes of a renumber back to their old addresses. Selecting one node also overrides its listeners
+/// Take nodes of a renumber, an adoption or a staged rule change back. Selecting one node also overrides its listeners
 #[utoipa::path(post, path = "/v1/changes/{id}/revert", tag = "changes", params(("id" = u64, Path), WriteQuery), request_body = NodeSelection,
     responses((status = OK, body = Outcome)))]
 async fn revert_renumber(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
@@ -116,6 +116,9 @@ fn convert_selection(selection: NodeSelection) -> rollout::NodeSelection {
     match selection {
         NodeSelection::All => rollout::NodeSelection::All,
         NodeSelection::Tag(tag) => rollout::NodeSelection::Tag(qualify_tag(&tag)),
+        NodeSelection::Site(site) => {
+            rollout::NodeSelection::Site(ceview_policy::normalize_site(&site))
+        }
         NodeSelection::Node(name) => rollout::NodeSelection::Node(name.into()),
     }
 }

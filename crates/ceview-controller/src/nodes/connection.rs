@@ -98,6 +98,10 @@ impl<S: SessionSocket> ConnectionTask<S> {
         &self.connection
     }
 
+    pub fn mailbox(&self) -> &Arc<Mailbox> {
+        &self.mailbox
+    }
+
     pub fn get_socket(&self) -> &S {
         self.stream.get_ref().get_ref()
     }
@@ -204,6 +208,12 @@ impl<S: SessionSocket> ConnectionTask<S> {
                 .state
                 .usage_queries
                 .add_report(self.connection.node_id(), std::mem::take(report));
+        }
+        if let NodeMessage::Diagnostics(report) = &message {
+            server
+                .state
+                .diagnostic_queries
+                .add_report(self.connection.node_id(), (**report).clone());
         }
         turn.now = Instant::now();
         self.pass_message(turn, message, get_replica_status(server, &server.proxies.read()))?;

@@ -19,16 +19,19 @@ use super::Server;
 use super::connection::ConnectionTask;
 use super::socket::SessionSocket;
 
-/// `handshake_permit` is held until the first decision, and `connection_permit` until the end.
+/// `handshake_permit` is held until the first decision, `turn` until the admission, and
+/// `connection_permit` until the end.
 pub async fn serve_node<S: SessionSocket>(
     server: &Server,
     socket: S,
     route: Route,
-    handshake_permit: impl Send,
+    (handshake_permit, turn): (impl Send, impl Send),
     connection_permit: Option<OwnedSemaphorePermit>,
 ) {
     // A future reserves space for each place that an unboxed connection moves through.
-    match Box::pin(admit_node(server, socket, route, handshake_permit)).await.map(Box::new) {
+    let result = Box::pin(admit_node(server, socket, route, handshake_permit)).await.map(Box::new);
+    drop(turn);
+    match result {
         Ok(connection) => connection.run(server, connection_permit).await,
         Err(error) => {
             tracing::debug!(address = %route.remote_address, %error, "did not admit a node")

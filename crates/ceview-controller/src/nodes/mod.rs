@@ -6,6 +6,7 @@ mod committer;
 mod connection;
 mod connection_limit;
 mod handshake;
+mod handshake_turns;
 mod proxied_sessions;
 mod socket;
 mod uplink;
@@ -20,21 +21,23 @@ use ceview_model::NodeId;
 use ceview_proto::{ClientKind, NodeAcceptor, StreamStatistics};
 use ceview_rollout::ReplicaId;
 use ceview_session::{
-    AddressedCheckRequest, CheckRequester, ChunkStore, Health, ProxyDirectory, Redirects, Route,
+    CheckRequestLimit, CheckRequester, ChunkStore, Health, ProxyDirectory, Redirects, Route,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
 use crate::handshake_limit::HandshakeLimit;
 use crate::live_count::LiveCount;
 use crate::raft::Replica;
-use crate::relay::RelayListener;
+use crate::relay::{RelayHandle, serve_uplink};
 use crate::state::SharedState;
 use admitter::Admitter;
 use committer::Committer;
 use connection_limit::ConnectionLimit;
+use handshake_turns::HandshakeTurns;
 use uplink_threads::UplinkThreads;
 
 /// Admission control (R13): further clients wait in the order of their ClientHellos.
@@ -45,6 +48,8 @@ const MAX_PROXIED_HANDSHAKE_COUNT: usize = 2048;
 const MAX_PENDING_COMMIT_COUNT: usize = 2048;
 /// A node gives a handshake 2 s. One that has waited half of that is closed without the computation.
 const MAX_CLIENT_HELLO_AGE: Duration = Duration::from_secs(1);
+/// A node gives the handshake of an uplink or a relay connection 5 s.
+const AUXILIARY_TURN_TIMEOUT: Duration = Duration::from_secs(4);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A longer burst could overflow the interface's queue.
 pub(crate) const CHECK_REQUESTS_PER_MILLISECOND: usize = 64;
@@ -52,7 +57,7 @@ pub(crate) const CHECK_REQUESTS_PER_MILLISECOND: usize = 64;
 /// What every connection shares.
 struct Server {
     acceptor: NodeAcceptor,
-    relay: RelayListener,
+    relay: RelayHandle,
     state: Arc<SharedState>,
     replica: Replica,
     replica_id: ReplicaId,
@@ -62,6 +67,7 @@ struct Server {
     /// The connections of nodes without a proxy, until they count as offline.
     direct_count: LiveCount,
     handshakes: HandshakeLimit,
+    handshake_turns: HandshakeTurns,
     redirects: Mutex<Redirects>,
     chunks: ChunkStore,
     proxies: RwLock<Arc<ProxyDirectory>>,
@@ -85,8 +91,7 @@ struct Server {
 pub(crate) async fn serve(
     listener: TcpListener,
     acceptor: NodeAcceptor,
-    relay: RelayListener,
-    check_requests: mpsc::Sender<AddressedCheckRequest>,
+    relay: RelayHandle,
     state: Arc<SharedState>,
     replica: Replica,
     advertised_address: String,
@@ -104,6 +109,7 @@ pub(crate) async fn serve(
         committer,
         admitter,
         handshakes: HandshakeLimit::new(MAX_HANDSHAKE_COUNT, connections.get_max_silent_count()),
+        handshake_turns: HandshakeTurns::default(),
         connections,
         direct_count: LiveCount::default(),
         redirects: Mutex::default(),
@@ -122,8 +128,10 @@ pub(crate) async fn serve(
     tasks.spawn(admit_loop);
     let state = server.state.clone();
     tasks.spawn(async move { state.fan_out.run_timer(&state.performance).await });
+    let pacing = server.clone();
+    tasks.spawn(async move { pacing.handshake_turns.grant_turns(&pacing.replica).await });
     tasks.spawn(survey_nodes(server.clone()));
-    tasks.spawn(send_check_requests(server.clone(), check_requests));
+    tasks.spawn(send_check_requests(server.clone()));
     tasks.spawn(accept_connections(listener, server));
     tasks.join_all().await;
 }
@@ -148,8 +156,9 @@ async fn survey_nodes(server: Arc<Server>) {
     }
 }
 
-async fn send_check_requests(server: Arc<Server>, relay: mpsc::Sender<AddressedCheckRequest>) {
+async fn send_check_requests(server: Arc<Server>) {
     let mut check_requester = CheckRequester::new(server.replica_id);
+    let mut limit = CheckRequestLimit::new(rand::random::<u32>() as usize, Instant::now());
     loop {
         tokio::time::sleep(CheckRequester::INTERVAL).await;
         let (health, now) = (server.committer.get_health(), Instant::now());
@@ -166,13 +175,14 @@ async fn send_check_requests(server: Arc<Server>, relay: mpsc::Sender<AddressedC
             .drain(..)
             .for_each(|id| check_requester.record_closed_session(id, now));
         let failed = server.replica.list_failed_controllers();
-        let check_requests = server
-            .state
-            .try_read()
-            .map(|mesh| check_requester.poll_check_requests(&mesh, health, &failed, now));
-        for (count, check_request) in (1..).zip(check_requests.unwrap_or_default()) {
-            // The relay stops only when the process shuts down.
-            let _ = relay.send(check_request).await;
+        // A round for the nodes of a silent replica takes seconds, in which no entry could be applied.
+        let mesh = server.state.try_read().map(|mesh| ceview_rollout::Mesh::clone(&mesh));
+        let check_requests =
+            mesh.map(|mesh| check_requester.poll_check_requests(&mesh, health, &failed, now));
+        let mut check_requests = check_requests.unwrap_or_default();
+        limit.take_sample(&mut check_requests, server.handshake_turns.was_congested(), now);
+        for (count, check_request) in (1..).zip(check_requests) {
+            server.relay.send_check_request(check_request).await;
             if count % CHECK_REQUESTS_PER_MILLISECOND == 0 {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
@@ -204,6 +214,17 @@ async fn serve_client(
 ) {
     let kind = Box::pin(server.handshakes.wait_for_client_hello(&socket));
     let (Some(kind), Ok(())) = (kind.await, socket.set_nodelay(true)) else { return };
+    let turn_timeout = match kind {
+        ClientKind::Node | ClientKind::QueuedNode => MAX_CLIENT_HELLO_AGE,
+        ClientKind::Proxy | ClientKind::Relay | ClientKind::RelayUplink => AUXILIARY_TURN_TIMEOUT,
+    };
+    let wait_for_turn = || timeout(turn_timeout, server.handshake_turns.wait_for_direct_turn());
+    // The relay needs no majority.
+    let is_refused =
+        || kind != ClientKind::Relay && server.committer.get_health() == Health::Stalled;
+    if is_refused() || Box::pin(wait_for_turn()).await.is_err() {
+        return;
+    }
     let mut handshake_permit = None;
     if kind != ClientKind::Relay {
         handshake_permit = Box::pin(server.handshakes.acquire_permit(address.ip())).await;
@@ -212,16 +233,36 @@ async fn serve_client(
         StreamStatistics::read(&socket).is_ok_and(|it| it.receive_idle_time > MAX_CLIENT_HELLO_AGE)
     };
     match kind {
-        // The relay needs no majority.
-        ClientKind::Relay => server.relay.adopt_connection(socket, address, connection_permit),
-        _ if handshake_permit.is_none() || server.committer.get_health() == Health::Stalled => {}
-        ClientKind::Node if is_stale() => {}
-        ClientKind::Node if !server.connections.admit_direct_session() => {}
-        ClientKind::Node => {
+        ClientKind::Relay => {
+            server.relay.listener.adopt_connection(socket, address, connection_permit)
+        }
+        _ if handshake_permit.is_none() || is_refused() => {}
+        ClientKind::Node | ClientKind::QueuedNode
+            if is_stale() || !server.connections.admit_direct_session() => {}
+        ClientKind::Node | ClientKind::QueuedNode => {
             let _guard = server.direct_count.create_guard();
             let route = Route { remote_address: address.ip().to_canonical(), proxy: None };
-            handshake::serve_node(&server, socket, route, handshake_permit, Some(connection_permit))
-                .await
+            handshake::serve_node(
+                &server,
+                socket,
+                route,
+                (handshake_permit, ()),
+                Some(connection_permit),
+            )
+            .await
+        }
+        ClientKind::RelayUplink => {
+            let Ok(socket) = socket.into_std() else { return };
+            server.relay.runtime.clone().spawn(async move {
+                let Server { state, replica, acceptor, committer, .. } = &*server;
+                let is_serving =
+                    || committer.get_health() != Health::Stalled && !replica.is_detached();
+                let uplink =
+                    serve_uplink((state, replica, acceptor), socket, handshake_permit, is_serving);
+                let Err(error) = uplink.await;
+                tracing::debug!(%address, %error, "closed the uplink of a relay");
+                drop(connection_permit);
+            });
         }
         ClientKind::Proxy => {
             let (Ok(socket), Ok(thread)) =

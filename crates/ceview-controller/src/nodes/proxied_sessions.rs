@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use ceview_proxy::{MergedReport, SealedPayload, Sealer, Stream, StreamId, Tag, Uplink, Verdict};
-use ceview_session::{CloseReason, SendProgress};
+use ceview_session::{CloseReason, SendProgress, prefetch_bytes, prefetch_shared, prefetch_waker};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -25,6 +25,9 @@ use super::uplink_threads::RoundTimer;
 const MAX_TURN_DURATION: Duration = Duration::from_millis(1);
 /// The timer's delay while no session has a deadline.
 const IDLE_DELAY: Duration = Duration::from_secs(3600);
+
+/// How many sessions are loaded into the cache together.
+const PREFETCH_COUNT: usize = 16;
 
 type Task = Box<ConnectionTask<ProxiedSocket>>;
 
@@ -167,9 +170,13 @@ async fn serve_sessions(
         }
         // Only the turn of a stream reads the clock.
         let ends_at = turn.now + MAX_TURN_DURATION;
-        while turn.now < ends_at
-            && let Some(wakeup) = wakeups.next()
-        {
+        for index in 0.. {
+            if turn.now >= ends_at {
+                break;
+            } else if index % PREFETCH_COUNT == 0 {
+                members.prefetch_members(wakeups.as_slice().iter().map(|it| it.stream_id));
+            }
+            let Some(wakeup) = wakeups.next() else { break };
             members.run_member(&mut turn, wakeup.stream_id, |task, turn| {
                 if wakeup.is_from_stream {
                     task.mark_stream_ready();
@@ -206,7 +213,21 @@ impl Members<'_> {
         self.members.insert(stream_id, Member { task, blocked_report: None, waker, stream_waker });
     }
 
+    /// Starts to load the first [`PREFETCH_COUNT`] of `stream_ids`, whose memory is cold.
+    fn prefetch_members(&self, stream_ids: impl Iterator<Item = StreamId>) {
+        let mut found = stream_ids.filter_map(|stream_id| self.members.get(&stream_id)).fuse();
+        let members = [(); PREFETCH_COUNT].map(|()| found.next());
+        for Member { task, waker, .. } in members.iter().flatten() {
+            prefetch_bytes(&**task, size_of_val(&**task));
+            prefetch_waker(waker);
+        }
+        members.iter().flatten().for_each(|it| prefetch_shared(Arc::as_ptr(it.task.mailbox())));
+    }
+
     fn handle_report(&mut self, turn: &mut Turn<'_>, uplink: &Uplink, merged: &MergedReport) {
+        for stream_ids in merged.stream_ids.chunks(PREFETCH_COUNT) {
+            self.prefetch_members(stream_ids.iter().copied());
+        }
         let compute_mac = |stream_id, report: &[u8]| {
             self.members.get(&stream_id)?.task.connection().compute_report_mac(report)
         };

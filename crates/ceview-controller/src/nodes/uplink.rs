@@ -6,7 +6,8 @@ use std::time::Instant;
 
 use anyhow::Context;
 use ceview_model::NodeId;
-use ceview_proxy::{Role, Uplink};
+use ceview_proto::ClientKind;
+use ceview_proxy::{Advice, Role, Stream, Uplink};
 use ceview_session::{Health, Negotiation, ProxyRoute, ProxyWatch, Route, UplinkBalancer};
 use socket2::SockRef;
 use tokio::net::TcpStream;
@@ -20,8 +21,15 @@ use super::uplink_threads::RoundTimer;
 
 /// A proxy's share of the replica's handshakes. A hostile one could otherwise hold them all.
 const MAX_HANDSHAKE_COUNT: usize = 256;
+/// The same for the turns of nodes that can wait.
+const MAX_TURN_COUNT: usize = 64;
 /// The most uplinks of one proxy: one in use, and one that has not timed out yet.
 const MAX_UPLINK_COUNT: usize = 2;
+
+struct Shares {
+    handshakes: Semaphore,
+    turns: Semaphore,
+}
 
 /// Runs on the [`super::uplink_threads::UplinkThread`] that has `timer`.
 pub async fn serve_proxy(
@@ -69,25 +77,46 @@ async fn accept_sessions(
     timer: &Arc<RoundTimer>,
     route: Route,
 ) -> anyhow::Result<Infallible> {
-    let own_handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    let shares = Arc::new(Shares {
+        handshakes: Semaphore::new(MAX_HANDSHAKE_COUNT),
+        turns: Semaphore::new(MAX_TURN_COUNT),
+    });
     let mut sessions = None;
     loop {
         let stream = uplink.accept_stream().await;
         timer.record_activity(Instant::now());
-        if server.committer.get_health() == Health::Stalled {
-            continue;
-        }
-        let own_permit = own_handshakes.clone().acquire_owned().await?;
-        let permits = (own_permit, server.proxied_handshakes.clone().acquire_owned().await?);
-        if stream.is_closed() {
+        if server.committer.get_health() == Health::Stalled || stream.is_closed() {
             continue;
         }
         let sessions = sessions
             .get_or_insert_with(|| ProxiedSessions::start(server, uplink.clone(), timer.clone()));
-        let socket = sessions.create_socket(stream);
-        let (runtime, server) = (&server.runtime, server.clone());
-        runtime.spawn(async move { serve_node(&server, socket, route, permits, None).await });
+        let (sessions, shares) = (sessions.clone(), shares.clone());
+        server.runtime.spawn(admit_session(server.clone(), stream, sessions, shares, route));
     }
+}
+
+async fn admit_session(
+    server: Arc<Server>,
+    stream: Stream,
+    sessions: ProxiedSessions,
+    shares: Arc<Shares>,
+    route: Route,
+) -> Option<()> {
+    let kind = timeout(Negotiation::HELLO_TIMEOUT, stream.peek(ClientKind::parse)).await.ok()?;
+    let turn = match kind == Some(ClientKind::QueuedNode) {
+        true => Some((
+            shares.turns.acquire().await.ok()?,
+            server.handshake_turns.wait_for_proxied_turn(|| stream.is_closed()).await?,
+        )),
+        false => None,
+    };
+    let own_permit = shares.handshakes.acquire().await.ok()?;
+    let permits = (own_permit, server.proxied_handshakes.clone().acquire_owned().await.ok()?);
+    if !stream.is_closed() {
+        Box::pin(serve_node(&server, sessions.create_socket(stream), route, (permits, turn), None))
+            .await;
+    }
+    Some(())
 }
 
 async fn watch_proxy(
@@ -96,12 +125,19 @@ async fn watch_proxy(
     route: ProxyRoute,
 ) -> anyhow::Result<Infallible> {
     let (mut watch, mut balancer) = (ProxyWatch::new(route), UplinkBalancer::new(route.opened_at));
+    let mut active_guard = None;
     loop {
         sleep_until(watch.poll_timeout().into()).await;
         let (remote, session_count) = (uplink.get_remote_status(), uplink.count_streams());
         let balance =
             balancer.poll_balance(&mut server.redirects.lock(), session_count, Instant::now());
-        uplink.set_balance(balance);
+        let turns = &server.handshake_turns;
+        active_guard = remote
+            .is_pinging_often()
+            .then(|| active_guard.unwrap_or_else(|| turns.active_uplink_count.create_guard()));
+        let advice = Advice { balance, min_ping_interval: turns.get_ping_interval() };
+        uplink.set_advice(advice);
+        watch.set_min_ping_interval(advice.min_ping_interval);
         let silent_id = watch.handle_timeout(
             remote,
             session_count > 0,

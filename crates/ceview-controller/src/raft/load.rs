@@ -18,6 +18,20 @@ const MAX_SAMPLE_COUNT: usize = 4096;
 /// A leader whose delay is within this of twice another voter's is busy, and not at fault.
 const MIN_LEADER_EXCESS: Duration = Duration::from_secs(1);
 
+/// Well below the silence after which controllers and proxies suspect a failure.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
+
+/// One late controller is more likely to be broken than loaded.
+const MIN_LATE_COUNT: usize = 2;
+
+/// What the pings show about the queues in the controllers' interfaces.
+pub struct Queues {
+    /// Most answers are late.
+    pub has_own_queue: bool,
+    pub has_any_queue: bool,
+    pub failed_controller_count: usize,
+}
+
 /// What a controller tells the others about its load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
@@ -44,6 +58,18 @@ impl Replica {
             self.load.lock().apply_delay =
                 samples.front().map_or(Duration::ZERO, |it| it.1.elapsed());
             sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+
+    pub fn describe_queues(&self) -> Queues {
+        let health = self.peer_health.lock();
+        let delays = health.list_queue_delays();
+        let late_count = delays.iter().filter(|&&delay| delay > MAX_QUEUE_DELAY).count();
+        let has_own_queue = 3 * late_count > 2 * delays.len();
+        Queues {
+            has_own_queue,
+            has_any_queue: has_own_queue || late_count >= MIN_LATE_COUNT,
+            failed_controller_count: health.iter_failed().count(),
         }
     }
 

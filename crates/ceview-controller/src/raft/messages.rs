@@ -19,7 +19,7 @@ use super::log_history::LogHistory;
 use super::membership_report::MembershipReport;
 use super::recovery::Probe;
 use super::types::{ControllerId, LogId, Member, StoredMembership, TypeConfig, Vote};
-use crate::usage_queries::{UsageRequest, UsageResponse};
+use crate::node_queries::{DiagnosticRequest, UsageRequest, UsageResponse};
 
 pub const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
 pub const MAX_COMMAND_BYTES: usize = 96 << 20;
@@ -116,6 +116,8 @@ pub enum Request {
     ListReachableControllers,
     /// Has the leader's API merge and submit a policy edit. Needs state version 6.
     SubmitEdit(Bytes),
+    /// Needs state version 6.
+    DiagnoseNode(DiagnosticRequest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -140,6 +142,8 @@ pub enum Response {
     History(LogHistory),
     ReachableControllers(Vec<ControllerId>),
     EditResult(Bytes),
+    /// `None` if the controller does not serve the node, or has no answer in time.
+    Diagnosis(Option<ceview_model::diagnostics::DiagnosticResult>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -43,6 +43,8 @@ struct Peer {
     /// The longest recent time between two answers, outages excepted.
     max_gap: Duration,
     round_trip_time: Duration,
+    /// By how much the last answer exceeded `round_trip_time`.
+    queue_delay: Duration,
     first_answered_at: Instant,
 }
 
@@ -82,12 +84,14 @@ impl PeerHealth {
             silence: Duration::ZERO,
             max_gap: Duration::ZERO,
             round_trip_time: sample,
+            queue_delay: Duration::ZERO,
             first_answered_at: now,
         });
         let gap = Some(now - peer.answered_at).filter(|&gap| gap < self.election_timeout);
         peer.max_gap = peer.max_gap.max(gap.unwrap_or_default());
         let increase = sample.saturating_sub(peer.round_trip_time) / ROUND_TRIP_DIVISOR;
         peer.round_trip_time = sample.min(peer.round_trip_time + increase);
+        peer.queue_delay = sample - peer.round_trip_time;
         (peer.pong, peer.answered_at, peer.silence) = (pong, now, Duration::ZERO);
     }
 
@@ -142,6 +146,15 @@ impl PeerHealth {
             |it: &Peer| it.answered_at >= it.first_answered_at + 2 * self.election_timeout;
         let peers = self.peers.iter().filter(move |(_, peer)| is_settled(peer));
         peers.map(|(&id, peer)| (id, peer.round_trip_time))
+    }
+
+    /// Returns how late each peer's answers are. A peer that has been silent for a whole election
+    /// timeout has failed, and does not count.
+    pub fn list_queue_delays(&self) -> Vec<Duration> {
+        let peers = self.peers.values().filter(|peer| peer.silence < self.election_timeout);
+        let get_delay =
+            |it: &Peer| it.queue_delay + it.silence.saturating_sub(self.get_ping_interval());
+        peers.map(get_delay).collect()
     }
 
     pub fn get_max_round_trip_time(&self) -> Duration {

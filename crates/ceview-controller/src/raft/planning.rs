@@ -156,7 +156,7 @@ pub fn is_in_last_fraction(
     now + authority.get_lifetime() / divisor >= authority.get_expiry()
 }
 
-/// Returns what nodes need to know about the controllers. The state machine sets the version.
+/// Returns what nodes need to know about the controllers. The state machine sets the version and the relays.
 pub fn describe_cluster(cluster: &ClusterState) -> ClusterInfo {
     ClusterInfo {
         version: 0,
@@ -168,6 +168,7 @@ pub fn describe_cluster(cluster: &ClusterState) -> ClusterInfo {
         trust_anchors: cluster.authority.get_trust_anchors(),
         membership: get_published_stamp(cluster),
         regions: Vec::new(),
+        relays: Vec::new(),
     }
 }
 

@@ -102,9 +102,11 @@ impl Replica {
         self.machine.encode_state().await.map_err(|error| Unavailable(error.to_string()))
     }
 
-    /// Returns the name of the newest authority that this replica has applied.
-    pub fn get_authority_name(&self) -> String {
-        self.machine.read_cluster().authority.get_name().into()
+    /// Returns the newest authority that this replica has applied, and each member's API address.
+    pub fn get_authority(&self) -> (ceview_proto::CertificateAuthority, Vec<String>) {
+        let cluster = self.machine.read_cluster();
+        let addresses = cluster.membership.nodes().map(|(_, it)| it.addresses.api_address.clone());
+        (cluster.authority.clone(), addresses.collect())
     }
 
     /// Returns a keyed hash of `input`, which is the same on replicas that have the same authority.

@@ -100,6 +100,15 @@ fn find_missing_word<'a>(expected: &'a str, actual: &str) -> Option<&'a str> {
     words.find(|word| !actual_words.any(|actual| actual == *word))
 }
 
+/// A decoded mesh derives its key index from its nodes, which the random index of a sample contradicts.
+/// The `replay` tests of `ceview-rollout` compare the encoded index with that of release 0.4.0.
+fn omit_key_index(text: &str) -> String {
+    let Some((before, rest)) = text.split_once("index:(by_identity_key:") else {
+        return text.into();
+    };
+    format!("{before}{}", &rest[rest.find("open:").expect("the open rotations follow")..])
+}
+
 #[test]
 fn every_field_and_variant_has_a_sample_that_decodes_to_the_same_value() {
     let (formats, mut covered) = (list_formats(), BTreeSet::new());
@@ -115,7 +124,7 @@ fn every_field_and_variant_has_a_sample_that_decodes_to_the_same_value() {
             };
             let format = formats.iter().find(|format| format.name == name).unwrap();
             let actual = (format.describe)(&hex::decode(bytes).unwrap());
-            if let Some(word) = find_missing_word(expected, &actual) {
+            if let Some(word) = find_missing_word(&omit_key_index(expected), &actual) {
                 panic!("a {name} of {release} lost {word:?}\nexpected={expected}\nactual={actual}");
             }
             covered.extend(labels.split(' ').map(String::from));

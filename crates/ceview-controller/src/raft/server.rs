@@ -156,6 +156,9 @@ async fn handle_request(
         Request::CollectUsage(request) => {
             Response::Usage(replica.machine.get_shared_state().collect_usage(*request).await)
         }
+        Request::DiagnoseNode(request) => {
+            Response::Diagnosis(replica.machine.get_shared_state().diagnose_node(request).await)
+        }
         Request::SubmitEdit(edit) => Response::EditResult(
             replica.machine.get_shared_state().forwarded_edits.submit(edit).await?,
         ),

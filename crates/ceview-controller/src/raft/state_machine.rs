@@ -12,7 +12,6 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, SnapshotMeta};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
 use super::cluster_state::ClusterState;
@@ -23,6 +22,7 @@ use super::snapshot::{
     write_snapshot,
 };
 use super::snapshot_migration::{StoredMesh, apply_legacy_entry};
+use super::snapshot_schedule::{Backlog, CompactionLimits, SnapshotCost};
 use super::types::{
     LogData, LogEntry, LogId, StoredMembership, TypeConfig, decode_command, get_entry_bytes,
     to_unix_ms,
@@ -33,80 +33,8 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
 
-/// After a snapshot, this many times its duration pass before the next one starts.
-const SNAPSHOT_PAUSE_FACTOR: u32 = 9;
-/// The pause ends early once a restart would replay the log for this many times that duration.
-const MAX_REPLAY_FACTOR: u32 = 2;
-/// The duration can include a stall of the disk or the process, and the log is kept in memory.
-const MAX_SNAPSHOT_PAUSE: Duration = Duration::from_secs(300);
-/// While the log is below this fraction of the last snapshot's size, a snapshot writes much more
-/// than it frees...
-const MIN_LOG_DIVISOR: u64 = 4;
-/// ...and the limits on entries and apply time are multiplied by this.
-const SHORT_LOG_FACTOR: u32 = 3;
-/// Below this size, a snapshot costs too little to be postponed.
-const MIN_POSTPONED_BYTES: u64 = 1 << 20;
-
 /// The part of the log that outlasts a snapshot is multiplied by the snapshot's size in these units.
 const RETENTION_STEP_BYTES: u64 = 64 << 20;
-
-/// A snapshot is taken when the entries since the last one reach any of these, unless
-/// [`SnapshotCost`] postpones it. A quarter of
-/// `entries` and of `bytes` then stays in the log, for controllers that are a little behind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct CompactionLimits {
-    pub entries: u64,
-    /// Bounds the memory that the log occupies.
-    pub bytes: u64,
-    /// Bounds the time that a restart spends replaying the log.
-    #[serde(with = "humantime_serde")]
-    pub apply_time: Duration,
-}
-
-impl Default for CompactionLimits {
-    fn default() -> Self {
-        Self { entries: 20_000, bytes: 32 << 20, apply_time: Duration::from_secs(3) }
-    }
-}
-
-/// Totals of the entries that were applied after the last snapshot.
-#[derive(Default)]
-struct Backlog {
-    entries: u64,
-    bytes: u64,
-    apply_time: Duration,
-    /// An entry has changed the state version. A snapshot spares later releases the earlier entries.
-    has_upgrade: bool,
-}
-
-/// What the last snapshot cost. The limits suit a small state, and this scales them to a large one.
-#[derive(Clone, Copy, Default)]
-struct SnapshotCost {
-    bytes: u64,
-    duration: Duration,
-}
-
-impl Backlog {
-    /// `age` is the time since the last snapshot started.
-    fn needs_snapshot(&self, limits: &CompactionLimits, cost: SnapshotCost, age: Duration) -> bool {
-        if self.has_upgrade {
-            return true;
-        }
-        let exceeds_limits = |factor: u32| {
-            self.entries >= limits.entries.saturating_mul(factor.into())
-                || self.bytes >= limits.bytes
-                || self.apply_time >= limits.apply_time.saturating_mul(factor)
-        };
-        if cost.bytes < MIN_POSTPONED_BYTES {
-            return exceeds_limits(1);
-        }
-        let is_log_short = self.bytes < cost.bytes / MIN_LOG_DIVISOR;
-        let pause = (cost.duration * SNAPSHOT_PAUSE_FACTOR).min(MAX_SNAPSHOT_PAUSE);
-        (age >= cost.duration + pause || self.apply_time >= cost.duration * MAX_REPLAY_FACTOR)
-            && exceeds_limits(if is_log_short { SHORT_LOG_FACTOR } else { 1 })
-    }
-}
 
 /// Clones share the state.
 #[derive(Clone)]
@@ -183,7 +111,7 @@ impl StateMachine {
     pub fn is_snapshot_due(&self, limits: &CompactionLimits) -> bool {
         let last_snapshot = *self.0.last_snapshot.lock();
         last_snapshot.zip(self.0.backlog.try_lock()).is_some_and(|((start, cost), backlog)| {
-            backlog.needs_snapshot(limits, cost, start.elapsed())
+            backlog.needs_snapshot(limits, cost, start, Instant::now())
         })
     }
 
@@ -284,7 +212,7 @@ impl StateMachine {
             cluster.max_request_index = Some(max_request_index);
             apply_to_cluster(cluster, entry);
         });
-        backlog.apply_time += start.elapsed();
+        backlog.record_apply_time(start, Instant::now());
         Ok(reply)
     }
 
@@ -460,42 +388,5 @@ impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
         }
         let snapshot = self.machine.clone().get_current_snapshot().await?;
         snapshot.ok_or_else(|| io::Error::other("the stored snapshot is missing"))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_large_snapshot_is_postponed_by_its_duration_and_by_a_short_log() {
-        let large = SnapshotCost { bytes: 256 << 20, duration: Duration::from_secs(5) };
-        let stalled = SnapshotCost { duration: Duration::from_secs(3600), ..large };
-        let test_cases = [
-            // The cost, the age in seconds, the entries, the log in MiB, the apply time in seconds.
-            (SnapshotCost::default(), 0, 20_000, 2, 0, true),
-            (SnapshotCost::default(), 0, 19_999, 2, 2, false),
-            (large, 49, 100_000, 100, 9, false),
-            (large, 15, 100_000, 100, 10, true),
-            (large, 50, 0, 32, 0, true),
-            (large, 5000, 59_999, 8, 8, false),
-            (large, 5000, 60_000, 8, 0, true),
-            (large, 5000, 0, 8, 9, true),
-            (stalled, 3899, 0, 100, 0, false),
-            (stalled, 3900, 0, 100, 0, true),
-        ];
-        for (index, (cost, age, entries, size, apply_time, expected)) in
-            test_cases.into_iter().enumerate()
-        {
-            let backlog = Backlog {
-                entries,
-                bytes: size << 20,
-                apply_time: Duration::from_secs(apply_time),
-                has_upgrade: false,
-            };
-            let actual =
-                backlog.needs_snapshot(&Default::default(), cost, Duration::from_secs(age));
-            assert_eq!(actual, expected, "index={index}");
-        }
     }
 }

@@ -17,7 +17,6 @@ use super::messages::{Request, Response, STATUS_TIMEOUT};
 use super::planning::{describe_cluster, is_in_last_fraction};
 use super::replica::{RecoveryPhase, Replica, get_leader_silence};
 use super::types::{ControllerId, LogId, StoredMembership, is_joint, to_unix_ms};
-use crate::usage_queries::{REPORT_TIMEOUT, UsageRequest, UsageResponse};
 
 /// Warnings start in the last fifth of the authority's lifetime.
 const WARNING_DIVISOR: u32 = 5;
@@ -153,7 +152,8 @@ impl Replica {
     pub(super) fn is_cluster_announced(&self) -> bool {
         let announced = self.machine.get_shared_state().get_cluster_info();
         let (version, regions) = (announced.version, announced.regions.clone());
-        *announced == ClusterInfo { version, regions, ..self.build_cluster_info() }
+        let relays = announced.relays.clone();
+        *announced == ClusterInfo { version, regions, relays, ..self.build_cluster_info() }
     }
 
     pub(super) fn build_cluster_info(&self) -> ClusterInfo {
@@ -183,27 +183,6 @@ impl Replica {
     /// A round trip is under a ninth of the election timeout, and a new connection needs three.
     pub(super) fn get_status_timeout(&self) -> Duration {
         STATUS_TIMEOUT.max(self.options.election_timeout / 2)
-    }
-
-    /// Has each member query its own nodes, and returns the responses that arrive in time.
-    pub(crate) async fn collect_usage(&self, request: UsageRequest) -> Vec<UsageResponse> {
-        const TRANSFER_TIMEOUT: Duration = Duration::from_millis(300);
-        if request.nodes.is_empty() {
-            return Vec::new();
-        }
-        let message = &Request::CollectUsage(Box::new(request.clone()));
-        let ids = Vec::from_iter(self.get_membership().nodes().map(|(&id, _)| id));
-        let calls = ids.into_iter().filter(|&id| id != self.id).map(|id| async move {
-            match self.connections.call(id, message, REPORT_TIMEOUT + TRANSFER_TIMEOUT).await {
-                Ok(Response::Usage(response)) => Some(response),
-                _ => None,
-            }
-        });
-        let (local, remote) = tokio::join!(
-            self.machine.get_shared_state().collect_usage(request),
-            futures::future::join_all(calls)
-        );
-        remote.into_iter().flatten().chain([local]).collect()
     }
 
     /// Returns whom an unfinished recovery waits for, and why.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{Endpoints, Keys, NodeId};
+use ceview_relay::HostDirectory;
 use ceview_rollout::{Mesh, NodeState, Notice};
 use ceview_tunnel::relay::RelayDirectory;
 
@@ -32,16 +33,22 @@ impl<'a> CachedDirectory<'a> {
         Self { state, keys, peerings, endpoints, expires_at, is_stale: false }
     }
 
-    pub fn remove_expired(&mut self) {
-        if Instant::now() >= self.expires_at && self.state.try_read().is_some() {
-            *self = Self::new(self.state);
-        }
-    }
-
     fn read_state(&mut self) -> Option<impl Deref<Target = Mesh> + use<'a>> {
         let mesh = self.state.try_read();
         self.is_stale = mesh.is_none();
         mesh
+    }
+}
+
+impl HostDirectory for CachedDirectory<'_> {
+    fn has_refreshed(&mut self) -> bool {
+        self.state.try_read().is_some()
+    }
+
+    fn remove_expired(&mut self) {
+        if Instant::now() >= self.expires_at && self.has_refreshed() {
+            *self = Self::new(self.state);
+        }
     }
 }
 

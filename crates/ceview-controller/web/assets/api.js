@@ -81,9 +81,21 @@ export async function fetchJson(path, parameters = {}) {
 }
 
 /**
- * Makes a dry run, which changes nothing and which any token may make.
+ * Posts a request that saves nothing. Like `fetchJson`, it uses the controller's own state.
+ * @template T
  * @param {string} path
  * @param {object} body
+ * @returns {Promise<T>}
+ */
+export async function postJson(path, body) {
+  const options = { method: "POST", body: JSON.stringify(body) };
+  return readJson(await sendRequest(`${path}?stale=true`, options));
+}
+
+/**
+ * Makes a dry run, which changes nothing and which any token may make.
+ * @param {string} path
+ * @param {object | string} body
  * @param {number} maxExamples
  * @param {string | null} part
  * @returns {Promise<import("../types.d.ts").Outcome>}

@@ -16,6 +16,7 @@ import {
 } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatCount, formatDuration, formatLabel, formatTimestamp } from "./format.js";
+import { renderStageImpact } from "./impact.js";
 import { renderProgress } from "./progress.js";
 
 /** @import { Change, ChangeDetail, Page, View } from "../types.d.ts" */
@@ -28,7 +29,11 @@ export async function renderChanges(parameters) {
   if (id !== null) {
     /** @type {ChangeDetail} */
     const change = await fetchJson(`changes/${Number(id)}`, { limit });
-    return [renderDetail(change), change.kind === "adoption" && (await fetchAdoption())];
+    return [
+      renderDetail(change),
+      change.kind === "adoption" && (await fetchAdoption()),
+      change.stage && change.held_node_count > 0 && (await renderStageImpact(change)),
+    ];
   }
   /** @type {Page<Change>} */
   const page = await fetchJson("changes", { limit: PAGE_SIZE, after: parameters.get("after") });
@@ -71,11 +76,13 @@ export function renderChangeTable(changes) {
 
 /** @param {Change} change A renumber has no such time while nodes wait for the operator. */
 function formatEnforcedTime(change) {
-  return formatTimeSinceSaved(change, change.held_node_count > 0 ? null : change.enforced_unix_ms);
+  const isStaged = change.held_node_count > 0 || Boolean(change.stage);
+  return formatTimeSinceSaved(change, isStaged ? null : change.enforced_unix_ms);
 }
 
 /** @param {ChangeDetail} change */
 function renderDetail(change) {
+  const revertTime = change.stage?.revert_unix_ms;
   const fields = renderFields([
     ["Message", change.message],
     ["Saved", formatTimestamp(change.saved_unix_ms)],
@@ -85,6 +92,7 @@ function renderDetail(change) {
       "Deadline",
       change.deadline_unix_ms === null ? null : formatTimestamp(change.deadline_unix_ms),
     ],
+    ["Undone unless confirmed", revertTime ? formatTimestamp(revertTime) : null],
     ["Affected nodes", formatCount(change.audience_count)],
     [
       "Policy",

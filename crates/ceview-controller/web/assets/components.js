@@ -41,6 +41,7 @@ export function renderChangeBadge(change) {
   const { state, is_aborting, is_provisional, held_node_count } = change;
   if (change.skipped_by) return renderBadge("skipped");
   if (is_aborting && state !== "aborted") return renderBadge("aborting");
+  if (change.stage) return renderBadge(change.stage.awaits_confirmation ? "unconfirmed" : "staged");
   if (is_provisional) return renderBadge("provisional");
   return renderBadge(state === "enforced" && held_node_count > 0 ? "staged" : state);
 }

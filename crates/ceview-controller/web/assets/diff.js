@@ -35,7 +35,7 @@ export function renderTextDiff(unifiedDiff) {
 function renderFlows(title, flows, totalCount) {
   const rows = flows.map(({ services, ...flow }) => [
     createElement("code", flow.source),
-    createElement("code", flow.destination),
+    [createElement("code", flow.destination), flow.is_same_site && " in the same site"],
     [
       createElement("code", services.slice(0, MAX_SERVICE_COUNT).join(", ")),
       services.length > MAX_SERVICE_COUNT && ` and ${services.length - MAX_SERVICE_COUNT} more`,

@@ -14,12 +14,14 @@ import { createElement, getElement } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { renderCheckTime, renderCoverage } from "./usage.js";
 
-/** @import { Impact, Outcome, View } from "../types.d.ts" */
+/** @import { Change, Impact, Outcome, View } from "../types.d.ts" */
 
 const DEFAULT_EXAMPLE_COUNT = 5;
 
 /** @type {ReturnType<typeof createCache<Outcome>>} */
 const fetchCachedPreview = createCache(300_000);
+/** @type {ReturnType<typeof createCache<Outcome>>} */
+const fetchCachedAdvance = createCache(30_000);
 let isDraftSubmitted = false;
 /** The text of the last dry run. */
 let checkedText = "";
@@ -75,6 +77,19 @@ export async function renderImpact(parameters, overview) {
   ];
 }
 
+/** @param {Change} change A staged rule change. */
+export async function renderStageImpact({ id, held_node_count }) {
+  const { result, unixMs } = await fetchCachedAdvance(`${id}/${held_node_count}`, () =>
+    fetchPreview(`changes/${id}/advance`, "all", DEFAULT_EXAMPLE_COUNT, null),
+  );
+  const impact = result instanceof ApiError ? null : result.preview.impact;
+  return renderCard(
+    "Connections that advancing the other destinations would end",
+    impact ? renderConnections(impact, null) : renderNote("The nodes were not asked."),
+    renderCheckTime(unixMs),
+  );
+}
+
 /** @param {Impact} impact */
 function renderQueuedConnections({ groups }) {
   const ids = new Set(groups.flatMap((group) => group.queued_change ?? []));
@@ -107,7 +122,7 @@ function renderGroups(groups) {
 
 /**
  * @param {Impact} impact
- * @param {{rollback: string | null, part: string | null}} target
+ * @param {{rollback: string | null, part: string | null} | null} target
  */
 function renderConnections(impact, target) {
   const ownGroups = impact.groups.filter((group) => group.queued_change === null);
@@ -123,7 +138,7 @@ function renderConnections(impact, target) {
         ", of which neither end reported the whole 24 h",
       ]),
     (ownGroups.length > 0 || unknownCount === 0) && renderGroups(ownGroups),
-    renderOmissions(shownCount, pairCount, "impact", target),
+    target && renderOmissions(shownCount, pairCount, "impact", target),
     omittedCount > 0 && renderNote(`${formatQuantity(omittedCount, "smaller group")} not shown.`),
   ];
 }

@@ -21,6 +21,8 @@ import { renderImpact, setDraftSubmitted } from "./impact.js";
 import { renderNodes } from "./nodes.js";
 import { renderOverview } from "./overview.js";
 import { renderPolicy } from "./policy.js";
+import { SITE_STATES, renderSites } from "./sites.js";
+import { TRACE_FIELDS, renderTrace, resetTrace } from "./trace.js";
 import { renderUsage } from "./usage.js";
 
 /** @import { Overview, View } from "../types.d.ts" */
@@ -29,14 +31,16 @@ import { renderUsage } from "./usage.js";
 const VIEWS = new Map([
   ["#changes", renderChanges],
   ["#nodes", renderNodes],
+  ["#sites", renderSites],
   ["#policy", renderPolicy],
   ["#impact", renderImpact],
   ["#usage", renderUsage],
+  ["#trace", renderTrace],
   ["#audit", renderAudit],
 ]);
 
 /** These screens query the nodes, which is too costly for every refresh. */
-const SNAPSHOT_SCREENS = new Set(["#impact", "#usage"]);
+const SNAPSHOT_SCREENS = new Set(["#impact", "#usage", "#trace"]);
 
 const NUMERIC_PARAMETERS = new Set(["id", "rollback", "limit", "min_lag"]);
 
@@ -52,6 +56,8 @@ const STALE_MESSAGE = "This controller cannot reach a majority in time.";
 
 const searchInput = /** @type {HTMLInputElement} */ (getElement("search"));
 const draftInput = /** @type {HTMLTextAreaElement} */ (getElement("draft-text"));
+const partInput = /** @type {HTMLInputElement} */ (getElement("draft-part"));
+const traceForm = /** @type {HTMLFormElement} */ (getElement("trace-form"));
 const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 
 /** Aborted when the screen or the token changes. */
@@ -70,15 +76,17 @@ function parseRoute() {
 
 /**
  * Refuses a mistyped link, which the API would answer with the message of its parser.
+ * @param {string} screen
  * @param {URLSearchParams} parameters
  * @param {Overview} overview
  */
-function validateParameters(parameters, overview) {
+function validateParameters(screen, parameters, overview) {
+  const states = screen === "#sites" ? SITE_STATES : Object.keys(overview.node_counts);
   /** @type {(name: string, value: string) => boolean} */
   const isValid = (name, value) => {
     if (NUMERIC_PARAMETERS.has(name)) return /^\d{1,15}$/.test(value);
-    if (name === "state") return Object.hasOwn(overview.node_counts, value);
-    return name !== "failing" || ["true", "false"].includes(value);
+    if (name === "state") return states.includes(value);
+    return !["failing", "device"].includes(name) || ["true", "false"].includes(value);
   };
   for (const [name, value] of parameters) {
     const message = `this link has an invalid ${name}: “${value}”`;
@@ -143,7 +151,7 @@ async function refreshScreen(signal) {
       setDataTime(overview.unix_ms);
       fetchJson("controllers").then(setControllers, () => {});
     }
-    validateParameters(parameters, overview);
+    validateParameters(screen, parameters, overview);
     const content = await (VIEWS.get(screen) ?? renderOverview)(parameters, overview);
     if (!signal.aborted) {
       patchChildren(getElement("content"), content);
@@ -189,6 +197,10 @@ function openScreen() {
   getElement("navigation").hidden = !hasToken();
   const { screen, parameters } = parseRoute();
   getElement("draft").hidden = !hasToken() || screen !== "#impact";
+  if (screen === "#impact") partInput.value = parameters.get("part") ?? "";
+  traceForm.hidden = !hasToken() || screen !== "#trace";
+  for (const name of TRACE_FIELDS.filter((field) => !traceForm.hidden && parameters.has(field)))
+    traceForm[name].value = parameters.get(name);
   for (const link of getElement("navigation").querySelectorAll("a")) {
     link.setAttribute("aria-current", String(link.hash === screen));
     const subject = parameters.get("name") ?? (parameters.has("id") && `#${parameters.get("id")}`);
@@ -204,6 +216,8 @@ function signOut() {
   setToken(null);
   setDraftSubmitted(false);
   draftInput.value = "";
+  resetTrace("none");
+  traceForm.reset();
   setDataTime(null);
   patchChildren(getElement("content"), null);
   patchChildren(getElement("banner"), null);
@@ -226,7 +240,15 @@ getElement("sign-in").addEventListener("submit", (event) => {
 getElement("draft").addEventListener("submit", (event) => {
   event.preventDefault();
   setDraftSubmitted(true);
-  history.replaceState(null, "", "#impact");
+  history.replaceState(null, "", `#impact${formatQuery({ part: partInput.value.trim() })}`);
+  patchChildren(getElement("content"), null);
+  openScreen();
+});
+traceForm.addEventListener("submit", (event) => {
+  event.preventDefault();
+  const entries = TRACE_FIELDS.map((name) => [name, traceForm[name].value.trim()]);
+  history.replaceState(null, "", `#trace${formatQuery(Object.fromEntries(entries))}`);
+  resetTrace("send");
   patchChildren(getElement("content"), null);
   openScreen();
 });

@@ -38,32 +38,40 @@ export async function renderNodes(parameters, overview) {
     return renderDetail(node, hasFile ? (await fetchJson(`${path}/wireguard-config`)).text : null);
   }
 
-  const [search, tag, proxy, state, failing, min_lag, after] = [
+  const [search, tag, site, proxy, state, failing, device, min_lag, after] = [
     "search",
     "tag",
+    "site",
     "proxy",
     "state",
     "failing",
+    "device",
     "min_lag",
     "after",
   ].map((key) => parameters.get(key));
-  const selection = { state, failing, min_lag };
+  const selection = { state, failing, device, min_lag };
   /** @type {Page<MeshNode>} */
   const page = await fetchJson("nodes", {
     search,
     tag,
+    site,
     proxy,
     ...selection,
     after,
     limit: PAGE_SIZE,
   });
   const states = Object.keys(overview.node_counts).map((key) => [key, { state: key }]);
-  const options = { all: {}, ...Object.fromEntries(states), ...HEALTH_FILTERS };
+  const options = {
+    all: {},
+    ...Object.fromEntries(states),
+    ...HEALTH_FILTERS,
+    devices: { device: "true" },
+  };
   const filters = Object.entries(options).map(([label, option]) =>
     renderLink(
       formatLabel(label),
       "nodes",
-      { search, tag, proxy, ...option },
+      { search, tag, site, proxy, ...option },
       { "aria-current": String(formatQuery(option) === formatQuery(selection)) },
     ),
   );
@@ -71,7 +79,7 @@ export async function renderNodes(parameters, overview) {
     [renderNodeLink(node.name), node.error && createElement("div.error", node.error)],
     renderBadge(node.state),
     renderAddresses(node),
-    node.tags.length > 0 ? renderTags(node.tags) : node.user,
+    [node.tags.length > 0 ? renderTags(node.tags) : node.user, renderSite(node)],
     renderPath(node),
     formatCount(node.generation),
     formatCount(node.lag),
@@ -80,6 +88,7 @@ export async function renderNodes(parameters, overview) {
   const title = [
     formatQuantity(page.total_count, "node"),
     tag && ` with ${tag}`,
+    site && ` in site ${site}`,
     proxy && ` connected through ${proxy}`,
     search && ` matching “${search}”`,
   ];
@@ -133,15 +142,32 @@ function renderValues(values) {
   ]);
 }
 
-/** @param {MeshNode} node */
-function renderAddresses({ addresses, old_address }) {
-  return addresses.map((address, index) => {
-    const label = `${address === old_address ? "old" : "new"}${index === 0 ? ", in use" : ""}`;
+/**
+ * @param {string[]} values Addresses or keys, the one in use first.
+ * @param {string[]} knownValues Those that the controller has for the node.
+ * @param {string | null | undefined} oldValue The one that an open change replaces.
+ */
+export function renderOldAndNew(values, knownValues, oldValue) {
+  return values.map((value, index) => {
+    const label = `${value === oldValue ? "old" : "new"}${index === 0 ? ", in use" : ""}`;
     return createElement("div", [
-      createElement("code", address),
-      old_address && createElement("span.muted", ` ${label}`),
+      createElement("code", value),
+      Boolean(oldValue) && knownValues.includes(value) && createElement("span.muted", ` ${label}`),
     ]);
   });
+}
+
+/** @param {MeshNode} node */
+function renderAddresses({ addresses, old_address, former_address = "" }) {
+  return [
+    renderOldAndNew(addresses, addresses, old_address),
+    former_address && createElement("div.muted", ["was ", createElement("code", former_address)]),
+  ];
+}
+
+/** @param {MeshNode} node */
+function renderSite({ site }) {
+  return site && renderLink(`site:${site}`, "nodes", { site }, { class: "tag" });
 }
 
 /** @param {string[]} tags */
@@ -178,9 +204,10 @@ function renderDetail(node, config) {
     ["Device", device ? `${device.lan_address ?? "WireGuard client"} via ${device.via}` : null],
     ["Gateway", renderGateways(node)],
     ["Client key", renderClientKeys(node)],
-    ["Public keys", renderValues(node.public_keys)],
+    ["Public keys", renderOldAndNew(node.public_keys, node.public_keys, node.old_public_key)],
     ["Keys created", renderTime(node.keys_created_unix_ms)],
     ["Tags", renderTags(node.tags)],
+    ["Site", renderSite(node)],
     [
       "Controller",
       node.controller && [

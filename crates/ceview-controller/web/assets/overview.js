@@ -8,7 +8,7 @@ import { formatCount, formatQuantity } from "./format.js";
 import { HEALTH_FILTERS } from "./nodes.js";
 import { renderProgress } from "./progress.js";
 
-/** @import { Change, ChangeDetail, ClusterStatus, Overview, Page, View } from "../types.d.ts" */
+/** @import { Change, ChangeDetail, ClusterStatus, Overview, Page, Site, View } from "../types.d.ts" */
 
 const MAX_CARD_COUNT = 6;
 const LIST_LIMIT = 3;
@@ -17,9 +17,11 @@ const RECENT_CHANGE_COUNT = 5;
 /** @type {View} */
 export async function renderOverview(_parameters, overview) {
   const openChanges = overview.open_changes;
-  /** @type {[ClusterStatus, Page<Change>, ChangeDetail[]]} */
-  const [cluster, recent, details] = await Promise.all([
+  const { offline, cut_off } = overview.node_counts;
+  /** @type {[ClusterStatus, Page<Site> | null, Page<Change>, ChangeDetail[]]} */
+  const [cluster, isolated, recent, details] = await Promise.all([
     fetchJson("controllers"),
+    offline + cut_off > 0 ? fetchJson("sites", { state: "isolated", limit: LIST_LIMIT }) : null,
     fetchJson("changes", { limit: RECENT_CHANGE_COUNT }),
     Promise.all(
       openChanges
@@ -30,6 +32,7 @@ export async function renderOverview(_parameters, overview) {
   const omittedCount = openChanges.length - details.length;
   return [
     renderTotals(overview),
+    isolated && renderIsolatedSites(isolated),
     renderControllers(cluster),
     createElement("div.stack", [
       details.map((change) => renderProgress(change, LIST_LIMIT)),
@@ -70,6 +73,15 @@ function renderTotals(overview) {
     createElement("div", renderTotal("Peerings", formatCount(overview.peering_count))),
     createElement("div", renderTotal("Generation", formatCount(overview.generation))),
     createElement("div", renderTotal("Address range", overview.range ?? "none")),
+  ]);
+}
+
+/** @param {Page<Site>} page */
+function renderIsolatedSites({ items, total_count }) {
+  if (total_count === 0) return null;
+  return createElement("p.card.cause", [
+    renderLink(formatQuantity(total_count, "isolated site"), "sites", { state: "isolated" }),
+    `: ${items.map(({ name }) => name).join(", ")}${total_count > items.length ? ", …" : ""}`,
   ]);
 }
 

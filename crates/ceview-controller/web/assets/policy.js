@@ -1,5 +1,6 @@
 // Policy versions, each with its state, its text diff and the flows that it opens and closes.
 
+import { renderAccessGrants } from "./access.js";
 import { ApiError, createCache, fetchJson } from "./api.js";
 import {
   renderBadge,
@@ -27,7 +28,8 @@ export async function renderPolicy(parameters, overview) {
   /** @type {PolicyPart[]} */
   const parts = await fetchJson("parts");
   const versions = await renderVersions(parameters, overview.epoch);
-  return [versions, parts.length > 1 && renderParts(parts)];
+  const grants = renderAccessGrants(await fetchJson("access"));
+  return [grants, versions, parts.length > 1 && renderParts(parts)];
 }
 
 /** @param {PolicyPart[]} parts */
@@ -38,8 +40,13 @@ function renderParts(parts) {
     formatCount(part.rule_count),
     formatCount(part.open_count),
     formatCount(part.queued_count),
+    [
+      renderLink("Usage", "usage", { part: part.name }),
+      " · ",
+      renderLink("Dry run", "impact", { part: part.name }),
+    ],
   ]);
-  const headings = ["Part", "Destinations", ">Rules", ">Open changes", ">Queued"];
+  const headings = ["Part", "Destinations", ">Rules", ">Open changes", ">Queued", ">Check"];
   return renderCard("Parts", renderTable(headings, rows, ""));
 }
 

@@ -14,7 +14,16 @@ import { createElement } from "./dom.js";
 import { formatCount, formatLabel, formatQuantity } from "./format.js";
 import { renderPipeline } from "./pipeline.js";
 
-/** @import { ChangeDetail, Stragglers } from "../types.d.ts" */
+/** @import { ChangeDetail, Hold, Stragglers } from "../types.d.ts" */
+
+/** @type {Record<string, string>} What a node has yet to do, for each value of `awaited`. */
+const MISSING_STEPS = {
+  ack: "Acknowledge it",
+  new_keys: "Create new keys",
+  confirmation: "Confirm a peer's new key",
+  stored_range: "Store the new range",
+  client_key: "Connect with a new key",
+};
 
 /**
  * @param {ChangeDetail} change
@@ -37,6 +46,7 @@ export function renderProgress(change, tagLimit) {
   const content = [
     renderPipeline(change.steps),
     renderCause(change),
+    change.restore_holds.filter(({ message }) => message !== change.hold?.message).map(renderHold),
     renderSuspendedDeadline(change),
     renderStragglers(change.stragglers, tagLimit),
     renderRest(change.stragglers.nodes, change.stragglers.total_count),
@@ -51,16 +61,19 @@ export function renderProgress(change, tagLimit) {
   return renderCard(title, content, aside);
 }
 
+/** @param {Hold} hold */
+function renderHold({ message, until_unix_ms }) {
+  return createElement("p.cause", [
+    createElement("b", "Waiting: "),
+    message,
+    until_unix_ms !== null && [". This ends ", renderTime(until_unix_ms)],
+    ".",
+  ]);
+}
+
 /** @param {ChangeDetail} change */
 function renderCause({ hold, stragglers }) {
-  if (hold) {
-    return createElement("p.cause", [
-      createElement("b", "Waiting: "),
-      hold.message,
-      hold.until_unix_ms !== null && [". This ends ", renderTime(hold.until_unix_ms)],
-      ".",
-    ]);
-  }
+  if (hold) return renderHold(hold);
   if (stragglers.total_count === 0) return null;
   const absentCount = stragglers.total_count - stragglers.live_count;
   return createElement("p.cause", [
@@ -104,7 +117,7 @@ function renderStragglers({ total_count, count_by_tag, nodes }, tagLimit) {
   const nodeRows = nodes.map((node) => [
     [renderNodeLink(node.name), node.error && createElement("div.error", node.error)],
     renderBadge(node.state),
-    formatLabel(node.awaited),
+    MISSING_STEPS[node.awaited] ?? formatLabel(node.awaited),
     renderTime(node.since_unix_ms),
     renderTime(node.until_unix_ms),
     [renderTime(node.cut_off_unix_ms), node.cut_off_by !== null && ` by #${node.cut_off_by}`],
@@ -112,7 +125,7 @@ function renderStragglers({ total_count, count_by_tag, nodes }, tagLimit) {
   return createElement("div.stragglers", [
     renderTable(["Stragglers by tag", "", ">Nodes"], tagRows, "The stragglers have no tags."),
     renderTable(
-      ["Awaited longest", "State", "Response", "Since", "Wait ends", "Cut off if silent"],
+      ["Awaited longest", "State", "Has yet to", "Since", "Wait ends", "Cut off if silent"],
       nodeRows,
       "",
     ),

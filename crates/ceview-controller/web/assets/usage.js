@@ -13,7 +13,7 @@ import {
 import { createElement } from "./dom.js";
 import { formatCount, formatDuration, formatQuantity } from "./format.js";
 
-/** @import { Coverage, PolicyUsage, View } from "../types.d.ts" */
+/** @import { Coverage, PolicyPart, PolicyUsage, View } from "../types.d.ts" */
 
 const MAX_EXAMPLE_COUNT = 5;
 
@@ -22,9 +22,15 @@ const fetchCachedUsage = createCache(300_000);
 
 /** @type {View} */
 export async function renderUsage(parameters, overview) {
+  const part = parameters.get("part");
+  /** @type {PolicyPart[]} */
+  const parts = await fetchJson("parts");
+  const selected = parts.find(({ name }) => name === (part ?? "main"));
+  // A queued change that starts lowers only the count.
+  const version = [selected?.policy_id, selected?.queued_count, overview.in_force_version_id];
   const { result: usage, unixMs } = await fetchCachedUsage(
-    `${overview.epoch}/${overview.in_force_version_id}`,
-    () => fetchJson("policy/usage"),
+    [overview.epoch, part, ...version].join("/"),
+    () => fetchJson("policy/usage", { part }),
   );
   if (usage instanceof ApiError) return renderCard("Rule usage", renderNote(usage.message));
   const rules = usage.rules.toSorted(
@@ -47,11 +53,12 @@ export async function renderUsage(parameters, overview) {
   const unknownCount = unreported.length - unusedCount;
   return renderCard(
     `${formatCount(unusedCount)} of ${formatQuantity(rules.length, "rule")} unused` +
-      (unknownCount > 0 ? `, ${formatCount(unknownCount)} unknown` : ""),
+      (unknownCount > 0 ? `, ${formatCount(unknownCount)} unknown` : "") +
+      (parts.length > 1 ? ` in part ${selected?.name}` : ""),
     [
       renderCoverage(usage),
       renderTable([">Line", "Last used", ">Open", "Rule"], rows, "The policy has no rules."),
-      renderOmissions(rows.length, rules.length, "usage", {}),
+      renderOmissions(rows.length, rules.length, "usage", { part }),
     ],
     renderCheckTime(unixMs),
   );

@@ -25,7 +25,7 @@ const MARKUP = '<img src="x" onerror="alert(1)">';
 
 const cluster = new Cluster();
 const pageErrors = [];
-let browser, page, url, token;
+let browser, page, url, token, formerAddress;
 
 function formatPolicy(port, comment) {
   return `{
@@ -103,7 +103,7 @@ test("a wrong token shows an error and no data", async () => {
   const response = await page.goto(url);
   assert.match(response.headers()["content-security-policy"], /^default-src 'none'/);
   await signIn(page, "wrong");
-  await waitForText("token", page.getByRole("alert"));
+  await waitForText(/token.*--read-only/, page.getByRole("alert"));
   assert.equal(await page.locator("main").textContent(), "");
   await saveScreenshot("sign-in");
 });
@@ -122,6 +122,8 @@ test("nodes can be searched, paged and inspected", async () => {
   await waitForText("First page");
   await page.getByText("Next page").click();
   await waitForText("30 of 130");
+  await page.getByLabel("Search nodes").fill("Scanner-1.ceview.internal.");
+  await waitForText("1 node matching");
   await page.getByLabel("Search nodes").fill("truck-south");
   await waitForText("9 nodes matching");
   await assertFitsPhone("nodes");
@@ -141,10 +143,54 @@ test("the node with exactly the searched address is the first result", async () 
   assert.equal(await page.locator("td").first().textContent(), name);
 });
 
+test("a site links to its nodes", async () => {
+  await openScreen("Sites");
+  await waitForText("No node has a site.");
+  await cluster.runCommand("node", "tag", "server-1", "--site", "north");
+  await waitForText("northConnected1 of 1");
+  await assertFitsPhone("sites");
+  await page.getByRole("link", { name: "Isolated" }).click();
+  await waitForText("No site is isolated.");
+  await page.goBack();
+  await page.getByRole("link", { name: "north", exact: true }).click();
+  await waitForText("1 node in site north");
+  await waitForText("site:north");
+  await cluster.runCommand("node", "tag", "server-1", "--site", "");
+});
+
 test("a new search drops the filters", async () => {
   await page.goto(`${url}#nodes?tag=tag:server&state=offline`);
   await page.getByLabel("Search nodes").fill("truck-north");
   await waitForText("17 nodes matching");
+});
+
+test("a trace shows its cause and both ends, and only the form sends a probe", async () => {
+  await page.goto(`${url}#trace?source=scanner-1&destination=server-1&service=22`);
+  await waitForText("no rule allows tcp:22 from scanner-1 to server-1");
+  await page.getByLabel("Port").fill("443");
+  await page.getByRole("button", { name: "Send a probe" }).click();
+  await waitForText("this token lacks the scope diagnose");
+  await waitForText(/tcp:443/, findCard(/^scanner-1 to server-1/).locator("code"));
+  await waitForText("Generation", findCard(/^server-1/));
+  await assertFitsPhone("trace");
+  await page.getByLabel("Source").fill(MARKUP);
+  await page.getByRole("button", { name: "Send a probe" }).click();
+  await waitForText("onerror", findCard("Trace"));
+
+  const { page: supportPage, browser: supportBrowser } = await launchBrowser(
+    cluster.lab.config,
+    cluster.address,
+  );
+  try {
+    const options = ["--operator", "support", "--scope", "diagnose"];
+    await supportPage.goto(`${url}#trace?source=scanner-1&destination=server-1&service=443`);
+    await signIn(supportPage, await cluster.runCommand("token", "create", ...options));
+    await waitForText("not requested", supportPage);
+    await supportPage.getByRole("button", { name: "Send a probe" }).click();
+    await waitForText("scanner-1 sent a SYN", supportPage);
+  } finally {
+    await supportBrowser.close();
+  }
 });
 
 test("a failing node stands out on the overview, and has a filter", async () => {
@@ -174,6 +220,8 @@ test("a new policy appears with its diff, and markup stays text", async () => {
 
 test("open changes show their steps and stragglers until they complete", async () => {
   await openScreen("Overview");
+  await cluster.runCommand("node", "tag", "truck-south-9", "--site", "road");
+  [formerAddress] = (await cluster.readJson("node", "show", "server-2")).addresses;
   for (const name of OFFLINE_GROUPS) {
     await cluster.killAgent(name);
     await cluster.waitForNodes(GROUPS[name][1], "offline", GROUPS[name][0]);
@@ -182,6 +230,9 @@ test("open changes show their steps and stragglers until they complete", async (
   const rotation = findCard("Key rotation #");
   await waitForText("Waiting for 26 nodes", rotation);
   await waitForText("tag:gateway-north17", rotation);
+  await waitForText("OfflineAcknowledge it", rotation);
+  await waitForText("Has yet to", rotation);
+  await waitForText("1 isolated site: road");
   // server-1 keeps its old key for the trucks, which have not generated theirs.
   await waitUntil("the rotation is at rest", async () => {
     return (await rotation.locator(".stage strong").allTextContents()).join() === "26,0,0,1,137";
@@ -194,6 +245,12 @@ test("open changes show their steps and stragglers until they complete", async (
     "every straggler is listed",
     async () => (await page.getByRole("link", { name: /^truck-/ }).count()) === 26,
   );
+  await page.goto(`${url}#nodes?name=server-1`);
+  await waitForText(/= new, in use\S+= old/);
+  await assertFitsPhone("node-keys");
+  await page.goto(`${url}#trace?source=scanner-1&destination=server-1&service=8443`);
+  await waitForText(/= new, in use\S+= old/, findCard(/^server-1/));
+  await saveScreenshot("trace-keys");
   await openScreen("Overview");
 
   await cluster.runCommand("renumber", "100.64.0.0/10", "--manual-retire");
@@ -209,6 +266,13 @@ test("open changes show their steps and stragglers until they complete", async (
   await cluster.runCommand(...command.split(" ").slice(1));
   await waitForText("No change is open.");
   assert.equal(deadlineCount, 1);
+});
+
+test("a search for a former address shows that address", async () => {
+  await page.getByLabel("Search nodes").fill(formerAddress);
+  await waitForText(`was ${formerAddress}`, page.getByRole("row", { name: "server-2" }));
+  await assertFitsPhone("former-address");
+  await openScreen("Overview");
 });
 
 test("a staged renumber shows its next command, and each node's two addresses", async () => {
@@ -375,6 +439,19 @@ test("a retag shows the flows that it opened", async () => {
   await waitForText("tcp:443", findCard("Flows opened"));
 });
 
+test("a staged rule change shows its next command, its timeout and what an advance would end", async () => {
+  const options = ["--staged", "--revert-after=1h", "--wait=saved"];
+  const text = formatPolicy(444, "").replace("8883", "8884");
+  const { id } = await cluster.applyPolicy(text, options);
+  await cluster.runCommand("change", "advance", id, "--node", "server-1");
+  await page.goto(`${url}#changes?id=${id}`);
+  await waitForText(`change advance ${id}`);
+  await waitForText("Undone unless confirmed");
+  await waitForText("None that is open", findCard("Connections that advancing"));
+  await assertFitsPhone("staged-rules");
+  await cluster.runCommand("change", "abort", id, "--wait", "aborted");
+});
+
 test("the audit log lists the renumber", async () => {
   await openScreen("Audit log");
   await waitForText("100.64.0.0/10", findCard("Audit log"));
@@ -402,6 +479,27 @@ test("a version beyond the first page has its author and message", async () => {
   await waitForText(`by ${actor}`, findCard(`Policy #${id}`));
   await waitForText("Ticket 13", findCard(`Policy #${id}`));
   assert.equal(await page.getByRole("link", { name: `#${id} ` }).count(), 0);
+});
+
+test("a part has its own usage and dry run", async () => {
+  await cluster.runCommand("policy", "part", "create", "fleet", "--dst", "tag:server");
+  const formatPart = (ip) =>
+    JSON.stringify({ part: "fleet", grants: [{ src: ["server-2"], dst: ["tag:server"], ip }] });
+  await cluster.applyPolicy(formatPart(["tcp:7001"]), ["--part=fleet"]);
+  const openLink = async (name) => {
+    await openScreen("Policy");
+    await page.getByRole("row", { name: "fleet" }).getByRole("link", { name }).click();
+  };
+  await openLink("Usage");
+  await waitForText("tcp:7001", findCard("in part fleet"));
+  await openLink("Dry run");
+  await page.getByLabel("Policy to check").fill(formatPart(["tcp:7002"]));
+  await page.getByRole("button", { name: "Dry run" }).click();
+  await waitForText("tcp:7002", findCard("would open"));
+  await assertFitsPhone("part-impact");
+  await openScreen("Policy");
+  await findCard("Parts").waitFor();
+  await assertFitsPhone("parts");
 });
 
 test("a node shows its proxy, and a proxy its address and sessions", async () => {
@@ -457,7 +555,9 @@ test("a device shows its link, and a WireGuard client its keys and its file", as
   const add = (name, ...link) => cluster.runCommand("node", "add", name, "--via=tag:site", ...link);
   await add("door-1", "--lan-address=192.168.1.40");
   await add("phone-1", `--wireguard-key=${key}`);
-  await page.goto(`${url}#nodes?search=door-1`);
+  await openScreen("Nodes");
+  await page.getByRole("link", { name: "Devices" }).click();
+  await page.getByRole("heading", { name: /^2 nodes/ }).waitFor();
   await waitForText("device without a gateway");
   await page.goto(`${url}#nodes?name=door-1`);
   await waitForText("192.168.1.40 via tag:site");

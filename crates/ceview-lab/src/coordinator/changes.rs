@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::Coordinator;
+use super::costs::MIN_MEASURED_PAUSE;
 use crate::plan::list_steps;
 use crate::scenario::{self, Action, Trigger, WaitState};
 
@@ -131,6 +132,12 @@ impl Coordinator {
             let is_new = change.state < state;
             if is_new {
                 change = self.wait_for_change_state(change.id, state).await?;
+            }
+            // A measurement takes time from the next repetition, unless the change pauses.
+            if state == ChangeState::Running
+                && (item.repeat == 1 || item.pause >= MIN_MEASURED_PAUSE)
+            {
+                self.start_change_phase(&item.name, &change);
             }
             if is_new && state != ChangeState::Running {
                 let Change { id, kind, state, .. } = change;

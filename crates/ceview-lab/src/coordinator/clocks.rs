@@ -23,7 +23,20 @@ pub struct OffsetBounds {
     max: i64,
 }
 
-pub async fn measure_offsets(machines: &Machines) -> Result<BTreeMap<usize, OffsetBounds>> {
+impl OffsetBounds {
+    pub fn get_midpoint(self) -> i64 {
+        self.min.midpoint(self.max)
+    }
+
+    pub fn get_width(self) -> Duration {
+        Duration::from_micros(self.max.abs_diff(self.min))
+    }
+}
+
+/// By machine.
+pub type Offsets = BTreeMap<usize, OffsetBounds>;
+
+pub async fn measure_offsets(machines: &Machines) -> Result<Offsets> {
     let remote_machines = machines.node_machines.iter().filter(|&&machine| machine != 0);
     let measurements =
         Vec::from_iter(remote_machines.map(|&machine| measure_offset(machines, machine)));
@@ -34,7 +47,7 @@ pub async fn measure_offsets(machines: &Machines) -> Result<BTreeMap<usize, Offs
 }
 
 /// Each reading was taken between its request and its reply, and the bounds are the intersection.
-async fn measure_offset(machines: &Machines, machine: usize) -> Result<(usize, OffsetBounds)> {
+pub async fn measure_offset(machines: &Machines, machine: usize) -> Result<(usize, OffsetBounds)> {
     let mut bounds = OffsetBounds { min: i64::MIN, max: i64::MAX };
     for _ in 0..SAMPLE_COUNT {
         let sent_at = Timestamp::now();
@@ -50,16 +63,14 @@ async fn measure_offset(machines: &Machines, machine: usize) -> Result<(usize, O
 }
 
 /// Combines the measurements from before and after a run, so that the error includes the drift.
-pub fn combine_offsets(
-    before: &BTreeMap<usize, OffsetBounds>,
-    after: &BTreeMap<usize, OffsetBounds>,
-) -> Clocks {
+pub fn combine_offsets(before: &Offsets, after: &Offsets) -> Clocks {
     let mut clocks = Clocks::default();
     for ((&machine, before), after) in before.iter().zip(after.values()) {
-        let (min, max) = (before.min.min(after.min), before.max.max(after.max));
-        clocks.offsets_us.insert(get_clock_name(machine), min.midpoint(max));
+        let bounds =
+            OffsetBounds { min: before.min.min(after.min), max: before.max.max(after.max) };
+        clocks.offsets_us.insert(get_clock_name(machine), bounds.get_midpoint());
         // Each of two machines can be off by half its width.
-        clocks.error = clocks.error.max(Duration::from_micros(max.abs_diff(min)));
+        clocks.error = clocks.error.max(bounds.get_width());
     }
     clocks
 }

@@ -1,7 +1,7 @@
 //! Measures what each phase and change costs, and collects the stages of the changes.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use ceview_api::{Client, Config, Performance};
 use ceview_checker::{Cost, Event, Timestamp};
@@ -17,7 +17,7 @@ use crate::scenario::Change;
 const BASE_TIMEOUT: Duration = Duration::from_secs(1);
 const TIMEOUT_PER_NODE: Duration = Duration::from_micros(40);
 /// A reading delays the request, which only a change that pauses anyway can tolerate.
-const MIN_MEASURED_PAUSE: Duration = Duration::from_millis(300);
+pub const MIN_MEASURED_PAUSE: Duration = Duration::from_millis(300);
 
 /// The counters of a run at one time.
 pub struct Reading {
@@ -28,8 +28,12 @@ pub struct Reading {
 }
 
 impl Coordinator {
-    pub(super) async fn read_counters(&self) -> Reading {
-        let limit = BASE_TIMEOUT + TIMEOUT_PER_NODE * self.plan.count_nodes() as u32;
+    fn get_reading_timeout(&self) -> Duration {
+        BASE_TIMEOUT + TIMEOUT_PER_NODE * self.plan.count_nodes() as u32
+    }
+
+    pub(super) async fn read_controller_counters(&self) -> Vec<Option<Performance>> {
+        let limit = self.get_reading_timeout();
         let create_client = |address: &String| {
             let mut config = Config::clone(self.get_config());
             config.controllers = vec![address.clone()];
@@ -39,9 +43,13 @@ impl Coordinator {
             .get_or_init(|| self.get_config().controllers.iter().map(create_client).collect());
         let read_controller =
             async |client: &Option<Client>| client.as_ref()?.get_performance().await.ok();
-        let (time, reads) = (Instant::now(), Vec::from_iter(clients.iter().map(read_controller)));
+        join_all(Vec::from_iter(clients.iter().map(read_controller))).await
+    }
+
+    pub(super) async fn read_counters(&self) -> Reading {
+        let (time, limit) = (Instant::now(), self.get_reading_timeout());
         let (controllers, hosts) = tokio::join!(
-            join_all(reads),
+            self.read_controller_counters(),
             timeout(limit, self.machines.call_hosts(&MachineRequest::ReadUsage))
         );
         Reading { time, controllers, hosts: hosts.ok().and_then(Result::ok).map(|it| it.usage) }
@@ -51,7 +59,7 @@ impl Coordinator {
     pub(super) async fn record_cost(&self, name: &str, start: &Reading) -> Reading {
         let end = self.read_counters().await;
         if let Some(cost) = self.compute_cost(name, start, &end) {
-            // Such a run takes minutes, and has no report if its set-up fails.
+            // Such a run takes minutes, and reports no costs if its set-up fails.
             if self.plan.control_only.is_some() || self.plan.placement.machine_count > 1 {
                 self.print(&format!("cost of {name}: {}", cost.summarize()));
             }
@@ -81,10 +89,9 @@ impl Coordinator {
 
     /// Records the stages and the peak memory from the last reading of the run.
     pub(super) fn record_final_counters(&self, reading: &Reading) {
-        let now = Timestamp::now();
-        let unix_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
+        let offset_us = crate::machine::get_wall_offset_us();
         for entry in reading.controllers.iter().flatten().flat_map(|it| &it.stages) {
-            let time = Timestamp(now.0 + entry.unix_us as i64 - unix_us as i64);
+            let time = Timestamp(entry.unix_us as i64 + offset_us);
             let stage = entry.stage.to_string().into();
             self.history.record_at(time, Event::Stage { change: entry.change_id, stage });
         }

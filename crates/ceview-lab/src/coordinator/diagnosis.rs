@@ -28,7 +28,7 @@ fn list_most_frequent<Key: Ord>(counts: Vec<(Key, u64)>, max_count: usize) -> Ve
 
 impl Coordinator {
     pub(super) async fn print_diagnosis(&self) {
-        self.print_controller_states().await;
+        tokio::join!(self.measure_pending_phases(), self.print_controller_states());
         let (hosts, _) = tokio::join!(
             self.ask_machines(MachineRequest::DiagnoseNodes),
             self.print_machine_findings()

@@ -58,6 +58,10 @@ impl Coordinator {
     }
 
     async fn find_mismatch(&self, expectation: &Expectation) -> Result<Mismatch> {
+        if let Some((parts, max_delay)) = expectation.held_parts.as_ref().zip(expectation.max_delay)
+        {
+            return self.find_delay_outside(parts, max_delay).await;
+        }
         if let Some(name) = &expectation.change {
             return self.compare_change(name, expectation).await;
         }

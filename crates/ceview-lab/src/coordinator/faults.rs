@@ -64,7 +64,11 @@ impl Coordinator {
 
     /// Returns whether the fault found a target.
     async fn inject_fault(self: Arc<Self>, index: usize) -> Result<bool> {
-        if self.plan.scenario.faults[index].controllers.is_some() {
+        let fault = &self.plan.scenario.faults[index];
+        if let Some(relays) = &fault.relays {
+            return self.inject_relay_fault(fault, relays).await.map(|()| true);
+        }
+        if fault.controllers.is_some() {
             return self.inject_controller_fault(index).await;
         }
         self.inject_node_fault(index).await.map(|()| true)

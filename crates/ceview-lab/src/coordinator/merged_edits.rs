@@ -45,10 +45,10 @@ impl Coordinator {
         // The read, and the attempts that lose a conflict, count toward the change's times.
         let due_at = Timestamp::now();
         let options = RuleChangeOptions {
-            if_match: None,
             overlap: edit.overlap == Some(true),
             no_overlap: edit.overlap == Some(false),
             deadline: edit.deadline,
+            ..RuleChangeOptions::default()
         };
         loop {
             let base = client.get_policy().await?;

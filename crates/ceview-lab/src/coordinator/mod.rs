@@ -1,6 +1,7 @@
 //! Drives a run: starts the cluster, the nodes and the traffic, plays the timeline, and collects
 //! the histories.
 
+mod access;
 mod changes;
 mod clocks;
 mod controller_faults;
@@ -17,7 +18,10 @@ mod observations;
 mod operations;
 mod operators;
 mod parts;
+mod phase_analysis;
+mod phases;
 mod proxies;
+mod relays;
 mod restore;
 mod setup;
 mod timeline;
@@ -32,19 +36,22 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ceview_api::{Client, Config};
-use ceview_checker::{Event, HistoryWriter};
+use ceview_checker::{Event, HistoryWriter, Timestamp};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 pub use machines::Machines;
+pub use phases::PhaseLog;
 pub use verdict::Recording;
 
+use crate::host::messages::Milestone;
 use crate::machine::messages::{ControllerOperation, MachineReply, MachineRequest};
 use crate::machine::{MachineOptions, get_clock_name};
 use crate::network::Network;
-use crate::plan::Plan;
+use crate::plan::{Flow, Plan};
 use crate::run_options::RunOptions;
 
 /// Lets the last probes arrive before the histories are closed.
@@ -84,6 +91,11 @@ pub struct Coordinator {
     revocations: Mutex<observations::Revocations>,
     controller_faults: Mutex<controller_faults::ControllerFaults>,
     controller_load: controller_load::ControllerLoad,
+    phases: Arc<PhaseLog>,
+    /// By change: when the request that saved it was sent.
+    request_times: Mutex<BTreeMap<u64, Timestamp>>,
+    /// Ends the set-up with an error, or the timeline with a failure.
+    early_end: CancellationToken,
     /// Numbers the requests and the occurrences of faults. The first request of a change has that
     /// change's index instead, by which flows refer to it.
     next_id: AtomicU32,
@@ -99,6 +111,8 @@ impl Coordinator {
         local: MachineOptions,
         machines: Machines,
         network: Network,
+        phases: Arc<PhaseLog>,
+        early_end: CancellationToken,
     ) -> Result<Recording> {
         let history_path = local.get_history_directory().join("coordinator");
         let coordinator = Arc::new(Self {
@@ -122,6 +136,9 @@ impl Coordinator {
             next_id: AtomicU32::new(plan.scenario.changes.len() as u32),
             background_tasks: Mutex::default(),
             failures: Mutex::default(),
+            request_times: Mutex::default(),
+            phases,
+            early_end,
             plan,
             options,
             local,
@@ -136,15 +153,23 @@ impl Coordinator {
         result
     }
 
-    async fn run_phases(self: &Arc<Self>) -> Result<Recording> {
+    /// Returns the clock offsets, the flows that have had a reply, and the last reading.
+    async fn set_up_mesh(self: &Arc<Self>) -> Result<(clocks::Offsets, Vec<Flow>, costs::Reading)> {
         self.limit_phase("starting the controllers", self.start_controllers()).await?;
         self.spawn_background(self.clone().monitor_controllers());
+        self.limit_phase("starting the relays", self.start_relays()).await?;
         let first_offsets = self
             .limit_phase("measuring the clocks", clocks::measure_offsets(&self.machines))
             .await?;
         let tokens = self.limit_phase("creating the tokens", self.prepare_enrollment()).await?;
         let reading = self.read_counters().await;
-        let addresses = self.limit_phase("enrolling the nodes", self.enroll_nodes(tokens)).await?;
+        let node_count = Some(self.plan.count_nodes() as u64);
+        let enroll = self.run_phase(
+            "enrollment",
+            (Milestone::Enrolled, node_count),
+            self.enroll_nodes(tokens),
+        );
+        let addresses = self.limit_phase("enrolling the nodes", enroll).await?;
         self.limit_phase("moving the nodes to proxies", self.wait_for_proxies()).await?;
         let reading = self.record_cost("enrollment", &reading).await;
         self.limit_phase("applying the first policy", self.apply_first_policy()).await?;
@@ -152,6 +177,13 @@ impl Coordinator {
         let awaited_flows =
             self.limit_phase("starting the traffic", self.start_traffic(&addresses)).await?;
         let reading = self.record_cost("first contact", &reading).await;
+        Ok((first_offsets, awaited_flows, reading))
+    }
+
+    async fn run_phases(self: &Arc<Self>) -> Result<Recording> {
+        let setup = self.early_end.run_until_cancelled(self.set_up_mesh()).await;
+        let (first_offsets, awaited_flows, reading) =
+            setup.context("interrupted in the set-up")??;
         self.spawn_background(self.clone().resume_restarted_machines());
         self.spawn_background(self.clone().sample_nodes());
         self.spawn_background(self.clone().sample_queue());
@@ -160,7 +192,7 @@ impl Coordinator {
         let steady_at = Instant::now();
         tokio::time::sleep(self.plan.scenario.warmup).await;
         let reading = self.record_cost("warm-up", &reading).await;
-        self.wait_for_start().await;
+        self.early_end.run_until_cancelled(self.wait_for_start()).await;
         self.start_load_sampling().await;
         let idle = (self.count_control_bytes().await?, steady_at.elapsed());
         self.play_timeline().await;
@@ -217,7 +249,7 @@ impl Coordinator {
         loop {
             let pending =
                 self.machines.call_hosts(&MachineRequest::CountPending).await?.open_measurements;
-            if pending.is_empty() || Instant::now() >= deadline {
+            if pending.is_empty() || self.early_end.is_cancelled() || Instant::now() >= deadline {
                 return Ok(pending);
             }
             tokio::time::sleep(setup::POLL_INTERVAL).await;
@@ -235,6 +267,7 @@ impl Coordinator {
         tokio::time::sleep(DRAIN_DURATION).await;
         self.record_final_counters(&self.record_cost("timeline", start).await);
         self.background_tasks.lock().abort_all();
+        self.measure_pending_phases().await;
         if let Err(error) = self.observe_final_state().await {
             self.add_failure(format!("cannot read the final state: {error:#}"));
         }

@@ -43,7 +43,9 @@ impl Coordinator {
         changes: &[Change],
         is_full_list: bool,
     ) {
-        let changes = changes.iter().map(convert_change).collect();
+        // The checker judges an access grant by its traffic alone.
+        let changes =
+            changes.iter().filter(|it| it.kind != ChangeKind::Access).map(convert_change).collect();
         self.history.record(Event::Observed { read_started_at, changes, is_full_list });
     }
 
@@ -171,6 +173,7 @@ fn convert_change(change: &Change) -> ObservedChange {
         ChangeKind::Policy => checker::ChangeKind::Policy,
         ChangeKind::Renumber => checker::ChangeKind::Renumber,
         ChangeKind::KeyRotation => checker::ChangeKind::KeyRotation,
+        ChangeKind::Access => unreachable!("`record_changes` omits these"),
         ChangeKind::Adoption => unreachable!("no scenario adopts a mesh"),
         ChangeKind::Revocation => checker::ChangeKind::Revocation,
     };

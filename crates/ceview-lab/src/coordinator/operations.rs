@@ -32,6 +32,8 @@ pub struct IntendedMesh {
     /// Each renumber that was not aborted, with its range.
     renumbers: Vec<(u64, Ipv4Net)>,
     pub is_overlapping: bool,
+    /// `policy_id` and `grant_flags` from before the last staged rule change, which its abort restores.
+    unstaged: (u64, Vec<bool>),
 }
 
 /// A request and, if the checker models it, its description.
@@ -51,6 +53,7 @@ impl IntendedMesh {
             node_tags: Arc::new(node_tags),
             renumbers: Vec::new(),
             is_overlapping: false,
+            unstaged: Default::default(),
         }
     }
 
@@ -83,6 +86,9 @@ impl IntendedMesh {
         edit: &PolicyEdit,
         repetition: usize,
     ) -> Result<Request> {
+        if edit.staged {
+            self.unstaged = (self.policy_id, self.grant_flags.clone());
+        }
         for (patterns, value) in
             [(&edit.add, Some(true)), (&edit.remove, Some(false)), (&edit.toggle, None)]
         {
@@ -96,12 +102,17 @@ impl IntendedMesh {
         for retag in &edit.retag {
             self.declared_tags.extend(retag.tags.iter().cloned());
             for node in plan.fleet.select(&retag.nodes)? {
+                let had_site = ceview_checker::find_site(&self.node_tags[node as usize]).is_some();
                 Arc::make_mut(&mut self.node_tags)[node as usize] = retag.tags.clone();
                 retags.push((node, retag.tags.clone()));
                 let name = plan.fleet.get_node(node).name.clone();
+                let (tags, site) = crate::plan::split_site(&retag.tags);
+                // A controller of release 0.4.0 refuses the field.
+                let site = site.or(had_site.then(String::new));
                 inventory.push(InventoryRow {
                     name,
-                    tags: Some(retag.tags.clone()),
+                    tags: Some(tags),
+                    site,
                     ..InventoryRow::default()
                 });
             }
@@ -125,16 +136,18 @@ impl IntendedMesh {
             (edit.overlap.unwrap_or(self.is_overlapping), edit.deadline);
         // An identical text would save no change, and the checker expects one for each request.
         let tests = if part.is_none() { &plan.policy_tests[..] } else { &[] };
-        let text = render_policy(&policy, &self.declared_tags, tests)
+        let opening = part.map_or("{".into(), |name| format!("{{\"part\": \"{name}\","));
+        let text = render_policy(&policy, &self.declared_tags, tests).replacen('{', &opening, 1)
             + &format!("\n// Follows change {}.\n", self.policy_id);
         let request = PolicyRequest {
             text,
             inventory,
             options: RuleChangeOptions {
-                if_match: None,
                 overlap: edit.overlap == Some(true),
                 no_overlap: edit.overlap == Some(false),
                 deadline,
+                staged: edit.staged,
+                ..RuleChangeOptions::default()
             },
         };
         (
@@ -158,7 +171,11 @@ impl IntendedMesh {
             (Some(tag), _) => {
                 let nodes = (0..self.node_tags.len() as u32)
                     .filter(|&node| self.node_tags[node as usize].contains(tag));
-                (NodeSelection::Tag(tag.clone()), Some(nodes.collect()))
+                let selection = match tag.strip_prefix(ceview_checker::SITE_PREFIX) {
+                    Some(site) => NodeSelection::Site(site.into()),
+                    None => NodeSelection::Tag(tag.clone()),
+                };
+                (selection, Some(nodes.collect()))
             }
             (None, Some(name)) => {
                 (NodeSelection::Node(name.clone()), Some(vec![plan.fleet.find_node(name)?]))
@@ -166,6 +183,10 @@ impl IntendedMesh {
             (None, None) => (NodeSelection::All, None),
         })
     }
+}
+
+fn is_started_rule_change(change: &Change) -> bool {
+    change.kind == ceview_api::ChangeKind::Policy && change.generation.is_some()
 }
 
 /// Moves a network inside `old_range` to the same offset in `new_range`, as an operator who edits
@@ -190,11 +211,13 @@ impl Coordinator {
         repetition: usize,
         mut first_request: Option<u32>,
     ) -> Result<Vec<Change>> {
-        if let Action::Advance { change, tags } = action {
-            return self
-                .advance_renumber(self.find_change_id(change)?, tags)
-                .await
-                .map(|()| Vec::new());
+        if let &Action::GrantAccess { ref rule, duration } = action {
+            return self.grant_access(rule, repetition, duration).await.map(|()| Vec::new());
+        }
+        if let Action::Advance { change, tags } | Action::Revert { change, tags } = action {
+            let is_advanced = matches!(action, Action::Advance { .. });
+            self.move_nodes(self.find_change_id(change)?, tags, is_advanced).await?;
+            return Ok(Vec::new());
         }
         if let Action::Policy(edit) = action
             && self.plan.rules.parts.iter().any(Option::is_some)
@@ -242,6 +265,9 @@ impl Coordinator {
             (Action::Renumber { range, .. }, Some(change)) => {
                 mesh.renumbers.push((change.id, *range))
             }
+            (Action::Abort(_), Some(change)) if is_started_rule_change(change) => {
+                (mesh.policy_id, mesh.grant_flags) = std::mem::take(&mut mesh.unstaged);
+            }
             (Action::Abort(_), Some(change)) => mesh.renumbers.retain(|(id, _)| *id != change.id),
             (Action::Revoke(_), _) => {
                 self.revocations.lock().requested_ids.extend(changes.iter().map(|change| change.id))
@@ -253,8 +279,8 @@ impl Coordinator {
         Ok(changes)
     }
 
-    /// Advances renumber `id` by each of `tags`, and waits for its live nodes each time.
-    async fn advance_renumber(&self, id: u64, tags: &[String]) -> Result<()> {
+    /// Advances or reverts change `id` by each of `tags`, and waits for its live nodes each time.
+    async fn move_nodes(&self, id: u64, tags: &[String], is_advanced: bool) -> Result<()> {
         let has_sites = tags.iter().any(|tag| tag.contains("{site}"));
         let sites = 0..if has_sites { self.plan.fleet.site_count } else { 1 };
         let expanded_tags = sites.flat_map(|site| {
@@ -263,13 +289,47 @@ impl Coordinator {
         for tag in Vec::from_iter(expanded_tags.chain(tags.is_empty().then_some(None))) {
             let (selection, nodes) =
                 self.mesh.lock().await.select_nodes(&self.plan, &tag, &None)?;
+            let (client, requested_at) = (self.get_client(), Timestamp::now());
+            let build =
+                if is_advanced { Operation::AdvanceRenumber } else { Operation::RevertRenumber };
+            let change = client.submit(&build(id, selection)).await?.change;
+            if let Some(change) = change.filter(|it| it.kind == ceview_api::ChangeKind::Policy) {
+                self.record_rule_step(&change, requested_at, nodes, is_advanced)?;
+                let change = client.wait_for_step(&change).await?;
+                self.record_changes(requested_at, &[change], false);
+                let value = Timestamp::now().since(requested_at).as_secs_f64() * 1000.0;
+                let name = if tag.is_some() { "max_stage_step_ms" } else { "max_stage_end_ms" };
+                self.history.record(Event::Measurement { name: name.into(), value });
+                continue;
+            }
+            anyhow::ensure!(is_advanced, "the checker models `revert` only for a rule change");
             let nodes =
                 nodes.unwrap_or_else(|| Vec::from_iter(0..self.plan.fleet.nodes.len() as u32));
-            let (client, requested_at) = (self.get_client(), Timestamp::now());
-            client.submit(&Operation::AdvanceRenumber(id, selection)).await?;
             client.wait_for_live_nodes(id).await?;
             self.history.record(Event::Advanced { change: id, requested_at, nodes: nodes.into() });
         }
+        Ok(())
+    }
+
+    /// `change` is the reply to the step.
+    fn record_rule_step(
+        &self,
+        change: &Change,
+        requested_at: Timestamp,
+        nodes: Option<Vec<u32>>,
+        is_advanced: bool,
+    ) -> Result<()> {
+        let generation = change.generation.context("the checker models no queued stage")?;
+        let (change, is_final) = (change.id, change.stage.is_none());
+        let step = ceview_checker::RuleStep {
+            change,
+            requested_at,
+            generation,
+            nodes,
+            is_advanced,
+            is_final,
+        };
+        self.history.record(Event::RuleStep(Box::new(step)));
         Ok(())
     }
 
@@ -344,7 +404,9 @@ impl Coordinator {
                 };
                 (operation, Some(RecordedAction::Renumber { range, explicit_addresses, deadline }))
             }
-            Action::Advance { .. } => return Ok(Vec::new()),
+            Action::Advance { .. } | Action::Revert { .. } | Action::GrantAccess { .. } => {
+                return Ok(Vec::new());
+            }
             Action::Settings(ref settings) => {
                 (Operation::UpdateSettings(serde_json::to_value(settings)?), None)
             }
@@ -403,6 +465,16 @@ impl Coordinator {
         match client.submit(operation).await {
             Ok(outcome) => {
                 record_reply(Outcome::Saved(outcome.change.as_ref().map(|change| change.id)));
+                if let Some(change) = &outcome.change {
+                    self.request_times.lock().entry(change.id).or_insert(sent_at);
+                }
+                if let Some(change) = outcome.change.as_ref().filter(|change| match operation {
+                    Operation::ApplyPolicy(request) => request.options.staged,
+                    Operation::AbortChange(_) => is_started_rule_change(change),
+                    _ => false,
+                }) {
+                    self.record_rule_step(change, sent_at, None, false)?;
+                }
                 self.record_changes(sent_at, outcome.change.as_slice(), false);
                 Ok(outcome.change)
             }

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::Coordinator;
 use crate::controller_launcher::wait_until_cluster_ready;
-use crate::host::messages::Tally;
+use crate::host::messages::{Milestone, Tally};
 use crate::machine::messages::{ControllerOperation, FlowStart, MachineReply, MachineRequest};
 use crate::plan::Flow;
 use crate::scenario::{Action, PolicyEdit};
@@ -131,9 +131,10 @@ impl Coordinator {
     }
 
     /// The policy comes after the nodes, because it may name them.
-    pub(super) async fn apply_first_policy(&self) -> Result<()> {
+    pub(super) async fn apply_first_policy(self: &Arc<Self>) -> Result<()> {
         let started_at = Instant::now();
         for change in self.submit_action(&Action::Policy(PolicyEdit::default()), 0, None).await? {
+            self.start_change_phase("first policy", &change);
             self.wait_for_change_state(change.id, ChangeState::Complete).await?;
         }
         self.record_time_since("first_policy_ms", started_at);
@@ -143,12 +144,16 @@ impl Coordinator {
     /// Creates one reusable token for each distinct set of tags.
     async fn create_tokens(&self) -> Result<Tokens> {
         let create_token = async |tags: Vec<String>| {
+            let (plain_tags, site) = crate::plan::split_site(&tags);
             let scope = TokenScope::Enroll {
-                tags: tags.clone(),
+                tags: plain_tags,
                 user: None,
                 reusable: true,
                 remaining_uses: None,
                 allow_other_names: false,
+                site,
+                ephemeral: false,
+                ephemeral_lease: None,
             };
             anyhow::Ok((tags, self.get_client().create_token(scope, None).await?.token))
         };
@@ -163,7 +168,10 @@ impl Coordinator {
     }
 
     /// Starts every flow, and waits for a reply on those that the first policy allows.
-    pub(super) async fn start_traffic(&self, addresses: &[Ipv4Addr]) -> Result<Vec<Flow>> {
+    pub(super) async fn start_traffic(
+        self: &Arc<Self>,
+        addresses: &[Ipv4Addr],
+    ) -> Result<Vec<Flow>> {
         let (mut starts_by_machine, mut awaited_flows) = (BTreeMap::new(), Vec::new());
         starts_by_machine
             .extend(self.machines.node_machines.iter().map(|&machine| (machine, Vec::new())));
@@ -185,23 +193,9 @@ impl Coordinator {
         let requests = starts_by_machine
             .into_iter()
             .map(|(machine, starts)| (machine, MachineRequest::StartTraffic(starts)));
-        self.send_setup_requests(requests.collect()).await?;
-        let mut next_progress_at = started_at + PROGRESS_INTERVAL;
-        loop {
-            let count = self
-                .machines
-                .call_hosts(&MachineRequest::CountPending)
-                .await?
-                .unanswered_flow_count;
-            if count == 0 {
-                break;
-            }
-            if Instant::now() >= next_progress_at {
-                self.print(&format!("{count} allowed flows have had no reply"));
-                next_progress_at += PROGRESS_INTERVAL;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+        let source_count = BTreeSet::from_iter(awaited_flows.iter().map(|flow| flow.source)).len();
+        let goal = (Milestone::FirstContact, Some(source_count as u64));
+        self.run_phase("first contact", goal, self.wait_for_replies(requests.collect())).await?;
         self.record_time_since("first_contact_ms", started_at);
         let (allowed_count, total_count) = (awaited_flows.len(), self.plan.flows.len());
         self.print(&format!(
@@ -209,6 +203,27 @@ impl Coordinator {
             total_count - allowed_count
         ));
         Ok(awaited_flows)
+    }
+
+    /// `requests` start the flows.
+    async fn wait_for_replies(&self, requests: Vec<(usize, MachineRequest)>) -> Result<()> {
+        let mut next_progress_at = Instant::now() + PROGRESS_INTERVAL;
+        self.send_setup_requests(requests).await?;
+        loop {
+            let count = self
+                .machines
+                .call_hosts(&MachineRequest::CountPending)
+                .await?
+                .unanswered_flow_count;
+            if count == 0 {
+                return Ok(());
+            }
+            if Instant::now() >= next_progress_at {
+                self.print(&format!("{count} allowed flows have had no reply"));
+                next_progress_at += PROGRESS_INTERVAL;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Returns for each flow whether the grants with a flag in `grant_flags` allow it.

@@ -13,8 +13,8 @@ use crate::plan::ALL_CHANGES;
 use crate::scenario::Trigger;
 
 impl Coordinator {
-    /// Returns when every item is done, or at the scenario's timeout. An item that fails also
-    /// counts as done, so that the faults which wait for it end and the history can be judged.
+    /// Returns when every item is done, at the scenario's timeout, or on an interrupt. An item that fails
+    /// also counts as done, so that the faults which wait for it end and the history can be judged.
     pub(super) async fn play_timeline(self: &Arc<Self>) {
         let scenario = &self.plan.scenario;
         let mut tasks = JoinSet::new();
@@ -37,8 +37,10 @@ impl Coordinator {
         spawn_item(ALL_CHANGES, self.clone().wait_for_all_changes().boxed());
         self.events.emit(Trigger::START.into());
         let deadline = tokio::time::Instant::now() + scenario.timeout;
-        while let Ok(Some(Ok((name, result)))) =
-            tokio::time::timeout_at(deadline, tasks.join_next()).await
+        while let Some(Ok(Some(Ok((name, result))))) = self
+            .early_end
+            .run_until_cancelled(tokio::time::timeout_at(deadline, tasks.join_next()))
+            .await
         {
             if let Err(error) = result {
                 self.add_failure(format!("{name}: {error:#}"));
@@ -48,10 +50,11 @@ impl Coordinator {
         }
         pending_names.remove(ALL_CHANGES);
         if !pending_names.is_empty() {
-            self.add_failure(format!(
-                "after timeout={:?}, these items are not done: {pending_names:?}",
-                scenario.timeout
-            ));
+            let cause = match self.early_end.is_cancelled() {
+                true => "an interrupt".into(),
+                false => format!("timeout={:?}", scenario.timeout),
+            };
+            self.add_failure(format!("after {cause}, these items are not done: {pending_names:?}"));
         }
     }
 

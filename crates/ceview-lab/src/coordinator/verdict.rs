@@ -111,15 +111,16 @@ impl Coordinator {
             .changes
             .iter()
             .filter(|change| !list_steps(&change.action).is_empty() && change.refused.is_none());
-        // A degraded link, disk or proxy has no window, and whether a node churns is up to chance.
+        // A relay, or a degraded link, disk or proxy, has no window, and whether a node churns is up to chance.
         let recorded_faults = scenario.faults.iter().filter(|fault| {
-            !matches!(
-                fault.kind,
-                FaultKind::Degrade
-                    | FaultKind::SlowDisk
-                    | FaultKind::HostileProxy
-                    | FaultKind::Churn
-            )
+            fault.relays.is_none()
+                && !matches!(
+                    fault.kind,
+                    FaultKind::Degrade
+                        | FaultKind::SlowDisk
+                        | FaultKind::HostileProxy
+                        | FaultKind::Churn
+                )
         });
         self.history.record(Event::Run(Box::new(RunDeclaration {
             name: self.options.name.clone(),

@@ -1,6 +1,7 @@
 //! One UDP echo flow at its source: its route and its probes.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -24,6 +25,7 @@ const NEVER: i64 = Timestamp::MIN.0;
 /// Like an application, a flow keeps the addresses that it started with while it gets replies.
 pub struct DatagramFlow {
     pub outgoing: OutgoingFlow,
+    pub first_reply_at: OnceLock<Timestamp>,
     last_reply_at: AtomicI64,
     route: Mutex<Route>,
 }
@@ -49,18 +51,20 @@ impl DatagramFlow {
             next_lookup_at: Timestamp::MIN,
             source_port,
         };
-        Self { outgoing, last_reply_at: NEVER.into(), route: route.into() }
+        Self {
+            outgoing,
+            first_reply_at: OnceLock::new(),
+            last_reply_at: NEVER.into(),
+            route: route.into(),
+        }
     }
 
     pub fn get_source_port(slot: usize) -> u16 {
         FIRST_SOURCE_PORT | slot as u16
     }
 
-    pub fn is_unanswered(&self) -> bool {
-        self.outgoing.is_awaited && self.last_reply_at.load(Relaxed) == NEVER
-    }
-
     pub fn record_reply(&self, now: Timestamp) {
+        self.first_reply_at.get_or_init(|| now);
         self.last_reply_at.store(now.0, Relaxed);
     }
 

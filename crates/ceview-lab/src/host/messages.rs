@@ -7,6 +7,7 @@ use std::ops::AddAssign;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use ceview_checker::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::network::Network;
@@ -34,6 +35,8 @@ pub enum HostRequest {
     /// Returns the packets from controllers since the previous such request.
     CountReceivedPackets,
     ReadUsage,
+    /// Lists the full agents that have reached the milestone.
+    ListFinishes(Milestone),
     /// Copies the nodes' disks for a later restart by `fault`.
     CopyDisks {
         fault: usize,
@@ -63,6 +66,31 @@ pub enum HostRequest {
     Finish,
 }
 
+/// What a node has done when it has finished a phase.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Milestone {
+    /// It has forwarded for the first time.
+    Enrolled,
+    /// Each of its awaited flows has had a reply.
+    FirstContact,
+    Rules {
+        generation: u64,
+    },
+    /// The latest switch counts.
+    KeySwitch,
+    AddressSwitch,
+}
+
+/// When a node reached a milestone, and its latest session.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NodeFinish {
+    pub node: u32,
+    pub time: Timestamp,
+    pub connected_at: Timestamp,
+    pub controller: Option<u8>,
+    pub is_proxied: bool,
+}
+
 /// The reply to any request. Those of several hosts or machines add up.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
@@ -88,6 +116,7 @@ pub struct Tally {
     pub connection_count: u64,
     pub packet_counts: PacketCounts,
     pub usage: Usage,
+    pub finishes: Vec<NodeFinish>,
 }
 
 /// Counts from the start of the hosts.
@@ -161,6 +190,7 @@ impl std::iter::Sum for Tally {
             sum.packet_counts.tcp += tally.packet_counts.tcp;
             sum.packet_counts.udp += tally.packet_counts.udp;
             sum.usage += tally.usage;
+            sum.finishes.extend(tally.finishes);
             sum
         })
     }
@@ -182,6 +212,7 @@ pub struct ControlOnlySetup {
     /// Where the controllers reach the process.
     pub advertised_address: IpAddr,
     pub has_slow_heartbeats: bool,
+    pub has_low_priority: bool,
     /// This and `trust_anchors` are those of an enrollment token.
     pub controllers: Vec<String>,
     pub trust_anchors: Vec<Vec<u8>>,

@@ -52,11 +52,10 @@ pub async fn serve_host() -> Result<()> {
                 state.control_only.get_or_init(|| host).wait_until_enrolled().await
             }
             (request, Some(host)) => host.handle_request(request),
-            (HostRequest::ReadUsage | HostRequest::DiagnoseNodes, None)
-                if state.agents.get().is_none() =>
-            {
-                Ok(Tally::default())
-            }
+            (
+                HostRequest::ReadUsage | HostRequest::DiagnoseNodes | HostRequest::ListFinishes(_),
+                None,
+            ) if state.agents.get().is_none() => Ok(Tally::default()),
             (request, None) => {
                 let process = state.agents.get().context("the host has not been started")?;
                 process.handle_request(request).await
@@ -137,6 +136,14 @@ impl HostProcess {
                 self.nodes.values().for_each(|node| node.platform.link.count_open_connections());
                 tally.usage.traffic = *self.underlay.control_traffic.lock();
                 tally.usage.agents = crate::process::read_own_usage();
+            }
+            HostRequest::ListFinishes(milestone) => {
+                let network = &self.underlay.network;
+                tally.finishes = self
+                    .nodes
+                    .values()
+                    .filter_map(|it| it.find_finish(milestone, network))
+                    .collect()
             }
             HostRequest::CopyDisks { fault, nodes } => {
                 self.faults.copy_disks(fault, &self.select_nodes(&nodes)).await?

@@ -7,14 +7,15 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result};
 use ceview_agent::hooks::Hooks;
 use ceview_agent::{Host, NodeConfig, NodeHandle};
-use ceview_checker::{Event, HistoryWriter, NodeDeclaration};
+use ceview_checker::{Event, HistoryWriter, NodeDeclaration, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
 use super::datagram_flow::DatagramFlow;
 use super::emulation::{EmulatedLink, EmulatedPlatform, Underlay};
-use super::messages::{NodeSetup, OutgoingFlow};
+use super::messages::{Milestone, NodeFinish, NodeSetup, OutgoingFlow};
 use super::recorder::Recorder;
 use super::streams::{self, StreamFlow, StreamNode, StreamTasks};
+use crate::network::Network;
 use crate::plan::Scope;
 
 pub struct LabNode {
@@ -152,12 +153,29 @@ impl LabNode {
         self.start_streams()
     }
 
-    /// Lists the awaited flows that have had no reply.
-    pub fn list_unanswered_flows(&self) -> Vec<&OutgoingFlow> {
+    /// Iterates over the awaited flows, each with the time of its first reply.
+    fn iter_awaited_flows(&self) -> impl Iterator<Item = (&OutgoingFlow, Option<&Timestamp>)> {
         let datagrams = self.datagram_flows.get().into_iter().flatten();
         let streams = self.stream_flows.get().into_iter().flatten();
-        let datagrams = datagrams.filter(|flow| flow.is_unanswered()).map(|flow| &flow.outgoing);
-        datagrams.chain(streams.filter(|it| it.is_unanswered()).map(|it| &it.outgoing)).collect()
+        let datagrams = datagrams.map(|flow| (&flow.outgoing, flow.first_reply_at.get()));
+        let streams = streams.map(|flow| (&flow.outgoing, flow.first_reply_at.get()));
+        datagrams.chain(streams).filter(|(flow, _)| flow.is_awaited)
+    }
+
+    /// Lists the awaited flows that have had no reply.
+    pub fn list_unanswered_flows(&self) -> Vec<&OutgoingFlow> {
+        self.iter_awaited_flows().filter(|it| it.1.is_none()).map(|it| it.0).collect()
+    }
+
+    pub fn find_finish(&self, milestone: Milestone, network: &Network) -> Option<NodeFinish> {
+        let time = match milestone {
+            Milestone::FirstContact => {
+                let times = self.iter_awaited_flows().map(|it| *it.1.unwrap_or(&Timestamp::MAX));
+                times.max().filter(|&time| time < Timestamp::MAX)
+            }
+            _ => self.recorder.find_time_of(milestone),
+        };
+        Some(self.recorder.describe_finish(time?, network))
     }
 
     /// Starts the listeners and connections of this run of the agent, once the flows are known.

@@ -1,6 +1,8 @@
 //! Turns one node's events into history records, and times its recovery from faults.
 
+use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -8,10 +10,15 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use ceview_agent::hooks::{NodeEvent as AgentEvent, Observer};
 use ceview_checker::{Event, Head, HistoryWriter, NodeEvent, Timestamp};
 use ceview_model::control::ResyncReason;
-use ceview_model::{NodeRecord, WireguardKey};
+use ceview_model::{NodeRecord, Operation, WireguardKey};
 use parking_lot::Mutex;
 
+use super::messages::{Milestone, NodeFinish};
+use crate::network::Network;
 use crate::plan::Scope;
+
+/// A rule change is measured before a node has applied this many later ones.
+const MAX_RULE_TIME_COUNT: usize = 16;
 
 /// A measurement in progress.
 #[derive(Clone)]
@@ -43,12 +50,27 @@ struct State {
     /// That of the last session.
     proxy: Option<SocketAddr>,
     has_used_proxy: bool,
+    connected_at: Timestamp,
+    enrolled_at: Option<Timestamp>,
+    /// The latest generations that edited the rules or came in a snapshot, and when they were applied.
+    rule_times: VecDeque<(RangeInclusive<u64>, Timestamp)>,
+    key_switched_at: Option<Timestamp>,
+    address_switched_at: Option<Timestamp>,
     move_count: u64,
     addresses: Option<NodeEvent>,
     keys: Option<NodeEvent>,
     reconnect: Option<Stopwatch>,
     /// With the generation that the node has to reach.
     recovery: Option<(Stopwatch, u64)>,
+}
+
+impl State {
+    fn record_rules(&mut self, generations: RangeInclusive<u64>, now: Timestamp) {
+        if self.rule_times.len() == MAX_RULE_TIME_COUNT {
+            self.rule_times.pop_front();
+        }
+        self.rule_times.push_back((generations, now));
+    }
 }
 
 impl Recorder {
@@ -80,6 +102,32 @@ impl Recorder {
     pub fn get_proxy(&self) -> Option<u32> {
         let state = self.state.lock();
         Some(Scope::decode_address(state.proxy.filter(|_| state.is_connected)?)?.1)
+    }
+
+    /// Returns when the node reached `milestone`, unless that depends on its flows.
+    pub fn find_time_of(&self, milestone: Milestone) -> Option<Timestamp> {
+        let state = self.state.lock();
+        match milestone {
+            Milestone::Enrolled => state.enrolled_at,
+            Milestone::FirstContact => None,
+            Milestone::Rules { generation } => {
+                state.rule_times.iter().find(|it| it.0.contains(&generation)).map(|it| it.1)
+            }
+            Milestone::KeySwitch => state.key_switched_at,
+            Milestone::AddressSwitch => state.address_switched_at,
+        }
+    }
+
+    pub fn describe_finish(&self, time: Timestamp, network: &Network) -> NodeFinish {
+        let state = self.state.lock();
+        let controller = state.controller.and_then(|address| network.find_controller(address));
+        NodeFinish {
+            node: self.node,
+            time,
+            connected_at: state.connected_at,
+            controller: controller.map(|index| index as u8),
+            is_proxied: state.proxy.is_some(),
+        }
     }
 
     pub fn has_used_proxy(&self) -> bool {
@@ -139,11 +187,16 @@ impl Recorder {
     /// Records the node's addresses and keys if they differ from the last recorded ones.
     fn record_local(&self, state: &mut State, now: Timestamp, local: &NodeRecord) {
         let (active, standby) = (local.addresses.active(), local.addresses.iter().nth(1));
-        self.active_address.store(active.into(), Relaxed);
+        if self.active_address.swap(active.into(), Relaxed) != active.to_bits() {
+            state.address_switched_at = Some(now);
+        }
         let addresses = NodeEvent::Addresses { active, standby };
         let shorten = |key: WireguardKey| take_prefix(&key.0);
         let (active, standby) =
             (shorten(local.keys.active()), local.keys.iter().nth(1).map(shorten));
+        if !matches!(state.keys, Some(NodeEvent::Keys { active: old, .. }) if old == active) {
+            state.key_switched_at = Some(now);
+        }
         let keys = NodeEvent::Keys { active, standby };
         for (recorded, event) in [(&mut state.addresses, addresses), (&mut state.keys, keys)] {
             if recorded.as_ref() != Some(&event) {
@@ -167,6 +220,12 @@ impl Observer for Recorder {
             AgentEvent::Applied { update, view, change } => {
                 let (from, to) = (convert_head(update.from), convert_head(update.to));
                 self.record(now, NodeEvent::Applied { from, to });
+                for (generation, delta) in update.deltas.iter().filter(|_| change.has_rule_changes)
+                {
+                    if delta.iter().any(|it| matches!(it, Operation::EditRules(_))) {
+                        state.record_rules(generation.0..=generation.0, now);
+                    }
+                }
                 let mut edited = change.previous_records.values().flatten();
                 if edited.any(|old| {
                     view.get_record(old.id).is_none_or(|new| new.addresses != old.addresses)
@@ -181,6 +240,7 @@ impl Observer for Recorder {
             AgentEvent::SnapshotApplied { view } => {
                 let head = convert_head(view.head);
                 self.record(now, NodeEvent::Snapshot { head, incarnation: state.incarnation });
+                state.record_rules(state.generation + 1..=head.generation, now);
                 // A snapshot can skip two renumbers that lead back to the same address.
                 state.addresses = None;
                 self.record_local(state, now, &view.local);
@@ -192,11 +252,12 @@ impl Observer for Recorder {
                 self.record(now, NodeEvent::Acked { generation: head.generation.0 })
             }
             AgentEvent::Forwarding(result) => {
+                state.enrolled_at = state.enrolled_at.or(result.is_ok().then_some(now));
                 self.record(now, NodeEvent::Forwarding(result.is_ok()))
             }
             AgentEvent::ResyncRequired(ResyncReason::CutOff) => self.record(now, NodeEvent::CutOff),
             AgentEvent::Connected { controller, proxy, incarnation } => {
-                state.proxy = proxy;
+                (state.proxy, state.connected_at) = (proxy, now);
                 state.has_used_proxy |= proxy.is_some();
                 let previous = state.controller.replace(controller);
                 state.move_count += u64::from(previous.is_some_and(|it| it != controller));

@@ -2,9 +2,9 @@
 //! slot is its sequence number, so lost, repeated or altered bytes are all detected.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -36,16 +36,16 @@ pub struct StreamNode {
 
 pub struct StreamFlow {
     pub outgoing: OutgoingFlow,
-    is_answered: AtomicBool,
+    pub first_reply_at: OnceLock<Timestamp>,
 }
 
 impl StreamFlow {
     pub fn new(outgoing: OutgoingFlow) -> Self {
-        Self { outgoing, is_answered: AtomicBool::new(false) }
+        Self { outgoing, first_reply_at: OnceLock::new() }
     }
 
-    pub fn is_unanswered(&self) -> bool {
-        self.outgoing.is_awaited && !self.is_answered.load(Relaxed)
+    fn record_reply(&self) {
+        self.first_reply_at.get_or_init(Timestamp::now);
     }
 }
 
@@ -123,7 +123,7 @@ async fn open_short_connections(node: Arc<StreamNode>, sockets: Sockets, flow: A
     while !node.is_traffic_stopped.load(Relaxed) {
         ticks.tick().await;
         match timeout(CONNECT_TIMEOUT, exchange_probe()).await {
-            Ok(Ok(())) => flow.is_answered.store(true, Relaxed),
+            Ok(Ok(())) => flow.record_reply(),
             Ok(Err(error)) => {
                 tracing::debug!(flow = plan.id, %error, "a short connection failed");
                 node.history.record(Event::StreamReset { flow: plan.id });
@@ -159,7 +159,7 @@ async fn exchange_probes(node: &StreamNode, stream: TcpStream, flow: &StreamFlow
             if let Err(error) = receive_probe(node, &mut reader, sequence).await {
                 return error;
             }
-            flow.is_answered.store(true, Relaxed);
+            flow.record_reply();
             sequence += 1;
         }
     };

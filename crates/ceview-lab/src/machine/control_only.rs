@@ -52,6 +52,7 @@ pub fn build_setup(
         source_address,
         advertised_address: source_address.unwrap_or(machine_address.into()),
         has_slow_heartbeats: options.slow_heartbeats,
+        has_low_priority: options.low_priority,
         underlay,
         controllers: token.controllers,
         trust_anchors: token.trust_anchors,

@@ -1,18 +1,16 @@
 //! The controller processes of one machine.
 
 use std::collections::BTreeMap;
-use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use rustix::process::Signal;
 use tokio::process::Child;
 use tokio::sync::Mutex;
 
 use super::cores::CoreAssignment;
 use super::messages::{ControllerOperation, MachineReply};
+use super::server_process::{ServerProcess, spawn_logged};
 use crate::controller_launcher::ControllerLauncher;
 use crate::plan::Plan;
 use crate::process;
@@ -22,48 +20,7 @@ pub struct Controllers {
     pub launcher: ControllerLauncher,
     log_directory: PathBuf,
     /// Has an entry for each controller of this machine.
-    pub processes: BTreeMap<usize, Mutex<ControllerProcess>>,
-}
-
-#[derive(Default)]
-pub struct ControllerProcess {
-    /// `None` while the lab has it stopped.
-    child: Option<Child>,
-    is_paused: bool,
-}
-
-impl ControllerProcess {
-    fn get_pid(&self) -> Option<u32> {
-        self.child.as_ref()?.id()
-    }
-
-    fn send_signal(&self, signal: Signal) -> Result<()> {
-        self.get_pid().map_or(Ok(()), |pid| process::send_signal(pid, signal))
-    }
-
-    fn set_paused(&mut self, is_paused: bool) -> Result<()> {
-        self.is_paused = is_paused;
-        self.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })?;
-        self.get_pid().filter(|_| is_paused).map_or(Ok(()), process::wait_until_suspended)
-    }
-
-    /// The files of a suspended process are what a crash would leave. A pause fault goes on.
-    fn run_while_paused(&mut self, action: impl FnOnce() -> Result<()>) -> Result<()> {
-        let was_paused = self.is_paused;
-        let result = self.set_paused(true).and_then(|()| action());
-        self.set_paused(was_paused).and(result)
-    }
-
-    /// Returns the exit status if the process ended in another way than it was asked to.
-    async fn stop(&mut self, is_clean: bool) -> Result<Option<ExitStatus>> {
-        let signal = if is_clean { Signal::TERM } else { Signal::KILL };
-        self.send_signal(signal)?;
-        let Some(mut child) = std::mem::take(self).child else { return Ok(None) };
-        let status = child.wait().await?;
-        // A process that has only just started has no handler for SIGTERM yet.
-        let is_expected = is_clean && status.success() || status.signal() == Some(signal.as_raw());
-        Ok((!is_expected).then_some(status))
-    }
+    pub processes: BTreeMap<usize, Mutex<ServerProcess>>,
 }
 
 impl Controllers {
@@ -153,10 +110,8 @@ impl Controllers {
         self.processes.keys().map(count).sum()
     }
 
-    /// The log goes through a pipe, so that a full-disk fault does not affect it.
     async fn spawn(&self, index: usize) -> Result<Child> {
         let mut command = process::build_child_command(&self.launcher.build_run_argv(index)?);
-        command.stdout(Stdio::null()).stderr(Stdio::piped());
         if self.plan.scenario.controller_packets_per_second.is_some() {
             command.env("CEVIEW_PACE_LOOPBACK", "1");
         }
@@ -164,15 +119,7 @@ impl Controllers {
         if let Some(cores) = CoreAssignment::compute(&self.plan, machine)? {
             process::confine_to_cores(&mut command, &cores.by_controller[&index]);
         }
-        let mut child = process::spawn_child(command).await?;
-        let mut log = tokio::fs::File::options()
-            .create(true)
-            .append(true)
-            .open(self.get_log_path(index))
-            .await?;
-        let mut stderr = child.stderr.take().context("the controller has no stderr")?;
-        tokio::spawn(async move { tokio::io::copy(&mut stderr, &mut log).await });
-        Ok(child)
+        spawn_logged(command, &self.get_log_path(index)).await
     }
 
     fn get_log_path(&self, index: usize) -> PathBuf {

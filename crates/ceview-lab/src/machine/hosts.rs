@@ -310,7 +310,7 @@ impl Hosts {
                 behavior: fault.behavior.context("the fault has no behavior")?,
                 latency: fault.latency.unwrap_or_default(),
             },
-            FaultKind::Pause | FaultKind::Restore | FaultKind::External => {
+            FaultKind::Pause | FaultKind::Restore | FaultKind::External | FaultKind::Remove => {
                 bail!("a host cannot inject kind={}", fault.kind)
             }
         })

@@ -60,38 +60,65 @@ pub fn count_connections(address: SocketAddr, is_ipv6: bool) -> Result<u64> {
 /// Returns what the interface with `address` has sent or dropped since it was created. The
 /// counters of TCP itself would also include loopback, and a tunnel that carries the interface.
 pub fn read_sent_packets(address: IpAddr) -> Result<PacketCounts> {
-    let has_address = |interface: &InterfaceAddress| {
-        let ipv4 = interface.address.as_ref().and_then(|it| it.as_sockaddr_in());
-        ipv4.is_some_and(|it| it.ip() == address)
-    };
-    let name = getifaddrs()?.find(has_address).map(|interface| interface.interface_name);
-    let name = name.with_context(|| format!("no interface has address={address}"))?;
     let [devices, snmp] = ["/proc/net/dev", "/proc/net/snmp"].map(std::fs::read_to_string);
-    parse_sent_packets(&name, &devices?, &snmp?)
+    parse_sent_packets(&find_interface(address)?, &devices?, &snmp?)
 }
 
-/// `snmp_text` has a line of names and a line of values for each protocol.
+/// Returns the name of the interface that has `address`.
+pub fn find_interface(address: IpAddr) -> Result<String> {
+    let has_address = |interface: &InterfaceAddress| {
+        let ipv4 = interface.address.as_ref().and_then(|it| it.as_sockaddr_in());
+        ipv4.is_some_and(|it| it.ip() == address || it.ip().is_loopback() && address.is_loopback())
+    };
+    let name = getifaddrs()?.find(has_address).map(|interface| interface.interface_name);
+    name.with_context(|| format!("no interface has address={address}"))
+}
+
 fn parse_sent_packets(
     interface_name: &str,
     devices_text: &str,
     snmp_text: &str,
 ) -> Result<PacketCounts> {
-    let mut rows = snmp_text.lines().filter_map(|line| line.strip_prefix("Udp:"));
-    let index = rows.next().and_then(|names| names.split(' ').position(|it| it == "OutDatagrams"));
-    let udp = index.and_then(|index| rows.next()?.split(' ').nth(index)?.parse::<u64>().ok());
-    let udp = udp.context("/proc/net/snmp has no counter Udp:OutDatagrams")?;
+    let udp = parse_snmp_counter(snmp_text, "Udp:", "OutDatagrams")?;
+    let sent = parse_device_counters(interface_name, devices_text)?.sent;
+    Ok(PacketCounts { tcp: (sent.packet_count + sent.drop_count).saturating_sub(udp), udp })
+}
 
+/// `snmp_text` has a line of names and a line of values for each protocol, which start with `prefix`.
+pub fn parse_snmp_counter(snmp_text: &str, prefix: &str, name: &str) -> Result<u64> {
+    let mut rows = snmp_text.lines().filter_map(|line| line.strip_prefix(prefix));
+    let index = rows.next().and_then(|names| names.split(' ').position(|it| it == name));
+    let value = index.and_then(|index| rows.next()?.split(' ').nth(index)?.parse().ok());
+    value.with_context(|| format!("/proc/net/snmp has no counter {prefix}{name}"))
+}
+
+pub struct DeviceCounters {
+    pub received: DirectionCounters,
+    pub sent: DirectionCounters,
+}
+
+pub struct DirectionCounters {
+    pub byte_count: u64,
+    pub packet_count: u64,
+    pub drop_count: u64,
+}
+
+pub fn parse_device_counters(interface_name: &str, devices_text: &str) -> Result<DeviceCounters> {
     let row = devices_text
         .lines()
         .find_map(|it| it.trim().strip_prefix(interface_name)?.strip_prefix(':'));
     let counters = Vec::from_iter(
         row.unwrap_or_default().split_whitespace().map_while(|it| it.parse::<u64>().ok()),
     );
-    // Eight counters for receiving come first, and then the bytes that were sent.
-    let Some(&[sent_count, _, dropped_count]) = counters.get(9..12) else {
+    let [received, sent] = counters.as_chunks::<8>().0 else {
         bail!("/proc/net/dev has no counters for interface={interface_name}");
     };
-    Ok(PacketCounts { tcp: (sent_count + dropped_count).saturating_sub(udp), udp })
+    let convert = |&[byte_count, packet_count, _, drop_count, ..]: &[u64; 8]| DirectionCounters {
+        byte_count,
+        packet_count,
+        drop_count,
+    };
+    Ok(DeviceCounters { received: convert(received), sent: convert(sent) })
 }
 
 #[cfg(test)]

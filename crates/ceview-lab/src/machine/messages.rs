@@ -8,7 +8,8 @@ use ceview_api::Config;
 use ceview_checker::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::host::messages::Tally;
+use super::load_sampler::Sample;
+use crate::host::messages::{Milestone, Tally};
 use crate::scenario::{Direction, Links};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +21,7 @@ pub enum MachineRequest {
         base_port: u16,
     },
     Controller(usize, ControllerOperation),
+    Relay(usize, RelayOperation),
     /// Replaces the list of partitioned controllers.
     SetPartitions(Vec<Partition>),
     /// Starts the nodes, each with the token for its tags.
@@ -35,6 +37,9 @@ pub enum MachineRequest {
     ListProxies,
     CountReceivedPackets,
     ReadUsage,
+    ListFinishes(Milestone),
+    /// Returns the kernel's counters at these past times.
+    ReadSamples(Vec<Timestamp>),
     /// Counts the connections to the node listeners of this machine's controllers.
     CountConnections,
     /// Counts what this machine's kernel has sent since the previous such request.
@@ -93,6 +98,19 @@ pub enum ControllerOperation {
     Inspect,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RelayOperation {
+    Start {
+        token: Option<String>,
+    },
+    Stop {
+        is_clean: bool,
+    },
+    SetPaused(bool),
+    /// Waits until the relay has noticed its removal.
+    AwaitExit,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Partition {
     pub controller: usize,
@@ -117,6 +135,11 @@ pub enum MachineReply {
     /// The controller's peak resident bytes, or how it exited without being asked to.
     Inspection(Result<Option<u64>, String>),
     Tally(Tally),
+    Samples {
+        samples: Vec<Sample>,
+        /// The machine's monotonic clock less its Unix time.
+        wall_offset_us: i64,
+    },
     /// Shorter than a full chunk at the end of the file, and `None` after the last file.
     HistoryChunk(Option<Vec<u8>>),
 }

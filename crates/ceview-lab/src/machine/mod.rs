@@ -7,8 +7,11 @@ mod cores;
 mod diagnosis;
 mod hosts;
 mod kernel_counters;
+mod load_sampler;
 pub mod messages;
 mod proxy;
+mod relays;
+mod server_process;
 
 use std::io::{Read, Seek, SeekFrom};
 use std::net::{IpAddr, Ipv4Addr};
@@ -32,6 +35,7 @@ use crate::plan::Plan;
 use crate::scenario::FaultKind;
 use controllers::Controllers;
 use hosts::Hosts;
+use load_sampler::LoadSampler;
 use messages::{ControllerOperation, Identity, MachineReply, MachineRequest, Partition};
 
 pub const HISTORY_CHUNK_LENGTH: u64 = 1 << 20;
@@ -75,15 +79,23 @@ pub fn get_clock_name(machine: usize) -> String {
     format!("machine-{machine}")
 }
 
+/// Returns what converts this machine's Unix microseconds to a `Timestamp`.
+pub fn get_wall_offset_us() -> i64 {
+    Timestamp::now().0 - std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+}
+
 pub struct Machine {
     plan: Arc<Plan>,
     options: MachineOptions,
     /// Set with the network.
     controllers: OnceLock<Controllers>,
     hosts: OnceLock<Hosts>,
+    /// Has an entry for each relay of the run.
+    relays: Vec<tokio::sync::Mutex<server_process::ServerProcess>>,
     partitions: watch::Sender<Vec<Partition>>,
     proxies: parking_lot::Mutex<JoinSet<()>>,
     previous_packet_counts: parking_lot::Mutex<Option<PacketCounts>>,
+    load_sampler: LoadSampler,
     is_dismissed: AtomicBool,
 }
 
@@ -91,7 +103,13 @@ impl Machine {
     pub fn new(plan: Arc<Plan>, options: MachineOptions) -> Result<Arc<Self>> {
         std::fs::create_dir_all(options.get_history_directory())?;
         std::fs::create_dir_all(options.get_log_directory())?;
+        let load_sampler = LoadSampler::default();
+        if plan.has_phase_measurements() {
+            load_sampler.start(options.advertised_address.into());
+        }
         Ok(Arc::new(Self {
+            load_sampler,
+            relays: (0..plan.scenario.relays).map(|_| Default::default()).collect(),
             plan,
             options,
             controllers: OnceLock::new(),
@@ -118,6 +136,9 @@ impl Machine {
         if let Some(hosts) = self.hosts.get() {
             hosts.kill_all().await;
         }
+        for relay in &self.relays {
+            let _ = relay.lock().await.stop(false).await;
+        }
         let Some(controllers) = self.controllers.get() else { return };
         for &index in controllers.processes.keys() {
             let _ = controllers.operate(index, ControllerOperation::Stop { is_clean: false }).await;
@@ -139,6 +160,9 @@ impl Machine {
             MachineRequest::Controller(index, operation) => {
                 self.get_controllers()?.operate(index, operation).await?
             }
+            MachineRequest::Relay(index, operation) => {
+                self.operate_relay(index, operation).await.map(|()| MachineReply::Done)?
+            }
             MachineRequest::ReadHistory { file_index, offset } => {
                 MachineReply::HistoryChunk(self.read_history(file_index, offset)?)
             }
@@ -148,6 +172,10 @@ impl Machine {
                 MachineReply::Tally(Tally { connection_count, ..Tally::default() })
             }
             MachineRequest::CountSentPackets => MachineReply::Tally(self.count_sent_packets()?),
+            MachineRequest::ReadSamples(times) => MachineReply::Samples {
+                samples: self.load_sampler.interpolate_samples(&times).await,
+                wall_offset_us: get_wall_offset_us(),
+            },
             MachineRequest::DiagnoseMachine => {
                 let diagnose = move || diagnosis::diagnose_machine(&self.options);
                 let findings = tokio::task::spawn_blocking(diagnose).await??;
@@ -207,6 +235,7 @@ impl Machine {
             MachineRequest::ListProxies => HostRequest::ListProxies,
             MachineRequest::CountReceivedPackets => HostRequest::CountReceivedPackets,
             MachineRequest::ReadUsage => HostRequest::ReadUsage,
+            MachineRequest::ListFinishes(milestone) => HostRequest::ListFinishes(milestone),
             MachineRequest::StopTraffic => HostRequest::StopTraffic,
             MachineRequest::Finish => HostRequest::Finish,
             request => anyhow::bail!("{request:?} is not for the hosts"),

@@ -27,7 +27,9 @@ pub use flows::Flow;
 pub use lan_address::Scope;
 pub use node::Node;
 pub use placement::{NodeLocations, Placement, partition_nodes};
-pub use rules::{RuleCatalog, render_grant, render_policy};
+pub use rules::{
+    RuleCatalog, render_grant, render_policy, render_selector, render_service, split_site,
+};
 pub use summary::{Summary, count_hub_pairs, list_pairs};
 pub use timeline::{ALL_CHANGES, list_steps};
 pub use uplinks::{Lan, Uplink};
@@ -80,13 +82,17 @@ impl Plan {
             scenario.controllers > 0 && controller_count <= MAX_CONTROLLER_COUNT,
             "use at least 1 controller, and at most {MAX_CONTROLLER_COUNT} with the non-voters"
         );
+        ensure!(
+            scenario.relays <= MAX_CONTROLLER_COUNT,
+            "use at most {MAX_CONTROLLER_COUNT} relays"
+        );
         ensure!(scenario.nodes_per_process > 0, "nodes_per_process must be at least 1");
         ensure!(!scenario.groups.is_empty(), "the scenario has no [[groups]]");
         ensure!(
             (0.0..=4.0).contains(&scenario.sites.skew),
             "the sites' skew is not between 0 and 4"
         );
-        let placement = Placement { machine_count, controller_count };
+        let placement = Placement { machine_count, controller_count, relay_count: scenario.relays };
         let expander = Expander { scenario: &scenario, seed, scale, placement, first_site: 0 };
         let fleet = Fleet::expand(&expander)?;
         let control_only = scenario.control_only.map(|options| {
@@ -147,6 +153,11 @@ impl Plan {
     /// Counts the full agents and the control-only nodes.
     pub fn count_nodes(&self) -> usize {
         self.iter_fleets().map(|fleet| fleet.nodes.len()).sum()
+    }
+
+    /// Returns whether the run is large enough to measure where the time of each phase goes.
+    pub(crate) fn has_phase_measurements(&self) -> bool {
+        self.placement.machine_count > 1 || self.fleet.nodes.len() >= 1000
     }
 
     /// Iterates over the full agents' fleet and that of the control-only nodes.

@@ -6,13 +6,15 @@ use serde::{Deserialize, Serialize};
 
 use super::Node;
 
-/// Machine 0 coordinates, the next ones run one controller each, and the others run the nodes.
-/// With fewer machines than that, controllers and nodes share all of them.
+/// Machine 0 coordinates, the next ones run one controller each, the last ones run one dedicated relay
+/// each, and the others run the nodes. With fewer machines than that, the relays share theirs with nodes,
+/// and then the controllers do too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     pub machine_count: usize,
     /// Voters and non-voters.
     pub controller_count: usize,
+    pub relay_count: usize,
 }
 
 impl Placement {
@@ -20,14 +22,20 @@ impl Placement {
         (controller + 1) % self.machine_count
     }
 
+    /// Relays take the last machines, so that they do not fail with a controller's.
+    pub fn locate_relay(self, relay: usize) -> usize {
+        self.machine_count - 1 - relay % self.machine_count
+    }
+
     /// Returns whether the coordinator and each controller have a machine without nodes.
     pub fn has_reserved_machines(self) -> bool {
         self.machine_count > self.controller_count + 1
     }
 
-    fn get_node_machines(self) -> Range<usize> {
+    pub fn get_node_machines(self) -> Range<usize> {
         let first = if self.has_reserved_machines() { self.controller_count + 1 } else { 0 };
-        first..self.machine_count
+        let has_relay_machines = self.machine_count > self.controller_count + 1 + self.relay_count;
+        first..self.machine_count - if has_relay_machines { self.relay_count } else { 0 }
     }
 }
 
@@ -44,6 +52,7 @@ impl NodeLocations {
         let machines = placement.get_node_machines();
         let mut nodes_by_machine = vec![Vec::new(); machines.start];
         nodes_by_machine.extend(partition_nodes(nodes, 0..nodes.len() as u32, machines.len()));
+        nodes_by_machine.resize(placement.machine_count, Vec::new());
         let mut machine_by_node = vec![0; nodes.len()];
         for (machine, members) in (0..).zip(&nodes_by_machine) {
             members.iter().for_each(|&node| machine_by_node[node as usize] = machine);
@@ -89,4 +98,17 @@ pub fn partition_nodes(
         part
     };
     (0..part_count).map(build_part).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relays_share_machines_with_nodes_only_if_machines_are_scarce() {
+        let get_node_machines = |machine_count| {
+            Placement { machine_count, controller_count: 3, relay_count: 2 }.get_node_machines()
+        };
+        assert_eq!([4, 6, 7, 10].map(get_node_machines), [0..4, 4..6, 4..5, 4..8]);
+    }
 }

@@ -54,7 +54,7 @@ fn render_test(grant: &Grant, has_denied_port: bool) -> Option<String> {
     else {
         return None;
     };
-    let protocol = match service.protocol? {
+    let protocol = match service.protocol.filter(|_| !grant.is_same_site())? {
         Protocol::Tcp => "tcp",
         Protocol::Udp => "udp",
         Protocol::Icmp => return None,

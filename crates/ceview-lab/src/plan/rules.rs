@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::{Fleet, Flow, fill_template};
 use crate::scenario::RuleTemplate;
+use ceview_checker::SITE_PREFIX;
 
 const MAX_GRANT_COUNT: usize = 1_000_000;
 
@@ -119,7 +120,10 @@ impl RuleCatalog {
             self.parts.push(part.transpose()?);
             self.grants.push(Grant {
                 sources: parse_selectors(&template.src)?,
-                destinations: parse_selectors(&template.dst)?,
+                destinations: parse_selectors(&template.dst)?
+                    .into_iter()
+                    .chain(template.same_site.then_some(Selector::SameSite))
+                    .collect(),
                 services: template
                     .ip
                     .iter()
@@ -138,9 +142,11 @@ fn parse_selector(text: &str, fleet: &Fleet) -> Result<Selector> {
     Ok(match text.parse::<Ipv4Net>() {
         Ok(network) => Selector::Network(network.trunc()),
         Err(_) if text == "*" => Selector::Any,
-        Err(_) if text.starts_with("tag:") => Selector::Tag(text.into()),
+        Err(_) if text.starts_with("tag:") || text.starts_with(SITE_PREFIX) => {
+            Selector::Tag(text.into())
+        }
         Err(_) if fleet.find_node(text).is_ok() => Selector::Name(text.into()),
-        Err(_) => bail!("{text:?} is not *, a tag, a node's name or a CIDR"),
+        Err(_) => bail!("{text:?} is not *, a tag, a site, a node's name or a CIDR"),
     })
 }
 
@@ -178,6 +184,7 @@ pub fn render_policy(policy: &Policy, node_tags: &BTreeSet<String>, tests: &[Str
         }
         text += &render_grant(grant);
     }
+    tags.retain(|tag| !tag.starts_with(SITE_PREFIX));
     if !tests.is_empty() {
         text += "  ],\n  \"tests\": [\n";
         text.extend(tests.iter().map(|test| format!("    {test},\n")));
@@ -188,21 +195,33 @@ pub fn render_policy(policy: &Policy, node_tags: &BTreeSet<String>, tests: &[Str
 }
 
 pub fn render_grant(grant: &Grant) -> String {
-    let render = |selectors: &[Selector]| Vec::from_iter(selectors.iter().map(render_selector));
+    let render =
+        |selectors: &[Selector]| Vec::from_iter(selectors.iter().filter_map(render_selector));
     let services = Vec::from_iter(grant.services.iter().map(render_service));
     let (sources, destinations) = (render(&grant.sources), render(&grant.destinations));
-    format!("    {},\n", json!({"src": sources, "dst": destinations, "ip": services}))
+    let mut entry = json!({"src": sources, "dst": destinations, "ip": services});
+    if grant.is_same_site() {
+        entry["same"] = "site".into();
+    }
+    format!("    {entry},\n")
 }
 
-fn render_selector(selector: &Selector) -> String {
-    match selector {
+/// Separates the site of a node from the tags of a scenario.
+pub fn split_site(tags: &[String]) -> (Vec<String>, Option<String>) {
+    let others = tags.iter().filter(|tag| !tag.starts_with(SITE_PREFIX));
+    (others.cloned().collect(), ceview_checker::find_site(tags).map(String::from))
+}
+
+pub fn render_selector(selector: &Selector) -> Option<String> {
+    Some(match selector {
+        Selector::SameSite => return None,
         Selector::Any => "*".into(),
         Selector::Tag(text) | Selector::Name(text) => text.clone(),
         Selector::Network(network) => network.to_string(),
-    }
+    })
 }
 
-fn render_service(service: &Service) -> String {
+pub fn render_service(service: &Service) -> String {
     let protocol = match service.protocol {
         None => return "*".into(),
         Some(Protocol::Icmp) => "icmp",

@@ -161,8 +161,10 @@ impl Validator<'_> {
                 bail!("give tag or node, not both")
             }
             Action::RotateKeys { node: Some(node), .. } => self.fleet.find_node(node).map(drop),
+            Action::GrantAccess { rule, .. } => self.rules.validate_edit(rule),
             Action::Revoke(nodes) | Action::ConfirmDown(nodes) => self.validate_selection(nodes),
             Action::Advance { change: name, .. }
+            | Action::Revert { change: name, .. }
             | Action::Abort(name)
             | Action::ApproveRetire(name)
             | Action::ApproveCutOff(name) => self.validate_change_name(name),
@@ -188,6 +190,25 @@ impl Validator<'_> {
             let restores = self.scenario.faults.iter().filter(|other| other.kind == Restore);
             ensure!(restores.count() == 1, "a scenario has at most one restore");
         }
+        if let Some(relays) = &fault.relays {
+            let is_supported =
+                matches!(kind, FaultKind::Kill | FaultKind::Stop | Pause | FaultKind::Remove);
+            ensure!(
+                is_supported
+                    && fault.disk == Disk::Current
+                    && fault.controllers.is_none()
+                    && fault.nodes.is_none(),
+                "a fault of relays is kill, stop, pause or remove, and takes no disk or other target"
+            );
+            let count = self.scenario.relays;
+            let is_valid = !relays.is_empty() && relays.iter().all(|&index| index < count);
+            ensure!(
+                is_valid,
+                "`relays` needs indexes below {count}, the scenario's count of relays"
+            );
+            return Ok(());
+        }
+        ensure!(kind != FaultKind::Remove, "kind=remove applies only to relays");
         match (&fault.controllers, &fault.nodes) {
             (Some(targets), None) => {
                 ensure!(
@@ -222,6 +243,25 @@ impl Validator<'_> {
 
     fn validate_expectation(&self, expectation: &Expectation) -> Result<()> {
         self.validate_trigger(&expectation.at, false)?;
+        ensure!(
+            expectation.held_parts.is_some() == expectation.max_delay.is_some(),
+            "give held_parts and max_delay together"
+        );
+        if let Some(parts) = &expectation.held_parts {
+            let Expectation { change, nodes, state, waits_for, unavailable, .. } = expectation;
+            let has_subject = change.is_some() || nodes.is_some() || *unavailable;
+            ensure!(
+                !has_subject && state.is_empty() && waits_for.is_none(),
+                "held_parts takes only max_delay"
+            );
+            for part in parts.iter() {
+                ensure!(
+                    self.rules.parts.iter().flatten().any(|it| it == part),
+                    "no rule has part={part:?}"
+                );
+            }
+            return Ok(());
+        }
         let states = match (&expectation.change, &expectation.nodes, expectation.unavailable) {
             (Some(change), None, false) => {
                 self.validate_change_name(change).map(|()| CHANGE_STATES)?
@@ -232,7 +272,7 @@ impl Validator<'_> {
                 ensure!(is_alone, "unavailable takes neither state nor waits_for");
                 return Ok(());
             }
-            _ => bail!("give one of change, nodes and unavailable"),
+            _ => bail!("give one of change, nodes and unavailable, or held_parts"),
         };
         ensure!(!expectation.state.is_empty(), "give a state: {}", states.join(", "));
         for state in expectation.state.iter() {

@@ -32,6 +32,8 @@ pub struct Scenario {
     pub range: Ipv4Net,
     pub controllers: usize,
     pub non_voters: usize,
+    /// The number of dedicated relays.
+    pub relays: usize,
     /// Confines each controller to this many cores.
     pub controller_cores: Option<NonZeroUsize>,
     /// The round trip between two regions is the difference of their entries.
@@ -80,6 +82,7 @@ impl Default for Scenario {
             range: Ipv4Net::new_assert([10, 10, 0, 0].into(), 16),
             controllers: 3,
             non_voters: 0,
+            relays: 0,
             controller_cores: None,
             regions: Vec::new(),
             controller_packets_per_second: None,
@@ -183,6 +186,12 @@ pub struct ControlOnly {
     /// (`journal/control-plane-baseline.md`).
     #[serde(default)]
     pub slow_heartbeats: bool,
+    /// These nodes run only on CPUs that the controllers and the full agents leave idle, as if those had
+    /// machines of their own. It is off by default because other work on the machine can then starve
+    /// them. Turn it on to read the full agents' latency on an idle machine
+    /// (`journal/pipelined-fan-out.md`).
+    #[serde(default)]
+    pub low_priority: bool,
 }
 
 fn get_default_confirm_delay() -> Duration {
@@ -347,6 +356,9 @@ pub struct RuleTemplate {
     pub ip: OneOrMany<String>,
     #[serde(default)]
     pub per_site: bool,
+    /// Adds `"same": "site"`. A node has a site if one of its tags is `site:NAME`.
+    #[serde(default)]
+    pub same_site: bool,
     #[serde(default = "get_one")]
     pub repeat: usize,
     /// Whether the first policy contains the rule.

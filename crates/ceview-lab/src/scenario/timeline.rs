@@ -70,6 +70,18 @@ pub enum Action {
         #[serde(default)]
         tags: OneOrMany<String>,
     },
+    /// Takes nodes of a staged rule change back, as `advance` selects them.
+    Revert {
+        change: String,
+        #[serde(default)]
+        tags: OneOrMany<String>,
+    },
+    /// Allows the flows of a rule for a time, beside the policy.
+    GrantAccess {
+        rule: String,
+        #[serde(rename = "for", with = "ceview_api::duration")]
+        duration: Duration,
+    },
     Settings(Settings),
     Revoke(Selection),
     ConfirmDown(Selection),
@@ -92,6 +104,8 @@ pub struct PolicyEdit {
     pub operator: Option<String>,
     /// The default is the mesh-wide setting.
     pub overlap: Option<bool>,
+    /// Keeps each destination on the old rules until `advance` selects it.
+    pub staged: bool,
     #[serde(with = "ceview_api::duration")]
     pub deadline: Option<Duration>,
 }
@@ -103,13 +117,14 @@ pub struct Retag {
     pub tags: Vec<String>,
 }
 
-/// A fault of `controllers` or of `nodes`. Without `for` or `until` it lasts to the end of the run.
+/// A fault of `controllers`, `relays` or `nodes`. Without `for` or `until` it lasts to the end of the run.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
     pub name: String,
     pub kind: FaultKind,
     pub controllers: Option<OneOrMany<ControllerTarget>>,
+    pub relays: Option<OneOrMany<usize>>,
     pub nodes: Option<Selection>,
     /// Keeps this fraction of those `nodes` that carry other nodes' sessions when the fault starts.
     pub proxy_fraction: Option<f64>,
@@ -185,6 +200,8 @@ pub enum FaultKind {
     External,
     /// The nodes mistreat the sessions that they carry, and work otherwise.
     HostileProxy,
+    /// The operator removes the relays, and adds them again at the end.
+    Remove,
 }
 
 /// What a hostile proxy does to the bytes for its nodes.
@@ -286,6 +303,10 @@ pub struct Expectation {
     pub state: OneOrMany<String>,
     /// The change names each of these nodes as one that it waits for.
     pub waits_for: Option<Selection>,
+    /// Some rule change of these parts has stayed open for longer than `max_delay`, and none of another part.
+    pub held_parts: Option<OneOrMany<String>>,
+    #[serde(default, with = "ceview_api::duration")]
+    pub max_delay: Option<Duration>,
     /// The cluster refuses a linearizable read.
     #[serde(default)]
     pub unavailable: bool,

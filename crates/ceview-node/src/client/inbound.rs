@@ -81,7 +81,9 @@ impl ControlClient {
             (Phase::Disconnected, _) => return Err(ClientError::UnexpectedMessage),
             (_, Message::Reject(rejection)) => {
                 match rejection {
-                    Rejection::Revoked => self.discard_lease(StopReason::Revoked),
+                    Rejection::Revoked | Rejection::EphemeralEnded => {
+                        self.discard_lease(StopReason::Revoked)
+                    }
                     Rejection::LostEnrollment => {
                         self.discard_lease(StopReason::NoLease);
                         self.raise_min_epoch(self.view().map_or(0, |view| view.head.epoch + 1));
@@ -205,6 +207,7 @@ impl ControlClient {
                 _,
                 Message::Heartbeat
                 | Message::QueryUsage(_)
+                | Message::QueryDiagnostics(_)
                 | Message::Redirect { .. }
                 | Message::Detached
                 | Message::Queued
@@ -252,6 +255,11 @@ impl ControlClient {
     fn apply_update(&mut self, update: Update) -> Result<ClientEvent, ClientError> {
         let view = &mut self.state.as_mut().ok_or(ClientError::UnexpectedMessage)?.view;
         let change = view.apply_update(&update).map_err(ClientError::InvalidUpdate)?;
+        if change.has_access_edits {
+            // Release 0.4.0 skips the grants in a checkpoint, but could not read them in the log.
+            self.persistence.request_checkpoint();
+            self.access_timer = None;
+        }
         if update.to != update.from {
             self.persistence.append_record(LogRecord::Update(update.clone()), view);
         }
@@ -286,6 +294,7 @@ impl ControlClient {
                 Some(Checkpoint { view: snapshot, endpoints_version: 0, handshake_unix_ms: 0 });
             ViewChange::for_snapshot(previous_records)
         };
+        self.access_timer = None;
         self.persistence.request_checkpoint();
         // Delays the acknowledgement until the write, so that a crash needs no second snapshot.
         self.persistence.mark_header_dirty();

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, ProxyCandidate};
+use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 
@@ -11,49 +12,78 @@ use super::DialTarget;
 use super::liveness::PROXY_TIMEOUT;
 use super::proxies::list_staggered_targets;
 
-/// How long a node without a view dials only these. They may be enrolling at the same time, and
-/// nothing waits for the node yet.
+/// A node without a view dials only these until none has accepted a connection for this long. They
+/// may be enrolling at the same time, and nothing waits for the node yet.
 const ENROLLMENT_TIMEOUT: Duration = Duration::from_secs(20);
+/// Proxies that accept connections get between this and twice this, because the node may be in a
+/// controller's queue. A direct dial would lose that position, and add to the load.
+const ENROLLMENT_QUEUE_TIMEOUT: Duration = Duration::from_secs(90);
 /// Stands for the ID of a proxy that no offer has named.
 const UNKNOWN_ID: NodeId = NodeId(u32::MAX);
 
 #[derive(Default)]
+enum Phase {
+    #[default]
+    Unstarted,
+    /// Ends at `ends_at`, which an accepted connection moves towards `limit`.
+    Enrolling { ends_at: Instant, limit: Instant },
+    /// The node dials these only after a direct dial has failed.
+    Fallback,
+}
+
+#[derive(Default)]
 pub(super) struct FirstProxies {
     addresses: Vec<String>,
-    /// Set by the first dial.
-    deadline: Option<Instant>,
+    phase: Phase,
 }
 
 impl FirstProxies {
     pub fn new(addresses: Vec<String>) -> Self {
-        Self { addresses, deadline: None }
+        Self { addresses, phase: Phase::Unstarted }
     }
 
-    /// Returns the targets of the next dial and its deadline, unless that has passed. An enrolled
-    /// node makes only one such dial.
+    /// Returns the targets of the next dial and its deadline, unless the dial is to be a direct one.
+    /// `proxy_deadline` is set after a direct dial has failed.
     pub fn poll_dial(
         &mut self,
         is_enrolled: bool,
+        proxy_deadline: Option<Instant>,
         random: &mut Xoshiro256PlusPlus,
         now: Instant,
     ) -> Option<(Vec<DialTarget>, Instant)> {
-        let timeout = if is_enrolled { PROXY_TIMEOUT } else { ENROLLMENT_TIMEOUT };
-        let deadline = *self.deadline.get_or_insert(now + timeout);
-        self.addresses.shuffle(random);
-        let targets = list_staggered_targets(self.addresses.iter().cloned());
-        if is_enrolled || now >= deadline {
-            self.addresses = Vec::new();
+        if self.is_empty() {
+            return None;
         }
-        (now < deadline && !targets.is_empty()).then_some((targets, deadline))
+        let (phase, deadline) = match std::mem::take(&mut self.phase) {
+            Phase::Unstarted if is_enrolled => (Phase::Fallback, Some(now + PROXY_TIMEOUT)),
+            Phase::Unstarted => {
+                let limit = now + ENROLLMENT_QUEUE_TIMEOUT.mul_f64(random.random_range(1.0..2.0));
+                (Phase::Enrolling { ends_at: now + ENROLLMENT_TIMEOUT, limit }, Some(limit))
+            }
+            phase @ Phase::Enrolling { ends_at, limit } if now < ends_at && !is_enrolled => {
+                (phase, Some(limit))
+            }
+            Phase::Enrolling { .. } | Phase::Fallback => (Phase::Fallback, proxy_deadline),
+        };
+        self.phase = phase;
+        self.addresses.shuffle(random);
+        Some((list_staggered_targets(self.addresses.iter().cloned()), deadline?))
     }
 
-    /// Returns whether the next dial can be one of these.
-    pub fn is_active(&self) -> bool {
-        !self.addresses.is_empty()
+    /// Records the end of a connection that one of these had accepted.
+    pub fn record_accepted_connection(&mut self, now: Instant) {
+        if let Phase::Enrolling { ends_at, limit } = &mut self.phase {
+            *ends_at = (now + ENROLLMENT_TIMEOUT).min(*limit);
+        }
     }
 
-    pub fn clear(&mut self) {
-        self.addresses = Vec::new();
+    /// Returns whether the node dials only these.
+    pub fn is_enrolling(&self) -> bool {
+        matches!(self.phase, Phase::Enrolling { .. })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.addresses.is_empty()
     }
 }
 
@@ -70,16 +100,40 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_new_node_dials_them_for_20_s_and_an_enrolled_one_once() {
-        for (is_enrolled, expected_seconds) in [(false, vec![0, 1, 19]), (true, vec![0])] {
+    fn a_new_node_dials_them_for_20_s_or_while_they_accept_and_an_enrolled_one_once() {
+        let test_cases = [
+            (false, false, vec![0, 1, 19]),
+            (false, true, vec![0, 1, 19, 20, 39, 58]),
+            (true, true, vec![0]),
+        ];
+        for (is_enrolled, is_accepted, expected_seconds) in test_cases {
             let mut proxies = FirstProxies::new(vec!["a:1".into(), "b:1".into()]);
             let (start, random) = (Instant::now(), &mut SeedableRng::seed_from_u64(1));
-            let seconds = [0, 1, 19, 20, 21].into_iter().filter(|&second| {
+            let seconds = [0, 1, 19, 20, 39, 58, 78].into_iter().filter(|&second| {
                 let now = start + Duration::from_secs(second);
-                proxies.poll_dial(is_enrolled, random, now).is_some_and(|it| it.0.len() == 2)
+                let dial = proxies.poll_dial(is_enrolled, None, random, now);
+                if is_accepted {
+                    proxies.record_accepted_connection(now);
+                }
+                dial.is_some_and(|it| it.0.len() == 2)
             });
             assert_eq!(Vec::from_iter(seconds), expected_seconds);
-            assert!(!proxies.is_active());
+            assert!(!proxies.is_enrolling());
+            let deadline = start + Duration::from_secs(100);
+            let dial = proxies.poll_dial(is_enrolled, Some(deadline), random, start);
+            assert_eq!(dial.map(|it| it.1), Some(deadline));
         }
+    }
+
+    #[test]
+    fn proxies_that_accept_and_never_serve_hold_a_new_node_for_at_most_three_minutes() {
+        let mut proxies = FirstProxies::new(vec!["a:1".into()]);
+        let (start, random) = (Instant::now(), &mut SeedableRng::seed_from_u64(1));
+        let second_count = (0..1000).take_while(|&second| {
+            let now = start + Duration::from_secs(second);
+            proxies.record_accepted_connection(now);
+            proxies.poll_dial(false, None, random, now).is_some()
+        });
+        assert!((90..=180).contains(&second_count.count()));
     }
 }

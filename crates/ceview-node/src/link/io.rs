@@ -63,6 +63,8 @@ pub struct DialRequest {
     pub cluster: Arc<ClusterInfo>,
     pub keys: KeyPair,
     pub handshake_timeout: Duration,
+    /// The targets are proxies, and the node waits for its turn instead of dialing directly.
+    pub can_wait: bool,
     /// The path may drop full TCP segments without an ICMP error.
     pub needs_minimal_segments: bool,
 }
@@ -92,8 +94,10 @@ pub struct ConnectionInfo {
 pub enum DialFailure {
     /// The name did not resolve, or no packet came back.
     Unreachable,
-    /// The port is closed, or the connection ended during the handshake.
+    /// The port is closed.
     Refused,
+    /// The connection ended during the handshake.
+    Interrupted,
     HandshakeTimeout,
     UntrustedCertificate,
     /// The host's other nodes have too many handshakes in progress with this controller.

@@ -68,6 +68,19 @@ impl ProxySelector {
         entries.map(|entry| entry.candidate).collect()
     }
 
+    pub fn has_candidates(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
+    /// Returns the first time from `earliest` at which [`Self::list_usable`] has a result.
+    pub fn get_usable_time(
+        &self,
+        current: Option<ProxyCandidate>,
+        earliest: Instant,
+    ) -> Option<Instant> {
+        self.iter_better(current).map(|entry| entry.avoided_until).min()?.max(Some(earliest))
+    }
+
     /// Ends the avoidance of the first proxy that has never been at fault, because the controllers
     /// have failed too. When they return, the node then needs no direct connection.
     pub fn excuse_first_proxy(&mut self) {

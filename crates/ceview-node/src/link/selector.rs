@@ -15,6 +15,8 @@ use super::DialTarget;
 const LEAD_TIME: Duration = Duration::from_millis(10);
 /// Each further controller joins the race this much later.
 const FALLBACK_DELAY: Duration = Duration::from_millis(300);
+/// Exceeds the queue of an overloaded interface.
+const LOADED_FALLBACK_DELAY: Duration = Duration::from_millis(1200);
 const MAX_TARGET_COUNT: usize = 5;
 
 #[derive(Default)]
@@ -65,6 +67,12 @@ impl ControllerSelector {
     pub fn prefer_controller(&mut self, address: Option<&String>) {
         self.preferred = address.cloned();
     }
+}
+
+/// Gives each target its time alone, because the loser of a race costs a loaded controller packets.
+pub(super) fn end_race(targets: &mut [DialTarget], was_refused: bool) {
+    let delay = if was_refused { LOADED_FALLBACK_DELAY } else { FALLBACK_DELAY };
+    (0..).zip(targets).for_each(|(index, target)| target.delay = delay * index);
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ceview_model::control::{ControllerMessage, IdentityProof, NodeMessage, Rejection};
 use ceview_model::{ProxyCandidate, ProxyListener, ProxyOffer};
-use ceview_tunnel::relay::Underlay;
+use ceview_tunnel::relay::{DedicatedRelay, Underlay};
 use ceview_tunnel::{DataPlane, Output};
 use smol_str::SmolStr;
 
@@ -93,6 +93,7 @@ impl Node {
             self.resolve_controllers();
         }
         self.data_plane.iter_mut().for_each(DataPlane::cancel_usage_queries);
+        self.diagnostic_reports.clear();
         let mut message = self.client.handle_connect(info.tls_key, prove);
         if let NodeMessage::Hello(hello) = &mut message {
             hello.held_chunks = self.link.transfer.restart();
@@ -112,7 +113,7 @@ impl Node {
         cause: &str,
         now: Now,
     ) {
-        self.link.handle_dial_failure(target_index, failure, cause, now.instant);
+        self.link.handle_dial_failure(&self.client, target_index, failure, cause, now.instant);
         if failure == DialFailure::UntrustedCertificate && self.client.view().is_none() {
             let error = self.link.get_error().unwrap_or(cause).to_owned();
             self.link.actions.push_back(LinkAction::Exit(LinkExit::UntrustedController(error)));
@@ -251,6 +252,7 @@ impl Node {
         });
         let message =
             message.or_else(|| self.poll_proxy_listener()).or_else(|| self.poll_gateway_report());
+        let message = message.or_else(|| self.poll_diagnostic_report());
         let needs_confirmation = match message {
             // An application waits for the answer, which a proxy could hold until the next heartbeat.
             Some(NodeMessage::RequestPeering(_)) => self.link.get_proxy().is_some(),
@@ -280,23 +282,42 @@ impl Node {
         self.request_heartbeat(now);
     }
 
-    /// Answers [`LinkAction::ResolveControllers`] with the addresses of each controller.
+    /// Answers [`LinkAction::ResolveControllers`] with the addresses of each controller, and then of
+    /// each dedicated relay.
     pub fn handle_resolved_controllers(
         &mut self,
-        mut controllers: Vec<Vec<SocketAddr>>,
+        addresses: Vec<Vec<SocketAddr>>,
         now: Now,
         output: &mut Output,
     ) {
+        if self.store_addresses(addresses) {
+            self.update_underlay(now, output);
+        }
+    }
+
+    /// Returns whether any address has changed.
+    fn store_addresses(&mut self, mut controllers: Vec<Vec<SocketAddr>>) -> bool {
+        let cluster = self.client.cluster();
+        // The lookup was for an earlier description.
+        if controllers.len() != cluster.iter_addresses().count() {
+            return false;
+        }
         controllers.iter_mut().for_each(|addresses| addresses.sort_unstable());
+        let relays = cluster.relays.iter().zip(controllers.split_off(cluster.controllers.len()));
+        let relays = Vec::from_iter(relays.map(|(relay, addresses)| {
+            let previous = self.dedicated_relays.iter().find(|it| it.key == relay.key);
+            let previous = previous.filter(|_| addresses.is_empty()).cloned();
+            previous.unwrap_or(DedicatedRelay { key: relay.key, addresses })
+        }));
         // A failed lookup must not take a relay away.
         if controllers.len() == self.controller_addresses.len() {
             let pairs = controllers.iter_mut().zip(&self.controller_addresses);
             pairs.filter(|(new, _)| new.is_empty()).for_each(|(new, old)| new.clone_from(old));
         }
-        if self.controller_addresses != controllers {
-            self.controller_addresses = controllers;
-            self.update_underlay(now, output);
-        }
+        let has_changed =
+            self.controller_addresses != controllers || self.dedicated_relays != relays;
+        (self.controller_addresses, self.dedicated_relays) = (controllers, relays);
+        has_changed
     }
 
     pub fn iter_controller_addresses(&self) -> impl Iterator<Item = SocketAddr> {
@@ -353,8 +374,10 @@ impl Node {
 
     fn resolve_controllers(&mut self) {
         let cluster = self.client.cluster();
+        // The removal of a relay does not wait for a lookup.
+        self.dedicated_relays.retain(|known| cluster.relays.iter().any(|it| it.key == known.key));
         match parse_controllers(cluster) {
-            Some(addresses) => self.controller_addresses = addresses,
+            Some(addresses) => drop(self.store_addresses(addresses)),
             None => self.link.actions.push_back(LinkAction::ResolveControllers(cluster.clone())),
         }
     }
@@ -367,9 +390,10 @@ impl Node {
         let Some((connection, controller)) =
             self.link.get_connection().zip(self.get_controller_address())
         else {
-            let relays = self.controller_addresses.clone();
+            let (relays, dedicated) =
+                (self.controller_addresses.clone(), self.dedicated_relays.clone());
             return self.run_unchecked(now, output, |plane, context| {
-                plane.set_initial_relays(context, &relays, is_metered)
+                plane.set_initial_relays(context, &relays, &dedicated, is_metered)
             });
         };
         let underlay = Underlay {
@@ -381,6 +405,7 @@ impl Node {
             controller,
             relays: self.controller_addresses.clone(),
             regions: self.client.cluster().regions.clone(),
+            dedicated_relays: self.dedicated_relays.clone(),
             is_metered,
         };
         self.run_unchecked(now, output, |plane, context| plane.set_underlay(context, underlay));
@@ -395,7 +420,7 @@ impl Node {
         let ClientError::Rejected(rejection) = error else { return };
         let is_fatal = match rejection {
             Rejection::Enrollment(_) => true,
-            Rejection::LostEnrollment => {
+            Rejection::LostEnrollment | Rejection::EphemeralEnded => {
                 self.link.stop_dialing();
                 true
             }

@@ -162,8 +162,13 @@ mod tests {
     fn build_record(id: u8) -> NodeRecord {
         NodeRecord {
             id: NodeId(id.into()),
-            identity: Identity { name: format!("n{id}").into(), tags: Vec::new(), user: None }
-                .into(),
+            identity: Identity {
+                name: format!("n{id}").into(),
+                tags: Vec::new(),
+                user: None,
+                site: None,
+            }
+            .into(),
             addresses: Addresses::Single([10, 10, 0, id].into()),
             keys: Keys::Single(WireguardKey([id; 32])),
             is_cut_off: false,
@@ -180,6 +185,7 @@ mod tests {
             head: Head::default(),
             local: build_record(0),
             key_request: None,
+            access: Default::default(),
             rules: Default::default(),
             peers: peers.map(|peer| (peer.record.id, peer)).into(),
         };

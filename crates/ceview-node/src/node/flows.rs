@@ -2,7 +2,9 @@
 
 use std::time::Instant;
 
-use ceview_tunnel::{DataPlane, FlowClock, FlowWrite, HostConnections, Output, StoredFlows};
+use ceview_tunnel::{
+    DataPlane, FlowClock, FlowWrite, HostConnections, MirroredFlows, Output, StoredFlows,
+};
 
 use super::Node;
 use crate::suspend::Now;
@@ -42,6 +44,18 @@ impl Node {
         }
     }
 
+    /// See [`DataPlane::export_udp_flows`].
+    pub fn export_udp_flows(&self, now: Instant) -> Option<MirroredFlows> {
+        Some(self.data_plane.as_ref()?.export_udp_flows(self.client.view()?, now))
+    }
+
+    /// See [`DataPlane::import_udp_flows`]. Call it once the node has a view, and before it forwards.
+    pub fn import_udp_flows(&mut self, flows: &MirroredFlows, exported_at: Instant, now: Now) {
+        self.run_unchecked(now, &mut Output::default(), |plane, context| {
+            plane.import_udp_flows(context, flows, exported_at)
+        });
+    }
+
     /// See [`DataPlane::take_flow_write`].
     pub fn take_flow_write(&mut self, clock: FlowClock, now: Instant) -> Option<FlowWrite> {
         self.data_plane.as_mut()?.take_flow_write(self.client.view()?, clock, now)
@@ -52,6 +66,20 @@ impl Node {
         self.run_data_plane(now, output, |plane, context| {
             plane.set_flows_stored(context, is_stored)
         });
+    }
+
+    /// See [`DataPlane::start_usage_export`].
+    pub fn start_usage_export(&mut self, now: Instant) {
+        self.data_plane.iter_mut().for_each(|plane| plane.start_usage_export(now));
+    }
+
+    pub fn poll_usage_export(&mut self) -> Option<ceview_model::UsageReport> {
+        self.data_plane.as_mut()?.poll_usage_export()
+    }
+
+    /// See [`DataPlane::restore_usage`].
+    pub fn restore_usage(&mut self, report: &ceview_model::UsageReport, now: Instant) {
+        self.data_plane.iter_mut().for_each(|plane| plane.restore_usage(report, now));
     }
 
     /// See [`DataPlane::request_flow_snapshot`].

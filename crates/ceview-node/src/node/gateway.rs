@@ -7,9 +7,11 @@ use ceview_model::{GatewayAssignment, GatewayReport};
 
 use super::Node;
 
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct GatewayState {
     report: GatewayReport,
     /// The open connection has carried `report`.
+    #[serde(skip)]
     pub is_sent: bool,
     pub assignment: Option<Arc<GatewayAssignment>>,
 }

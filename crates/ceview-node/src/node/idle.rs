@@ -12,7 +12,7 @@ use super::{Node, Now};
 #[derive(Default)]
 pub(super) struct IdlePeers {
     /// The controllers keep a report until the peering is dropped.
-    reported: BTreeSet<NodeId>,
+    pub reported: BTreeSet<NodeId>,
     /// Those of `reported` whose flows wait for the peering to return.
     suspended: Vec<NodeId>,
 }

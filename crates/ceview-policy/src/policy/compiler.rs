@@ -26,6 +26,7 @@ struct Cache {
     checked: Option<(Arc<Policy>, Arc<NodeClasses>)>,
     full_parse_count: u64,
     full_check_count: u64,
+    classification_count: u64,
 }
 
 impl fmt::Debug for Compiler {
@@ -43,6 +44,11 @@ impl Compiler {
     pub fn count_misses(&self) -> (u64, u64) {
         let cache = self.lock_cache();
         (cache.full_parse_count, cache.full_check_count)
+    }
+
+    /// Returns how often [`Self::check_nodes`] has grouped all nodes into classes.
+    pub fn count_classifications(&self) -> u64 {
+        self.lock_cache().classification_count
     }
 
     /// Returns the result of [`Policy::parse`].
@@ -79,8 +85,15 @@ impl Compiler {
     }
 
     fn is_valid(&self, policy: &Arc<Policy>, nodes: &impl NodeTable, range: Ipv4Net) -> bool {
-        let classes = self.lock_cache().classes.clone().filter(|it| it.describes(nodes, range));
-        let classes = classes.unwrap_or_else(|| Arc::new(NodeClasses::new(nodes, range)));
+        let classes = self.lock_cache().classes.clone();
+        let classes = classes.and_then(|it| match it.describes(nodes, range) {
+            true => Some(it),
+            false => it.update_addresses(nodes, range).map(Arc::new),
+        });
+        let classes = classes.unwrap_or_else(|| {
+            self.lock_cache().classification_count += 1;
+            Arc::new(NodeClasses::new(nodes, range))
+        });
         let (checked, delta) = {
             let mut cache = self.lock_cache();
             cache.classes = Some(classes.clone());

@@ -20,10 +20,19 @@ use crate::statement::Statement;
 use crate::test_runner::Assertion;
 use crate::text_patch::TextPatch;
 
-/// A part of a list that has every splice in it. Each end is a bracket of the list or an unchanged
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Section {
+    /// The text before the top-level object, where a generator writes its version or the time.
+    Header,
+    /// An index into [`Document::lists`].
+    List(usize),
+    Trailer,
+}
+
+/// A part of a section that has every splice in it. Each end is that of the section or an unchanged
 /// entry, so the part can be parsed alone, and the text around it means what it meant before.
 struct Window {
-    list_index: usize,
+    section: Section,
     old_span: Range<usize>,
     new_span: Range<usize>,
 }
@@ -43,18 +52,23 @@ impl Window {
 
 impl Policy {
     /// Returns what [`Self::parse`] would for `text`, and the difference from these rules. Returns
-    /// `None` if that needs a full parse: for an error, a warning, or an edit outside the lists.
+    /// `None` if that needs a full parse: for an error, a warning, or an edit in no [`Section`].
     pub(super) fn reparse(&self, text: &Arc<str>) -> Option<(Self, RuleDelta)> {
-        let windows = find_windows(&self.document.lists, &TextPatch::compute(&self.text, text))?;
+        let windows = find_windows(self, &TextPatch::compute(&self.text, text))?;
         // Each window is parsed twice.
         let parsed_bytes: usize = windows.iter().map(|it| it.old_span.len()).sum();
         if text.len() > MAX_POLICY_BYTES || parsed_bytes > (text.len() / 2).max(4096) {
             return None;
         }
         let parse_window = |window: Window| {
-            let kind = self.document.lists[window.list_index].kind;
-            let names = &self.document.references.names;
-            let parse = |entries| Document::parse_entries(entries, kind, names.clone());
+            let Document { lists, references, .. } = &self.document;
+            let parse = |part| match window.section {
+                Section::Header => Document::parse_comments(part, ""),
+                Section::List(index) => {
+                    Document::parse_entries(part, lists[index].kind, references.names.clone())
+                }
+                Section::Trailer => Document::parse_comments("", part),
+            };
             let old = parse(&self.text[window.old_span.clone()])?;
             Some(ParsedWindow { old, new: parse(&text[window.new_span.clone()])?, window })
         };
@@ -103,15 +117,20 @@ impl Policy {
     }
 }
 
-/// Returns ascending, disjoint windows, or `None` if a splice is not within one of `lists`.
-fn find_windows(lists: &[List], patch: &TextPatch) -> Option<Vec<Window>> {
+/// Returns ascending, disjoint windows, or `None` if a splice is not within one section.
+fn find_windows(policy: &Policy, patch: &TextPatch) -> Option<Vec<Window>> {
     let (mut windows, mut shift) = (Vec::<Window>::new(), 0);
     for splice in &patch.0 {
         let removed = splice.get_removed_range();
-        let list_index = lists
-            .iter()
-            .position(|it| it.span.start <= removed.start && removed.end <= it.span.end)?;
-        let List { span, entries, .. } = &lists[list_index];
+        let Document { root_span, lists, .. } = &policy.document;
+        let mut sections = (lists.iter().enumerate())
+            .map(|(index, list)| (Section::List(index), list.span.clone(), &list.entries[..]))
+            .chain([
+                (Section::Header, 0..root_span.start, &[][..]),
+                (Section::Trailer, root_span.end..policy.text.len(), &[][..]),
+            ]);
+        let (section, span, entries) =
+            sections.find(|(_, span, _)| span.start <= removed.start && removed.end <= span.end)?;
         let before = &entries[..entries.partition_point(|it| it.end as usize <= removed.start)];
         let after = &entries[entries.partition_point(|it| (it.start as usize) < removed.end)..];
         let mut old_start = before.last().map_or(span.start, |it| it.start as usize);
@@ -126,7 +145,7 @@ fn find_windows(lists: &[List], patch: &TextPatch) -> Option<Vec<Window>> {
         };
         shift += splice.inserted.len() as isize - removed.len() as isize;
         let new_span = new_start..old_end.strict_add_signed(shift);
-        windows.push(Window { list_index, old_span: old_start..old_end, new_span });
+        windows.push(Window { section, old_span: old_start..old_end, new_span });
     }
     Some(windows)
 }
@@ -149,13 +168,16 @@ fn splice_document(document: &Document, windows: &[ParsedWindow]) -> Document {
     let lists = document.lists.iter().enumerate().map(|(index, list)| List {
         kind: list.kind,
         span: move_offset(list.span.start - 1) + 1..move_offset(list.span.end),
-        entries: splice_items(&list.entries, windows, |it| match it.window.list_index == index {
-            true => &it.new.lists[0].entries,
-            false => &[],
+        entries: splice_items(&list.entries, windows, |it| {
+            let is_in_list = it.window.section == Section::List(index);
+            if is_in_list { &it.new.lists[0].entries } else { &[] }
         }),
     });
     let old = &document.references;
     Document {
+        part: document.part.clone(),
+        root_span: move_offset(document.root_span.start)
+            ..move_offset(document.root_span.end - 1) + 1,
         lists: lists.collect(),
         separator_count: recount(|it| it.separator_count),
         statements: Vec::new(),

@@ -13,14 +13,18 @@ use crate::fleet::{Fleet, Role};
 
 /// The cost of the reports at which a replica closes a batch.
 const MAX_BATCH_COST: usize = 16_384;
+const MAX_ENTRY_TIME: Duration = Duration::from_millis(10);
 /// This many nodes with consecutive IDs connect to one replica.
 pub const GROUP_LENGTH: u32 = 64;
 
 /// Measures this thread's CPU time, which other programs distort less than the wall clock.
 pub fn measure_cpu_time<T>(run: impl FnOnce() -> T) -> (T, Duration) {
-    let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-    let started_at = read_clock();
-    (run(), read_clock() - started_at)
+    let started_at = read_clock(ClockId::ThreadCPUTime);
+    (run(), read_clock(ClockId::ThreadCPUTime) - started_at)
+}
+
+fn read_clock(id: ClockId) -> Duration {
+    Duration::try_from(clock_gettime(id)).unwrap()
 }
 
 /// Builds the entry that a replica makes of `reports`.
@@ -44,6 +48,13 @@ pub struct Cluster<'a> {
     replica: Replica,
     sessions: BTreeMap<NodeId, Session>,
     costs: Costs,
+}
+
+/// A session sends no generation that it has sent before, so it goes back with the state.
+#[derive(Clone)]
+pub struct SavedState {
+    mesh: Mesh,
+    sessions: BTreeMap<NodeId, Session>,
 }
 
 /// Takes the notices of the first replica.
@@ -78,6 +89,10 @@ impl Observer for Replica {
         if self.is_watching(node_id) {
             self.notices.push((node_id, notice));
         }
+    }
+
+    fn notify_all(&mut self, nodes: &RoaringBitmap, notice: Notice) {
+        self.notices.extend((nodes & &self.nodes).iter().map(|id| (NodeId(id), notice.clone())));
     }
 
     fn publish(&mut self, publication: &Publication) {
@@ -130,7 +145,13 @@ impl<'a> Cluster<'a> {
         let stamp = Stamp { clock_id: 1, monotonic_ms: self.now_ms, unix_ms: self.now_ms };
         let entry = Entry { stamp, command };
         let _clone = self.has_reader.then(|| self.mesh.clone());
+        let started_at = read_clock(ClockId::Monotonic);
         let (reply, time) = measure_cpu_time(|| self.mesh.apply(&entry, &mut self.replica));
+        if time > MAX_ENTRY_TIME && std::env::args().any(|it| it == "--long-entries") {
+            let [start, end] =
+                [started_at, read_clock(ClockId::Monotonic)].map(|it| it.as_secs_f64());
+            println!("    {time:.1?} at {start:.6},{end:.6}");
+        }
         self.costs.entry_times.push(time);
         let Replica { nodes, notices, publications, .. } = &mut self.replica;
         let build_notices =
@@ -139,6 +160,15 @@ impl<'a> Cluster<'a> {
             measure_cpu_time(|| publications.drain(..).for_each(build_notices)).1;
         assert!(!matches!(reply, Reply::Operated(Err(_))), "{reply:?}");
         self.send_notices();
+    }
+
+    pub fn save_state(&self) -> SavedState {
+        SavedState { mesh: self.mesh.clone(), sessions: self.sessions.clone() }
+    }
+
+    /// Continues from an earlier state, and its time.
+    pub fn restore_state(&mut self, SavedState { mesh, sessions }: SavedState) {
+        (self.now_ms, self.mesh, self.sessions) = (mesh.to_unix_ms(mesh.now()), mesh, sessions);
     }
 
     fn send_notices(&mut self) {

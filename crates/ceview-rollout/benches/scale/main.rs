@@ -1,6 +1,9 @@
 //! Times the state machine alone on the freight workload:
 //! `cargo bench -p ceview-rollout --bench scale -- [NODES] [rules] [--key-lists]`. With `rules`, it skips
-//! the transitions. With `--key-lists`, the nodes confirm keys as agents of 0.4.0 do.
+//! the transitions. With `--key-lists`, the nodes confirm keys as agents of 0.4.0 do. `--long-entries`
+//! prints the interval of each entry over 10 ms, for `perf record -k monotonic` and `perf report --time`.
+//! With `--slow`, the nodes answer each wave after 4 s.
+//! `--states=DIRECTORY` writes two states for the `answers` benchmark of `ceview`, and then ends.
 //!
 //! Each step prints its longest entry, the time of all its entries, the time in which one replica builds
 //! its notices, the number of entries, their bytes for each node,
@@ -13,6 +16,7 @@ mod transitions;
 use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, Hello, NodeStatus, PeerTarget};
@@ -63,8 +67,10 @@ fn create_tokens(cluster: &mut Cluster) -> Vec<TokenHash> {
                 user: None,
                 remaining_uses: None,
                 allows_other_names: false,
+                site: None,
             };
-            let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+            let token =
+                Token { scope, expires_unix_ms: None, is_revoked: false, ephemeral_lease: None };
             cluster.submit_action(Action::CreateToken { hash, token });
             hash
         })
@@ -179,24 +185,40 @@ fn measure_rule_changes(cluster: &mut Cluster) {
     cluster.has_reader = false;
     cluster.measure_step("rule change, late acks", |cluster| apply_policy(cluster, 2));
     cluster.measure_step("  1 s without any", |cluster| cluster.wait_for(SECOND));
-    cluster.measure_step("  2 s more", |cluster| cluster.wait_for(SECOND * 2));
-    cluster.measure_step("  acks", |cluster| _ = acknowledge_all(cluster));
+    cluster.measure_step("  6 s more", |cluster| cluster.wait_for(SECOND * 6));
+    let original = cluster.save_state();
+    cluster.measure_step("  its rollback", |cluster| apply_policy(cluster, 7));
+    cluster.restore_state(original);
+    cluster.measure_step("  acks", |cluster| {
+        acknowledge_all(cluster);
+        cluster.wait_for(SECOND * 2);
+    });
+    cluster.measure_step("two in a row", |cluster| {
+        [8, 9].into_iter().for_each(|port| apply_policy(cluster, port));
+        for _ in 0..2 {
+            cluster.wait_for(SECOND / 10);
+            cluster.commit_early_acks();
+            cluster.wait_for(SECOND / 2);
+        }
+        assert_eq!(cluster.mesh.iter_open_changes().count(), 0);
+    });
 }
 
 /// Measures failures beside a reader, and leaves the state as it was.
 fn measure_failures(cluster: &mut Cluster) {
-    let original = cluster.mesh.clone();
+    let original = cluster.save_state();
     cluster.has_reader = true;
     cluster.measure_step("a fifth goes offline", |cluster| {
         cluster.commit_all(|_, id| id.0.is_multiple_of(5).then_some(Report::Offline));
         cluster.wait_for(SECOND * 5);
     });
     cluster.measure_step("  a rule change", |cluster| apply_policy(cluster, 3));
+    cluster.measure_step("  20 s more", |cluster| cluster.wait_for(SECOND * 20));
     cluster.measure_step("  it returns", |cluster| {
         cluster
             .commit_all(|mesh, id| id.0.is_multiple_of(5).then(|| Report::OnlineSince(mesh.now())));
     });
-    cluster.mesh = original.clone();
+    cluster.restore_state(original.clone());
     let reports = cluster.mesh.iter_nodes().filter(|node| node.replica == Some(ReplicaId(2)));
     let reports = Vec::from_iter(reports.map(|node| (node.id(), Report::Online)));
     for reports in reports.chunks(1024) {
@@ -212,13 +234,14 @@ fn measure_failures(cluster: &mut Cluster) {
         cluster.wait_for(SECOND * 20);
         assert!(cluster.mesh.iter_replica_loads().all(|(replica, _)| replica != ReplicaId(1)));
     });
-    (cluster.mesh, cluster.has_reader, cluster.dead_replica) = (original, false, None);
+    (cluster.has_reader, cluster.dead_replica) = (false, None);
+    cluster.restore_state(original);
 }
 
 /// Measures the removal of many peerings in a rotation, and leaves the state as it was.
 fn measure_removals(cluster: &mut Cluster) {
-    let original = cluster.mesh.clone();
-    let id = original.iter_open_changes().next_back().unwrap().id;
+    let original = cluster.save_state();
+    let id = cluster.mesh.iter_open_changes().next_back().unwrap().id;
     cluster.measure_step("cut off all offline nodes", |cluster| {
         cluster.submit_action(Action::SetDeadline { id, deadline: SECOND });
         cluster.wait_for(SECOND * 3);
@@ -226,7 +249,17 @@ fn measure_removals(cluster: &mut Cluster) {
     let revocation = Action::Revoke("central-0".into());
     cluster.measure_step("revoke the largest hub", |cluster| cluster.submit_action(revocation));
     cluster.measure_step("  other steps", |cluster| Responder::new(cluster).answer_steps(cluster));
-    cluster.mesh = original;
+    cluster.restore_state(original);
+}
+
+fn build_renumber() -> Action {
+    Action::Renumber(RenumberRequest {
+        range: NEW_RANGE.parse().unwrap(),
+        explicit_addresses: BTreeMap::new(),
+        is_retire_manual: false,
+        is_staged: false,
+        deadline: None,
+    })
 }
 
 fn measure_changes(cluster: &mut Cluster) {
@@ -236,14 +269,7 @@ fn measure_changes(cluster: &mut Cluster) {
     measure_transition(cluster, &mut responder, ChangeKind::KeyRotation);
     measure_snapshot(&cluster.mesh);
     measure_removals(cluster);
-    let renumber = Action::Renumber(RenumberRequest {
-        range: NEW_RANGE.parse().unwrap(),
-        explicit_addresses: BTreeMap::new(),
-        is_retire_manual: false,
-        is_staged: false,
-        deadline: None,
-    });
-    cluster.measure_step("renumber: start", |cluster| cluster.submit_action(renumber));
+    cluster.measure_step("renumber: start", |cluster| cluster.submit_action(build_renumber()));
     cluster.measure_step("  a rule change", |cluster| apply_policy(cluster, 4));
     measure_snapshot(&cluster.mesh);
     measure_transition(cluster, &mut responder, ChangeKind::Renumber);
@@ -292,7 +318,27 @@ fn measure_leases(cluster: &mut Cluster) {
     });
 }
 
+/// Writes a state in which a rotation waits for the offline nodes, and one in which no node has
+/// acknowledged a renumber and a removal.
+fn write_states(cluster: &mut Cluster, directory: &Path) {
+    std::fs::create_dir_all(directory).unwrap();
+    // The replicas of these states never report.
+    let settings = Settings { replica_timeout: SECOND * 3600, ..cluster.mesh.settings().clone() };
+    cluster.submit_action(Action::SetSettings(settings));
+    let (original, mut responder) = (cluster.save_state(), Responder::new(cluster));
+    cluster.submit_action(Action::RotateKeys { selection: NodeSelection::All, deadline: None });
+    responder.answer_steps(cluster);
+    std::fs::write(directory.join("offline-nodes"), cluster.mesh.encode()).unwrap();
+    cluster.restore_state(original);
+    cluster.submit_action(build_renumber());
+    apply_policy(cluster, 4);
+    cluster.wait_for(SECOND * 10);
+    std::fs::write(directory.join("nothing-acknowledged"), cluster.mesh.encode()).unwrap();
+}
+
 fn main() {
+    // As in a controller, the thread that applies entries returns no memory to the kernel.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     let node_count = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(40_000);
     let fleet = Fleet::new(node_count);
     let mut cluster = Cluster::new(&fleet);
@@ -311,6 +357,11 @@ fn main() {
     );
     measure_setup(&mut cluster);
     measure_rule_changes(&mut cluster);
+    if let Some(directory) =
+        std::env::args().find_map(|it| Some(it.strip_prefix("--states=")?.to_owned()))
+    {
+        return write_states(&mut cluster, Path::new(&directory));
+    }
     measure_failures(&mut cluster);
     if std::env::args().all(|argument| argument != "rules") {
         measure_changes(&mut cluster);

@@ -11,12 +11,15 @@ use crate::make_keys;
 
 /// From a generation's entry until a replica proposes its acknowledgements, in three regions.
 const ANSWER_DELAY: Duration = Duration::from_millis(100);
+/// That of a fleet whose controllers are overloaded.
+const SLOW_ANSWER_DELAY: Duration = Duration::from_secs(4);
 /// Longer than every timer of a transition that does not wait for an offline node.
 const QUIET_PERIOD: Duration = Duration::from_secs(3);
 
 pub struct Responder {
     /// The nodes list the owners that they confirm, as agents of 0.4.0 do.
     uses_lists: bool,
+    answer_delay: Duration,
     /// Indexed by node ID, like `is_switched`.
     has_offered: Vec<bool>,
     is_switched: Vec<bool>,
@@ -29,6 +32,10 @@ impl Responder {
         let flags = vec![false; cluster.fleet.members.len()];
         Self {
             uses_lists: std::env::args().any(|argument| argument == "--key-lists"),
+            answer_delay: match cluster.has_outage && std::env::args().any(|it| it == "--slow") {
+                true => SLOW_ANSWER_DELAY,
+                false => ANSWER_DELAY,
+            },
             has_offered: flags.clone(),
             is_switched: flags,
             queues: vec![VecDeque::new(); cluster.replica_count() as usize],
@@ -51,7 +58,7 @@ impl Responder {
                 (answered, quiet_since) = (Generation(answered.0 + 1), now);
                 self.queue_answers(cluster, answered);
             }
-            if now >= quiet_since + QUIET_PERIOD {
+            if now >= quiet_since + self.answer_delay + QUIET_PERIOD {
                 return;
             }
         }
@@ -120,7 +127,7 @@ impl Responder {
     fn queue_report(&mut self, cluster: &Cluster, node_id: NodeId, report: Report) {
         if cluster.is_online(node_id) {
             let queue = &mut self.queues[cluster.get_replica_index(node_id)];
-            queue.push_back((cluster.mesh.now() + ANSWER_DELAY, node_id, report));
+            queue.push_back((cluster.mesh.now() + self.answer_delay, node_id, report));
         }
     }
 }

@@ -37,7 +37,7 @@ impl AddressPlan {
                 continue;
             }
             exclusions.validate_address(new, name)?;
-            let moved_there = plan.old_by_new.get(&new).and_then(|&old| pool.get_owner(old));
+            let moved_there = plan.old_by_new.get(new).and_then(|old| pool.get_owner(old));
             if let Some(other) = owner.or(moved_there) {
                 let other = members[other].name();
                 return Err(Refusal::conflict(format!(
@@ -48,7 +48,7 @@ impl AddressPlan {
         }
         if !plan.is_within_range() {
             plan.add_remaining_moves(pool, &exclusions.iter_prefixes().collect(), members)?;
-        } else if plan.new_by_old.is_empty() {
+        } else if plan.count_moves() == 0 {
             return Err(Refusal::invalid("every node in the map already has its address"));
         }
         Ok(plan)
@@ -83,18 +83,18 @@ impl AddressPlan {
         // Outside a renumber, each node owns one address.
         for old in pool.iter_owned().filter(|&old| self.get_new(old).is_none()) {
             let shifted = shift_host(old, self.old_range, self.new_range);
-            match shifted.filter(|&new| {
-                !self.old_by_new.contains_key(&new) && excluded.find_network(new).is_none()
-            }) {
+            match shifted
+                .filter(|&new| self.get_old(new).is_none() && excluded.find_network(new).is_none())
+            {
                 Some(new) => moves.push((old, new)),
                 None => unplaced.push(old),
             }
         }
-        self.old_by_new.append(&mut moves.iter().map(|&(old, new)| (new, old)).collect());
-        self.new_by_old.append(&mut moves.into_iter().collect());
+        self.old_by_new.extend(moves.iter().map(|&(old, new)| (new, old)));
+        self.new_by_old.extend(moves);
         let mut candidates = excluded.iter_outside(first..last + 1);
         for old in unplaced {
-            let new = candidates.find(|new| !self.old_by_new.contains_key(new));
+            let new = candidates.find(|&new| self.get_old(new).is_none());
             self.insert(old, new.expect("the range holds every node"));
         }
         Ok(())

@@ -85,6 +85,7 @@ impl AddressReports {
         }
         let new_owners = index_new_owners(plan, common);
         let mut classifier = Classifier::new(rules.as_slice());
+        let compares_sites = classifier.compares_sites();
         let mut get_class = classifier.build_node_classifier(&common.members);
         let mut relations = foldhash::HashMap::default();
         // A packet that another route takes never makes the agent ask for a missing peering.
@@ -92,7 +93,11 @@ impl AddressReports {
             let get_subject = |node_id| common.members[node_id].record.as_subject();
             common.peerings.are_peered(first, second)
                 || *relations
-                    .entry((get_class(first), get_class(second)))
+                    .entry((
+                        get_class(first),
+                        get_class(second),
+                        compares_sites && common.members.share_site(first, second),
+                    ))
                     .or_insert_with(|| rules.relates(get_subject(first), get_subject(second)))
         };
         let collisions = dependencies.into_iter().map(|(dependency, node_id)| {

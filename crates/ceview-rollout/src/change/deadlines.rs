@@ -63,6 +63,10 @@ impl Deadlines {
         self.by_change.remove(&id);
     }
 
+    pub fn forget_departures(&mut self, id: ChangeId) {
+        self.get_mut(id).departed.clear();
+    }
+
     pub fn get_duration(&self, id: ChangeId) -> Duration {
         self.by_change[&id].duration
     }

@@ -137,7 +137,8 @@ impl Enforcements {
             Some(&Enforcement::Cohort { last_wave, .. }) => last_wave,
             _ => common.generations.head().generation,
         };
-        let mut awaited_waves = waves.iter().filter(|&&wave| wave <= last_wave);
+        // The newest wave is the likeliest to be unacknowledged, and each older one costs its offline nodes.
+        let mut awaited_waves = waves.iter().rev().filter(|&&wave| wave <= last_wave);
         unswitched.into_iter().all(|nodes| nodes.is_disjoint(self.get_awaited_nodes(id, common)))
             && awaited_waves.all(|&wave| self.have_awaited_nodes_acked(id, wave, common))
     }
@@ -184,7 +185,7 @@ impl Enforcements {
     pub fn list_complete(&self, changes: &ChangeLog) -> Vec<(ChangeId, bool)> {
         let ids = self.by_change.keys().copied();
         let ids: Vec<_> =
-            ids.filter(|&id| changes.get(id).state == ChangeState::Complete).collect();
+            ids.filter(|&id| changes.get(id).state >= ChangeState::Complete).collect();
         let excess_count = ids.len().saturating_sub(MAX_COMPLETE_COUNT);
         ids.into_iter().enumerate().map(|(index, id)| (id, index < excess_count)).collect()
     }

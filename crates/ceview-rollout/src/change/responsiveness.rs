@@ -33,7 +33,7 @@ enum Status {
 /// Has an entry for each active node that is unresponsive, or was within the last `grace`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Responsiveness {
-    by_node: NodeMap<Status>,
+    by_node: NodeMap<Status, 64>,
 }
 
 /// Returns since when `node` has been offline or owed an acknowledgement, also that of the snapshot
@@ -43,16 +43,25 @@ pub(crate) fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterT
     common.get_silence_start(node).into_iter().chain(resynced_at).min()
 }
 
-/// Returns a superset of the active nodes in `ids` whose silence is overdue, without reading any node.
-fn list_overdue_candidates(ids: Range<u32>, common: &Common) -> RoaringBitmap {
+/// Returns a superset of the active nodes in `ids` whose silence is overdue, and those connected ones that
+/// have left a generation unacknowledged for `max_timeout`. It reads no node.
+fn list_overdue_candidates(
+    ids: Range<u32>,
+    max_timeout: Duration,
+    common: &Common,
+) -> [RoaringBitmap; 2] {
     let (members, mut cohort) = (&common.members, RoaringBitmap::new());
     cohort.insert_range(ids);
     cohort &= members.active();
-    let emitted_by = common.now() - get_min_timeout(common);
-    let resyncing = members.select_resyncing(&cohort);
-    common.generations.list_late_candidates(&cohort, emitted_by)
-        | resyncing
-        | (cohort - members.connected())
+    let list_late = |nodes: &RoaringBitmap, timeout| match common.now().0
+        >= Duration::as_millis(&timeout) as u64
+    {
+        true => common.generations.list_late_nodes(nodes, common.now() - timeout, members),
+        false => RoaringBitmap::new(),
+    };
+    let late = list_late(&(&cohort & members.connected()), get_min_timeout(common));
+    let overdue = list_late(&late, max_timeout);
+    [late | members.select_resyncing(&cohort) | (cohort - members.connected()), overdue]
 }
 
 /// A controller's failure shows only after [`MAX_REPORT_INTERVAL`], so no node is judged sooner.
@@ -79,17 +88,26 @@ impl Responsiveness {
     pub fn update(&mut self, ids: Range<u32>, common: &Common) {
         let (now, grace) = (common.now(), common.settings.grace);
         let max_timeout = get_min_timeout(common).max(get_min_silence(common));
+        let [mut candidates, overdue] = list_overdue_candidates(ids.clone(), max_timeout, common);
+        let may_be_overdue = candidates.clone();
         let get_status = |node_id: NodeId, status: Option<Status>| {
             if !common.members.active().contains(node_id.0) {
                 return None;
             }
-            // This is nearly every candidate, and neither its record nor its backlog is read.
-            if matches!(status, Some(Status::Unresponsive { .. }))
-                && common
-                    .members
-                    .get_offline_time(node_id)
-                    .is_some_and(|it| now >= it + max_timeout)
-            {
+            // These two cases are nearly every candidate, and read neither its record nor its backlog.
+            let is_long_offline = || {
+                common.members.get_offline_time(node_id).is_some_and(|it| now >= it + max_timeout)
+            };
+            let is_unchanged = match status {
+                Some(Status::Unresponsive { .. }) => {
+                    overdue.contains(node_id.0) || is_long_offline()
+                }
+                Some(Status::Recovering { until, .. }) => {
+                    now < until && !may_be_overdue.contains(node_id.0)
+                }
+                None => false,
+            };
+            if is_unchanged {
                 return status;
             }
             let node = &common.members[node_id];
@@ -116,7 +134,6 @@ impl Responsiveness {
                 status => status,
             }
         };
-        let mut candidates = list_overdue_candidates(ids.clone(), common);
         let has_status = |&index: &u32| self.by_node.get(NodeId(index)).is_some();
         candidates |= collect_sorted(ids.filter(has_status));
         for node_id in iter_ids(&candidates) {

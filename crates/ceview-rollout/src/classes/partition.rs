@@ -31,6 +31,7 @@ impl Partition {
             match selector {
                 Selector::Any => {}
                 Selector::Tag(tag) => partition.split_off(iter_ids(members.get_tagged(tag))),
+                Selector::Site(site) => partition.split_off(iter_ids(members.get_site_nodes(site))),
                 Selector::Node(name) => {
                     reads_names = true;
                     partition.split_off(members.by_name().get(name).copied());
@@ -118,6 +119,7 @@ mod tests {
                 name: format!("node-{id}").into(),
                 tags: tags.collect(),
                 user: (byte >= 64).then(|| format!("user-{}", byte / 64).into()),
+                site: (byte % 5 > 0).then(|| format!("site-{}", byte % 5).into()),
             };
             members.insert(Node::new_reserved(NodeRecord {
                 id: NodeId(id),
@@ -135,13 +137,14 @@ mod tests {
     fn build_selector(kind: u8, value: u8) -> Selector {
         let network =
             Ipv4Net::new_assert(Ipv4Addr::from_bits((value % 64).into()), 32 - value / 48);
-        match kind % 10 {
+        match kind % 11 {
             0 => Selector::Any,
             1 => Selector::Member,
             2 => Selector::Tagged,
             3 => Selector::User(format!("user-{}", value % 4).into()),
             4 => Selector::Node(format!("node-{}", value % 70).into()),
             5 | 6 => Selector::Network(network.trunc()),
+            10 => Selector::Site(format!("site-{}", value % 5).into()),
             _ => Selector::Tag(format!("tag:{}", value % 4).into()),
         }
     }

@@ -14,8 +14,9 @@ pub(crate) const MAX_LISTED_COUNT: usize = 16;
 /// Indexes into [`ServiceSets`], sorted and unique.
 pub(crate) type SetIds = SmallVec<[u32; 4]>;
 
-/// One rule set, by the indexes that a [`Classifier`] has for each source and destination.
-pub(crate) struct Relations<T>(HashMap<(u32, u32), T>);
+/// One rule set, by the indexes that a [`Classifier`] has for each source and destination, and by
+/// [`Rule::is_same_site`].
+pub(crate) struct Relations<T>(HashMap<(u32, u32, bool), T>);
 
 impl<T: Copy> Relations<T> {
     /// `summarize` receives the rules from one selector to another. `classifier` knows both.
@@ -24,11 +25,10 @@ impl<T: Copy> Relations<T> {
         rules: &RuleSet,
         mut summarize: impl FnMut(&[Rule]) -> T,
     ) -> Self {
-        let groups = rules.as_slice().chunk_by(|first, second| {
-            (&first.source, &first.destination) == (&second.source, &second.destination)
-        });
+        let groups = rules.as_slice().chunk_by(Rule::has_same_relation);
         let indexes = &classifier.selector_indexes;
-        let to_key = |rule: &Rule| (indexes[&rule.source], indexes[&rule.destination]);
+        let to_key =
+            |rule: &Rule| (indexes[&rule.source], indexes[&rule.destination], rule.is_same_site);
         Self(groups.map(|rules| (to_key(&rules[0]), summarize(rules))).collect())
     }
 
@@ -38,6 +38,7 @@ impl<T: Copy> Relations<T> {
         classifier: &Classifier<'_>,
         source: u32,
         destination: u32,
+        shares_site: bool,
     ) -> impl Iterator<Item = T> {
         let (sources, source_user) = &classifier.signatures[source as usize];
         let (destinations, user) = &classifier.signatures[destination as usize];
@@ -46,7 +47,10 @@ impl<T: Copy> Relations<T> {
         };
         let destinations = destinations.iter().filter(move |&&index| !is_excluded(index));
         let pairs = destinations.flat_map(|&to| sources.iter().map(move |&from| (from, to)));
-        pairs.filter_map(|pair| self.0.get(&pair).copied())
+        pairs.flat_map(move |(from, to)| {
+            let local = shares_site.then(|| self.0.get(&(from, to, true))).flatten();
+            self.0.get(&(from, to, false)).into_iter().chain(local).copied()
+        })
     }
 }
 
@@ -158,7 +162,12 @@ mod tests {
                         first_port,
                         last_port: first_port + u16::from(pair[1] % 4),
                     };
-                    Rule { source: Selector::Any, destination: Selector::Any, service }
+                    Rule {
+                        source: Selector::Any,
+                        destination: Selector::Any,
+                        service,
+                        is_same_site: false,
+                    }
                 });
                 sets.intern_services(RuleSet::from_iter(rules).as_slice())
             }));

@@ -65,6 +65,7 @@ fn list_matching_sets<'a>(
         match selector {
             Selector::Any => {}
             Selector::Tag(tag) => sets.push(Cow::Borrowed(members.get_tagged(tag))),
+            Selector::Site(site) => sets.push(Cow::Borrowed(members.get_site_nodes(site))),
             Selector::Node(name) => {
                 sets.extend(members.by_name().get(name).map(|id| Cow::Owned([id.0].into())))
             }

@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::delta_table::DeltaTable;
 use super::step::Step;
 use crate::membership::Members;
-use crate::node_map::iter_ids;
+use crate::node_map::{collect_sorted, iter_ids};
 use crate::peering::Peerings;
 
 /// The content of the next generation.
@@ -95,6 +95,36 @@ impl Draft {
         }
     }
 
+    /// Sends each of `edits` after what its nodes share so far. A node may be in only one of them.
+    pub fn append_rule_edits(&mut self, edits: crate::stages::RuleEdits) {
+        if edits.is_empty() {
+            return;
+        }
+        let mut edit_indexes = HashMap::default();
+        for (index, (edit, nodes)) in edits.iter().enumerate() {
+            self.add_to_hash(&(&**edit, Vec::from_iter(nodes)));
+            edit_indexes.extend(nodes.iter().map(|node| (node, index)));
+        }
+        let mut remaining: RoaringBitmap = roaring::MultiOps::union(edits.iter().map(|it| &it.1));
+        let mut groups = std::collections::BTreeMap::<_, RoaringBitmap>::new();
+        for (group, (_, nodes)) in self.shared.iter_mut().enumerate() {
+            let common = &*nodes & &remaining;
+            (*nodes, remaining) = (&*nodes - &common, remaining - &common);
+            common.iter().for_each(|it| {
+                _ = groups.entry((Some(group), edit_indexes[&it])).or_default().insert(it)
+            });
+        }
+        remaining
+            .iter()
+            .for_each(|it| _ = groups.entry((None, edit_indexes[&it])).or_default().insert(it));
+        for ((group, index), nodes) in groups {
+            let earlier = group.iter().flat_map(|&group| self.shared[group].0.iter().cloned());
+            let delta = earlier.chain([Operation::EditRules(edits[index].0.clone())]).collect();
+            self.shared.push((delta, nodes));
+        }
+        self.shared.retain(|(_, nodes)| !nodes.is_empty());
+    }
+
     /// Edits a node's record when the draft is published, and sends the edit to that node and its
     /// peers.
     pub fn edit_record(&mut self, peerings: &Peerings, operation: Operation) {
@@ -154,7 +184,7 @@ impl Draft {
         }
         let (mut groups, mut edit_indexes) = (std::mem::take(&mut self.shared), HashMap::default());
         let flags = is_individual.iter().zip(0..).take_while(|_| !groups.is_empty());
-        let individual = RoaringBitmap::from_iter(flags.filter(|it| *it.0).map(|it| it.1));
+        let individual = collect_sorted(flags.filter(|it| *it.0).map(|it| it.1));
         for (delta, nodes) in &mut groups {
             let merged = &*nodes & &individual;
             *nodes -= &merged;

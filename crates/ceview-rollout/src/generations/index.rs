@@ -3,8 +3,7 @@
 use ceview_model::Generation;
 use roaring::RoaringBitmap;
 
-use super::{Backlog, History};
-use crate::node_map::NodeMap;
+use super::{Backlogs, History};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct LogIndex {
@@ -18,7 +17,7 @@ pub(super) struct LogIndex {
 }
 
 impl LogIndex {
-    pub fn new(history: &History, backlogs: &NodeMap<Backlog>) -> Self {
+    pub fn new(history: &History, backlogs: &Backlogs) -> Self {
         let mut index = Self::default();
         for (&generation, pending) in &history.pending {
             if pending.classes.is_some() {

@@ -27,20 +27,32 @@ impl Publication {
         self.deltas.iter().zip(self.classes.iter())
     }
 
-    /// Iterates over the notices for the nodes that `select_nodes` keeps of each part of the audience,
-    /// in the order in which they are to be sent. The other nodes cost nothing.
+    /// Iterates over the nodes that `select_nodes` keeps of each part of the audience, in the order in
+    /// which they are to be served. Each has its delta, if it shares one. The other nodes cost nothing.
+    pub fn iter_recipients(
+        &self,
+        select_nodes: impl Fn(&RoaringBitmap) -> RoaringBitmap,
+    ) -> impl Iterator<Item = (NodeId, Option<&Delta>)> {
+        let individual = select_nodes(&self.table_nodes).into_iter().map(|it| (NodeId(it), None));
+        let shared = self.iter_classes().flat_map(move |(delta, nodes)| {
+            select_nodes(nodes).into_iter().map(move |index| (NodeId(index), Some(delta)))
+        });
+        shared.chain(individual)
+    }
+
+    /// Builds the notice for a result of [`Self::iter_recipients`].
+    pub fn build_notice(&self, node_id: NodeId, shared: Option<Delta>) -> Option<Notice> {
+        let delta = shared.or_else(|| self.table.build_delta(node_id))?;
+        Some(Notice::Delta { head: self.head, delta, has_key_steps: self.has_key_steps })
+    }
+
+    /// Iterates over the notices of [`Self::iter_recipients`].
     pub fn iter_notices(
         &self,
         select_nodes: impl Fn(&RoaringBitmap) -> RoaringBitmap,
     ) -> impl Iterator<Item = (NodeId, Notice)> {
-        let individual = select_nodes(&self.table_nodes).into_iter().map(NodeId);
-        let individual = individual.filter_map(|id| Some((id, self.table.build_delta(id)?)));
-        let shared = self.iter_classes().flat_map(move |(delta, nodes)| {
-            select_nodes(nodes).into_iter().map(|index| (NodeId(index), delta.clone()))
-        });
-        let Self { head, has_key_steps, .. } = *self;
-        (shared.chain(individual))
-            .map(move |(node_id, delta)| (node_id, Notice::Delta { head, delta, has_key_steps }))
+        (self.iter_recipients(select_nodes))
+            .filter_map(|(id, shared)| Some((id, self.build_notice(id, shared.cloned())?)))
     }
 
     /// Iterates over the audience, with the index of each node's delta.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ceview_model::control::{LeaseGrant, LeaseTerms};
 use ceview_model::{Generation, Head, NodeId};
+use roaring::RoaringBitmap;
 
 use super::{Members, Node};
 use crate::{ClusterTime, Gate, Notice, Observer, Settings};
@@ -14,7 +15,7 @@ const DRIFT_DIVISOR: u32 = 100;
 const FIXED_MARGIN: Duration = Duration::from_millis(500);
 
 /// Returns when a node has certainly stopped using a lease of `duration` that is granted `now`.
-pub(super) fn compute_lease_end(now: ClusterTime, duration: Duration) -> ClusterTime {
+pub(crate) fn compute_lease_end(now: ClusterTime, duration: Duration) -> ClusterTime {
     now + duration + duration / DRIFT_DIVISOR + FIXED_MARGIN
 }
 
@@ -27,7 +28,7 @@ impl Members {
         settings: &Settings,
     ) -> Duration {
         let node = &mut self.nodes[node_id];
-        let duration = settings.get_lease_duration(&node.record.identity);
+        let duration = node.get_lease_terms(settings).duration;
         let expires_at = compute_lease_end(now, duration);
         node.lease.epoch += 1;
         node.lease.is_released = false;
@@ -44,13 +45,13 @@ impl Members {
         node_id: NodeId,
         request_id: u64,
         head: Head,
-        (now, needs_fence): (ClusterTime, bool),
+        (clock, needs_fence): (crate::clock::Clock, bool),
         settings: &Settings,
         observer: &mut dyn Observer,
     ) {
-        let duration = self.extend_lease(node_id, now, settings);
+        let duration = self.extend_lease(node_id, clock.now(), settings);
         let node = &self.nodes[node_id];
-        let terms = settings.get_lease_terms(&node.record.identity);
+        let terms = node.get_lease_terms(settings);
         let grant = LeaseGrant {
             request_id,
             epoch: node.lease.epoch,
@@ -62,6 +63,7 @@ impl Members {
             duration,
             allows_offline_start: terms.allows_offline_start,
             needs_fence,
+            clocks: Some(clock.read_both()),
         };
         observer.notify(node_id, Notice::Lease { head, grant: Box::new(grant) });
     }
@@ -90,6 +92,14 @@ impl Members {
         }
     }
 
+    pub fn set_ephemeral_lease(&mut self, node_id: NodeId, lease: Duration) {
+        self.nodes[node_id].ephemeral_lease = Some(Box::new(lease));
+    }
+
+    pub fn mark_ephemeral_end(&mut self, node_id: NodeId) {
+        self.nodes[node_id].is_ephemeral_ended = true;
+    }
+
     /// Records that `node_id` is known to have stopped forwarding.
     pub fn end_lease(&mut self, node_id: NodeId) {
         self.nodes[node_id].lease.is_released = true;
@@ -106,19 +116,16 @@ impl Members {
         }
     }
 
-    /// Returns the active nodes whose [`Node::cut_off_at`] has passed, in ID order. The caller has to
-    /// deactivate them.
-    pub fn take_expired_nodes(&mut self, now: ClusterTime) -> Vec<NodeId> {
+    /// Returns the active nodes whose [`Node::cut_off_at`] has passed.
+    pub fn list_expired_nodes(&mut self, now: ClusterTime) -> RoaringBitmap {
         let mut node_ids = self.nodes.cut_off_timers.take_due_nodes(now);
         node_ids.retain(|node_id| self.active.contains(node_id.0));
         node_ids.retain(|&node_id| {
             let cut_off_at = self.nodes[node_id].cut_off_at;
-            if now < cut_off_at {
-                self.nodes.cut_off_timers.schedule_node(node_id, cut_off_at);
-            }
+            self.nodes.cut_off_timers.schedule_node(node_id, cut_off_at);
             now >= cut_off_at
         });
-        node_ids
+        node_ids.into_iter().map(|node_id| node_id.0).collect()
     }
 
     /// Returns whether an instance of `node_id` may be forwarding under a generation before `generation`.
@@ -134,6 +141,16 @@ impl Members {
             || self
                 .get(node_id)
                 .is_some_and(|node| node.instances.get_earlier_lease_end(generation, now).is_some())
+    }
+
+    /// Returns [`Self::may_enforce_older`] and [`Self::has_lagging_instance`] at the current time, if they
+    /// follow from the indexes. That spares the cache misses of reading an active node with one instance.
+    pub fn judge_lag(&self, node_id: NodeId, generation: Generation) -> Option<bool> {
+        if !self.active.contains(node_id.0) || self.nodes.with_instances.contains(node_id.0) {
+            return None;
+        }
+        let is_behind = self.get_acked(node_id) < generation;
+        (!is_behind || self.reachable.contains(node_id.0)).then_some(is_behind)
     }
 
     /// Like [`Self::may_enforce_older`], without the instances that are only suspected (R33).

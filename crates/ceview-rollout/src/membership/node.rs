@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::control::NodeStatus;
+use ceview_model::control::{LeaseTerms, NodeStatus};
 use ceview_model::{
     ChangeId, ControlPath, Endpoints, Generation, Identity, NodeId, NodeRecord, ProxyListener,
     Release, Subject,
@@ -105,6 +105,12 @@ pub struct Node {
     /// The latest time in a [`crate::Report::OnlineSince`].
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) admitted_at: ClusterTime,
+    /// The longest lease of a node that is removed once it has none.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub ephemeral_lease: Option<Box<std::time::Duration>>,
+    /// The controllers have removed it for that reason, so its agent may enroll again.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) is_ephemeral_ended: bool,
 }
 
 impl Node {
@@ -129,6 +135,8 @@ impl Node {
             offline_since: ClusterTime::default(),
             status: NodeStatus::default(),
             token_id: None,
+            ephemeral_lease: None,
+            is_ephemeral_ended: false,
             path: ControlPath::default(),
             proxy_listener: None,
             encoded_lagging_stored: None,
@@ -139,6 +147,16 @@ impl Node {
             membership_generation: Generation(0),
             admitted_at: ClusterTime(0),
         }
+    }
+
+    /// Returns the terms of this node's next lease.
+    pub(crate) fn get_lease_terms(&self, settings: &crate::Settings) -> LeaseTerms {
+        let mut terms = settings.get_lease_terms(&self.record.identity);
+        if let Some(lease) = &self.ephemeral_lease {
+            // A node that may start offline never releases its lease.
+            (terms.duration, terms.allows_offline_start) = (terms.duration.min(**lease), false);
+        }
+        terms
     }
 
     pub fn id(&self) -> NodeId {

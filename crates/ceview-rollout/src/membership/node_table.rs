@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::net::Ipv4Addr;
 use std::ops::{Deref, Index, IndexMut};
 
-use ceview_model::{Generation, NodeId, NodeRecord};
+use ceview_model::{ControlPath, Generation, NodeId, NodeRecord};
 use roaring::RoaringBitmap;
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -51,6 +51,8 @@ pub(super) struct NodeTable {
     /// The nodes that have a [`Node::replica`], and those of each replica.
     pub connected: RoaringBitmap,
     by_replica: BTreeMap<ReplicaId, Arc<RoaringBitmap>>,
+    /// The nodes whose [`Node::path`] has a proxy.
+    pub proxied: RoaringBitmap,
     /// Has [`Node::cut_off_at`] of each active node.
     pub cut_off_timers: BlockTimers,
     /// Has the end of the lease of each reachable node.
@@ -67,6 +69,7 @@ impl NodeTable {
         self.failover_ends.insert(node_id, std::mem::take(&mut node.encoded_failover_ends_at));
         self.resyncing.extend((acked < snapshot_generation).then_some(node_id.0));
         self.with_instances.extend(node.instances.has_others().then_some(node_id.0));
+        self.proxied.extend(node.path.proxy_id.map(|_| node_id.0));
         self.offline_times.insert(node_id, node.offline_since);
         if node.is_active() {
             self.cut_off_timers.schedule_node(node_id, node.cut_off_at);
@@ -78,6 +81,7 @@ impl NodeTable {
         self.nodes.insert(node_id, node);
         self.set_replica(node_id, replica);
         self.edit_record(node_id, |_| {});
+        self.index_identity(node_id);
     }
 
     /// Call after adding an earlier or a suspected instance to `node_id`.
@@ -89,6 +93,14 @@ impl NodeTable {
 
     pub fn set_offline_since(&mut self, node_id: NodeId, time: ClusterTime) {
         (self.nodes[node_id].offline_since, self.offline_times[node_id]) = (time, time);
+    }
+
+    pub fn set_path(&mut self, node_id: NodeId, path: ControlPath) {
+        self.nodes[node_id].path = path;
+        match path.proxy_id {
+            Some(_) => self.proxied.insert(node_id.0),
+            None => self.proxied.remove(node_id.0),
+        };
     }
 
     pub fn set_replica(&mut self, node_id: NodeId, replica: Option<ReplicaId>) {
@@ -117,7 +129,11 @@ impl NodeTable {
         if self.target_addresses.get(node_id) != Some(&record.addresses.target()) {
             self.target_addresses.insert(node_id, record.addresses.target());
         }
-        match record.identity.tags.is_empty() {
+    }
+
+    /// Call after a change to the identity of `node_id`.
+    pub fn index_identity(&mut self, node_id: NodeId) {
+        match self.nodes[node_id].record.identity.tags.is_empty() {
             true => self.untagged.insert(node_id.0),
             false => self.untagged.remove(node_id.0),
         };
@@ -130,6 +146,7 @@ impl NodeTable {
         self.failover_ends.remove(node_id);
         self.target_addresses.remove(node_id);
         self.untagged.remove(node_id.0);
+        self.proxied.remove(node_id.0);
         self.nodes.remove(node_id);
     }
 }

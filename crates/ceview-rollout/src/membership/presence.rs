@@ -38,6 +38,13 @@ impl Members {
         self.replicas.iter().map(|(&replica, presence)| (replica, presence.node_count))
     }
 
+    /// Counts the direct and the proxied nodes of `replica`.
+    pub fn count_sessions(&self, replica: ReplicaId) -> [u32; 2] {
+        let nodes = self.nodes.get_replica_nodes(replica);
+        let proxied_count = nodes.intersection_len(&self.nodes.proxied);
+        [nodes.len() - proxied_count, proxied_count].map(|count| count as u32)
+    }
+
     pub fn iter_replica_sequences(&self) -> impl Iterator<Item = (ReplicaId, u64)> {
         self.replicas.iter().map(|(&replica, presence)| (replica, presence.last_sequence))
     }

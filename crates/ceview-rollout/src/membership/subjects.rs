@@ -42,6 +42,14 @@ impl NodeTable for Subjects<'_> {
             | u128::from(HASHER.hash_one(self.identities))
     }
 
+    fn get_address_version(&self) -> u64 {
+        self.members.address_version.0
+    }
+
+    fn get_address(&self, number: u32) -> std::net::Ipv4Addr {
+        self.members.nodes.target_addresses[NodeId(number)]
+    }
+
     fn iter_subjects(&self) -> impl Iterator<Item = (u32, Subject<'_>)> {
         self.members.iter().map(|node| (node.id().0, node.to_subject(self.identities)))
     }

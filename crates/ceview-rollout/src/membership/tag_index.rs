@@ -21,6 +21,14 @@ impl TagIndex {
         self.0.get(tag).map(Arc::as_ref)
     }
 
+    /// Iterates over the keys from `first` on, in ascending order.
+    pub fn iter_from(
+        &self,
+        first: &SmolStr,
+    ) -> impl Iterator<Item = (&SmolStr, &RoaringBitmap)> + use<'_> {
+        self.0.range(first.clone()..).map(|(key, nodes)| (key, &**nodes))
+    }
+
     pub fn insert(&mut self, record: &NodeRecord) {
         self.replace_tags(record.id, &[], &record.identity.tags);
     }

@@ -80,6 +80,10 @@ impl Mesh {
             Action::RenameNode { name, new_name } => {
                 return self.rename_node(name, new_name, request).map(Some);
             }
+            Action::GrantAccess(grant) => {
+                return self.grant_access(grant, request, observer).map(Some);
+            }
+            &Action::RevokeAccess(id) => return self.revoke_access(id, actor, observer).map(Some),
             Action::Revoke(name) => return self.revoke_node(name, actor, observer).map(Some),
             Action::Remove(name) => return self.remove_node(name, actor, observer).map(Some),
             Action::Initialize { range } => {
@@ -89,20 +93,22 @@ impl Mesh {
             Action::SetCluster(cluster) => {
                 // A new authority also changes the MAC of the membership.
                 let (version, regions) = (self.cluster.version, self.cluster.regions.clone());
-                let message =
-                    if *self.cluster == (ClusterInfo { version, regions, ..cluster.clone() }) {
-                        let region_count =
-                            cluster.regions.iter().max().map_or(1, |&it| usize::from(it) + 1);
-                        format!("announce {} to the nodes", format_quantity(region_count, "region"))
-                    } else if cluster.controllers == self.cluster.controllers
-                        && (cluster.membership == self.cluster.membership
-                            || cluster.trust_anchors != self.cluster.trust_anchors)
-                    {
-                        let anchors = format_quantity(cluster.trust_anchors.len(), "trust anchor");
-                        format!("announce {anchors} to the nodes")
-                    } else {
-                        format!("set the controllers to {}", cluster.controllers.join(", "))
-                    };
+                let relays = self.cluster.relays.clone();
+                let message = if *self.cluster
+                    == (ClusterInfo { version, regions, relays, ..cluster.clone() })
+                {
+                    let region_count =
+                        cluster.regions.iter().max().map_or(1, |&it| usize::from(it) + 1);
+                    format!("announce {} to the nodes", format_quantity(region_count, "region"))
+                } else if cluster.controllers == self.cluster.controllers
+                    && (cluster.membership == self.cluster.membership
+                        || cluster.trust_anchors != self.cluster.trust_anchors)
+                {
+                    let anchors = format_quantity(cluster.trust_anchors.len(), "trust anchor");
+                    format!("announce {anchors} to the nodes")
+                } else {
+                    format!("set the controllers to {}", cluster.controllers.join(", "))
+                };
                 if !self.set_cluster(cluster, observer) {
                     return Ok(None);
                 }
@@ -147,6 +153,10 @@ impl Mesh {
                 (None, self.set_part_destinations(name, destinations)?)
             }
             Action::RemovePart(name) => (None, self.remove_part(name)?),
+            Action::Relay(action) => match self.apply_relay_action(action, observer)? {
+                Some(message) => (None, message),
+                None => return Ok(None),
+            },
             Action::Audit(message) => (None, message.clone()),
             Action::Abort(id) => {
                 self.abort_change(*id, request, observer)?;
@@ -155,6 +165,19 @@ impl Mesh {
             &Action::StartChange(id) => {
                 self.release_rule_change(id)?;
                 (Some(id), format!("start change {id} while removed flows can pass"))
+            }
+            Action::Advance { id, selection } | Action::Revert { id, selection }
+                if self.is_rule_change(*id)
+                    && self.common.version.supports(crate::Behavior::StagedChanges) =>
+            {
+                let is_advanced = matches!(action, Action::Advance { .. });
+                let subject = self.move_staged_nodes(*id, selection, is_advanced, observer)?;
+                let verb = if is_advanced { "advance" } else { "revert" };
+                (Some(*id), format!("{verb} {subject} in change {id}"))
+            }
+            &Action::Confirm(id) => {
+                self.confirm_change(id, observer)?;
+                (Some(id), format!("confirm change {id}"))
             }
             Action::Advance { id, selection } | Action::Revert { id, selection }
                 if self.get_open_adoption_id() == Some(*id) =>
@@ -206,15 +229,20 @@ impl Mesh {
                 (None, self.confirm_down_with_audit(names, request, observer)?)
             }
             Action::ImportInventory(reservations) => {
-                let count = self.import_inventory(reservations)?;
-                (None, format!("reserve {} from an inventory", format_quantity(count, "node")))
+                let names = self.import_inventory(reservations)?;
+                (
+                    None,
+                    format!("reserve {} from an inventory", self.describe_imported(&names, "node")),
+                )
             }
             Action::ImportDevices { reservations, devices, seed } => {
                 (None, self.import_devices(reservations, devices, seed, observer)?)
             }
             Action::CreateToken { hash, token } => {
                 self.create_token(*hash, token)?;
-                (None, format!("create token {} {}", hash.to_id(), describe_scope(&token.scope)))
+                let kind =
+                    if token.ephemeral_lease.is_some() { "ephemeral token" } else { "token" };
+                (None, format!("create {kind} {} {}", hash.to_id(), describe_scope(&token.scope)))
             }
             Action::RevokeToken(id) => {
                 self.tokens.revoke(id, self.common.clock.unix_ms())?;
@@ -222,6 +250,9 @@ impl Mesh {
             }
         };
         self.log_event(EventKind::Audit { actor: actor.clone() }, change, message);
+        if matches!(action, Action::SetPartDestinations { .. } | Action::RemovePart(_)) {
+            self.revoke_unbounded_grants(actor, observer);
+        }
         Ok(change)
     }
 
@@ -266,18 +297,22 @@ impl Mesh {
         Ok(settings.describe_edit(&previous))
     }
 
-    /// Returns whether the description changed.
-    fn set_cluster(&mut self, cluster: &ClusterInfo, observer: &mut dyn Observer) -> bool {
-        let mut cluster = ClusterInfo { version: self.cluster.version, ..cluster.clone() };
+    /// Takes the relays from the state. Returns whether the description changed.
+    pub(super) fn set_cluster(
+        &mut self,
+        cluster: &ClusterInfo,
+        observer: &mut dyn Observer,
+    ) -> bool {
+        let (version, relays) = (self.cluster.version, self.list_announced_relays());
+        let mut cluster = ClusterInfo { version, relays, ..cluster.clone() };
         if cluster == *self.cluster {
             return false;
         }
         // The wall clock keeps versions increasing across a restore from an old backup.
         cluster.version = (cluster.version + 1).max(self.common.clock.unix_ms());
         self.cluster = Arc::new(cluster);
-        for node in self.common.members.iter().filter(|node| node.is_member()) {
-            observer.notify(node.id(), Notice::Cluster(self.cluster.clone()));
-        }
+        let notice = Notice::Cluster(self.cluster.clone());
+        observer.notify_all(&self.common.members.list_members(), notice);
         true
     }
 
@@ -292,12 +327,20 @@ impl Mesh {
             return Ok(());
         }
         match change.kind {
+            ChangeKind::Policy if self.get_stage_of(change).is_some() => {
+                self.edit_part(&change.part.clone(), |mesh| mesh.end_stage(false, observer));
+                Ok(())
+            }
             ChangeKind::Policy => {
                 self.edit_part(&change.part.clone(), |it| it.abort_rule_change(id))
             }
             ChangeKind::Renumber => self.abort_renumber(request, observer),
             ChangeKind::Adoption => self.abort_adoption(),
             ChangeKind::KeyRotation => self.abort_rotation(id, observer),
+            ChangeKind::Access => Err(Refusal::conflict(format!(
+                "change {id} starts or ends an access grant, and has already reached nodes"
+            ))
+            .with_help("`ceview access revoke ID` ends a grant")),
             ChangeKind::Revocation => Err(Refusal::conflict(format!(
                 "change {id} is a revocation, which cannot be undone"
             ))
@@ -308,12 +351,13 @@ impl Mesh {
 
 fn describe_scope(scope: &TokenScope) -> String {
     match scope {
-        TokenScope::Enroll { tags, user, remaining_uses, allows_other_names } => {
+        TokenScope::Enroll { tags, user, remaining_uses, allows_other_names, site } => {
             let format_limit = |count| format!("up to {}", format_quantity(count as usize, "node"));
             let nodes = remaining_uses.map_or("any number of nodes".into(), format_limit);
             let user = user.as_ref().map(|user| format!(" and user {user}")).unwrap_or_default();
+            let site = site.as_ref().map(|site| format!(" in site {site}")).unwrap_or_default();
             let names = if *allows_other_names { ", under any name" } else { "" };
-            format!("to enroll {nodes} with tags [{}]{user}{names}", tags.join(" "))
+            format!("to enroll {nodes} with tags [{}]{user}{site}{names}", tags.join(" "))
         }
         TokenScope::Replace { name } => format!("to replace {name}"),
         TokenScope::Operator { name, is_restricted: true, scopes } if scopes.is_empty() => {

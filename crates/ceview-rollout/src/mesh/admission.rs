@@ -103,8 +103,10 @@ impl AdmissionRequest {
         }
         let is_current = node.instances.accepts(instance) && !is_duplicate;
         let stored = mesh.get_stored(node_id);
-        let replay_from =
-            head.filter(|head| head.generation >= stored.max(node.snapshot_generation));
+        let replay_from = head.filter(|head| {
+            head.generation >= stored.max(node.snapshot_generation)
+                && !mesh.lacks_stored_sites(node, &self.hello.release)
+        });
         let build_replay = |from| mesh.common.generations.build_update(node_id, from);
         let awaits_snapshot = stored < node.snapshot_generation;
         let has_all_keys =
@@ -194,6 +196,11 @@ impl AdmissionRequest {
     fn admit_revoked(&self, mesh: &Mesh, node: &Node) -> Admission {
         let Hello { instance, lock_id, .. } = self.hello;
 
+        if node.is_ephemeral_ended
+            && self.hello.release.capabilities.contains(Capability::EphemeralEnds)
+        {
+            return Admission::Reject(Rejection::EphemeralEnded);
+        }
         if !mesh.awaits_stop_confirmation(node) || !node.instances.accepts(instance) {
             return Admission::Reject(Rejection::Revoked);
         }
@@ -260,7 +267,7 @@ impl AdmissionRequest {
             incarnation: node.incarnation,
             peering_idle_timeout: mesh.common.settings.peering_idle_timeout,
             release: mesh.get_announced_release(),
-            lease_terms: Some(mesh.settings().get_lease_terms(&node.record.identity)),
+            lease_terms: Some(node.get_lease_terms(mesh.settings())),
             address: mesh.cluster.controllers.iter().find(|it| replica.has_address(it)).cloned(),
             lease_epoch: if Gate::LatestLease.is_removed() { 0 } else { node.lease.epoch },
         });

@@ -76,7 +76,7 @@ impl Mesh {
     /// Returns whether the rules in force let `source` open a flow to `port` on `destination`.
     pub fn allows_flow(&self, source: &Node, destination: &Node, protocol: u8, port: u16) -> bool {
         let [source, destination] = [source, destination].map(|node| node.record.as_subject());
-        self.get_rules_in_force().allows(source, destination, protocol, port)
+        self.get_rules_with_grants().allows(source, destination, protocol, port)
     }
 
     fn find_legacy_report(&self, node_id: NodeId) -> Option<&LegacyReport> {

@@ -85,14 +85,29 @@ impl Mesh {
         self.log_change_state(id);
     }
 
-    /// A change that is being undone never becomes enforced.
+    /// Makes `generation` the one whose enforcement the staged rule change `id` reports (R38).
+    pub(super) fn mark_step_started(&mut self, id: ChangeId, generation: Generation) {
+        self.changes.mark_step_started(id, generation, &self.common);
+        self.enforcements.remove(id);
+        self.enforcements.insert(id, &self.common);
+        self.deadlines.forget_departures(id);
+        self.restart_deadline(id);
+    }
+
+    /// A change that is being undone never becomes enforced. A rule change gets the time of its abort's step.
     pub(super) fn mark_enforced(&mut self, id: ChangeId) {
         let change = self.changes.get(id);
-        if change.enforced_unix_ms.is_some() || change.is_aborting {
+        if change.enforced_unix_ms.is_some()
+            || change.is_aborting && change.kind != ChangeKind::Policy
+        {
             return;
         }
+        // A later step of a staged rule change leaves the state as it is, but only an event ends a long poll.
+        let is_later_step = change.kind == ChangeKind::Policy
+            && change.state == crate::ChangeState::Enforced
+            && !change.is_aborting;
         self.enforcements.remove(id);
-        if self.changes.mark_enforced(id, self.common.clock.unix_ms()) {
+        if self.changes.mark_enforced(id, self.common.clock.unix_ms()) || is_later_step {
             self.log_change_state(id);
         }
     }

@@ -12,6 +12,7 @@ impl Mesh {
         self.delete_removed_nodes();
         self.token_cleanup.delete_invalid_tokens(&mut self.tokens, &self.common.clock);
         self.addresses.trim_quarantine();
+        self.former_access.trim(&self.common);
     }
 
     fn delete_removed_nodes(&mut self) {
@@ -23,6 +24,7 @@ impl Mesh {
             self.common.members.iter_removed().filter(|node| self.is_unreferenced(node));
         for node_id in unreferenced.map(Node::id).collect::<Vec<NodeId>>() {
             self.policies.delete_node(node_id);
+            self.stages.delete_node(node_id);
             self.rotations.delete_node(node_id);
             self.address_reports.remove(node_id);
             self.common.delete_node(node_id);

@@ -16,7 +16,7 @@ use smol_str::SmolStr;
 use crate::events::format_quantity;
 use crate::node_map::iter_ids;
 use crate::{
-    Action, Mesh, Observer, PendingResponse, Refusal, ResponseKind, format_duration,
+    Action, Mesh, Node, Observer, PendingResponse, Refusal, ResponseKind, format_duration,
     format_examples,
 };
 
@@ -87,14 +87,20 @@ impl Mesh {
         routes: &std::sync::Arc<[Ipv4Net]>,
     ) -> Result<(), Refusal> {
         let (name, devices) = (self.common.members[node_id].name(), &mut self.devices);
-        if let Some(&owner) = devices.client_keys.get(&key) {
-            let message = match owner == node_id {
-                true => format!("a rotation has retired the key {key} of {name}"),
-                false => {
-                    format!("{name} and {} have the key {key}", self.common.members[owner].name())
-                }
-            };
+        let conflict = match devices.client_keys.get(&key) {
+            _ if devices.is_key_retired(key) => {
+                Some(format!("the key {key} for {name} was replaced, cut off or revoked earlier"))
+            }
+            Some(&owner) => {
+                Some(format!("{name} and {} have the key {key}", self.common.members[owner].name()))
+            }
+            None => None,
+        };
+        if let Some(message) = conflict {
             return Err(Refusal::conflict(message).with_help("generate a new key for each client"));
+        }
+        if devices.devices[&node_id].configs.is_next_used() {
+            devices.promote_next_file(node_id);
         }
         let device = &mut devices.devices[&node_id];
         let derive_secret =
@@ -104,14 +110,16 @@ impl Mesh {
         let config = ClientConfig { key, gateway_secret, routes: routes.clone() };
         if device.link == DeviceLink::Wireguard(key) {
             device.configs.current = Some(config);
-        } else if let Some(replaced) = device.configs.next.replace(config) {
-            devices.client_keys.remove(&replaced.key);
+        } else {
+            devices.set_next_file(node_id, config);
         }
+        devices.exposures.record_new_file(node_id);
         devices.client_keys.insert(key, node_id);
         Ok(())
     }
 
-    /// Retires the key before `key`, whose handshake `gateway_id` reports. Returns the client's `via`.
+    /// Retires the key before `key`, whose handshake `gateway_id` reports. A standby's report only
+    /// makes the active gateway drop that key. Returns the client's `via` if its files have changed.
     pub(super) fn confirm_client_key(
         &mut self,
         gateway_id: NodeId,
@@ -120,17 +128,18 @@ impl Mesh {
         let devices = &mut self.devices;
         let node_id = *devices.client_keys.get(&key)?;
         let device = &mut devices.devices[&node_id];
-        let group = &mut devices.groups[&device.via];
-        let is_confirmed =
-            |next: &mut ClientConfig| next.key == key && group.active_gateway == Some(gateway_id);
-        device.configs.current = Some(device.configs.next.take_if(is_confirmed)?);
-        let previous = std::mem::replace(&mut device.link, DeviceLink::Wireguard(key));
-        group.devices.remove(&previous);
-        group.devices.insert(device.link, node_id);
-        if let DeviceLink::Wireguard(previous_key) = previous {
-            devices.client_keys.remove(&previous_key);
+        let (group, via) = (&devices.groups[&device.via], device.via.clone());
+        let configs = Some(&mut device.configs).filter(|it| it.has_successor(key))?;
+        if group.active_gateway != Some(gateway_id) {
+            let is_new = group.key_holders.contains(&gateway_id)
+                && configs.used_key.is_none_or(|used| used != key && configs.is_next(key));
+            configs.used_key = is_new.then_some(key).or(configs.used_key);
+            return is_new.then_some(via);
         }
-        let via = device.via.clone();
+        match configs.is_next(key) {
+            true => devices.promote_next_file(node_id),
+            false => devices.retire_current_file(node_id),
+        }
         devices.finish_client_rotations(node_id);
         Some(via)
     }
@@ -145,6 +154,25 @@ impl Mesh {
         clients
             .map(|node_id| PendingResponse::new(node_id, ResponseKind::ClientKey, since))
             .collect()
+    }
+
+    /// Lists the clients to which the gateway of revocation `id` can still pose as their gateway.
+    pub(super) fn iter_exposed_clients(&self, id: ChangeId) -> impl Iterator<Item = NodeId> {
+        let gateway_id = self.revocations.find_hostile_node(id);
+        gateway_id.into_iter().flat_map(|it| self.devices.exposures.iter_clients(it))
+    }
+
+    /// Returns the gateway of the open revocation `id`, if that waits for new files on its clients.
+    pub fn find_exposing_gateway(&self, id: ChangeId) -> Option<&Node> {
+        self.iter_exposed_clients(id).next()?;
+        self.get_node(self.revocations.find_hostile_node(id)?)
+    }
+
+    /// A cut-off would not make a client distrust the revoked gateway, so no deadline applies.
+    pub(super) fn list_exposure_responses(&self, id: ChangeId) -> Vec<PendingResponse> {
+        let since = self.changes.get(id).deadline - self.deadlines.get_duration(id);
+        let to_response = |node_id| PendingResponse::new(node_id, ResponseKind::ClientKey, since);
+        self.iter_exposed_clients(id).map(|it| to_response(it).exempt_from_deadline()).collect()
     }
 
     /// Lists the active nodes of the clients that the deadline of change `id` cuts off.
@@ -166,8 +194,12 @@ impl Mesh {
         let mut changed_groups = BTreeSet::new();
         for &node_id in &node_ids {
             let device = &mut self.devices.devices[&node_id];
-            device.configs.current = None;
             changed_groups.insert(device.via.clone());
+            if device.configs.is_next_used() {
+                self.devices.promote_next_file(node_id);
+            } else {
+                self.devices.retire_current_file(node_id);
+            }
             self.devices.finish_client_rotations(node_id);
         }
         self.invalidate_device_keys(&node_ids, observer);

@@ -38,6 +38,7 @@ impl Mesh {
             && let Some(removed) = self.find_removed_node(name)
         {
             self.common.members.end_lease(removed);
+            self.devices.exposures.remove_gateway(removed);
             return Ok(None);
         }
         let node = self.find_node(name)?;
@@ -46,11 +47,14 @@ impl Mesh {
                 "wait for its heartbeat timeout, or use `ceview node revoke` to revoke a running node",
             ));
         }
-        let (node_id, is_active) = (node.id(), node.is_active());
+        let (node_id, is_active, is_member) = (node.id(), node.is_active(), node.is_member());
         if node.membership == Membership::Reserved {
             self.common.members.end_earlier_instances(node_id);
         }
         self.common.members.end_lease(node_id);
+        if !is_member {
+            self.devices.exposures.remove_gateway(node_id);
+        }
         Ok(is_active.then_some(node_id))
     }
 

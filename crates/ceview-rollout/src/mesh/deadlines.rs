@@ -49,7 +49,7 @@ impl Mesh {
         let active = self.iter_nodes().filter(|node| node.is_active());
         // A connected node renews its lease until it goes offline.
         let remaining = active.map(|node| match node.replica {
-            Some(_) => self.settings().get_lease_duration(&node.record.identity),
+            Some(_) => node.get_lease_terms(self.settings()).duration,
             None => Duration::from_secs(node.cut_off_at.0.saturating_sub(self.now().0) / 1000),
         });
         let shorter: Vec<_> = remaining.filter(|&remaining| remaining < deadline).collect();
@@ -138,7 +138,7 @@ impl Mesh {
             ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => {
                 NEAR_GRACE_PERIODS * self.settings().grace
             }
-            ChangeKind::Policy | ChangeKind::Revocation => Duration::ZERO,
+            ChangeKind::Policy | ChangeKind::Revocation | ChangeKind::Access => Duration::ZERO,
         };
         self.now() + lead >= change.deadline
     }
@@ -160,7 +160,10 @@ impl Mesh {
 
     fn build_sweep(&self) -> Sweep {
         let (now, responsiveness) = (self.now(), &self.deadlines.responsiveness);
-        let unresponsive = responsiveness.list_unresponsive();
+        let mut unresponsive = responsiveness.list_unresponsive();
+        if self.iter_open_changes().all(|change| now < change.deadline) {
+            unresponsive.clear();
+        }
         let past_grace =
             RoaringBitmap::from_iter(unresponsive.iter().filter(|&index| {
                 now >= self.predict_grace_end(&self.common.members[NodeId(index)])
@@ -288,10 +291,7 @@ impl Mesh {
             && !self.changes.get(id).is_cut_off_approved;
         let was_held = self.changes.set_cut_off_held(id, is_held);
         if !is_held {
-            let node_ids: Vec<_> = iter_ids(late_nodes).collect();
-            self.cut_off_nodes(&node_ids, CutOffReason::Deadline(id), observer);
-            let names = node_ids.iter().map(|&node_id| self.common.members[node_id].name().clone());
-            self.changes.record_cut_offs(id, names);
+            self.start_cut_offs(late_nodes.clone(), CutOffReason::Deadline(id), observer);
         } else if !was_held {
             let message = format!("the deadline of change {id} would cut off {count} nodes");
             self.log_event(EventKind::CutOffHeld, Some(id), message);

@@ -8,7 +8,6 @@ use ceview_model::{
 };
 
 use crate::devices::{Device, DeviceRow, Group};
-use crate::events::format_quantity;
 use crate::generations::Draft;
 use crate::membership::{Membership, StalenessCheck};
 use crate::{
@@ -49,8 +48,9 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> Result<String, Refusal> {
         let mut staged = self.clone();
-        let node_count = staged.import_inventory(reservations)?;
-        let (mut changed_groups, mut key_count) = (BTreeSet::new(), 0);
+        let node_names = staged.import_inventory(reservations)?;
+        let mut changed_groups = BTreeSet::new();
+        let (mut device_names, mut rekeyed_names) = (Vec::new(), Vec::new());
         let routes = self.list_client_routes();
         for row in rows {
             let (is_added, node_id) = (staged.add_device(row)?, staged.find_node(&row.name)?.id());
@@ -61,24 +61,28 @@ impl Mesh {
             let new_key = row.new_key.filter(|&key| configs.iter().all(|it| it.key != key));
             if let Some(key) = new_key {
                 staged.add_client_key(node_id, key, seed, &routes)?;
-                key_count += 1;
+                rekeyed_names.push(row.name.clone());
             }
+            device_names.extend(is_added.then(|| row.name.clone()));
             changed_groups.extend((is_added || new_key.is_some()).then(|| row.via.clone()));
         }
         for via in &changed_groups {
             staged.validate_via(via)?;
         }
-        let device_count = staged.devices.devices.len() - self.devices.devices.len();
         *self = staged;
         self.reconcile_gateways(changed_groups, observer);
-        let (nodes, devices) =
-            (format_quantity(node_count, "node"), format_quantity(device_count, "device"));
-        Ok(match key_count {
-            0 => format!("reserve {nodes} from an inventory, and add {devices}"),
-            _ => {
-                let keys = format_quantity(key_count, "new client key");
-                format!("reserve {nodes} from an inventory, and add {devices} and {keys}")
-            }
+        let clauses = [
+            ("reserve", node_names, "node"),
+            ("add", device_names, "device"),
+            ("set a new key for", rekeyed_names, "WireGuard client"),
+        ];
+        let clauses =
+            Vec::from_iter(clauses.iter().filter(|(_, names, _)| !names.is_empty()).map(
+                |(verb, names, noun)| format!("{verb} {}", self.describe_imported(names, noun)),
+            ));
+        Ok(match clauses.is_empty() {
+            true => "import an inventory that changes nothing".into(),
+            false => clauses.join(", and "),
         })
     }
 

@@ -9,9 +9,12 @@ use ipnet::Ipv4Net;
 use smol_str::SmolStr;
 
 use super::new_addresses::Allocators;
+use crate::events::{format_examples, format_quantity};
 use crate::generations::Draft;
 use crate::membership::{Membership, StalenessCheck};
-use crate::{Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, TokenScope};
+use crate::{
+    Behavior, Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, TokenScope,
+};
 
 const MAX_TAG_COUNT: usize = 64;
 
@@ -30,7 +33,7 @@ pub(super) fn normalize_identity(identity: &Identity) -> Result<Identity, Refusa
     identity.tags.sort();
     identity.tags.dedup();
     ceview_policy::validate_name(&identity.name).map_err(Refusal::invalid)?;
-    validate_attributes(&identity.tags, identity.user.as_ref())?;
+    validate_attributes(&identity.tags, identity.user.as_ref(), identity.site.as_ref())?;
     Ok(identity)
 }
 
@@ -43,19 +46,24 @@ pub fn validate_tag_count(tag_count: usize) -> Result<(), Refusal> {
     Ok(())
 }
 
-pub(super) fn validate_attributes(tags: &[SmolStr], user: Option<&SmolStr>) -> Result<(), Refusal> {
+pub(super) fn validate_attributes(
+    tags: &[SmolStr],
+    user: Option<&SmolStr>,
+    site: Option<&SmolStr>,
+) -> Result<(), Refusal> {
+    site.map_or(Ok(()), |site| ceview_policy::validate_site(site)).map_err(Refusal::invalid)?;
     validate_tag_count(tags.len())?;
     tags.iter().try_for_each(|tag| ceview_policy::validate_tag(tag)).map_err(Refusal::invalid)?;
     user.map_or(Ok(()), |user| ceview_policy::validate_user(user)).map_err(Refusal::invalid)
 }
 
 impl Mesh {
-    /// Reserves the rows that name no existing node, and returns their count. Importing the same
+    /// Reserves the rows that name no existing node, and returns their names. Importing the same
     /// file again changes nothing.
     pub(super) fn import_inventory(
         &mut self,
         reservations: &[Reservation],
-    ) -> Result<usize, Refusal> {
+    ) -> Result<Vec<SmolStr>, Refusal> {
         let mut staged = self.clone();
         let requested = reservations.iter().filter_map(|row| row.address.map(Ipv4Net::from));
         let held = self.list_held_addresses();
@@ -63,7 +71,7 @@ impl Mesh {
         let mut allocators =
             self.create_allocators(excluded.chain(self.list_named_nodes().networks).collect());
         let queued = self.list_queued_identities();
-        let mut added_count = 0;
+        let mut added_names = Vec::new();
         for Reservation { identity, address } in reservations {
             let identity = normalize_identity(identity)?;
             staged.tokens.record_import(&identity);
@@ -71,8 +79,8 @@ impl Mesh {
                 if let Some(held) = address.and_then(|address| held.get(&address)) {
                     return Err(held.build_refusal(&identity.name, &self.common));
                 }
+                added_names.push(identity.name.clone());
                 staged.reserve_node(identity, *address, &mut allocators)?;
-                added_count += 1;
                 continue;
             };
             let (name, addresses) = (&identity.name, node.record.addresses);
@@ -86,17 +94,26 @@ impl Mesh {
             let is_queued = queued.get(&node.id()).is_some_and(|it| **it == identity);
             if *node.record.identity != identity && !is_queued {
                 return Err(Refusal::conflict(format!(
-                    "{name} exists with other tags or another user"
+                    "{name} exists with other tags, another user or another site"
                 ))
                 .with_help("retag it with `ceview policy apply --inventory`"));
             }
         }
         *self = staged;
-        Ok(added_count)
+        Ok(added_names)
+    }
+
+    /// Returns `2 nodes (a, b)` for the audit entry of an import.
+    pub(super) fn describe_imported(&self, names: &[SmolStr], noun: &str) -> String {
+        let quantity = format_quantity(names.len(), noun);
+        match !names.is_empty() && self.format_version().supports(Behavior::NamedImports) {
+            true => format!("{quantity} ({})", format_examples(names.iter(), ", ")),
+            false => quantity,
+        }
     }
 
     pub(super) fn list_named_nodes(&self) -> NamedNodes {
-        let rules = self.iter_saved_rules();
+        let rules = self.iter_saved_rules().chain(self.get_granted_rules().as_slice());
         let destinations = self.parts.by_name.values().flat_map(|part| part.destinations.iter());
         let mut named = NamedNodes::default();
         let min_prefix_length = match self.get_range() {
@@ -204,13 +221,22 @@ impl Mesh {
         let (hash, name) = (enrollment.token_hash, &enrollment.name);
         let mut token = self.authenticate(hash, self.common.clock.unix_ms())?.clone();
         let node_id = match &mut token.scope {
-            TokenScope::Enroll { tags, user, remaining_uses, allows_other_names } => {
+            TokenScope::Enroll { tags, user, remaining_uses, allows_other_names, site } => {
                 *remaining_uses = remaining_uses.map(|count| count - 1);
-                let identity =
-                    Identity { name: name.clone(), tags: tags.clone(), user: user.clone() };
+                let identity = Identity {
+                    name: name.clone(),
+                    tags: tags.clone(),
+                    user: user.clone(),
+                    site: site.clone(),
+                };
                 let identity = normalize_identity(&identity)?;
                 self.validate_agent_name(name)?;
                 match self.find_node(name) {
+                    Ok(node) if token.ephemeral_lease.is_some() => {
+                        self.validate_ephemeral_claim(node, hash, &identity, selected_names)?;
+                        self.validate_queued_retags(node.id(), &identity)?;
+                        self.replace_node(node.id(), enrollment, observer)
+                    }
                     Ok(node) => {
                         let node_id = validate_claim(node, &identity)?;
                         self.validate_queued_retags(node_id, &identity)?;
@@ -229,7 +255,10 @@ impl Mesh {
                         ));
                     }
                     Err(_) if selected_names.contains(&identity.name) => {
-                        let message = format!("the policy names {name}, a node that was removed");
+                        let selector = Selector::Node(identity.name.clone());
+                        let uses = self.describe_selector_uses(|it| *it == selector);
+                        let uses = uses.as_deref().unwrap_or("the policy");
+                        let message = format!("{uses} names {name}, a node that was removed");
                         return Err(Refusal::conflict(message).with_help(
                             "reserve the name with `ceview inventory import`, or edit the policy",
                         ));
@@ -239,25 +268,7 @@ impl Mesh {
             }
             TokenScope::Replace { name: replaced } if replaced.eq_ignore_ascii_case(name) => {
                 token.is_revoked = true;
-                let NodeRecord { id, identity, addresses, .. } =
-                    self.find_node(name)?.record.clone();
-                let actor = format!("token {}", hash.to_id()).into();
-                self.end_membership(
-                    id,
-                    Membership::Removed,
-                    &actor,
-                    format!("replace {name}"),
-                    Some(crate::change::NO_DEADLINE),
-                    observer,
-                );
-                if let Some(renumber) = &mut self.renumber {
-                    renumber.transfer_holds(id, self.common.members.get_next_id());
-                }
-                let successor = self.insert_reserved(identity, addresses);
-                self.policies.redirect_retags(id, successor);
-                self.retired_ranges.transfer_attempts(id, successor);
-                self.renumber.iter_mut().for_each(|it| it.transfer_old_address_uses(id, successor));
-                successor
+                self.replace_node(self.find_node(name)?.id(), enrollment, observer)
             }
             TokenScope::Replace { name: replaced } => {
                 return Err(Refusal::invalid(format!(
@@ -268,8 +279,41 @@ impl Mesh {
                 return Err(Refusal::invalid("an operator token cannot enroll nodes"));
             }
         };
+        if let Some(lease) = token.ephemeral_lease {
+            self.common.members.set_ephemeral_lease(node_id, lease);
+            Arc::make_mut(&mut self.ephemeral_nodes).insert(node_id.0);
+        }
         self.tokens.update(hash, token);
         Ok(node_id)
+    }
+
+    /// Removes `node_id`, and returns a reserved node with its identity and addresses.
+    fn replace_node(
+        &mut self,
+        node_id: NodeId,
+        enrollment: &Enrollment,
+        observer: &mut dyn Observer,
+    ) -> NodeId {
+        let NodeRecord { id, identity, addresses, .. } =
+            self.common.members[node_id].record.clone();
+        let actor = format!("token {}", enrollment.token_hash.to_id()).into();
+        self.end_membership(
+            id,
+            Membership::Removed,
+            &actor,
+            format!("replace {}", enrollment.name),
+            Some(crate::change::NO_DEADLINE),
+            observer,
+        );
+        if let Some(renumber) = &mut self.renumber {
+            renumber.transfer_holds(id, self.common.members.get_next_id());
+        }
+        let successor = self.insert_reserved(identity, addresses);
+        self.policies.redirect_retags(id, successor);
+        self.stages.transfer_sides(id, successor);
+        self.retired_ranges.transfer_attempts(id, successor);
+        self.renumber.iter_mut().for_each(|it| it.transfer_old_address_uses(id, successor));
+        successor
     }
 
     /// Refuses a row to which a queued change gives attributes that the token does not grant.
@@ -316,6 +360,14 @@ fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
                 "to replace it, use a token from `ceview token create --replace {name}`"
             )));
     }
+    if let Some(site) = granted.site.as_ref().filter(|_| granted.site != reserved.site) {
+        return Err(Refusal::conflict(format!(
+            "{name} is not reserved in the token's site {site}"
+        ))
+        .with_help(format!(
+            "create a token without --site, or with the site that `ceview node show {name}` lists"
+        )));
+    }
     if !is_granted(reserved, granted) {
         // The reservation's attributes stay private, because the token does not grant them.
         let user =
@@ -331,9 +383,11 @@ fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
     Ok(node.id())
 }
 
-fn is_granted(reserved: &Identity, granted: &Identity) -> bool {
+pub(super) fn is_granted(reserved: &Identity, granted: &Identity) -> bool {
     // Rules ignore the user of a tagged node.
     let is_user_granted =
         granted.user == reserved.user || granted.user.is_none() && !granted.tags.is_empty();
-    granted.tags == reserved.tags && is_user_granted
+    granted.tags == reserved.tags
+        && is_user_granted
+        && (granted.site.is_none() || granted.site == reserved.site)
 }

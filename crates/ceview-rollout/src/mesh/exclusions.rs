@@ -139,10 +139,8 @@ impl Mesh {
         drop(min_revision);
         self.exclusions = table;
         if is_changed {
-            for node in self.iter_nodes().filter(|node| node.is_member()) {
-                observer
-                    .notify(node.id(), Notice::Exclusions(self.exclusions.get_announced().clone()));
-            }
+            let notice = Notice::Exclusions(self.exclusions.get_announced().clone());
+            observer.notify_all(&self.common.members.list_members(), notice);
         }
     }
 }

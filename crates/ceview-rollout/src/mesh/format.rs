@@ -7,7 +7,7 @@
 use ceview_model::encoding::{self, Encoding};
 use serde::{Deserialize, Serialize};
 
-use crate::Mesh;
+use crate::{Behavior, Mesh};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -60,7 +60,11 @@ impl Mesh {
 
     /// Appends the bytes of [`Mesh::encode`] to `sink`, a few at a time.
     pub fn encode_into(&self, sink: &mut impl Extend<u8>) {
-        Encoding::V2.encode_into(&(self.common.version, self), sink);
+        let mut mesh = self.clone();
+        if self.common.version.supports(Behavior::UnrestrictedLog) {
+            mesh.rotations.omit_stored_index();
+        }
+        Encoding::V2.encode_into(&(self.common.version, mesh), sink);
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {

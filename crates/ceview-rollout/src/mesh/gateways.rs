@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, GatewayStatus, NodeId};
+use ceview_model::{ChangeId, DeviceLink, GatewayStatus, Generation, NodeId};
 use smol_str::SmolStr;
 
 use crate::devices::Gateway;
+use crate::membership::Membership;
 use crate::{EventKind, Mesh, Notice, Observer, TokenHash};
 
 impl Mesh {
@@ -88,7 +89,8 @@ impl Mesh {
         node_id: NodeId,
         observer: &mut dyn Observer,
     ) {
-        let via = self.devices.remove_device(node_id);
+        let is_revoked = self.common.members[node_id].membership == Membership::Revoked;
+        let via = self.devices.remove_device(node_id, is_revoked);
         let Some(gateway) = self.devices.gateways.get(&node_id) else {
             return via.into_iter().for_each(|via| self.reconcile_gateways([via].into(), observer));
         };
@@ -139,6 +141,7 @@ impl Mesh {
         let is_stopped =
             |id: &NodeId| self.get_node(*id).is_none_or(|it| !it.is_leased(self.now()));
         let unconfirmed = self.devices.groups.values().flat_map(|it| &it.unconfirmed_gateways);
+        let unconfirmed = unconfirmed.chain(self.devices.stopping_gateways.values().flatten());
         let stopped = BTreeSet::from_iter(unconfirmed.copied().filter(is_stopped));
         self.confirm_gateway_stops(|gateway_id| stopped.contains(&gateway_id));
     }
@@ -160,6 +163,11 @@ impl Mesh {
         for via in &lost {
             let Some(group) = self.devices.groups.get_mut(via) else { continue };
             group.gateway_secret = None;
+            for (link, &client_id) in &group.devices {
+                if matches!(link, DeviceLink::Wireguard(_)) {
+                    self.devices.exposures.insert(node_id, client_id);
+                }
+            }
             let (active, node_ids) =
                 (group.active_gateway, Vec::from_iter(group.devices.values().copied()));
             // Without an active gateway, the devices have no valid keys.
@@ -210,9 +218,37 @@ impl Mesh {
         }
     }
 
+    /// `is_stopped` describes only the current instance of a gateway. An earlier one keeps its revoked
+    /// devices unconfirmed (R28), and a suspected copy becomes one of each device (R33).
+    fn confirm_device_stops(&mut self, is_stopped: impl Fn(NodeId) -> bool) {
+        let (now, members) = (self.now(), &mut self.common.members);
+        let gateway_ids = self.devices.stopping_gateways.values().flatten().copied();
+        let mut stopped = BTreeSet::from_iter(gateway_ids.filter(|&id| is_stopped(id)));
+        stopped.retain(|&id| {
+            members.get(id).is_none_or(|gateway| {
+                gateway.instances.get_replaced_lease_end(Generation(u64::MAX), now).is_none()
+            })
+        });
+        if stopped.is_empty() {
+            return;
+        }
+        for (&device_id, gateway_ids) in &self.devices.stopping_gateways {
+            let may_have_copy = (gateway_ids.intersection(&stopped)).any(|&id| {
+                members.get(id).is_some_and(|it| it.get_earlier_lease_end(now).is_some())
+            });
+            if may_have_copy && members.get(device_id).is_some() {
+                members.suspect_current_instance(device_id, now);
+            }
+        }
+        for device_id in self.devices.confirm_stops(|id| stopped.contains(&id)) {
+            members.record_device_stop(device_id);
+        }
+    }
+
     /// Records that the gateways for which `is_stopped` holds run no node of a group that they have
-    /// lost. Gates stop counting a device's earlier instances once all of its gateways have done so.
+    /// lost, and no revoked one. Gates stop counting those instances once all of a device's gateways have done so.
     fn confirm_gateway_stops(&mut self, is_stopped: impl Fn(NodeId) -> bool) {
+        self.confirm_device_stops(&is_stopped);
         for (via, group) in &self.devices.groups.clone() {
             if !group.unconfirmed_gateways.iter().any(|&id| is_stopped(id)) {
                 continue;

@@ -155,16 +155,17 @@ impl Mesh {
         let change = self.get_change(id).ok()?;
         let recovery = self.common.members.recovery().first_generation();
         let generation = match change.kind {
-            ChangeKind::Policy | ChangeKind::Revocation => {
+            ChangeKind::Policy | ChangeKind::Revocation | ChangeKind::Access => {
                 let generation = change.generation.or(self.get_awaited_generation(change));
                 generation.map_or(recovery, |it| it.max(recovery))
             }
             ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => recovery,
         };
-        let is_current_awaited =
-            self.get_acked(node.id()) < generation && node.is_leased(self.now());
+        let is_current_awaited = self.get_acked(node.id()) < generation
+            && node.is_leased(self.now())
+            && !node.instances.has_stopped();
         let lease_end = match change.kind {
-            ChangeKind::Policy | ChangeKind::Revocation => {
+            ChangeKind::Policy | ChangeKind::Revocation | ChangeKind::Access => {
                 node.instances.get_earlier_lease_end(generation, self.now())
             }
             ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => {

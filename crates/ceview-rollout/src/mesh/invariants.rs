@@ -18,6 +18,7 @@ impl Mesh {
         self.addresses.check_invariants(&self.common.members)?;
         self.policies.check_invariants()?;
         self.check_part_invariants()?;
+        self.check_stage_invariants()?;
         self.changes.check_invariants()?;
         self.enforcements.check_invariants(&self.changes)?;
         self.deadlines.check_invariants(&self.changes)?;
@@ -40,6 +41,10 @@ impl Mesh {
         self.check_open_changes(ChangeKind::Renumber, self.renumber.iter().map(Renumber::id))?;
         self.adoption.check_invariants(&self.common)?;
         self.check_open_changes(ChangeKind::Adoption, self.get_open_adoption_id().into_iter())?;
+        self.check_open_changes(
+            ChangeKind::Access,
+            self.common.access.open_changes.keys().copied(),
+        )?;
         self.check_open_changes(ChangeKind::KeyRotation, self.rotations.iter_ids())?;
         self.check_open_changes(ChangeKind::Revocation, self.revocations.iter_ids())
     }

@@ -29,6 +29,17 @@ impl Mesh {
         flows
     }
 
+    /// Does at once what the next entries would do in slices for the rule changes, and returns whether
+    /// there was any such work. It is for the copy of a dry run.
+    pub fn finish_slices(&mut self) -> bool {
+        let has_slices = self.rule_changes.has_unfinished_slices();
+        while self.rule_changes.has_unfinished_slices() {
+            self.search_open_flows();
+            self.rule_changes.forget_closed_flows(&self.common);
+        }
+        has_slices
+    }
+
     /// Lists the open flows from `ends[0]` to `ends[1]` that include `protocol` and `port`, although the
     /// rules in force deny them. Each comes with the newest started change of a part that removed it.
     pub fn list_unenforced_removals(
@@ -82,7 +93,10 @@ impl Mesh {
             Vec::from_iter(pairs.iter().map(|pair| pair.map(|end| &self.common.members[end])));
         let end = pairs
             .iter()
-            .map(|ends| ends[0].lease.expires_at.min(ends[1].lease.expires_at))
+            .filter_map(|ends| {
+                let enrolled = ends.iter().filter(|end| !end.has_never_enrolled());
+                enrolled.map(|end| end.lease.expires_at).min()
+            })
             .max()?;
         let names = pairs.iter().map(|[from, to]| format!("{} -> {}", from.name(), to.name()));
         let scope = if request.part.is_main() {
@@ -110,6 +124,7 @@ impl Mesh {
     ) -> Vec<u32> {
         let members = &self.common.members;
         let mut partition = crate::classes::Classifier::new(rules).partition_nodes(members);
+        self.stages.iter().for_each(|(_, it)| partition.split_off(it.iter_exceptions()));
         distinct_nodes.for_each(|node_id| partition.split_off([node_id]));
         (0..members.get_next_id().0).map(|index| partition.get_part(NodeId(index))).collect()
     }
@@ -124,9 +139,15 @@ impl Mesh {
                 let changes = self
                     .iter_changes()
                     .filter(|it| it.kind == change.kind && it.generation <= change.generation);
-                changes.filter_map(get_pending).union()
+                // A staged change has a generation for each step.
+                let steps = self.rule_changes.generations.iter();
+                let steps = steps.take_while(|&&it| Some(it) <= change.generation);
+                let steps = steps.map(|&it| self.common.generations.get_pending(it));
+                changes.filter_map(get_pending).union() | steps.union()
             }
-            ChangeKind::Policy | ChangeKind::Revocation => get_pending(change).union(),
+            ChangeKind::Policy | ChangeKind::Revocation | ChangeKind::Access => {
+                get_pending(change).union()
+            }
             ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => {
                 return Vec::new();
             }
@@ -141,6 +162,7 @@ impl Mesh {
         let mut flows = match change.kind {
             ChangeKind::Policy => self.revocations.list_flows_until(generation, &self.common),
             ChangeKind::Revocation => self.revocations.list_flows_of(change.id, &self.common),
+            ChangeKind::Access => return self.list_withdrawn_flows(change),
             ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => {
                 return Vec::new();
             }
@@ -153,7 +175,7 @@ impl Mesh {
             self.get_rules_in_force(),
         );
         let is_new = |flow: &OpenFlow| !revoked_pairs.contains(&(flow.source, flow.destination));
-        flows.extend(removed.into_iter().filter(is_new));
+        flows.extend(removed.into_iter().chain(self.list_withdrawn_flows(change)).filter(is_new));
         flows
     }
 

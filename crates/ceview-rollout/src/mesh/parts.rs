@@ -4,6 +4,8 @@
 //! except in a copy from [`Mesh::select_part`] and inside [`Mesh::edit_part`].
 
 mod main_tests;
+mod named_nodes;
+mod retag_tests;
 mod rule_sets;
 
 use std::borrow::Cow;
@@ -57,7 +59,7 @@ impl Mesh {
                 destinations,
                 current: store.current(),
                 saved_id: store.get_saved().0,
-                queued_count: store.queue().len(),
+                queued_count: store.queue().len() - usize::from(self.stages.get(name).is_some()),
             }
         })
     }
@@ -70,7 +72,7 @@ impl Mesh {
                 let cause = refusal.message.lines().next().unwrap_or_default();
                 let cause = cause.split_once(": ").map_or(cause, |(_location, cause)| cause);
                 Refusal::invalid(format!("the destination {text:?} is invalid: {cause}"))
-                    .with_help("give a tag such as tag:db, a user, a node's name or a CIDR")
+                    .with_help("give a tag such as tag:db, a site such as site:north, a user, a node's name or a CIDR")
             };
             let grant =
                 format!(r#"{{"src": ["autogroup:member"], "dst": [{text:?}], "ip": ["tcp:1"]}}"#);
@@ -91,6 +93,32 @@ impl Mesh {
             }
         }
         Ok(destinations.into_iter().collect())
+    }
+
+    /// Fails unless `text` declares the selected part. A text without `"part"` belongs to `main`, so no
+    /// copy of one part's file can replace another part. [`Self::plan_policy`] reports an invalid `text`.
+    pub fn check_declared_part(&self, text: &str) -> Result<(), Refusal> {
+        let Ok(policy) = self.policies.compiler.parse(&text.into()) else { return Ok(()) };
+        let selected = self.get_selected_part();
+        let Some(declared) = policy.get_declared_part() else {
+            if selected.is_main() {
+                return Ok(());
+            }
+            return Err(Refusal::invalid(format!(
+                "the policy has no \"part\", so it belongs to part main, not to part {selected}"
+            ))
+            .with_help(format!(
+                "if it is meant for {selected}, add \"part\": \"{selected}\", to it"
+            )));
+        };
+        self.common.version.require(Behavior::PolicyParts, "a policy with \"part\"")?;
+        match PartName::parse(declared)? {
+            declared if declared == *selected => Ok(()),
+            declared => Err(Refusal::invalid(format!(
+                "the policy belongs to part {declared}, not to part {selected}"
+            ))
+            .with_help(format!("give --part {declared}, or edit its \"part\""))),
+        }
     }
 
     pub(super) fn check_part_exists(&self, name: &PartName) -> Result<(), Refusal> {
@@ -176,7 +204,7 @@ impl Mesh {
         let store = &self.parts.find(name)?.store;
         if store.iter_saved_rules().next().is_some() {
             return Err(Refusal::conflict(format!("part {name} still has rules")).with_help(format!(
-                "first apply a file that has only {{}} with `ceview policy apply FILE --part {name}`"
+                "first apply a file that has only {{\"part\": \"{name}\"}} with `ceview policy apply FILE --part {name}`"
             )));
         }
         let started = self.rule_changes.iter().filter(|it| it.parts.contains(name)).map(|it| it.id);
@@ -186,12 +214,13 @@ impl Mesh {
         }
         self.parts.by_name.remove(name);
         self.parts.revision += 1;
-        self.parts.union.take_if(|_| self.parts.by_name.is_empty());
+        self.parts.union.take_if(|_| self.parts.by_name.is_empty() && self.stages.is_empty());
         self.tokens.remove_part_scopes(name);
         Ok(format!("remove part {name}"))
     }
 
-    /// Fails if `request` adds a rule outside the destinations of its part, which is selected.
+    /// Fails if `request` adds a rule outside the destinations of its part, which is selected, or
+    /// withholds too many addresses.
     pub(super) fn check_part_bounds(&self, request: &PolicyRequest) -> Result<(), Refusal> {
         let name = self.get_selected_part();
         if name.is_main() {
@@ -203,7 +232,9 @@ impl Mesh {
         }
         let edited = request.edit.iter().flat_map(|edit| &edit.rules.added);
         let whole = request.policy.iter().flat_map(|policy| policy.rules.as_slice());
-        check_destinations(name, &self.parts.find(name)?.destinations, edited.chain(whole))
+        let added = edited.chain(whole);
+        check_destinations(name, &self.parts.find(name)?.destinations, added.clone())?;
+        self.check_withheld_addresses(added)
     }
 
     /// Returns the parts other than `main` with their destinations translated by `plan`, and each store
@@ -230,8 +261,14 @@ impl Mesh {
     }
 
     fn build_union(&self) -> Option<RuleUnion> {
-        let rule_sets = self.iter_stores().map(|store| &*store.current().rules);
-        (!self.parts.by_name.is_empty()).then(|| RuleUnion::new(rule_sets))
+        let is_needed = !self.parts.by_name.is_empty() || !self.stages.is_empty();
+        is_needed.then(|| self.build_union_of_stores())
+    }
+
+    /// A staged part has the rules of both of its versions (R38).
+    pub(super) fn build_union_of_stores(&self) -> RuleUnion {
+        let current = self.iter_stores().map(|store| store.current().rules.as_slice());
+        RuleUnion::new(current.chain(self.stages.iter().map(|(_, it)| it.get_rules_of(true))))
     }
 
     pub(super) fn check_part_invariants(&self) -> Result<(), InvariantError> {

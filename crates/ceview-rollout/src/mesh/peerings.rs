@@ -57,6 +57,23 @@ impl Mesh {
         self.common.peerings.are_peered(first, second)
     }
 
+    /// Returns whether one of `ends` is cut off or revoked, and both may still forward on their peering,
+    /// because they hold leases and the other one may lack that change.
+    pub fn may_bypass_deactivation(&self, ends: [NodeId; 2]) -> bool {
+        let (members, [first, second]) = (&self.common.members, ends);
+        let (now, any_generation) = (self.now(), Generation(u64::MAX));
+        // A node that is not active has no backlog to count.
+        let is_outdated = |node_id| {
+            !members[node_id].is_active()
+                || self.count_backlog(node_id) > 0
+                || members[node_id].instances.get_replaced_lease_end(any_generation, now).is_some()
+        };
+        self.common.peerings.get(first).contains_key(&second)
+            && ends.iter().any(|&end| !members[end].is_active())
+            && ends.into_iter().all(is_outdated)
+            && members.are_all_lagging(&ends, any_generation, now)
+    }
+
     /// Returns whether peerings are still to be made ahead of use, or dropped.
     pub fn is_reconciling_peerings(&self) -> bool {
         self.prepeering.is_requested()
@@ -69,7 +86,7 @@ impl Mesh {
         target: &PeerTarget,
     ) -> Result<NodeId, PeeringRefusal> {
         let node = self.get_node(requester).ok_or(PeeringRefusal::DeniedByPolicy)?;
-        let rules = self.get_rules_in_force();
+        let rules = self.get_rules_with_grants();
         let node_id = match target {
             PeerTarget::Name(name) => self.find_node(name).ok().map(|node| node.id()),
             PeerTarget::Address(address) => self.addresses.get_owner(*address),
@@ -195,14 +212,17 @@ impl Mesh {
     }
 
     pub(super) fn reconcile_peerings(&mut self, observer: &mut dyn Observer) {
-        let rules = &self.get_rules_in_force().clone();
+        let rules = &self.get_rules_with_grants();
         if let Some(plan) = self.prepeering.take_edits(&self.common, rules) {
             self.edit_peerings(plan, observer);
         }
     }
 
     pub(super) fn advance_peering_pass(&mut self, observer: &mut dyn Observer) {
-        let rules = &self.get_rules_in_force().clone();
+        if !self.prepeering.is_requested() {
+            return;
+        }
+        let rules = &self.get_rules_with_grants();
         if self.has_wave_credit()
             && let Some(plan) = self.prepeering.take_slice(&self.common, &self.addresses, rules)
         {

@@ -80,6 +80,7 @@ impl Mesh {
             queued_id: Some(queued.id),
             rules: queued.rules.as_ref().map(|it| self.to_union_delta(it)).unwrap_or_default(),
             retags: queued.retags.clone(),
+            destinations: None,
         });
         let requested = PolicyStep {
             queued_id: None,
@@ -89,6 +90,7 @@ impl Mesh {
                 .map(|it| self.to_union_delta(&it.rules))
                 .unwrap_or_default(),
             retags: self.resolve_retags(&request.retags)?.into(),
+            destinations: None,
         };
         Ok(queued.chain([requested]).collect())
     }
@@ -109,6 +111,7 @@ impl Mesh {
         let needs_queue_entry = queue.back().is_some_and(|queued| {
             request.is_overlapping
                 || queued.rules.is_none()
+                || queued.staging != request.staging
                 || request.edit.is_none()
                 || newest.actor != actor
                 || queue.iter().any(|it| !it.retags.is_empty())
@@ -185,6 +188,7 @@ impl Mesh {
         retags: Vec<Identity>,
     ) -> Result<(PolicyRequest, Vec<String>), Refusal> {
         let identities = self.list_future_identities(&retags)?;
+        self.check_grants_against(&policy, || self.list_subjects(&identities))?;
         if self.tests_other_parts(&policy) {
             let subjects = self.list_subjects(&identities);
             policy.check_node_names(&subjects).map_err(to_invalid)?;

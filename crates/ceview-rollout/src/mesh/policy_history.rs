@@ -12,7 +12,7 @@ use ceview_model::{ChangeId, Identity, NodeId, Rule, Selector, Subject};
 use ceview_policy::{Policy, PolicyErrors};
 use foldhash::HashSet;
 
-use crate::policy_store::{INITIAL_POLICY_TEXT, TextId};
+use crate::policy_store::TextId;
 use crate::{
     AddressPlan, Change, ChangeKind, Mesh, Node, PolicyRequest, PolicyVersion, Refusal,
     VersionEntry, VersionState,
@@ -129,7 +129,8 @@ impl Mesh {
         let retags = nodes.filter_map(|node| {
             let then = snapshot.get_subject(node).identity;
             let saved = queued.get(&node.id()).unwrap_or(&node.record.identity);
-            let is_changed = (&then.tags, &then.user) != (&saved.tags, &saved.user);
+            let is_changed =
+                (&then.tags, &then.user, &then.site) != (&saved.tags, &saved.user, &saved.site);
             is_changed.then(|| Identity { name: node.name().clone(), ..then.clone() })
         });
         let (request, warnings) = self.check_policy(policy.into(), retags.collect())?;
@@ -251,7 +252,7 @@ impl Mesh {
     fn build_policy_snapshot(&self, position: u64, text: Option<TextId>) -> PolicySnapshot<'_> {
         PolicySnapshot {
             text: text.map_or_else(
-                || INITIAL_POLICY_TEXT.into(),
+                || self.get_selected_part().build_initial_text(),
                 |id| self.policies.texts().build_text(id),
             ),
             mesh: self,

@@ -38,6 +38,7 @@ impl Mesh {
         let renumber = self.renumber.as_ref();
         let plan = match &mut request.action {
             Action::ApplyPolicy(change) => self.prepare_rule_change(change).map(|()| None)?,
+            Action::GrantAccess(grant) => self.prepare_grant(grant).map(|()| None)?,
             Action::Renumber(renumber) => Some(self.plan_renumber(renumber)?),
             Action::Abort(id) => renumber
                 .filter(|renumber| renumber.id() == *id)
@@ -77,6 +78,9 @@ impl Mesh {
                             || !self.is_part_basis_current(change)
                     })
             }
+            (Action::GrantAccess(grant), _) => {
+                grant.basis.is_some_and(|basis| !self.is_basis_of_parts_current(basis))
+            }
             (_, Some(translation)) => !self.is_translation_current(translation),
             (_, None) => false,
         }
@@ -95,6 +99,7 @@ impl Mesh {
         let delta = policy.as_ref().map(|_| saved.diff(rules)).unwrap_or_default();
         self.check_fleet_cost(request, saved, rules, &delta)?;
         let retags = self.resolve_retags(&request.retags)?;
+        self.check_site_support(&delta.added, rules, &retags)?;
         let gained = self.list_new_selectors(&mut self.list_future_identities(&[])?, &retags);
         let is_gained = |rule: &&Rule| list_holders(rule).any(|it| gained.contains(it));
         let candidates = if gained.is_empty() { &[] } else { rules.as_slice() };
@@ -109,6 +114,8 @@ impl Mesh {
         request.basis = Some(self.get_policy_basis());
         request.part = self.get_selected_part().clone();
         self.check_part_bounds(request)?;
+        self.validate_staging(request)?;
+        self.check_retags_against_parts(&retags)?;
         request.part_basis = self.check_against_main(request)?;
         Ok(())
     }
@@ -252,7 +259,7 @@ fn translate_store(
             ))
             .with_help("abort them, or release them with a rule change that has --overlap"));
         }
-        let to_refusal = |errors| describe_untranslatable(id, errors);
+        let to_refusal = |errors| describe_untranslatable(store.part(), id, errors);
         let mut policy = Policy::parse_saved(&text).map_err(to_refusal)?;
         if let Some(rewritten) = policy.rewrite_networks(&mut translate).map_err(to_refusal)? {
             policy = Policy::parse_saved(&rewritten).map_err(to_refusal)?;
@@ -277,8 +284,13 @@ impl PolicyTranslation {
     }
 }
 
-fn describe_untranslatable(id: ceview_model::ChangeId, errors: PolicyErrors) -> Refusal {
-    Refusal::conflict(format!("cannot translate the policy of change {id}: {errors}"))
+fn describe_untranslatable(
+    part: &PartName,
+    id: ceview_model::ChangeId,
+    errors: PolicyErrors,
+) -> Refusal {
+    let suffix = if part.is_main() { String::new() } else { format!(" in part {part}") };
+    Refusal::conflict(format!("cannot translate the policy of change {id}{suffix}: {errors}"))
         .with_help("name those nodes by tag, or remove the literal, and try again")
 }
 

@@ -40,6 +40,7 @@ impl Mesh {
             ChangeKind::Policy if change.state == ChangeState::Queued => {
                 progress.steps = enforce_step();
                 unsynced = self.add_queue_blockers(&change.part, &mut progress);
+                unsynced |= self.add_reopened_flows(&change.part, &mut progress);
             }
             ChangeKind::Policy => {
                 progress.steps = enforce_step();
@@ -48,6 +49,7 @@ impl Mesh {
                 let oldest =
                     earlier.find(|it| own.is_some_and(|own| own.parts.intersects(&it.parts)));
                 progress.hold = oldest.map(|it| Hold::EarlierChange(it.id));
+                self.add_stage_progress(change, &mut progress);
             }
             ChangeKind::Renumber => {
                 progress.steps = self.get_open_renumber().list_steps(&self.common);
@@ -63,7 +65,7 @@ impl Mesh {
                 progress.hold = self.rotations.find_predecessor(id).map(Hold::EarlierChange);
             }
             ChangeKind::Adoption => self.describe_adoption_progress(&mut progress),
-            ChangeKind::Revocation => progress.steps = enforce_step(),
+            ChangeKind::Revocation | ChangeKind::Access => progress.steps = enforce_step(),
         }
         if change.state == ChangeState::Queued && change.kind != ChangeKind::Policy {
             unsynced.clear();
@@ -156,14 +158,21 @@ impl Mesh {
 
     /// Returns whether `change` is enforced, and waits only for suspected instances (R33).
     pub fn is_provisional(&self, change: &Change) -> bool {
-        change.state == ChangeState::Enforced
+        let is_abort_enforced = change.is_aborting
+            && change.state < ChangeState::Complete
+            && change.enforced_unix_ms.is_some();
+        (change.state == ChangeState::Enforced || is_abort_enforced)
             && self.has_lost_history_ended()
             && match change.kind {
-                ChangeKind::Policy => {
-                    self.rule_changes.find_open(change).is_some_and(|it| it.is_provisional)
+                ChangeKind::Policy => self.rule_changes.find_open(change).is_some_and(|it| {
+                    it.is_provisional && self.are_withdrawn_flows_suspected(change)
+                }),
+                ChangeKind::Access => {
+                    self.has_withdrawn_flows(change) && self.are_withdrawn_flows_suspected(change)
                 }
                 ChangeKind::Revocation => {
                     self.revocations.awaits_only_suspects(change.id, &self.common)
+                        && self.find_exposing_gateway(change.id).is_none()
                 }
                 ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => false,
             }
@@ -225,6 +234,9 @@ impl Mesh {
                 let to_response = |end| PendingResponse::new(end, ResponseKind::Ack, since);
                 iter_ids(&ends.unwrap_or_default()).map(to_response).collect()
             }
+            ChangeKind::Policy if let Some(stage) = self.get_stage_of(change) => {
+                self.list_stage_responses(stage)
+            }
             ChangeKind::Policy => self.rule_changes.list_pending_responses(
                 change,
                 flows,
@@ -243,8 +255,14 @@ impl Mesh {
                 responses
             }
             ChangeKind::Adoption => self.adoption.list_pending_responses(&self.common),
-            ChangeKind::Revocation => self.revocations.list_pending_responses(id, &self.common),
+            ChangeKind::Revocation => {
+                let mut responses = self.list_exposure_responses(id);
+                responses.extend(self.revocations.list_pending_responses(id, &self.common));
+                responses
+            }
+            ChangeKind::Access => Vec::new(),
         };
+        responses.extend(self.list_access_responses(change));
         if change.kind == ChangeKind::Policy {
             responses.retain(|response| !self.common.is_unenrolled(response.node_id));
         }
@@ -264,6 +282,6 @@ impl Mesh {
 }
 
 fn is_started_removal(change: &Change) -> bool {
-    matches!(change.kind, ChangeKind::Policy | ChangeKind::Revocation)
+    matches!(change.kind, ChangeKind::Policy | ChangeKind::Revocation | ChangeKind::Access)
         && change.state != ChangeState::Queued
 }

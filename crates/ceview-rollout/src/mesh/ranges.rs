@@ -1,5 +1,6 @@
 //! Tells the nodes which ranges belong to the mesh, and releases retired ones (R27).
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
@@ -62,17 +63,20 @@ impl Mesh {
     /// Gives the ranges to every node, for its kernel interface or its DNS server.
     pub(super) fn announce_ranges(&mut self, observer: &mut dyn Observer) {
         self.refresh_exclusions(observer);
-        let ranges = self.list_ranges();
-        for node in self.iter_nodes().filter(|node| node.is_member()) {
-            observer.notify(node.id(), Notice::Ranges(ranges.clone()));
-        }
+        observer
+            .notify_all(&self.common.members.list_members(), Notice::Ranges(self.list_ranges()));
     }
 
-    /// Follows the step that retires the old addresses of the open renumber.
+    /// Follows the step that retires the old addresses of the open renumber. The nodes go on routing the
+    /// old range, so they need no message unless that step has replaced a range that was retired before.
     pub(super) fn retire_old_range(&mut self, observer: &mut dyn Observer) {
-        if let Some((id, plan)) = self.addresses.iter_retired_plans().last() {
-            self.retired_ranges.record_retirement(id, plan);
-            self.announce_ranges(observer);
+        let Some((id, plan)) = self.addresses.iter_retired_plans().last() else { return };
+        let mut announced = BTreeSet::from([plan.old_range, plan.new_range]);
+        announced.extend(self.get_retired_ranges().iter().map(|it| it.range));
+        self.retired_ranges.record_retirement(id, plan);
+        match self.list_ranges().iter().copied().collect::<BTreeSet<_>>() == announced {
+            true => self.refresh_exclusions(observer),
+            false => self.announce_ranges(observer),
         }
     }
 

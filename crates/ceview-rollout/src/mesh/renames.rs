@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Identity};
+use ceview_model::{ChangeId, Identity, Selector};
 use smol_str::SmolStr;
 
 use super::enrollment::normalize_identity;
@@ -35,12 +35,24 @@ impl Mesh {
             return Err(Refusal::conflict(format!("a node named {new_name} exists")));
         }
         [&name, &new_name].into_iter().try_for_each(|it| self.validate_unselected_name(it))?;
+        let selector = ceview_model::Selector::Node(name.clone());
+        let mut grants = self.iter_active_grants().map(|record| &record.grant);
+        if let Some(grant) = grants.find(|it| [&it.source, &it.destination].contains(&&selector)) {
+            return Err(Refusal::conflict(format!("access grant {} names {name}", grant.id))
+                .with_help(format!(
+                    "wait for its end, or run `ceview access revoke {}`",
+                    grant.id
+                )));
+        }
+        drop(grants);
         let selected_names = self.list_named_nodes().names;
         if let Some(selected) =
             [&name, &new_name].into_iter().find(|it| selected_names.contains(*it))
         {
+            let uses = self.describe_selector_uses(|it| *it == Selector::Node(selected.clone()));
+            let uses = uses.as_deref().unwrap_or("a rule");
             return Err(Refusal::conflict(format!(
-                "a rule names {selected}, so the rename would change its verdicts"
+                "{uses} names {selected}, so the rename would change its verdicts"
             ))
             .with_help("select the node by tag or address until it is renamed"));
         }

@@ -112,7 +112,7 @@ impl Mesh {
         let description = match plan.is_within_range() {
             true => format!(
                 "move {} within {}",
-                format_quantity(plan.iter_moves().len(), "node"),
+                format_quantity(plan.count_moves(), "node"),
                 plan.new_range
             ),
             false => format!("renumber from {} to {}", plan.old_range, plan.new_range),
@@ -299,7 +299,8 @@ impl Mesh {
                 renumber.observe_wave(wave, &self.common);
             }
             renumber.forget_acked_waves(&self.common);
-            is_enforced = renumber.is_enforced(&self.enforcements, &self.common);
+            is_enforced = self.changes.get(id).enforced_unix_ms.is_none()
+                && renumber.is_enforced(&self.enforcements, &self.common);
             if let Some(draft) = renumber.draft_retirement(&mut self.addresses, &self.common) {
                 let retire = self.common.publish(draft, observer);
                 self.address_reports.record_retirement(retire, &self.addresses);
@@ -363,13 +364,15 @@ impl Mesh {
         let previous_rules = self.get_rules_in_force().clone();
         self.search_open_flows();
         (self.policies, self.parts) = policies;
+        let previous_stages = self.translate_stages();
         self.rebuild_union();
         self.set_target_range(self.get_open_renumber().plan().new_range);
         let rules = self.get_rules_in_force();
         if previous_rules != *rules {
             draft_readdressed_rules(&mut draft, [&previous_rules, rules], &self.common.members);
-            self.prepeering.clear(self.now());
+            self.prepeering.forget_literals(&self.common);
         }
+        self.draft_readdressed_stages(&mut draft, &previous_stages);
         self.common.publish(draft, observer)
     }
 }

@@ -97,6 +97,7 @@ impl Mesh {
                     self.common.members.connect(node_id, replica, now, observer)
                 }
                 Report::Identify { instance, release } => {
+                    self.resend_grants(node_id, release, &mut peerings, observer);
                     self.common.members.identify(node_id, *instance, release, now, observer)
                 }
                 Report::Ack { .. } | Report::EarlyAck { .. } => report
@@ -136,7 +137,7 @@ impl Mesh {
                         node_id,
                         *request_id,
                         head,
-                        (now, needs_fence),
+                        (self.common.clock, needs_fence),
                         settings,
                         observer,
                     );

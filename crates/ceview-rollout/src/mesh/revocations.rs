@@ -34,18 +34,31 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> Result<ChangeId, Refusal> {
         let node_id = self.find_node(name)?.id();
+        Ok(self.remove_member(node_id, actor, format!("remove {name}"), None, observer))
+    }
+
+    /// Ends the membership of `node_id`, and frees its name and its addresses.
+    pub(super) fn remove_member(
+        &mut self,
+        node_id: NodeId,
+        actor: &SmolStr,
+        description: String,
+        deadline: Option<Duration>,
+        observer: &mut dyn Observer,
+    ) -> ChangeId {
         let id = self.end_membership(
             node_id,
             Membership::Removed,
             actor,
-            format!("remove {name}"),
-            None,
+            description,
+            deadline,
             observer,
         );
         for address in self.common.members[node_id].record.addresses.iter() {
             self.addresses.release(address, self.common.clock.now());
         }
-        Ok(id)
+        self.revoke_grants_of_node(&self.common.members[node_id].name().clone(), actor, observer);
+        id
     }
 
     /// Drops every peering of `node_id` in one generation, and saves a change that tracks it.
@@ -87,15 +100,15 @@ impl Mesh {
         id
     }
 
-    /// Returns whether the member `node_id` has given up its lease, and no copy or old disk of it can
-    /// hold one. An operator revokes a node that may be hostile, which can lie about that.
+    /// Returns whether the member `node_id` has given up its lease, or is ephemeral and has lost it, and no
+    /// copy or old disk of it can hold one. An operator revokes a node that may be hostile, which can lie about that.
     fn has_stopped_cleanly(&self, node_id: NodeId) -> bool {
         let (node, now) = (&self.common.members[node_id], self.now());
         self.common.version.supports(Behavior::TrustedStops)
             && node.is_member()
             && node.membership != Membership::CutOff(CutOffReason::ConfirmedDown)
             && Gate::StoppedNode.is_open(
-                node.lease.is_released
+                (node.lease.is_released || node.ephemeral_lease.is_some())
                     && !self.common.members.may_enforce_older(node_id, Generation(u64::MAX), now),
             )
     }
@@ -134,6 +147,7 @@ impl Mesh {
             }
             let is_enforced = self.changes.get(id).state >= ChangeState::Enforced;
             if self.has_lost_history_ended()
+                && self.find_exposing_gateway(id).is_none()
                 && self.revocations.remove_if_finished(id, is_enforced, &self.common)
             {
                 self.mark_ended(id);

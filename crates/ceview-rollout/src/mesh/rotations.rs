@@ -66,6 +66,7 @@ impl Mesh {
                 (nodes, "all nodes")
             }
             NodeSelection::Tag(tag) => (members.get_tagged(tag).clone(), &**tag),
+            NodeSelection::Site(site) => (members.get_site_nodes(site).clone(), &**site),
             NodeSelection::Node(name) => ([self.find_node(name)?.id().0].into(), &**name),
         };
         let inactive = (&selected - members.active()).into_iter();
@@ -198,7 +199,9 @@ impl Mesh {
             }
             self.publish_next_wave(id, Rotations::draft_retire_wave, observer);
             self.rotations.forget_acked_waves(id, self.changes.get(id).deadline, &self.common);
-            if self.rotations.is_enforced(id, &self.enforcements, &self.common) {
+            if self.changes.get(id).enforced_unix_ms.is_none()
+                && self.rotations.is_enforced(id, &self.enforcements, &self.common)
+            {
                 self.mark_enforced(id);
             }
             if self.common.members.recovery().is_finished()

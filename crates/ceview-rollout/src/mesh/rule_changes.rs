@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Identity, NodeId};
+use ceview_model::{ChangeId, Generation, Identity, NodeId, Rule};
 
 use crate::events::{format_examples, format_quantity};
 use crate::membership::Membership;
 use crate::policy_store::QueuedRuleChange;
-use crate::rule_change::{QueueContext, RuleStart};
+use crate::rule_change::{QueueContext, RuleStart, StageEffect};
 use crate::{
     ChangeKind, ChangeState, ClusterTime, Gate, Mesh, Observer, PartName, PolicyBasis,
     PolicyRequest, PolicyVersion, Refusal, Request, Skip,
@@ -40,6 +40,7 @@ impl Mesh {
             return Err(Refusal::conflict(message).with_help("submit it again"));
         }
         let retags = self.resolve_retags(&request.retags)?;
+        self.check_against_stages(request, &retags)?;
         request.basis.map(|basis| self.check_basis(basis, &retags)).transpose()?;
         self.enqueue_rule_change(request, retags, origin, |count| describe_request(request, count))
     }
@@ -80,6 +81,7 @@ impl Mesh {
                 is_overlapping,
                 is_serial: request.is_serial,
                 version,
+                staging: request.staging,
             },
             texts,
         );
@@ -196,11 +198,16 @@ impl Mesh {
         let mut cost = 0;
         loop {
             let main = (!self.policies.queue().is_empty()).then_some(PartName::MAIN);
-            let queued_parts = Vec::from_iter(main.into_iter().chain(self.parts.queued.clone()));
+            let queued_parts = main.iter().chain(&self.parts.queued);
+            let queued_parts =
+                Vec::from_iter(queued_parts.filter(|it| self.stages.get(it).is_none()).cloned());
             let rules = self.get_rules_in_force().clone();
             let urgent_parts = self.list_gated_parts(&queued_parts);
             self.rule_changes.search_due_changes(&urgent_parts, &self.common, &rules);
+            // Each can wait for the other to be enforced.
+            self.mark_enforced_stages();
             self.settle_rule_changes();
+            self.mark_enforced_stages();
             if cost >= MAX_START_COST {
                 return;
             }
@@ -208,11 +215,12 @@ impl Mesh {
                 let (count, review) =
                     self.read_queue(&part, |it| self.rule_changes.count_startable(it));
                 self.rule_changes.set_review(&part, review);
-                (count > 0).then_some((part, count))
+                (count > 0 && !self.check_reopened_flows(&part)).then_some((part, count))
             }) else {
                 return;
             };
             self.edit_part(&part, |mesh| mesh.start_rule_changes(count, observer));
+            self.revoke_unbounded_grants(&super::rotations::AUTOMATIC_ACTOR.into(), observer);
             cost +=
                 self.get_rules_in_force().as_slice().len() + self.common.members.by_name().len();
         }
@@ -233,6 +241,7 @@ impl Mesh {
     /// Forgets closed flows, and advances the state of each running change.
     fn settle_rule_changes(&mut self) {
         self.rule_changes.forget_closed_flows(&self.common);
+        self.forget_closed_exposures();
         let (mut is_enforced, mut has_newly_enforced) = (true, false);
         let mut may_complete = self.has_lost_history_ended();
         let changes = Vec::from_iter(self.rule_changes.iter().map(|it| (it.id, it.started_at)));
@@ -251,7 +260,11 @@ impl Mesh {
                 has_newly_enforced = true;
             }
             is_enforced = self.changes.get(id).enforced_unix_ms.is_some();
-            if !is_closed {
+            let generation = self.changes.get(id).generation;
+            if !is_closed
+                || generation.is_some_and(|it| self.common.access.has_withdrawal_in(it))
+                || self.iter_exposures_of(self.changes.get(id)).next().is_some()
+            {
                 continue;
             }
             may_complete &= is_enforced || self.may_skip_silent_nodes(started_at);
@@ -276,6 +289,9 @@ impl Mesh {
 
     /// Takes `count` changes from the queue of the selected part, and starts the last of them.
     fn start_rule_changes(&mut self, count: usize, observer: &mut dyn Observer) {
+        if count == 1 && self.start_stage(observer) {
+            return;
+        }
         let previous_rules = self.get_rules_in_force().clone();
         let previous_own_rules = self.policies.current().rules.clone();
         let parts = self.list_parts_of(self.get_selected_part(), &self.policies.queue()[count - 1]);
@@ -289,39 +305,76 @@ impl Mesh {
             }
         }
         let own_rules = self.policies.current().rules.clone();
-        let mut delta = previous_own_rules.diff(&own_rules);
-        if let Some(union) = &mut self.parts.union {
-            delta = union.apply_part_delta(&delta);
-        }
+        let own_delta = previous_own_rules.diff(&own_rules);
+        let union_delta = self.parts.union.as_mut().map(|it| it.apply_part_delta(&own_delta));
         let (last, skipped) = started.split_last().expect("a change starts");
-        let rules = &self.get_rules_in_force().clone();
-        let start =
-            RuleStart { queued: last, parts, previous_rules, rules, delta, previous_part_rules };
-        let (generation, affects_peerings) =
-            self.rule_changes.start_change(start, &mut self.common, observer);
+        let edits = self.list_stage_edits(&self.stages, [].into(), &own_delta, &last.retags);
         for queued in skipped {
             let is_undone = queued.is_undone_by(&own_rules);
             self.changes.mark_skipped(queued.id, Skip { successor_id: last.id, is_undone });
             self.mark_ended(queued.id);
         }
-        self.mark_started(last.id, generation);
+        let start = RuleStart {
+            id: last.id,
+            retags: &last.retags,
+            parts,
+            previous_rules,
+            rules: &self.get_rules_in_force().clone(),
+            delta: union_delta.unwrap_or_else(|| own_delta.clone()),
+            previous_part_rules,
+            stage: StageEffect { edits, ..StageEffect::default() },
+        };
+        self.record_former_rules(&own_delta.removed, [].into(), &last.retags);
+        self.publish_rule_start(start, &own_delta.removed, observer);
+    }
+
+    /// `part_removed` has the rules that the selected part loses, also those that stay in the union.
+    pub(super) fn publish_rule_start(
+        &mut self,
+        start: RuleStart<'_>,
+        part_removed: &[Rule],
+        observer: &mut dyn Observer,
+    ) -> Generation {
+        let (id, has_retags) = (start.id, !start.retags.is_empty());
+        let removed = if self.stages.is_empty() { Vec::new() } else { start.delta.removed.clone() };
+        let removals =
+            self.list_staged_removals(part_removed, &start.stage.closed_destinations, start.retags);
+        let (generation, affects_peerings) =
+            self.rule_changes.start_change(start, &mut self.common, observer);
+        self.former_access.forget_blocking_flows();
+        self.record_stage_removals(generation, &removed, has_retags);
+        self.record_staged_exposures(generation, removals);
+        match self.changes.get(id).generation {
+            None => self.mark_started(id, generation),
+            Some(_) => self.mark_step_started(id, generation),
+        }
         let earlier = self.rule_changes.generations.iter().rev().filter(|&&it| it < generation);
-        self.enforcements.insert_backlog(last.id, earlier.copied(), &self.common);
+        self.enforcements.insert_backlog(id, earlier.copied(), &self.common);
         if affects_peerings {
             self.prepeering.invalidate(self.now());
         }
+        generation
     }
 }
 
 fn describe_request(request: &PolicyRequest, rule_count: Option<usize>) -> String {
     let rules = rule_count.map(|count| match request.restored_id {
         Some(id) => format!("roll back to change {id}"),
+        None if request.staging.is_staged => {
+            format!("stage a policy of {}", format_quantity(count, "rule"))
+        }
         None => format!("apply a policy of {}", format_quantity(count, "rule")),
     });
     let retags = match request.retags.as_slice() {
         [] => None,
         [identity] => {
-            Some(format!("set the tags of {} to [{}]", identity.name, identity.tags.join(" ")))
+            let site =
+                identity.site.as_ref().map(|site| format!(" in site {site}")).unwrap_or_default();
+            Some(format!(
+                "set the tags of {} to [{}]{site}",
+                identity.name,
+                identity.tags.join(" ")
+            ))
         }
         identities => Some(format!("set the tags of {} nodes", identities.len())),
     };

@@ -11,7 +11,7 @@ impl Mesh {
     pub fn may_exchange_packets(&self, first: NodeId, second: NodeId) -> bool {
         let is_dropped_as_idle = || {
             let (node, peer) = self.get_node(first).zip(self.get_node(second))?;
-            let rules = self.get_rules_in_force();
+            let rules = self.get_rules_with_grants();
             Some(
                 node.is_member()
                     && peer.is_member()
@@ -25,6 +25,11 @@ impl Mesh {
     /// Returns whether a change has started and is not `enforced`, so that an operator waits for acks.
     pub fn has_unenforced_change(&self) -> bool {
         !self.enforcements.is_empty()
+    }
+
+    /// Counts the direct and the proxied nodes of `replica`, and reads no node.
+    pub fn count_sessions(&self, replica: crate::ReplicaId) -> [u32; 2] {
+        self.common.members.count_sessions(replica)
     }
 
     /// Returns a clone with only the nodes, the settings and the cluster. While a whole clone exists,

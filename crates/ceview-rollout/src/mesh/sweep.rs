@@ -37,8 +37,10 @@ impl Mesh {
     }
 
     pub(super) fn run_sweep(&mut self, observer: &mut dyn Observer) {
-        let expired = self.common.members.take_expired_nodes(self.now());
-        self.cut_off_nodes(&expired, CutOffReason::LeaseExpired, observer);
+        self.remove_ended_ephemeral_nodes(observer);
+        self.pending_cut_offs.clear();
+        let expired = self.common.members.list_expired_nodes(self.now());
+        self.start_cut_offs(expired, CutOffReason::LeaseExpired, observer);
         let start = std::mem::take(&mut self.first_unswept_id);
         let end = self.common.members.get_next_id().0;
         self.deadlines.responsiveness.update(start..end, &self.common);

@@ -19,12 +19,18 @@ impl Mesh {
     }
 
     pub(super) fn create_token(&mut self, hash: TokenHash, token: &Token) -> Result<(), Refusal> {
+        self.validate_ephemeral_lease(token)?;
         match &token.scope {
-            TokenScope::Enroll { tags, user, .. } => validate_attributes(tags, user.as_ref())?,
+            TokenScope::Enroll { tags, user, site, .. } => {
+                validate_attributes(tags, user.as_ref(), site.as_ref())?
+            }
             TokenScope::Replace { name } => drop(self.find_node(name)?),
             TokenScope::Operator { scopes, .. } => {
                 scopes.iter().try_for_each(|scope| match scope {
                     crate::WriteScope::PolicyPart(name) => self.check_part_exists(name),
+                    crate::WriteScope::Diagnose => self
+                        .format_version()
+                        .require(crate::Behavior::Diagnostics, "the scope diagnose"),
                     _ => Ok(()),
                 })?
             }

@@ -39,6 +39,7 @@ impl Mesh {
         self.create_upgrade_exclusions(observer);
         let rule_changes = self.changes.iter().filter(|it| it.kind == crate::ChangeKind::Policy);
         self.rule_changes.generations = rule_changes.filter_map(|it| it.generation).collect();
+        self.record_unknown_former_rules();
 
         // A new `Welcome` announces the capabilities that version 5 withholds, and makes a node
         // repeat the reports that version 5 drops.

@@ -2,9 +2,8 @@
 //!
 //! The times come from the functions that the deadlines themselves use.
 
-use std::collections::BTreeMap;
-
 use ceview_model::{ChangeId, Generation, NodeId};
+use foldhash::HashMap;
 use roaring::RoaringBitmap;
 
 use crate::node_map::iter_ids;
@@ -28,13 +27,15 @@ impl Mesh {
         let (change, responses) = (self.changes.get(id), &progress.pending_responses);
         let cut_offs =
             self.predict_cut_offs(&responses.iter().map(|it| it.node_id.0).collect(), &|_| true);
-        let mut removal_generations: BTreeMap<NodeId, Generation> = BTreeMap::new();
+        let mut removal_generations: HashMap<NodeId, Generation> = HashMap::default();
         for flow in &progress.open_flows {
             for end in [flow.source, flow.destination] {
                 let newest = removal_generations.entry(end).or_default();
                 *newest = flow.generation.max(*newest);
             }
         }
+        let countdown_end =
+            self.get_countdown_end(change).filter(|_| change.kind == ChangeKind::Access);
         let to_wait = |response: &PendingResponse| {
             let node = &self.common.members[response.node_id];
             let owes_ack = |it| self.common.generations.get_pending(it).contains(node.id().0);
@@ -47,9 +48,11 @@ impl Mesh {
             };
             let cut_off = cut_offs.get(&node.id()).copied().filter(|_| earlier_lease_end.is_none());
             Wait {
-                ends_at: earlier_lease_end.unwrap_or_else(|| {
-                    self.predict_wait_end(change, response, cut_off.map(|it| it.0))
-                }),
+                ends_at: earlier_lease_end
+                    .map(|end| end.min(countdown_end.unwrap_or(end)))
+                    .unwrap_or_else(|| {
+                        self.predict_wait_end(change, response, cut_off.map(|it| it.0))
+                    }),
                 cut_off,
                 is_for_earlier_instance: earlier_lease_end.is_some(),
             }
@@ -77,6 +80,9 @@ impl Mesh {
     ) -> ClusterTime {
         let members = &self.common.members;
         let lease_end = members.get_lease_end(&members[response.node_id]);
+        if change.kind == ChangeKind::Access {
+            return self.get_countdown_end(change).map_or(lease_end, |end| end.min(lease_end));
+        }
         // A cut-off ends no lease, and a removal or a lost history waits for that.
         if matches!(change.kind, ChangeKind::Policy | ChangeKind::Revocation)
             || members.recovery().awaited().contains(response.node_id.0)
@@ -104,10 +110,10 @@ impl Mesh {
         &self,
         nodes: &RoaringBitmap,
         is_included: &dyn Fn(NodeId) -> bool,
-    ) -> BTreeMap<NodeId, (ClusterTime, CutOffReason)> {
+    ) -> HashMap<NodeId, (ClusterTime, CutOffReason)> {
         let nodes = nodes & self.common.members.active();
         let by_lease = |id| (id, (self.common.members[id].cut_off_at, CutOffReason::LeaseExpired));
-        let mut cut_offs = BTreeMap::from_iter(iter_ids(&nodes).map(by_lease));
+        let mut cut_offs = HashMap::from_iter(iter_ids(&nodes).map(by_lease));
         let Some(horizon) = cut_offs.values().map(|it| it.0).max() else { return cut_offs };
         let mut changes = Vec::from_iter(self.iter_open_changes().filter(|change| {
             change.deadline < horizon

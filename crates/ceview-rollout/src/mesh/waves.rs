@@ -27,7 +27,10 @@ impl Mesh {
                 || self.has_due_adoption_step()
                 || self.renumber.as_ref().is_some_and(|renumber| renumber.has_due_wave())
         };
-        self.rotations.has_unfinished_scan() || self.has_wave_credit() && has_due_wave()
+        self.rotations.has_unfinished_scan()
+            || self.rule_changes.needs_next_entry(&self.common)
+            || !self.pending_cut_offs.is_empty()
+            || self.has_wave_credit() && has_due_wave()
     }
 }
 

@@ -17,8 +17,13 @@ pub(crate) fn check_destinations<'a>(
 ) -> Result<(), Refusal> {
     let mut accepted = foldhash::HashSet::default();
     for rule in rules {
-        if accepted.insert(&rule.destination)
-            && !destinations.iter().any(|it| contains_selector(it, &rule.destination))
+        // Within one site, the destinations are in the site of the sources.
+        let site =
+            (rule.is_same_site && matches!(rule.source, Selector::Site(_))).then_some(&rule.source);
+        if accepted.insert((&rule.destination, site))
+            && !destinations
+                .iter()
+                .any(|it| contains_selector(it, &rule.destination) || Some(it) == site)
         {
             return Err(Refusal::invalid(format!(
                 "the rule {rule} is outside part {name}, whose destinations are {}",
@@ -33,7 +38,7 @@ pub(crate) fn check_destinations<'a>(
     Ok(())
 }
 
-fn contains_selector(outer: &Selector, inner: &Selector) -> bool {
+pub(crate) fn contains_selector(outer: &Selector, inner: &Selector) -> bool {
     match (outer, inner) {
         (Selector::Any, _)
         | (Selector::Tagged, Selector::Tag(_))

@@ -40,6 +40,13 @@ impl PartName {
         self.0.is_empty()
     }
 
+    /// Returns the text of this part before its first change, which allows nothing.
+    pub(crate) fn build_initial_text(&self) -> Arc<str> {
+        let declaration =
+            if self.is_main() { String::new() } else { format!("  \"part\": \"{self}\",\n") };
+        format!("{{\n{declaration}  \"grants\": [],\n}}\n").into()
+    }
+
     /// Returns the option that selects this part in a command, with a leading space, or "" for `main`.
     pub fn format_option(&self) -> String {
         if self.is_main() { String::new() } else { format!(" --part {self}") }

@@ -24,8 +24,8 @@ impl PartialEq for RuleUnion {
 }
 
 impl RuleUnion {
-    pub fn new<'a>(rule_sets: impl Iterator<Item = &'a RuleSet>) -> Self {
-        let mut rules = Vec::from_iter(rule_sets.flat_map(RuleSet::as_slice).cloned());
+    pub fn new<'a>(rule_sets: impl Iterator<Item = &'a [Rule]>) -> Self {
+        let mut rules = Vec::from_iter(rule_sets.flatten().cloned());
         rules.sort();
         let duplicates = rules.chunk_by(Rule::eq).filter(|equal| equal.len() > 1);
         let duplicate_counts = duplicates.map(|it| (it[0].clone(), it.len() as u32 - 1)).collect();

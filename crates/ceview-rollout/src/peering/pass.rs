@@ -3,6 +3,8 @@
 //! A slice reads the current rules and nodes and makes its edits at once, so no change outdates a
 //! pass. A change only requests the next one (`journal/peering-slices.md`).
 
+mod sites;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +13,9 @@ use ceview_model::{NodeId, Rule, RuleSet, Selector};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::prepeering::{PeeringPlan, list_unrelated_peerings, select_small_rules};
+use self::sites::SiteCursor;
+pub(super) use self::sites::SiteRules;
+use super::prepeering::{PeeringPlan, iter_relations, list_unrelated_peerings, select_small_rules};
 use crate::ClusterTime;
 use crate::address_pool::AddressPool;
 use crate::classes::Classifier;
@@ -19,10 +23,11 @@ use crate::common::Common;
 use crate::node_map::iter_ids;
 
 /// Leaves most of the time of `apply` to other work.
-const SLICE_INTERVAL: Duration = Duration::from_millis(20);
+const SLICE_INTERVAL: Duration = Duration::from_millis(8);
 /// The cost at which a slice ends, in the time to read one end of a peering.
-const MAX_SLICE_COST: usize = 400_000;
+const MAX_SLICE_COST: usize = 160_000;
 const PAIR_COST: usize = 3;
+const SITE_PAIR_COST: usize = 12;
 const RECORD_COST: usize = 50;
 const ADD_COST: usize = 80;
 const DROP_COST: usize = 200;
@@ -37,7 +42,7 @@ pub(super) struct Pass {
     next_slice_at: ClusterTime,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 enum Stage {
     /// Fills `scanned_groups` and `class_digests` from this node on.
     Scan(NodeId),
@@ -47,6 +52,8 @@ enum Stage {
     Select,
     /// Adds the missing peerings of the selected rules, from this rule and this source on.
     Add(usize, NodeId),
+    /// Selects and adds the peerings of the same-site rules, one site at a time.
+    AddInSites(SiteCursor),
 }
 
 /// What a slice reads, and what it has found.
@@ -72,14 +79,39 @@ impl<'a> Slice<'a> {
         self.common.settings.prepeer_large_group_size as usize + 1
     }
 
-    /// Iterates over one rule for each pair of selectors.
-    fn iter_relations(&self) -> impl Iterator<Item = &'a Rule> + use<'a> {
-        self.rules.as_slice().chunk_by(have_same_ends).map(|rules| &rules[0])
+    /// Adds the missing peerings between two groups of `rule`, from the node `first` of the smaller one on.
+    /// Returns the next such node if the slice is full.
+    fn add_group_peerings(
+        &mut self,
+        rule: &Rule,
+        [sources, destinations]: [&[NodeId]; 2],
+        first: NodeId,
+    ) -> Option<NodeId> {
+        let common = self.common;
+        // Most pairs of groups are peered already, which the peerings of the smaller one show.
+        let [smaller, larger] = match sources.len() <= destinations.len() {
+            true => [sources, destinations],
+            false => [destinations, sources],
+        };
+        for &node_id in smaller.iter().filter(|&&node_id| node_id >= first) {
+            if self.is_full() {
+                return Some(node_id);
+            }
+            let get_user = |id: NodeId| common.members[id].record.identity.effective_user();
+            let peers = common.peerings.iter_unpeered(node_id, larger).filter(|&peer| {
+                rule.destination != Selector::SameUser || get_user(node_id) == get_user(peer)
+            });
+            let previous_count = self.edits.missing.len();
+            self.edits.missing.extend(peers.map(|peer| (node_id, peer)));
+            let edit_count = self.edits.missing.len() - previous_count;
+            self.cost += RECORD_COST + larger.len() + ADD_COST * edit_count;
+        }
+        None
     }
-}
 
-fn have_same_ends(first: &Rule, second: &Rule) -> bool {
-    (&first.source, &first.destination) == (&second.source, &second.destination)
+    fn iter_relations(&self) -> impl Iterator<Item = &'a Rule> + use<'a> {
+        iter_relations(self.rules)
+    }
 }
 
 fn needs_scan(selector: &Selector) -> bool {
@@ -105,9 +137,10 @@ impl Pass {
         mut self,
         slice: &mut Slice<'_>,
         selected_rules: &mut Arc<RuleSet>,
+        site_rules: &mut SiteRules,
     ) -> Option<Self> {
         while !slice.is_full() {
-            self.stage = match self.stage {
+            self.stage = match self.stage.clone() {
                 Stage::Scan(first) => self.scan_nodes(slice, first),
                 Stage::Prune(node_id, peer) => match &self.class_digests {
                     Some(digests) => prune_peerings(slice, digests, (node_id, peer)),
@@ -121,7 +154,13 @@ impl Pass {
                     Stage::Add(0, NodeId(0))
                 }
                 Stage::Add(index, first) => {
-                    self.add_peerings(slice, selected_rules, index, first)?
+                    match self.add_peerings(slice, selected_rules, index, first) {
+                        Some(stage) => stage,
+                        None => Stage::AddInSites(site_rules.start_pass(slice)?),
+                    }
+                }
+                Stage::AddInSites(cursor) => {
+                    Stage::AddInSites(site_rules.add_peerings(slice, cursor)?)
                 }
             };
         }
@@ -169,6 +208,7 @@ impl Pass {
         let node_ids: Box<dyn Iterator<Item = NodeId>> = match selector {
             Selector::Any => Box::new(members.iter_ids()),
             Selector::Tag(tag) => Box::new(iter_ids(members.get_tagged(tag))),
+            Selector::Site(site) => Box::new(iter_ids(members.get_site_nodes(site))),
             Selector::Node(name) => Box::new(members.by_name().get(name).copied().into_iter()),
             // In a renumber a node also owns an address that rules do not match.
             Selector::Network(network) => {
@@ -189,7 +229,8 @@ impl Pass {
 
     fn select_rules(&self, slice: &mut Slice<'_>) -> RuleSet {
         let mut sizes = HashMap::default();
-        let selectors = slice.iter_relations().flat_map(|it| [&it.source, &it.destination]);
+        let relations = Vec::from_iter(slice.iter_relations().filter(|rule| !rule.is_same_site));
+        let selectors = relations.iter().flat_map(|it| [&it.source, &it.destination]);
         for selector in selectors.chain([&Selector::Any]) {
             sizes.entry(selector).or_insert_with(|| match self.scanned_groups.get(selector) {
                 Some(group) => group.len(),
@@ -197,7 +238,14 @@ impl Pass {
             });
         }
         slice.cost += RECORD_COST * sizes.len();
-        select_small_rules(slice.common, slice.rules, |it| sizes[it], sizes[&Selector::Any])
+        let node_count = slice.common.members.by_name().len();
+        select_small_rules(
+            slice.common,
+            relations.iter().copied(),
+            |it| sizes[it],
+            sizes[&Selector::Any],
+            node_count,
+        )
     }
 
     /// Returns `None` after the last of `selected_rules`.
@@ -214,8 +262,7 @@ impl Pass {
             [&rule.source, &rule.destination].map(|selector| self.list_group(slice, selector));
         slice.cost += RECORD_COST + sources.len() + destinations.len();
         // The rules and the groups may have changed since the selection.
-        let order =
-            |it: &Rule| (&it.source, &it.destination).cmp(&(&rule.source, &rule.destination));
+        let order = |it: &Rule| it.get_relation().cmp(&rule.get_relation());
         let [min_size, max_size] =
             [usize::min, usize::max].map(|select| select(sources.len(), destinations.len()));
         if slice.rules.as_slice().binary_search_by(order).is_err()
@@ -224,25 +271,8 @@ impl Pass {
         {
             return next_stage;
         }
-        // Most pairs of groups are peered already, which the peerings of the smaller one show.
-        let [smaller, larger] = match sources.len() <= destinations.len() {
-            true => [&sources, &destinations],
-            false => [&destinations, &sources],
-        };
-        for &node_id in smaller.iter().filter(|&&node_id| node_id >= first) {
-            if slice.is_full() {
-                return Some(Stage::Add(index, node_id));
-            }
-            let get_user = |id: NodeId| common.members[id].record.identity.effective_user();
-            let peers = common.peerings.iter_unpeered(node_id, larger).filter(|&peer| {
-                rule.destination != Selector::SameUser || get_user(node_id) == get_user(peer)
-            });
-            let previous_count = slice.edits.missing.len();
-            slice.edits.missing.extend(peers.map(|peer| (node_id, peer)));
-            let edit_count = slice.edits.missing.len() - previous_count;
-            slice.cost += RECORD_COST + larger.len() + ADD_COST * edit_count;
-        }
-        next_stage
+        let remainder = slice.add_group_peerings(rule, [&sources, &destinations], first);
+        remainder.map(|node_id| Stage::Add(index, node_id)).or(next_stage)
     }
 }
 
@@ -254,6 +284,7 @@ fn prune_peerings(slice: &mut Slice<'_>, digests: &[u64], first: (NodeId, NodeId
     let (common, mut classifier) = (slice.common, Classifier::new(slice.iter_relations()));
     let get_subject = |node_id: NodeId| common.members[node_id].record.as_subject();
     let (mut classes, mut pairs) = (HashMap::default(), Vec::new());
+    let pair_cost = if classifier.compares_sites() { SITE_PAIR_COST } else { PAIR_COST };
     let mut get_class = |node_id: NodeId, cost: &mut usize| {
         // A later node has made its peerings under rules that are no older than the pass.
         let &digest = digests.get(node_id.0 as usize).filter(|&&digest| digest != 0)?;
@@ -279,12 +310,13 @@ fn prune_peerings(slice: &mut Slice<'_>, digests: &[u64], first: (NodeId, NodeId
                 stage = Stage::Prune(node_id, peer);
                 break 'nodes;
             }
-            slice.cost += PAIR_COST;
+            slice.cost += pair_cost;
             let peer_class = get_class(peer, &mut slice.cost);
             pairs.extend(peer_class.map(|peer_class| ((node_id, peer), [class, peer_class])));
         }
     }
-    let mut unrelated = list_unrelated_peerings(pairs, slice.rules, &classifier);
+    let shares_site = |(node_id, peer)| common.members.share_site(node_id, peer);
+    let mut unrelated = list_unrelated_peerings(pairs, slice.rules, &classifier, shares_site);
     if let Some(&(node_id, peer)) = unrelated.get(MAX_SLICE_COST / DROP_COST) {
         unrelated.truncate(MAX_SLICE_COST / DROP_COST);
         stage = Stage::Prune(node_id, peer);

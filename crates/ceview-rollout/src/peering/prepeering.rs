@@ -8,7 +8,7 @@ use ceview_model::{NodeId, NodeRecord, Rule, RuleSet, Selector};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use super::pass::{Pass, Slice};
+use super::pass::{Pass, SiteRules, Slice};
 use crate::address_pool::AddressPool;
 use crate::classes::{Classifier, Relations};
 use crate::common::Common;
@@ -44,6 +44,8 @@ pub(crate) struct Prepeering {
     /// No tag and no relation has changed since the last pass started.
     #[serde(with = "ceview_model::encoding::added")]
     is_pruned: bool,
+    #[serde(with = "ceview_model::encoding::added")]
+    site_rules: SiteRules,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -88,12 +90,23 @@ impl Prepeering {
 
     pub fn covers(&self, first: &NodeRecord, second: &NodeRecord) -> bool {
         self.rules.relates(first.as_subject(), second.as_subject())
+            || self.site_rules.covers(first, second)
     }
 
-    /// Forgets rules whose literals belong to an earlier address plan, and schedules a pass.
-    pub fn clear(&mut self, now: ClusterTime) {
-        self.rules = Arc::default();
-        self.invalidate(now);
+    /// Call when a renumber has translated the literals of the rules, which changes no relation (R10).
+    /// If a selected rule or a running pass has the earlier literals, this starts again.
+    pub fn forget_literals(&mut self, common: &Common) {
+        let has_literal = (self.rules.as_slice().iter().chain(self.site_rules.iter_rules()))
+            .flat_map(|rule| [&rule.source, &rule.destination])
+            .any(|selector| matches!(selector, Selector::Network(_)));
+        if !common.version.supports(Behavior::SlicedPeeringPasses)
+            || self.pass.is_some()
+            || self.plan.is_some()
+            || has_literal
+        {
+            (self.rules, self.site_rules) = Default::default();
+            self.invalidate(common.now());
+        }
     }
 
     pub fn is_requested(&self) -> bool {
@@ -132,7 +145,7 @@ impl Prepeering {
     ) -> Option<PeeringPlan> {
         let pass = self.pass.take_if(|pass| pass.is_due(common.now()))?;
         let mut slice = Slice::new(common, addresses, rules);
-        self.pass = pass.advance(&mut slice, &mut self.rules);
+        self.pass = pass.advance(&mut slice, &mut self.rules, &mut self.site_rules);
         Some(slice.edits)
     }
 
@@ -158,11 +171,17 @@ impl Prepeering {
         members.iter().for_each(|&(node_id, class)| classes[node_id.0 as usize] = class);
         let groups = classifier.group_by_selector(&members);
         let count_members = |selector: &Selector| groups.get(selector).map_or(0, Vec::len);
-        self.rules = Arc::new(select_small_rules(common, rules, count_members, members.len()));
+        self.rules = Arc::new(select_small_rules(
+            common,
+            iter_relations(rules),
+            count_members,
+            members.len(),
+            common.members.by_name().len(),
+        ));
         let add_classes =
             |pair: (NodeId, NodeId)| (pair, [pair.0, pair.1].map(|id| classes[id.0 as usize]));
         let pairs = common.peerings.iter_pairs().map(add_classes);
-        let mut unrelated = list_unrelated_peerings(pairs, rules, &classifier);
+        let mut unrelated = list_unrelated_peerings(pairs, rules, &classifier, |_| false);
         unrelated.truncate(MAX_EDITS_PER_PASS);
         let max_added_count = MAX_EDITS_PER_PASS - unrelated.len();
         let missing = self.list_missing_peerings(common, &groups, max_added_count);
@@ -203,21 +222,26 @@ impl Prepeering {
     }
 }
 
-/// Each of `pairs` has the classes of its ends.
+/// Each of `pairs` has the classes of its ends. `shares_site` is called only if the result depends on it.
 pub(super) fn list_unrelated_peerings(
     pairs: impl IntoIterator<Item = ((NodeId, NodeId), [u32; 2])>,
     rules: &RuleSet,
     classifier: &Classifier<'_>,
+    mut shares_site: impl FnMut((NodeId, NodeId)) -> bool,
 ) -> Vec<(NodeId, NodeId)> {
     let relations = Relations::new(classifier, rules, |_| ());
-    let leads_to = |from, to| relations.iter_between(classifier, from, to).next().is_some();
+    let are_related = |first, second, shares_site| {
+        let leads_to =
+            |from, to| relations.iter_between(classifier, from, to, shares_site).next().is_some();
+        leads_to(first, second) || leads_to(second, first)
+    };
     // A hub has peers of every class, and usually a rule that relates it to every node.
     let hub_selectors = HashSet::from_iter(rules.as_slice().iter().filter_map(|rule| {
         match (&rule.source, &rule.destination) {
             (Selector::Any, other) | (other, Selector::Any) => Some(other),
             _ => None,
         }
-        .filter(|&other| *other != Selector::SameUser)
+        .filter(|&other| *other != Selector::SameUser && !rule.is_same_site)
     }));
     let is_hub = Vec::from_iter((0..classifier.count_classes() as u32).map(|class| {
         classifier.iter_selectors(class).any(|selector| hub_selectors.contains(selector))
@@ -233,25 +257,30 @@ pub(super) fn list_unrelated_peerings(
         }
         let is_related = is_related_by_classes
             .entry((class, peer_class))
-            .or_insert_with(|| leads_to(class, peer_class) || leads_to(peer_class, class));
+            .or_insert_with(|| [false, true].map(|it| are_related(class, peer_class, it)));
         match is_related {
-            true => *last_related = Some(class),
-            false => unrelated.push(pair),
+            [true, _] => *last_related = Some(class),
+            [_, true] if shares_site(pair) => {}
+            _ => unrelated.push(pair),
         }
     });
     unrelated
 }
 
-/// Selects the pairs of groups to peer ahead of use, the smallest first.
-pub(super) fn select_small_rules(
+/// Iterates over one rule for each relation of `rules`.
+pub(super) fn iter_relations(rules: &RuleSet) -> impl Iterator<Item = &Rule> {
+    rules.as_slice().chunk_by(Rule::has_same_relation).map(|rules| &rules[0])
+}
+
+/// Selects the `relations` to peer ahead of use, the smallest first. They are evaluated on `node_count`
+/// nodes, of which `member_count` are members.
+pub(super) fn select_small_rules<'a>(
     common: &Common,
-    rules: &RuleSet,
+    relations: impl Iterator<Item = &'a Rule>,
     count_members: impl Fn(&Selector) -> usize,
     member_count: usize,
+    node_count: usize,
 ) -> RuleSet {
-    let same_groups = |first: &Rule, second: &Rule| {
-        (&first.source, &first.destination) == (&second.source, &second.destination)
-    };
     // An allow-all rule says nothing about who talks. Its peerings would join offline gateways
     // that have never met, and such a pair would hold up the change that narrows it (R8).
     let is_whole_mesh = |selector| {
@@ -259,7 +288,7 @@ pub(super) fn select_small_rules(
             && matches!(selector, Selector::Any | Selector::Tagged | Selector::Network(_))
     };
     let mut candidates = Vec::new();
-    for rule in rules.as_slice().chunk_by(same_groups).map(|chunk| &chunk[0]) {
+    for rule in relations {
         let (sources, destinations) =
             (count_members(&rule.source), count_members(&rule.destination));
         if (1..=common.settings.prepeer_small_group_size as usize)
@@ -281,7 +310,7 @@ pub(super) fn select_small_rules(
         peer_counts[&rule.source].max(peer_counts[&rule.destination]) <= max_peer_count
     });
     candidates.sort_unstable();
-    let mut budget = Some(MAX_PAIRS_PER_NODE * common.members.by_name().len());
+    let mut budget = Some(MAX_PAIRS_PER_NODE * node_count);
     let affordable = candidates.into_iter().take_while(|&(pair_count, _)| {
         budget = budget.and_then(|budget| budget.checked_sub(pair_count));
         budget.is_some()

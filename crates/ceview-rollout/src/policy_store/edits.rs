@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ceview_model::ChangeId;
 use ceview_policy::{Elements, MergeConflict, TextPatch, compute_checksum, merge_policy};
 
-use super::{INITIAL_POLICY_TEXT, PolicyStore, PolicyVersion, TextLog, VersionState};
+use super::{PolicyStore, PolicyVersion, TextLog, VersionState};
 use crate::{ChangeKind, Refusal};
 
 const MAX_EXCERPT_BYTES: usize = 200;
@@ -60,7 +60,7 @@ impl PolicyStore {
         let (text, position) = match entry {
             Some(entry) => (self.texts.build_text(entry.version.text), entry.position + 1),
             None if base_id == ChangeId(0) && self.has_whole_history() => {
-                (INITIAL_POLICY_TEXT.into(), 0)
+                (self.part.build_initial_text(), 0)
             }
             None => {
                 let message = format!("no policy is retained for base_id={base_id}");

@@ -107,9 +107,11 @@ impl PolicyVersion {
 
     fn count_bytes(&self) -> usize {
         const MOVE_BYTES: usize = 32;
+        // The sum is stored, so it must not follow the layout of `Identity`.
+        const IDENTITY_BYTES: usize = 72;
         let identities = self.retags.iter().flat_map(|retag| [&retag.previous, &retag.identity]);
-        let identity_bytes = identities.map(|it| size_of::<Identity>() + size_of_val(&it.tags[..]));
-        let move_count = self.plan.as_ref().map_or(0, |plan| plan.iter_moves().len());
+        let identity_bytes = identities.map(|it| IDENTITY_BYTES + size_of_val(&it.tags[..]));
+        let move_count = self.plan.as_ref().map_or(0, |plan| plan.count_moves());
         let message_bytes = self.message.as_ref().map_or(0, SmolStr::len);
         identity_bytes.sum::<usize>() + MOVE_BYTES * move_count + message_bytes
     }

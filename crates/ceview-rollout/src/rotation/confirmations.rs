@@ -13,11 +13,11 @@ use triomphe::Arc;
 
 use super::{KeySwitch, Rotations};
 use crate::common::Common;
-use crate::node_map::{NodeMap, iter_ids};
+use crate::node_map::{NodeMap, collect_sorted, iter_ids};
 use crate::{Behavior, ClusterTime, Gate};
 
 /// The cost at which an entry interrupts the scan, in lookups of a watermark (R23).
-const MAX_SCAN_COST_PER_ENTRY: usize = 150_000;
+const MAX_SCAN_COST_PER_ENTRY: usize = 60_000;
 /// The cost of reading a switch, and that of reading its owner's peerings or editing it.
 const SWITCH_COSTS: [usize; 2] = [6, 60];
 /// A scan delays the next one by a millisecond for this much cost, so scans take about 3% of a core.
@@ -151,8 +151,12 @@ impl Rotations {
         let Some((id, switch)) = self.keys.get_switch_mut(owner) else { return };
         if let Some(confirmed) = &mut switch.confirmed {
             self.watermarks.needs_scan |= confirmed.insert(confirmer.0);
-        } else if switch.unconfirmed.remove(confirmer.0) && switch.is_confirmed() {
-            self.mark_confirmed(id, owner);
+        } else if switch.unconfirmed.remove(confirmer.0) {
+            match switch.is_confirmed() {
+                true => self.mark_confirmed(id, owner),
+                // Watermarks may cover all the others.
+                false => self.watermarks.needs_scan |= self.watermarks.by_node.get_next_id().0 > 0,
+            }
         }
     }
 
@@ -169,12 +173,26 @@ impl Rotations {
         switch: &KeySwitch,
         common: &Common,
     ) -> RoaringBitmap {
-        let lacks_watermark = |node_id| !self.watermarks.covers(node_id, owner, switch);
+        self.list_unconfirmed_among(owner, switch, common, |_| true)
+    }
+
+    /// Like [`Self::list_unconfirmed`], for the nodes that `is_included` accepts.
+    pub(super) fn list_unconfirmed_among(
+        &self,
+        owner: NodeId,
+        switch: &KeySwitch,
+        common: &Common,
+        is_included: impl Fn(NodeId) -> bool,
+    ) -> RoaringBitmap {
+        let lacks_watermark =
+            |node_id| is_included(node_id) && !self.watermarks.covers(node_id, owner, switch);
         match &switch.confirmed {
             Some(confirmed) => list_confirmers(owner, switch.generation, common, |node_id| {
                 lacks_watermark(node_id) && !confirmed.contains(node_id.0)
             }),
-            None => switch.unconfirmed.iter().filter(|&id| lacks_watermark(NodeId(id))).collect(),
+            None => {
+                collect_sorted(switch.unconfirmed.iter().filter(|&id| lacks_watermark(NodeId(id))))
+            }
         }
     }
 
@@ -236,14 +254,19 @@ impl Rotations {
                 true => (true, common.peerings.get(owner).len()),
                 false => (false, 0),
             },
+            // While the first confirmer is missing, the others decide nothing.
             None => (
-                iter_ids(&switch.unconfirmed).any(|id| self.watermarks.covers(id, owner, switch)),
-                2 * switch.unconfirmed.len() as usize + read_cost,
+                switch
+                    .unconfirmed
+                    .min()
+                    .is_some_and(|id| self.watermarks.covers(NodeId(id), owner, switch)),
+                read_cost,
             ),
         };
         if !is_outdated {
             return read_cost + lookup_count;
         }
+        let lookup_count = lookup_count + 2 * switch.unconfirmed.len() as usize;
         let unconfirmed = self.list_unconfirmed(owner, switch, common);
         let (id, switch) = self.keys.get_switch_mut(owner).expect("the owner is switched");
         (switch.unconfirmed, switch.confirmed) = (unconfirmed, None);

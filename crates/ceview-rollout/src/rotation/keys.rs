@@ -2,9 +2,9 @@
 
 use ceview_model::{ChangeId, Generation, IdentityKey, Keys, NodeId, WireguardKey};
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::sharded_map::ShardedMap;
+use super::key_index::KeyIndex;
 use crate::invariant::ensure;
 use crate::node_map::NodeMap;
 use crate::{ClusterTime, InvariantError, PublicKeys};
@@ -127,7 +127,7 @@ impl NodeKeys {
     }
 
     fn iter(&self) -> impl Iterator<Item = PublicKeys> + Clone + use<> {
-        std::iter::once(self.keys).chain(self.phase.get_new_keys())
+        std::iter::once(self.keys).chain(self.phase.get_new_keys().filter(|&it| it != self.keys))
     }
 
     /// Returns what the record of the node says while the node is active.
@@ -147,17 +147,55 @@ impl NodeKeys {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct KeyIndex {
-    /// Keeps the keys of revoked nodes, so that those can be told.
-    by_identity_key: ShardedMap<IdentityKey, NodeId>,
-    wireguard_keys: ShardedMap<WireguardKey, ()>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct KeyTable {
     nodes: NodeMap<NodeKeys>,
-    index: KeyIndex,
+    /// Keeps the keys of revoked nodes, so that those can be told.
+    by_identity_key: KeyIndex,
+    by_wireguard_key: KeyIndex,
+    /// Set in a copy that is encoded for no earlier release.
+    pub(super) omits_stored_index: bool,
+}
+
+/// Release 0.4.0 reads its index from the state. This release derives both from `nodes`.
+#[derive(Serialize, Deserialize)]
+struct StoredKeyTable {
+    nodes: NodeMap<NodeKeys>,
+    index: StoredKeyIndex,
+}
+
+/// Both lists are sorted.
+#[derive(Serialize, Deserialize)]
+struct StoredKeyIndex {
+    by_identity_key: Vec<(IdentityKey, NodeId)>,
+    wireguard_keys: Vec<WireguardKey>,
+}
+
+impl Serialize for KeyTable {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (mut by_identity_key, mut wireguard_keys): (Vec<_>, Vec<_>) = (self.iter_keys())
+            .filter(|_| !self.omits_stored_index)
+            .map(|(node_id, keys)| ((keys.identity, node_id), keys.wireguard))
+            .unzip();
+        by_identity_key.sort_unstable();
+        wireguard_keys.sort_unstable();
+        let index = StoredKeyIndex { by_identity_key, wireguard_keys };
+        StoredKeyTable { nodes: self.nodes.clone(), index }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for KeyTable {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let nodes = StoredKeyTable::deserialize(deserializer)?.nodes;
+        let table = Self { nodes, ..Self::default() };
+        let [mut by_identity_key, mut by_wireguard_key] =
+            [table.iter_keys().count(); 2].map(KeyIndex::with_capacity);
+        for (node_id, keys) in table.iter_keys() {
+            by_identity_key.insert(&keys.identity, node_id);
+            by_wireguard_key.insert(&keys.wireguard, node_id);
+        }
+        Ok(Self { by_identity_key, by_wireguard_key, ..table })
+    }
 }
 
 impl KeyTable {
@@ -175,14 +213,22 @@ impl KeyTable {
     }
 
     pub fn find_owner(&self, key: &IdentityKey) -> Option<NodeId> {
-        self.index.by_identity_key.get(key).copied()
+        self.by_identity_key.find(key, |id| self.iter_identity_keys(id).any(|it| it == *key))
+    }
+
+    fn find_wireguard_owner(&self, key: &WireguardKey) -> Option<NodeId> {
+        self.by_wireguard_key.find(key, |id| self.nodes[id].iter().any(|it| it.wireguard == *key))
+    }
+
+    fn iter_keys(&self) -> impl Iterator<Item = (NodeId, PublicKeys)> {
+        self.iter().flat_map(|(node_id, keys)| keys.iter().map(move |keys| (node_id, keys)))
     }
 
     /// Returns whether no node has either of `keys`. Peers identify a node by its WireGuard key,
     /// so a node that claimed another's could have that node's packets attributed to it.
     pub fn are_unused(&self, keys: &PublicKeys) -> bool {
         self.find_owner(&keys.identity).is_none()
-            && self.index.wireguard_keys.get(&keys.wireguard).is_none()
+            && self.find_wireguard_owner(&keys.wireguard).is_none()
     }
 
     /// Sets or deletes the keys of `node_id`. Those that it no longer has stop authenticating.
@@ -196,12 +242,12 @@ impl KeyTable {
         let previous = self.nodes.remove(node_id);
         let [previous, current] = [&previous, &keys].map(|it| it.iter().flat_map(NodeKeys::iter));
         for removed in previous.clone().filter(|&old| !current.clone().any(|new| new == old)) {
-            self.index.by_identity_key.remove(&removed.identity);
-            self.index.wireguard_keys.remove(&removed.wireguard);
+            self.by_identity_key.remove(&removed.identity, node_id);
+            self.by_wireguard_key.remove(&removed.wireguard, node_id);
         }
         for added in current.filter(|&new| !previous.clone().any(|old| old == new)) {
-            self.index.by_identity_key.insert(added.identity, node_id);
-            self.index.wireguard_keys.insert(added.wireguard, ());
+            self.by_identity_key.insert(&added.identity, node_id);
+            self.by_wireguard_key.insert(&added.wireguard, node_id);
         }
         if let Some(keys) = keys {
             self.nodes.insert(node_id, keys);
@@ -222,18 +268,17 @@ impl KeyTable {
     }
 
     pub(super) fn check_invariants(&self) -> Result<(), InvariantError> {
-        let KeyIndex { by_identity_key, wireguard_keys } = &self.index;
         let mut key_count = 0;
-        for (id, keys) in self.iter().flat_map(|(id, it)| it.iter().map(move |keys| (id, keys))) {
+        for (id, keys) in self.iter_keys() {
             ensure!(
                 self.find_owner(&keys.identity) == Some(id)
-                    && wireguard_keys.get(&keys.wireguard).is_some(),
+                    && self.find_wireguard_owner(&keys.wireguard) == Some(id),
                 "a key of node_id={id} is not in the index"
             );
             key_count += 1;
         }
         ensure!(
-            by_identity_key.len() == key_count && wireguard_keys.len() == key_count,
+            self.by_identity_key.len() == key_count && self.by_wireguard_key.len() == key_count,
             "the key index does not have key_count={key_count} entries"
         );
         Ok(())

@@ -8,6 +8,7 @@ use roaring::{MultiOps, RoaringBitmap};
 use super::resync::iter_unaware_peers;
 use super::{KeyPhase, Rotation, Rotations};
 use crate::common::Common;
+use crate::node_bits::NodeBits;
 use crate::node_map::iter_ids;
 use crate::{ClusterTime, Node, PendingResponse, ResponseKind, StepProgress};
 
@@ -29,12 +30,17 @@ impl Rotations {
         responses
             .extend(generations.list_pending_acks(rotation.request, Some(&rotation.generating)));
         // The gate counts confirmations. A node that owes one is late for that.
-        let switch_acks = rotation
-            .switch_waves
-            .iter()
-            .flat_map(|&wave| generations.list_pending_acks(wave, None));
-        responses.extend(switch_acks.map(PendingResponse::exempt_from_deadline));
-        let mut confirmers = RoaringBitmap::new();
+        // A hub lacks hundreds of waves, and only its oldest one is listed.
+        let mut listed = RoaringBitmap::new();
+        for &wave in &rotation.switch_waves {
+            let nodes = generations.get_pending(wave) - &listed;
+            let since = generations.get_emitted_at(wave).unwrap_or_default();
+            let to_response =
+                |id| PendingResponse::new(id, ResponseKind::Ack, since).exempt_from_deadline();
+            responses.extend(iter_ids(&nodes).map(to_response));
+            listed |= nodes;
+        }
+        let mut confirmers = NodeBits::default();
         let owners = [&rotation.generating, &rotation.switched, &rotation.queued];
         for owner in owners.into_iter().flat_map(iter_ids).filter(|&owner| is_included(owner)) {
             self.append_key_responses(&mut responses, &mut confirmers, rotation, owner, common);
@@ -47,7 +53,7 @@ impl Rotations {
     fn append_key_responses(
         &self,
         responses: &mut Vec<PendingResponse>,
-        confirmers: &mut RoaringBitmap,
+        confirmers: &mut NodeBits,
         rotation: &Rotation,
         owner: NodeId,
         common: &Common,
@@ -70,15 +76,20 @@ impl Rotations {
                 responses.push(build_response(owner, ResponseKind::NewKeys, request, since));
             }
             KeyPhase::Switched { switch, .. } => {
-                let unconfirmed = self.list_unconfirmed(owner, switch, common);
-                for id in iter_ids(&(&unconfirmed - &*confirmers)) {
+                let unconfirmed = self
+                    .list_unconfirmed_among(owner, switch, common, |it| !confirmers.contains(it));
+                let is_last = || self.list_unconfirmed(owner, switch, common).len() == 1;
+                for id in iter_ids(&unconfirmed) {
                     let (generation, since) = (switch.generation, switch.switched_at);
                     let response =
                         build_response(id, ResponseKind::Confirmation, generation, since);
                     // The owner cannot confirm before its peers have, so it is listed only after
                     // them, unless it is late itself.
-                    if id != owner || unconfirmed.len() == 1 || response.late_since.is_some() {
-                        confirmers.insert(id.0);
+                    if id != owner
+                        || response.late_since.is_some()
+                        || unconfirmed.len() == 1 && is_last()
+                    {
+                        confirmers.insert(id);
                         responses.push(response);
                     }
                 }

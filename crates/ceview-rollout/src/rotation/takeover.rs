@@ -120,8 +120,10 @@ impl Rotations {
     /// Stops waiting for the sessions that an earlier instance keeps on the old key of its node.
     pub fn disregard_earlier_instances(&mut self, common: &Common) {
         let has_earlier_instance = |&owner: &NodeId| {
-            let instances = &common.members[owner].instances;
-            instances.get_replaced_lease_end(Generation(u64::MAX), common.now()).is_some()
+            common.members.get_nodes_with_instances().contains(owner.0)
+                && (common.members[owner].instances)
+                    .get_replaced_lease_end(Generation(u64::MAX), common.now())
+                    .is_some()
         };
         for id in Vec::from_iter(self.iter_ids()) {
             self.accept_one_sided_confirmations(id, common, has_earlier_instance);

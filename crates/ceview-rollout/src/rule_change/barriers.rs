@@ -7,8 +7,8 @@
 //! either again until its [`crate::Report::Return`] is committed.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ceview_model::{NodeId, RuleSet, Service, subtract_services};
 use foldhash::HashMap;
@@ -17,21 +17,33 @@ use serde::{Deserialize, Serialize};
 
 use super::service_lookup::ServiceLookup;
 use super::silent_pairs::{Pair, RemovedServices, SilentPairs};
+use crate::classes::select_rules_among;
 use crate::common::Common;
+use crate::node_bits::NodeBits;
 use crate::node_map::{collect_sorted, iter_ids};
 use crate::{Notice, Observer};
 
-/// Bounds the memory, and the work of one entry (R23). A pair without a barrier counts as having every
+/// Bounds the memory. A pair without a barrier counts as having every
 /// rule that was published.
 const MAX_PAIR_COUNT: usize = 200_000;
 const MAX_BARRIER_COUNT: usize = 1024;
+/// One entry examines this many offline nodes, and fewer once they have this many peerings (R23).
+const MAX_EXAMINED_COUNT: u64 = 1024;
+const MAX_PEERING_COUNT: usize = 16_384;
+/// The nodes of a larger outage are examined ahead of a change. Those that only move to another
+/// controller are back before this time, and need no [`crate::Report::Return`].
+const OUTAGE_DELAY: Duration = Duration::from_secs(10);
 
 /// Pairs that can pass no more than `services`.
 #[derive(Debug, Serialize, Deserialize)]
 struct PairLimit {
     services: Arc<[Service]>,
+    /// Sorted.
     pairs: Vec<Pair>,
 }
+
+/// The tightest valid limit of each of some pairs.
+pub(super) struct LimitLookup<'a>(HashMap<Pair, &'a PairLimit>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Barrier {
@@ -47,40 +59,24 @@ pub(crate) struct Barriers {
     /// The nodes of all barriers.
     nodes: RoaringBitmap,
     barriers: Vec<Barrier>,
+    /// The offline nodes whose peerings with each other have been considered, `nodes` included.
+    examined: RoaringBitmap,
 }
 
-/// One bit for each node ID. A sparse roaring bitmap needs a binary search for each test.
-#[derive(Clone)]
-struct DenseSet(Rc<[u64]>);
-
-impl DenseSet {
-    fn new(nodes: &RoaringBitmap, common: &Common) -> Self {
-        let mut words = vec![0; common.members.get_next_id().0.div_ceil(u64::BITS) as usize];
-        nodes.iter().for_each(|id| words[(id / u64::BITS) as usize] |= 1 << (id % u64::BITS));
-        Self(words.into())
+/// Lists the peerings of `nodes` whose other end `is_peer` accepts, in both directions.
+pub(super) fn list_peered_pairs(
+    nodes: &RoaringBitmap,
+    mut is_peer: impl FnMut(NodeId) -> bool,
+    common: &Common,
+) -> Vec<Pair> {
+    let (is_node, mut pairs) = (NodeBits::from_iter(iter_ids(nodes)), Vec::new());
+    for node_id in iter_ids(nodes) {
+        for &peer in common.peerings.get(node_id).keys().filter(|&&peer| is_peer(peer)) {
+            pairs.extend((!is_node.contains(peer)).then_some([peer, node_id]));
+            pairs.push([node_id, peer]);
+        }
     }
-
-    fn contains(&self, NodeId(id): NodeId) -> bool {
-        self.0[(id / u64::BITS) as usize] >> (id % u64::BITS) & 1 == 1
-    }
-}
-
-/// Iterates over the peerings of `nodes` whose other end is in `peers`, in both directions.
-pub(super) fn iter_peered_pairs<'a>(
-    nodes: &'a RoaringBitmap,
-    peers: &'a RoaringBitmap,
-    common: &'a Common,
-) -> impl Iterator<Item = Pair> + 'a {
-    let [is_node, is_peer] = [nodes, peers].map(|set| DenseSet::new(set, common));
-    iter_ids(nodes).flat_map(move |node_id| {
-        let (is_node, is_peer) = (is_node.clone(), is_peer.clone());
-        let peers =
-            common.peerings.get(node_id).keys().filter(move |&&peer| is_peer.contains(peer));
-        peers.flat_map(move |&peer| {
-            let reverse = (!is_node.contains(peer)).then_some([peer, node_id]);
-            reverse.into_iter().chain([[node_id, peer]])
-        })
-    })
+    pairs
 }
 
 /// Returns the active nodes that hold a lease, and that no replica serves.
@@ -99,13 +95,14 @@ impl Barriers {
     }
 
     pub fn remove_node(&mut self, node_id: NodeId) {
+        self.examined.remove(node_id.0);
         if self.nodes.remove(node_id.0) {
             self.barriers.iter_mut().for_each(|barrier| _ = barrier.nodes.remove(node_id.0));
             self.barriers.retain(|barrier| barrier.nodes.len() > 1);
         }
     }
 
-    /// Sets a barrier for the offline pairs that have none yet. They can pass what `rules` allow and what
+    /// Sets a barrier for offline pairs that have none yet. They can pass what `rules` allow and what
     /// `removed` has for them, so every started change must have been searched.
     pub(super) fn insert_offline_pairs(
         &mut self,
@@ -114,57 +111,140 @@ impl Barriers {
         common: &Common,
         observer: &mut dyn Observer,
     ) {
-        self.forget_inactive_nodes(common);
-        let (members, mut offline) = (&common.members, list_offline_nodes(common));
-        let first_generation = members.recovery().first_generation();
-        let may_run_lost_rules =
-            |&index: &u32| members.may_enforce_older(NodeId(index), first_generation, common.now());
-        if first_generation.0 > 0 {
-            offline -= collect_sorted(offline.iter().filter(may_run_lost_rules));
-        }
-        let stored = self.barriers.iter().flat_map(|barrier| barrier.limits.iter());
-        let capacity = MAX_PAIR_COUNT - stored.map(|limit| limit.pairs.len()).sum::<usize>();
-        let new_nodes = &offline - &self.nodes;
-        let pairs = Vec::from_iter(iter_peered_pairs(&new_nodes, &offline, common).take(capacity));
-        if pairs.is_empty() || self.barriers.len() == MAX_BARRIER_COUNT {
+        let unexamined = self.list_unexamined_nodes(common);
+        self.examine_nodes(iter_ids(&unexamined), rules, removed, common, observer);
+    }
+
+    /// Like [`Self::insert_offline_pairs`], if that would leave nodes for a later change.
+    pub(super) fn insert_outage_pairs(
+        &mut self,
+        rules: &RuleSet,
+        removed: &SilentPairs,
+        common: &Common,
+        observer: &mut dyn Observer,
+    ) {
+        let members = &common.members;
+        if members.active().len() <= members.connected().len() + MAX_EXAMINED_COUNT {
             return;
         }
-        let mut is_end = vec![false; members.get_next_id().0 as usize];
-        pairs.iter().flatten().for_each(|end| is_end[end.0 as usize] = true);
-        let nodes = collect_sorted(offline.iter().filter(|&index| is_end[index as usize]));
+        let unexamined = self.list_unexamined_nodes(common);
+        let is_due = |&node_id: &NodeId| {
+            members.get_offline_time(node_id).is_some_and(|it| common.now() >= it + OUTAGE_DELAY)
+        };
+        self.examine_nodes(iter_ids(&unexamined).filter(is_due), rules, removed, common, observer);
+    }
+
+    fn list_unexamined_nodes(&mut self, common: &Common) -> RoaringBitmap {
+        self.forget_inactive_nodes(common);
+        let offline = common.members.active() - common.members.connected();
+        // A few nodes are examined again, for the peerings that they have gained since.
+        match offline.len() <= MAX_EXAMINED_COUNT {
+            true => self.examined.clear(),
+            false => self.examined &= &offline,
+        }
+        self.examined |= &self.nodes & &offline;
+        offline - &self.examined
+    }
+
+    /// Sets a barrier for the pairs of the first of `candidates` with each other and with examined nodes.
+    fn examine_nodes(
+        &mut self,
+        candidates: impl Iterator<Item = NodeId>,
+        rules: &RuleSet,
+        removed: &SilentPairs,
+        common: &Common,
+        observer: &mut dyn Observer,
+    ) {
+        let stored = self.barriers.iter().flat_map(|barrier| barrier.limits.iter());
+        let capacity = MAX_PAIR_COUNT - stored.map(|limit| limit.pairs.len()).sum::<usize>();
+        if capacity == 0 || self.barriers.len() == MAX_BARRIER_COUNT {
+            return;
+        }
+        let mut peering_count = 0;
+        let slice = candidates.take(MAX_EXAMINED_COUNT as usize).take_while(|&node_id| {
+            let has_room = peering_count < MAX_PEERING_COUNT;
+            peering_count += common.peerings.get(node_id).len();
+            has_room
+        });
+        let slice = collect_sorted(slice.map(|node_id| node_id.0));
+        self.examined |= &slice;
+        let (members, now) = (&common.members, common.now());
+        let first_generation = members.recovery().first_generation();
+        // A node that may run the rules of a lost history can pass anything.
+        let is_limited = |node_id| {
+            members[node_id].is_leased(now)
+                && (first_generation.0 == 0
+                    || !members.may_enforce_older(node_id, first_generation, now))
+        };
+        let new_nodes = collect_sorted(slice.iter().filter(|&index| is_limited(NodeId(index))));
+        let is_peer = |peer: NodeId| self.examined.contains(peer.0) && is_limited(peer);
+        let mut pairs = list_peered_pairs(&new_nodes, is_peer, common);
+        pairs.truncate(capacity);
+        if pairs.is_empty() {
+            return;
+        }
+        let ends = NodeBits::from_iter(pairs.iter().flatten().copied());
+        let nodes = collect_sorted(ends.iter().map(|node_id| node_id.0));
         for node_id in iter_ids(&(&nodes - &self.nodes)) {
             observer.notify(node_id, Notice::Readmit);
         }
         self.nodes |= &nodes;
-        self.barriers.push(Barrier { nodes, limits: build_limits(pairs, rules, removed, common) });
+        let limits = build_limits(pairs, &ends, rules, removed, common);
+        self.barriers.push(Barrier { nodes, limits });
     }
 
     fn forget_inactive_nodes(&mut self, common: &Common) {
         if !self.is_current(common) {
             *self = Self { epoch: common.generations.head().epoch, ..Self::default() };
         }
+        if self.nodes.is_subset(common.members.active()) {
+            return;
+        }
         self.nodes &= common.members.active();
         self.barriers.iter_mut().for_each(|barrier| barrier.nodes &= &self.nodes);
         self.barriers.retain(|barrier| barrier.nodes.len() > 1);
     }
 
-    /// Takes the services out of `flows` that a barrier keeps from passing, and drops the empty flows.
-    pub(super) fn restrict_flows(&self, flows: &mut Vec<(Pair, RemovedServices)>, common: &Common) {
-        if flows.is_empty() || !self.is_current(common) {
-            return;
-        }
+    /// Finds the limits of `pairs`, which are sorted. Of those and a limit's pairs, it reads the fewer.
+    pub(super) fn find_limits(&self, pairs: &[Pair], common: &Common) -> LimitLookup<'_> {
         let mut limits_by_pair = HashMap::default();
         // The oldest barrier of a pair is the tightest, and is inserted last.
-        for Barrier { nodes, limits } in self.barriers.iter().rev() {
-            for PairLimit { services, pairs } in limits.iter() {
-                let valid =
-                    pairs.iter().filter(|pair| pair.iter().all(|end| nodes.contains(end.0)));
-                limits_by_pair.extend(valid.map(|pair| (pair, services)));
+        for Barrier { nodes, limits } in
+            self.barriers.iter().rev().filter(|_| self.is_current(common))
+        {
+            for limit in limits.iter() {
+                let mut lists = [pairs, &limit.pairs];
+                lists.sort_by_key(|list| list.len());
+                let valid = lists[0].iter().filter(|pair| {
+                    pair.iter().all(|end| nodes.contains(end.0))
+                        && lists[1].binary_search(pair).is_ok()
+                });
+                limits_by_pair.extend(valid.map(|&pair| (pair, limit)));
             }
         }
+        LimitLookup(limits_by_pair)
+    }
+
+    /// Like [`LimitLookup::restrict_flows`], for `flows` that are sorted by pair.
+    pub(super) fn restrict_flows(&self, flows: &mut Vec<(Pair, RemovedServices)>, common: &Common) {
+        if !self.barriers.is_empty() {
+            self.find_limits(&Vec::from_iter(flows.iter().map(|it| it.0)), common)
+                .restrict_flows(flows);
+        }
+    }
+}
+
+impl LimitLookup<'_> {
+    /// Returns a key that pairs share only if they have the same limit, or none.
+    pub fn classify(&self, pair: Pair) -> usize {
+        self.0.get(&pair).map_or(0, |&limit| std::ptr::from_ref(limit).addr())
+    }
+
+    /// Takes the services out of `flows` that a barrier keeps from passing, and drops the empty flows.
+    pub fn restrict_flows(&self, flows: &mut Vec<(Pair, RemovedServices)>) {
         let mut results = HashMap::default();
         for (pair, removed) in flows.iter_mut().filter(|(_, removed)| removed.is_complete) {
-            let Some(&limit) = limits_by_pair.get(&*pair) else { continue };
+            let Some(PairLimit { services: limit, .. }) = self.0.get(&*pair) else { continue };
             // The key compares addresses, so the entry keeps the original list allocated.
             let key = (removed.services.as_ptr(), limit.as_ptr());
             let (_, services) = results.entry(key).or_insert_with(|| {
@@ -181,14 +261,17 @@ impl Barriers {
 /// Omits the pairs of which `removed` does not list every service.
 fn build_limits(
     pairs: Vec<Pair>,
+    ends: &NodeBits,
     rules: &RuleSet,
     removed: &SilentPairs,
     common: &Common,
 ) -> Arc<[PairLimit]> {
     let mut group_indexes = HashMap::default();
     for (index, group) in removed.groups().iter().enumerate() {
-        group_indexes.extend(group.iter_open(common).map(|(pair, _)| (pair, index)));
+        group_indexes.extend(group.iter_open_among(ends, common).map(|pair| (pair, index)));
     }
+    let subjects = ends.iter().map(|end| common.members[end].record.as_subject());
+    let [rules] = &select_rules_among([rules], subjects);
     let mut lookup = ServiceLookup::new(rules, &[], common);
     let mut alike_pairs: HashMap<_, Vec<Pair>> = HashMap::default();
     for pair in pairs {
@@ -205,5 +288,6 @@ fn build_limits(
             pairs_by_services.entry(services).or_default().append(&mut pairs);
         }
     }
+    pairs_by_services.values_mut().for_each(|pairs| pairs.sort_unstable());
     pairs_by_services.into_iter().map(|(services, pairs)| PairLimit { services, pairs }).collect()
 }

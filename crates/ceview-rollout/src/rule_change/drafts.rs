@@ -25,6 +25,10 @@ pub(super) fn draft_retags<'a>(
         if node.membership == Membership::Removed || *current == **identity {
             continue;
         }
+        // The hash omits added fields.
+        if current.site != identity.site {
+            draft.add_to_hash(&identity.site);
+        }
         identities.insert(node_id, &**identity);
         draft.edit_record(&common.peerings, Operation::SetIdentity(node_id, identity.clone()));
         // A peer that has not applied its drop still sees the old tags. Repeating the drop puts it
@@ -88,8 +92,7 @@ pub(crate) fn draft_readdressed_rules(
 /// Returns whether `delta` relates or separates a pair of groups, rather than editing services.
 pub(super) fn changes_relations(delta: &RuleDelta, previous: &RuleSet, current: &RuleSet) -> bool {
     let is_new_to = |rules: &RuleSet, rule: &Rule| {
-        let groups = (&rule.source, &rule.destination);
-        rules.as_slice().binary_search_by(|it| (&it.source, &it.destination).cmp(&groups)).is_err()
+        rules.as_slice().binary_search_by_key(&rule.get_relation(), Rule::get_relation).is_err()
     };
     delta.added.iter().any(|rule| is_new_to(previous, rule))
         || delta.removed.iter().any(|rule| is_new_to(current, rule))

@@ -5,12 +5,15 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ceview_model::{Generation, NodeId, RuleSet, Service, subtract_services};
+use foldhash::HashMap;
 use roaring::RoaringBitmap;
 
 use super::RuleChanges;
+use super::service_lookup::ServiceLookup;
 use super::silent_pairs::{Pair, Removal, SilentPairs, is_pair_known_behind};
 use crate::classes::MAX_LISTED_COUNT;
 use crate::common::Common;
+use crate::node_map::collect_sorted;
 use crate::{OpenFlow, PartName};
 
 /// Pairs that are behind the same removals.
@@ -30,7 +33,10 @@ impl PairClass {
         [first_index, first_known_index]: [usize; 2],
         pairs: Vec<Pair>,
     ) -> Self {
-        let ends = pairs.iter().flatten().map(|end| end.0).collect();
+        let mut ends = Vec::from_iter(pairs.iter().flatten().map(|end| end.0));
+        ends.sort_unstable();
+        ends.dedup();
+        let ends = collect_sorted(ends);
         Self { removals, first_index, first_known_index, pairs, ends }
     }
 }
@@ -144,7 +150,7 @@ impl OpenFlowIndex {
         common: &Common,
         rules: &RuleSet,
     ) -> Vec<OpenFlow> {
-        let mut flows: BTreeMap<(Pair, bool), (Vec<Service>, Generation)> = BTreeMap::new();
+        let (mut flows, mut lookup) = (Vec::new(), None);
         for class in &self.0 {
             let suspected = &class.removals[class.first_index..class.first_known_index];
             let known = &class.removals[class.first_known_index..];
@@ -158,36 +164,52 @@ impl OpenFlowIndex {
                 let earlier = merge_services(earlier.collect());
                 is_truncated |= earlier.len() >= MAX_LISTED_COUNT;
                 let own = own.into_iter().flat_map(|it| it.services.iter().take(MAX_LISTED_COUNT));
-                for &pair in &class.pairs {
-                    let mut services = earlier.clone();
-                    if !services.is_empty() {
-                        let [from, to] = pair.map(|end| common.members[end].record.as_subject());
-                        let denied =
-                            subtract_services(earlier.clone(), rules.list_services(from, to));
-                        if !(denied.is_empty() && is_truncated) {
-                            services = denied;
-                        }
+                let list_denied = |allowed: &[Service]| -> Arc<[Service]> {
+                    let mut services = subtract_services(earlier.clone(), allowed.to_vec());
+                    if services.is_empty() && is_truncated {
+                        services.clone_from(&earlier);
                     }
                     services.extend(own.clone());
+                    subtract_services(services, Vec::new()).into()
+                };
+                let mut services_by_classes = HashMap::default();
+                for &pair @ [source, destination] in &class.pairs {
+                    let mut lookup = (!earlier.is_empty()).then(|| {
+                        lookup.get_or_insert_with(|| ServiceLookup::new(rules, &[], common))
+                    });
+                    let classes = lookup.as_mut().map(|lookup| lookup.classify(pair));
+                    let services = services_by_classes.entry(classes).or_insert_with(|| {
+                        list_denied(lookup.map_or(&[], |lookup| lookup.list_services(pair)))
+                    });
                     if !services.is_empty() {
-                        let flow = flows.entry((pair, is_suspected)).or_default();
-                        flow.0.append(&mut services);
-                        flow.1 = flow.1.max(newest.generation);
+                        let (services, generation) = (services.clone(), newest.generation);
+                        flows.push(OpenFlow {
+                            source,
+                            destination,
+                            services,
+                            generation,
+                            is_suspected,
+                            countdown_end: None,
+                        });
                     }
                 }
             }
         }
-        let to_flow =
-            |(([source, destination], is_suspected), (services, generation)): ((Pair, _), _)| {
-                OpenFlow {
-                    source,
-                    destination,
-                    services: merge_services(services).into(),
-                    generation,
-                    is_suspected,
-                }
-            };
-        flows.into_iter().map(to_flow).collect()
+        let get_key = |flow: &OpenFlow| (flow.source, flow.destination, flow.is_suspected);
+        flows.sort_unstable_by_key(get_key);
+        flows.dedup_by(|flow, kept| {
+            let is_same = get_key(flow) == get_key(kept);
+            if is_same {
+                let services = [&*kept.services, &*flow.services].concat();
+                kept.services = subtract_services(services, Vec::new()).into();
+                kept.generation = kept.generation.max(flow.generation);
+            }
+            is_same
+        });
+        for flow in flows.iter_mut().filter(|flow| flow.services.len() > MAX_LISTED_COUNT) {
+            flow.services = flow.services[..MAX_LISTED_COUNT].into();
+        }
+        flows
     }
 }
 

@@ -5,21 +5,29 @@ use std::sync::Arc;
 use ceview_model::{Identity, NodeId, RuleSet, subtract_services};
 use foldhash::HashMap;
 
-use super::barriers::{iter_peered_pairs, list_offline_nodes};
+use super::barriers::{list_offline_nodes, list_peered_pairs};
 use super::service_lookup::ServiceLookup;
-use super::silent_pairs::{Pair, RemovedServices};
+use super::silent_pairs::{Pair, RemovedServices, iter_unenrolled_pairs};
 use super::{RuleChange, RuleChanges, RuleQueue};
 use crate::Behavior;
 use crate::common::Common;
+use crate::node_bits::NodeBits;
+use crate::node_map::iter_ids;
 use crate::parts::PartSet;
 
 /// Rules, and the retags that apply with them.
 pub(crate) type TaggedRules<'a> = (&'a RuleSet, &'a [(NodeId, Arc<Identity>)]);
 
-/// Lists both directions of each peering between two offline nodes.
+/// Lists both directions of each peering between two offline nodes, and of each pair of an offline
+/// node with an unenrolled machine.
 pub(crate) fn list_offline_pairs(common: &Common) -> Vec<Pair> {
     let offline = list_offline_nodes(common);
-    iter_peered_pairs(&offline, &offline, common).collect()
+    let holders = iter_ids(&offline).take_while(|_| !common.legacy_peers.is_empty());
+    let unenrolled_pairs = holders.flat_map(|holder| iter_unenrolled_pairs(holder, common));
+    let is_offline = NodeBits::from_iter(iter_ids(&offline));
+    let mut pairs = list_peered_pairs(&offline, |peer| is_offline.contains(peer), common);
+    pairs.extend(unenrolled_pairs);
+    pairs
 }
 
 impl RuleChanges {
@@ -57,6 +65,7 @@ impl RuleChanges {
         {
             barriers.insert_offline_pairs(current_rules, &self.silent_pairs, common, &mut ());
         }
+        flows.sort_unstable_by_key(|(pair, _)| *pair);
         barriers.restrict_flows(&mut flows, common);
         flows.into_iter().map(|(pair, _)| pair).collect()
     }

@@ -21,7 +21,7 @@ pub(super) fn iter_lost_history_blockers(common: &Common) -> impl Iterator<Item 
         .chain(has_lost_nodes.then_some(Blocker::LostNodes))
 }
 
-fn iter_unsynced_nodes(common: &Common) -> impl Iterator<Item = NodeId> {
+pub(crate) fn iter_unsynced_nodes(common: &Common) -> impl Iterator<Item = NodeId> {
     let (members, recovery) = (&common.members, common.members.recovery());
     // A reserved name or an earlier instance is awaited only for its lease.
     let leased = iter_ids(recovery.awaited()).filter(move |&node_id| {

@@ -151,13 +151,19 @@ impl RuleChanges {
     /// The last of these changes starts, and skips the others.
     pub fn count_startable(&self, context: &QueueContext<'_>) -> (usize, Option<Arc<QueueReview>>) {
         let (queue, common) = (context.store.queue(), context.common);
-        let is_ready = |prefix: &QueuePrefix| self.iter_blockers(prefix, common).next().is_none();
+        // The slices would outdate a review, and a search for a blocker would read each closed pair.
+        let is_postponed = |prefix: &QueuePrefix| {
+            self.has_unfinished_slices() && !prefix.denied_pairs.groups().is_empty()
+        };
+        let is_ready = |prefix: &QueuePrefix| {
+            !is_postponed(prefix) && self.iter_blockers(prefix, common).next().is_none()
+        };
         let is_open = self.find_gated_oldest(context).is_none_or(|oldest| is_ready(&oldest))
             || !context.store.part().is_main() && Gate::PartQueue.is_open(false);
         if Gate::PreviousRuleChange.is_open(is_open) {
             return (queue.len().min(1), None);
         }
-        if !common.version.supports(Behavior::ExactRemovedFlows) {
+        if !common.version.supports(Behavior::ExactRemovedFlows) || self.has_unfinished_slices() {
             return (0, None);
         }
         let mut review = self.find_review(context.store).cloned().unwrap_or_else(|| {
@@ -190,7 +196,8 @@ impl RuleChanges {
         {
             let review = Arc::make_mut(review);
             review.newest = (index, queued.id);
-            if may_restore_flow(queued, &self.silent_pairs) {
+            // The old version of a staged change is the policy before it, so it skips none.
+            if !queued.staging.is_enabled() && may_restore_flow(queued, &self.silent_pairs) {
                 let prefix = self.review_prefix(index + 1, context);
                 if review.prefixes.iter().all(|it| it.denied_pairs != prefix.denied_pairs) {
                     review.prefixes.push(prefix);
@@ -216,6 +223,7 @@ impl RuleChanges {
         if !last.retags.is_empty() {
             rules = (context.build_union)(&rules);
         }
+        let rules = prefix.denied_pairs.select_restoring_rules(&rules);
         let lookup = ServiceLookup::new(&rules, &last.retags, common);
         QueuePrefix { denied_pairs: prefix.denied_pairs.subtract_allowed(lookup, common), ..prefix }
     }

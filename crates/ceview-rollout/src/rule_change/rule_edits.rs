@@ -164,6 +164,9 @@ fn send_edits<'a>(
         edits.map(|(key, edit)| (key, Operation::EditRules(Arc::new(edit)))).collect();
     // The recipients follow from `delta` and from the record edits, which the hash covers too.
     draft.add_to_hash(delta);
+    for rule in delta.removed.iter().chain(&delta.added).filter(|rule| rule.uses_sites()) {
+        draft.add_to_hash(&rule.get_relation());
+    }
     for (keys, node_ids) in groups {
         draft.send_unhashed(
             node_ids,

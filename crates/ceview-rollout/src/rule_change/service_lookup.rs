@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{Identity, NodeId, RuleSet, Service, subtract_services};
+use ceview_model::{Identity, NodeId, Rule, RuleSet, Service, subtract_services};
 use foldhash::HashMap;
 
 use super::silent_pairs::Pair;
@@ -22,7 +22,7 @@ pub(super) struct ServiceLookup<'a> {
     /// Built once many nodes have been classified. `classes` then has parts for keys, and not nodes.
     partition: Option<Partition>,
     classes: HashMap<u32, u32>,
-    services_by_classes: HashMap<[u32; 2], Arc<[Service]>>,
+    services_by_classes: HashMap<([u32; 2], bool), Arc<[Service]>>,
 }
 
 impl<'a> ServiceLookup<'a> {
@@ -43,7 +43,7 @@ impl<'a> ServiceLookup<'a> {
     }
 
     /// Returns a key that pairs share only if the rules allow the same services on them.
-    pub fn classify(&mut self, pair: Pair) -> [u32; 2] {
+    pub fn classify(&mut self, pair: Pair) -> ([u32; 2], bool) {
         if self.partition.is_none()
             && self.classes.len() * PARTITION_RATIO > self.members.get_next_id().0 as usize
         {
@@ -51,12 +51,16 @@ impl<'a> ServiceLookup<'a> {
             self.identities.keys().for_each(|&node_id| partition.split_off([node_id]));
             (self.partition, self.classes) = (Some(partition), HashMap::default());
         }
-        pair.map(|end| {
+        let classes = pair.map(|end| {
             let key = self.partition.as_ref().map_or(end.0, |partition| partition.get_part(end));
             *self.classes.entry(key).or_insert_with(|| {
                 self.classifier.classify(self.members[end].to_subject(&self.identities))
             })
-        })
+        });
+        let get_identity = |end: NodeId| self.members[end].to_subject(&self.identities).identity;
+        let shares_site = self.classifier.compares_sites()
+            && get_identity(pair[0]).shares_site(get_identity(pair[1]));
+        (classes, shares_site)
     }
 
     /// Lists the allowed services of `pair`, sorted and disjoint.
@@ -68,4 +72,18 @@ impl<'a> ServiceLookup<'a> {
             subtract_services(self.rules.list_services(source, destination), Vec::new()).into()
         })
     }
+}
+
+/// Returns those of `rules` that share a port with one of `services`.
+pub(super) fn select_rules_of_services(rules: &RuleSet, services: Vec<Service>) -> RuleSet {
+    let services = subtract_services(services, Vec::new());
+    let shares_port = |&&Rule { service, .. }: &&Rule| {
+        let index = services.partition_point(|it| {
+            (it.protocol, it.last_port) < (service.protocol, service.first_port)
+        });
+        services
+            .get(index)
+            .is_some_and(|it| (it.protocol, it.first_port) <= (service.protocol, service.last_port))
+    };
+    rules.as_slice().iter().filter(shares_port).cloned().collect()
 }

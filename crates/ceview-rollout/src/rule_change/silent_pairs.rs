@@ -6,14 +6,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{Generation, NodeId, Rule, Service, subtract_services};
-use foldhash::HashMap;
+use ceview_model::{Generation, LegacyState, NodeId, Rule, RuleSet, Service, subtract_services};
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use super::service_lookup::ServiceLookup;
+use super::service_lookup::{ServiceLookup, select_rules_of_services};
 use crate::common::Common;
+use crate::node_bits::NodeBits;
 use crate::parts::PartSet;
-use crate::{Gate, PartName};
+use crate::{Behavior, Gate, PartName};
+
+/// Bounds the pairs that an entry reads to edit or drop one group (R23).
+const MAX_GROUP_LENGTH: usize = 4096;
+/// An entry stops forgetting closed pairs once it has read this many.
+const MAX_FORGOTTEN_COUNT: usize = 16_384;
 
 /// A source and a destination.
 pub(crate) type Pair = [NodeId; 2];
@@ -75,6 +81,9 @@ pub(super) struct SilentPairs {
 /// Returns whether `ends` may both forward under a generation before `generation`. One updated end
 /// closes a flow (R7), and so does an end that may not forward.
 pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
+    if let Some(is_behind) = judge_lags(ends, generation, common) {
+        return is_behind && are_peered(ends, common);
+    }
     if let Some(holder) = find_sole_enforcer(ends, common) {
         return common.members.may_all_enforce_older(&[holder], generation, common.now());
     }
@@ -82,7 +91,7 @@ pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common
     let are_both_revoked =
         || !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()));
     common.members.may_all_enforce_older(&ends, generation, common.now())
-        && (common.peerings.get(ends[0]).contains_key(&ends[1]) || are_both_revoked())
+        && (are_peered(ends, common) || are_both_revoked())
 }
 
 /// Like [`is_pair_behind`], without the instances that are only suspected (R33).
@@ -91,9 +100,25 @@ pub(super) fn is_pair_known_behind(ends: Pair, generation: Generation, common: &
     if let Some(holder) = find_sole_enforcer(ends, common) {
         return members.are_all_lagging(&[holder], generation, now);
     }
-    members.are_all_lagging(&ends, generation, now)
+    judge_lags(ends, generation, common)
+        .unwrap_or_else(|| members.are_all_lagging(&ends, generation, now))
         && is_pair_behind(ends, generation, common)
         && !common.peerings.is_only_suspected(ends[0], ends[1], members, now)
+}
+
+/// Returns whether both `ends` are before `generation`, if that follows without reading a node.
+fn judge_lags(ends: Pair, generation: Generation, common: &Common) -> Option<bool> {
+    match ends.map(|end| common.members.judge_lag(end, generation)) {
+        [Some(false), _] | [_, Some(false)] => Some(false),
+        [Some(true), Some(true)] => Some(true),
+        _ => None,
+    }
+}
+
+/// Counts a dropped peering too. Both directions of a pair search the same list.
+fn are_peered(ends: Pair, common: &Common) -> bool {
+    let [first, second] = [ends[0].min(ends[1]), ends[0].max(ends[1])];
+    common.peerings.get(first).contains_key(&second)
 }
 
 /// Returns the other end, if one of `ends` is an unenrolled machine of an old mesh (R35).
@@ -101,9 +126,31 @@ fn find_sole_enforcer(ends: Pair, common: &Common) -> Option<NodeId> {
     ends.iter().position(|&end| common.is_unenrolled(end)).map(|index| ends[1 - index])
 }
 
+/// Iterates over both directions of each pair whose only enforcer is `holder` (R35).
+pub(super) fn iter_unenrolled_pairs(holder: NodeId, common: &Common) -> impl Iterator<Item = Pair> {
+    // An observing node enforces no rules, so its acknowledgement would close nothing.
+    let is_filtering = common.members[holder].record.legacy != LegacyState::Observing;
+    (common.legacy_peers.iter_machines(holder))
+        .filter(move |&machine| is_filtering && common.is_unenrolled(machine))
+        .flat_map(move |machine| [[holder, machine], [machine, holder]])
+}
+
 impl PairGroup {
     fn new(removals: Arc<Vec<Removal>>, pairs: Vec<Pair>) -> Self {
         Self { removals, candidate_count: pairs.len(), pairs: Arc::new(pairs) }
+    }
+
+    /// Returns groups of at most [`MAX_GROUP_LENGTH`] of `pairs`.
+    fn divide(removals: Arc<Vec<Removal>>, pairs: &[Pair], common: &Common) -> Vec<Self> {
+        let max_length = common.version.limit_slice(Behavior::SlicedSearches, MAX_GROUP_LENGTH);
+        pairs.chunks(max_length).map(|pairs| Self::new(removals.clone(), pairs.to_vec())).collect()
+    }
+
+    /// Iterates over the pairs that are behind a removal, and have both ends in `nodes`.
+    pub fn iter_open_among(&self, nodes: &NodeBits, common: &Common) -> impl Iterator<Item = Pair> {
+        let pairs =
+            self.pairs.iter().copied().filter(|it| nodes.contains(it[0]) && nodes.contains(it[1]));
+        pairs.filter(|&pair| self.find_first_open(pair, common).is_some())
     }
 
     pub fn removals(&self) -> &Arc<Vec<Removal>> {
@@ -125,13 +172,14 @@ impl PairGroup {
     }
 
     /// Drops the removals that no pair is behind, and returns whether any remains. While one pair
-    /// stays behind the oldest removal, this reads only that pair.
-    fn forget_closed(&mut self, common: &Common) -> bool {
+    /// stays behind the oldest removal, this reads only that pair. It adds the others to `read_count`.
+    fn forget_closed(&mut self, common: &Common, read_count: &mut usize) -> bool {
         let is_open = |&pair: &Pair| is_pair_behind(pair, self.removals[0].generation, common);
         if let Some(index) = self.pairs[..self.candidate_count].iter().rposition(is_open) {
-            self.candidate_count = index + 1;
+            *read_count += std::mem::replace(&mut self.candidate_count, index + 1) - (index + 1);
             return true;
         }
+        *read_count += self.candidate_count + self.pairs.len();
         let (pairs, first_indexes): (Vec<_>, Vec<_>) = self.iter_open(common).unzip();
         let Some(first_index) = first_indexes.into_iter().min() else { return false };
         *self = Self::new(Arc::new(self.removals[first_index..].to_vec()), pairs);
@@ -181,6 +229,15 @@ impl SilentPairs {
         Self { groups: self.groups.iter().filter_map(select).collect() }
     }
 
+    /// Returns those of `rules` that matter to [`Self::subtract_allowed`]. Fewer rules leave fewer classes.
+    pub fn select_restoring_rules(&self, rules: &RuleSet) -> RuleSet {
+        let removals = self.groups.iter().flat_map(|group| group.removals.iter());
+        select_rules_of_services(
+            rules,
+            removals.flat_map(|it| it.services.iter().copied()).collect(),
+        )
+    }
+
     /// Returns whether one of `rules` has a service that some pair has lost.
     pub fn has_service_of(&self, rules: &[Rule]) -> bool {
         let removals = self.groups.iter().flat_map(|group| group.removals.iter());
@@ -206,59 +263,92 @@ impl SilentPairs {
             }
         }
         pairs_by_removals.remove(&Vec::new());
-        let to_group = |(removals, pairs)| PairGroup::new(Arc::new(removals), pairs);
-        Self { groups: pairs_by_removals.into_iter().map(to_group).collect() }
+        let to_groups =
+            |(removals, pairs): (_, Vec<_>)| PairGroup::divide(Arc::new(removals), &pairs, common);
+        Self { groups: pairs_by_removals.into_iter().flat_map(to_groups).collect() }
     }
 
-    /// Records that `generation`, which is newer than every stored one, removed `flows`.
+    /// Appends to the history of each pair in `flows`. Their removals are from `generation` or later, and
+    /// only earlier slices of the same search have stored any such.
     pub fn insert(
         &mut self,
         generation: Generation,
-        flows: &[(Pair, RemovedServices)],
+        flows: &[(Pair, &[Removal])],
         common: &Common,
     ) {
         if flows.is_empty() {
             return;
         }
         let list_open = |group: &PairGroup| Vec::from_iter(group.iter_open(common).map(|it| it.0));
-        let previous_groups = std::mem::take(&mut self.groups).into_iter();
-        let previous_groups =
+        let sources = NodeBits::from_iter(flows.iter().map(|([source, _], _)| *source));
+        let pairs = std::cell::LazyCell::new(|| HashSet::from_iter(flows.iter().map(|it| it.0)));
+        // The earlier slices of this search have other pairs.
+        let is_affected = |group: &mut PairGroup| {
+            !common.version.supports(Behavior::SlicedSearches)
+                || group.removals.last().is_some_and(|it| it.generation < generation)
+                    && group.pairs.iter().any(|it| sources.contains(it[0]) && pairs.contains(it))
+        };
+        let previous_groups = self.groups.extract_if(.., is_affected);
+        let mut previous_groups =
             Vec::from_iter(previous_groups.map(|it| (list_open(&it), it.removals)));
+        // Otherwise each search whose slices end at other pairs would add groups.
+        if common.version.supports(Behavior::SlicedSearches) {
+            previous_groups.sort_by(|first, second| first.1.cmp(&second.1));
+            previous_groups.dedup_by(|(pairs, removals), (kept_pairs, kept_removals)| {
+                (removals == kept_removals).then(|| kept_pairs.append(pairs)).is_some()
+            });
+        }
         let known_pairs = previous_groups.iter().flat_map(|(pairs, _)| pairs);
-        let mut services_by_pair = HashMap::from_iter(known_pairs.map(|&pair| (pair, None)));
+        let mut additions = HashMap::from_iter(known_pairs.map(|&pair| (pair, &[][..])));
         let mut new_pairs = Vec::new();
-        for (pair, services) in flows.iter().map(|(pair, services)| (*pair, Some(services))) {
-            match services_by_pair.get_mut(&pair) {
-                Some(known_services) => *known_services = services,
-                None => new_pairs.push((pair, services)),
+        for &(pair, added) in flows {
+            match additions.get_mut(&pair) {
+                Some(known_addition) => *known_addition = added,
+                None => new_pairs.push((pair, added)),
             }
         }
         for (pairs, removals) in &previous_groups {
-            let pairs = pairs.iter().map(|&pair| (pair, services_by_pair[&pair]));
-            self.append_groups(removals, generation, pairs);
+            self.append_groups(removals, pairs.iter().map(|&it| (it, additions[&it])), common);
         }
-        self.append_groups(&Arc::default(), generation, new_pairs.into_iter());
+        self.append_groups(&Arc::default(), new_pairs.into_iter(), common);
     }
 
-    /// Groups `pairs`, which have the history `removals`, by what `generation` took from each.
+    /// Groups `pairs`, which have the history `removals`, by the removals that each adds to it.
     fn append_groups<'a>(
         &mut self,
         removals: &Arc<Vec<Removal>>,
-        generation: Generation,
-        pairs: impl Iterator<Item = (Pair, Option<&'a RemovedServices>)>,
+        pairs: impl Iterator<Item = (Pair, &'a [Removal])>,
+        common: &Common,
     ) {
-        let mut parts: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
-        pairs.for_each(|(pair, services)| parts.entry(services).or_default().push(pair));
-        self.groups.extend(parts.into_iter().map(|(services, pairs)| {
+        // Pairs of one class share a list, so most of them need no comparison of its elements.
+        let (mut parts, mut indexes_by_value) = (Vec::<Vec<Pair>>::new(), BTreeMap::new());
+        let mut indexes_by_address = HashMap::default();
+        for (pair, added) in pairs {
+            let index = *indexes_by_address.entry(std::ptr::from_ref(added)).or_insert_with(|| {
+                *indexes_by_value.entry(added).or_insert_with(|| {
+                    parts.push(Vec::new());
+                    parts.len() - 1
+                })
+            });
+            parts[index].push(pair);
+        }
+        self.groups.extend(indexes_by_value.into_iter().flat_map(|(added, index)| {
             let mut removals = removals.clone();
-            if let Some(services) = services.cloned() {
-                Arc::make_mut(&mut removals).push(Removal::new(generation, services));
+            if !added.is_empty() {
+                Arc::make_mut(&mut removals).extend_from_slice(added);
             }
-            PairGroup::new(removals, pairs)
+            PairGroup::divide(removals, &parts[index], common)
         }));
     }
 
-    pub fn forget_closed(&mut self, common: &Common) {
-        self.groups.retain_mut(|group| group.forget_closed(common));
+    /// Returns whether it has read every group.
+    pub fn forget_closed(&mut self, common: &Common) -> bool {
+        let max_count = common.version.limit_slice(Behavior::SlicedSearches, MAX_FORGOTTEN_COUNT);
+        let (mut read_count, mut is_finished) = (0, true);
+        self.groups.retain_mut(|group| {
+            is_finished &= read_count < max_count;
+            !is_finished || group.forget_closed(common, &mut read_count)
+        });
+        is_finished
     }
 }

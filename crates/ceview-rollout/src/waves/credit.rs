@@ -4,6 +4,9 @@
 //! load that is unanswered may equal what was answered in the last [`TARGET_DELAY`]. By Little's law
 //! a wave is then answered in about that time, whether an interface, the log or the nodes are the
 //! bottleneck (`journal/wave-credit.md`).
+//!
+//! That bounds only the mean, and a rule change waits for the slowest replica. So the window also stays
+//! at its minimum while much of the load is older than [`TARGET_DELAY`].
 
 use std::time::Duration;
 
@@ -11,7 +14,7 @@ use ceview_model::Generation;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::{REQUEST_WEIGHT, count_replicas};
+use super::{count_replicas, get_request_weight};
 use crate::common::Common;
 use crate::rotation::Rotations;
 use crate::{Behavior, ClusterTime};
@@ -19,6 +22,11 @@ use crate::{Behavior, ClusterTime};
 const TARGET_DELAY: Duration = Duration::from_millis(200);
 /// The load that may always be unanswered. An interface sends it in about 50 ms.
 const MIN_WINDOW_PER_REPLICA: u64 = 4096;
+/// Leaves room for the few nodes whose own links are slow.
+const MAX_OVERDUE_LOAD: u64 = MIN_WINDOW_PER_REPLICA;
+/// A replica reports at least every 250 ms, but only once it has applied its previous batch. An older
+/// report shows that it lags or has failed, and only one wave may then be unanswered.
+const MAX_REPORT_AGE: Duration = Duration::from_millis(600);
 /// A node that has not answered by then is silent or slow, and delays nobody else.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The unit of load is one small update, or this many bytes.
@@ -60,8 +68,15 @@ impl UnansweredWave {
 
 impl WaveCredit {
     pub fn is_available(&self, common: &Common) -> bool {
+        let oldest_report_at = common.members.find_oldest_report();
+        if oldest_report_at.is_some_and(|time| common.now() > time + MAX_REPORT_AGE) {
+            return !self.is_entry_full && self.waves.is_empty();
+        }
         let min_window = MIN_WINDOW_PER_REPLICA * count_replicas(common) as u64;
-        let window = min_window.max(self.answered.map_or(0, |(load, _)| load));
+        let overdue = self.waves.iter().filter(|it| common.now() > it.created_at + TARGET_DELAY);
+        let is_delayed = overdue.map(|it| it.unanswered_load).sum::<u64>() > MAX_OVERDUE_LOAD;
+        let answered = self.answered.filter(|_| !is_delayed);
+        let window = min_window.max(answered.map_or(0, |(load, _)| load));
         !self.is_entry_full && self.waves.iter().map(|it| it.unanswered_load).sum::<u64>() < window
     }
 
@@ -74,7 +89,7 @@ impl WaveCredit {
             return;
         }
         let (asked, load) = match byte_count {
-            0 => (Some(recipients.clone()), recipient_count * REQUEST_WEIGHT as u64),
+            0 => (Some(recipients.clone()), recipient_count * get_request_weight(common) as u64),
             _ => (None, recipient_count + byte_count / BYTES_PER_UPDATE),
         };
         self.waves.push(UnansweredWave {

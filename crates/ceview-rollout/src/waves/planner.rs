@@ -79,10 +79,11 @@ impl<F: Fn(NodeId) -> bool> Planner<'_, F> {
     }
 }
 
-/// Returns the nodes of the rarest tag that `node_id` shares with another node.
+/// Returns the nodes of the rarest tag or site that `node_id` shares with another node.
 fn find_group(node_id: NodeId, common: &Common) -> Option<&RoaringBitmap> {
-    let tags = common.members[node_id].record.identity.tags.iter();
-    let groups = tags.map(|tag| common.members.get_tagged(tag));
+    let identity = &common.members[node_id].record.identity;
+    let site = identity.site.as_ref().map(|site| common.members.get_site_nodes(site));
+    let groups = identity.tags.iter().map(|tag| common.members.get_tagged(tag)).chain(site);
     groups.filter(|nodes| nodes.len() > 1).min_by_key(|nodes| nodes.len())
 }
 

@@ -11,7 +11,7 @@ use crate::renumber::make_request;
 use crate::renumber_holds::send_report;
 
 fn build_identity(name: &str, tag: &str) -> Identity {
-    Identity { name: name.into(), tags: vec![tag.into()], user: None }
+    Identity { name: name.into(), tags: vec![tag.into()], user: None, site: None }
 }
 
 fn report_interface(fleet: &mut Fleet, name: &str, fallback_peers: Vec<NodeId>) {
@@ -232,4 +232,15 @@ fn a_revocation_waits_for_an_offline_node_with_a_record_from_before_the_enrollme
         assert_awaits_return(&mut fleet, id, "server-1");
         assert_eq!(find_peer(&fleet, "server-1", "scanner-3"), None);
     }
+}
+
+#[test]
+fn a_removal_that_an_offline_peer_of_an_unenrolled_machine_would_hold_gets_a_warning() {
+    let mut fleet = create_fleet_with_offline_holder();
+    let retags = vec![build_identity("scanner-3", "tag:quarantine")];
+    let action = Action::ApplyPolicy(PolicyRequest { retags, ..PolicyRequest::default() });
+    let warning = fleet.mesh.check_queue_hold(&action).unwrap();
+    assert!(warning.contains("scanner-3 -> server-1") && warning.contains("up to 1d"), "{warning}");
+    fleet.bring_online("server-1");
+    assert_eq!(fleet.mesh.check_queue_hold(&action), None);
 }

@@ -8,6 +8,7 @@ use ceview_rollout::*;
 use crate::fleet::{Fleet, make_keys};
 
 mod clients;
+mod revocations;
 
 const VIA: &str = "tag:gateway";
 const SECOND: Duration = Duration::from_secs(1);
@@ -22,7 +23,8 @@ fn build_link_import(
     link: DeviceLink,
     new_key: Option<WireguardKey>,
 ) -> Action {
-    let identity = Identity { name: name.into(), tags: vec!["tag:printer".into()], user: None };
+    let identity =
+        Identity { name: name.into(), tags: vec!["tag:printer".into()], user: None, site: None };
     Action::ImportDevices {
         reservations: vec![Reservation { identity, address: None }],
         devices: vec![DeviceRow { name: name.into(), via: via.into(), link, new_key }],
@@ -77,17 +79,21 @@ impl Fleet {
     }
 
     fn enroll_printer(&mut self, gateway: &str) -> Result<(), Refusal> {
-        let (name, seed) = (format_device_name(self.get_id("printer")), self.notices.len() as u128);
+        self.enroll_device("printer", gateway)
+    }
+
+    fn enroll_device(&mut self, device: &str, gateway: &str) -> Result<(), Refusal> {
+        let (name, seed) = (format_device_name(self.get_id(device)), self.notices.len() as u128);
         let keys = make_keys(1 << 127 | seed);
         let enrollment = Enrollment::new(get_token_hash(gateway), name, keys);
         let Reply::Enrolled(mut results) = self.apply(Command::Enroll(vec![enrollment])) else {
             unreachable!()
         };
         results.remove(0)?;
-        assert_eq!(self.get_record("printer").keys, Keys::Single(keys.wireguard));
-        self.load_snapshot("printer");
+        assert_eq!(self.get_record(device).keys, Keys::Single(keys.wireguard));
+        self.load_snapshot(device);
         let instance = InstanceId(self.get_id(gateway).0.into());
-        self.report("printer", Report::Identify { instance, release: Box::new(Release::CURRENT) });
+        self.report(device, Report::Identify { instance, release: Box::new(Release::CURRENT) });
         Ok(())
     }
 
@@ -116,6 +122,40 @@ fn only_a_gateway_on_the_same_lan_takes_over_and_only_the_active_one_enrolls() {
     assert!(fleet.enroll_printer("gateway-1").is_err());
     let peer = &fleet.get_view("server-1").peers[&fleet.get_id("printer")];
     assert_eq!(peer.record, *fleet.get_record("printer"));
+}
+
+#[test]
+fn the_gateways_confirm_the_stop_of_a_revoked_device() {
+    for is_removal in [false, true] {
+        let mut fleet = Fleet::with_printer();
+        ["printer", "server-1"].iter().for_each(|name| fleet.take_offline(name));
+        // The printer has not acknowledged the revocation of its peer when it is revoked itself.
+        let id = fleet.submit(Action::Revoke("server-1".into()));
+        let action = if is_removal { Action::Remove } else { Action::Revoke };
+        let printer_id = fleet.get_id("printer");
+        fleet.submit(action("printer".into()));
+        // A pair of revoked nodes closes once both have confirmed their stop.
+        let incarnation = fleet.mesh.find_node("server-1").unwrap().incarnation;
+        fleet
+            .report("server-1", Report::Resync(Resync { incarnation, ..Resync::default() }.into()));
+        for (gateway, is_awaited) in
+            [("gateway-3", true), ("gateway-1", true), ("gateway-2", false)]
+        {
+            fleet.report_status(gateway, fleet.build_status(gateway));
+            fleet.run_for(2 * SECOND);
+            let printer = fleet.mesh.get_node(printer_id).unwrap();
+            assert_eq!(
+                fleet.mesh.awaits_stop_confirmation(printer),
+                is_awaited,
+                "gateway={gateway}"
+            );
+            assert_eq!(
+                fleet.get_state(id) == ChangeState::Complete,
+                !is_awaited,
+                "gateway={gateway}"
+            );
+        }
+    }
 }
 
 #[test]
@@ -248,6 +288,29 @@ fn every_transition_completes_whichever_step_a_gateway_fails_in() {
             matches!(fleet.get_record("printer").addresses, Addresses::Single(it) if range.contains(&it))
         );
     }
+}
+
+/// See `journal/bugs/restore-undoes-takeover.md`.
+#[test]
+#[should_panic(expected = "the restore has undone the takeover")]
+fn a_restore_keeps_the_active_gateway() {
+    let mut fleet = Fleet::with_printer();
+    let backup = fleet.mesh.clone();
+    fleet.fail_over();
+    let gateways = ["gateway-1", "gateway-2"];
+    let mut statuses = gateways.map(|name| fleet.build_status(name));
+    statuses[0].heard_groups = vec![0];
+    for name in ["server-1", "gateway-1", "gateway-2", "gateway-3", "printer"] {
+        fleet.freeze(name);
+    }
+    fleet.mesh = backup;
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    for (name, status) in gateways.into_iter().zip(statuses) {
+        fleet.resync(name);
+        fleet.report_status(name, status);
+    }
+    let active_gateway = fleet.get_active_gateway();
+    assert_eq!(active_gateway, Some("gateway-2"), "the restore has undone the takeover");
 }
 
 #[test]

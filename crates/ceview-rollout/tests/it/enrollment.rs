@@ -7,7 +7,7 @@ use ceview_rollout::*;
 use crate::fleet::Fleet;
 
 fn reserve(name: &str, tag: &str, address: &str) -> Reservation {
-    let identity = Identity { name: name.into(), tags: vec![tag.into()], user: None };
+    let identity = Identity { name: name.into(), tags: vec![tag.into()], user: None, site: None };
     Reservation { identity, address: Some(address.parse().unwrap()) }
 }
 
@@ -19,6 +19,7 @@ fn a_token_stops_working_when_used_up_or_revoked() {
         user: None,
         remaining_uses,
         allows_other_names: false,
+        site: None,
     };
     let single = fleet.create_token(scope(Some(1)));
     fleet.enroll_with("not a name", single).unwrap_err();
@@ -88,7 +89,12 @@ fn ephemeral_nodes_cycle_through_a_small_range_and_skip_addresses_that_rules_nam
 fn a_token_without_tags_claims_no_tagged_or_owned_reservation() {
     let mut fleet = Fleet::new(&[]);
     let reserve_untagged = |name: &str, user: Option<&str>| Reservation {
-        identity: Identity { name: name.into(), tags: Vec::new(), user: user.map(Into::into) },
+        identity: Identity {
+            name: name.into(),
+            tags: Vec::new(),
+            user: user.map(Into::into),
+            site: None,
+        },
         address: None,
     };
     let rows = vec![
@@ -103,6 +109,7 @@ fn a_token_without_tags_claims_no_tagged_or_owned_reservation() {
             user,
             remaining_uses: None,
             allows_other_names: false,
+            site: None,
         };
         let token = fleet.create_token(scope);
         for name in ["server-1", "laptop", "kiosk"] {
@@ -122,6 +129,7 @@ fn only_an_operator_can_reuse_a_name_that_the_policy_grants_access_to() {
         user: None,
         remaining_uses: None,
         allows_other_names: false,
+        site: None,
     });
     assert!(fleet.enroll_with("Admin-1", token).unwrap_err().message.contains("policy names"));
     let rows = vec![reserve("admin-1", "tag:guest", "10.10.3.4")];
@@ -146,6 +154,7 @@ fn a_token_claims_only_a_reservation_with_exactly_its_tags() {
             user: None,
             remaining_uses: None,
             allows_other_names: false,
+            site: None,
         });
         assert_eq!(fleet.enroll_with("server-1", token).is_ok(), is_accepted, "tags={tags:?}");
     }
@@ -166,6 +175,7 @@ fn a_token_for_imported_rows_enrolls_no_other_name() {
         user: None,
         remaining_uses: None,
         allows_other_names: true,
+        site: None,
     });
     fleet.enroll_with("gateway-2", token).unwrap();
 }
@@ -251,6 +261,7 @@ fn a_token_does_not_enroll_a_row_whose_retag_is_queued() {
         name: "scanner-3".into(),
         tags: vec![tag.into()],
         user: None,
+        site: None,
     });
     fleet.operate(Action::ImportInventory(vec![Reservation { identity, address: None }])).unwrap();
     ["scanner-1", "server-1"].iter().for_each(|name| fleet.take_offline(name));

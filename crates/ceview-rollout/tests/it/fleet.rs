@@ -64,6 +64,7 @@ impl Fleet {
             tags: vec!["tag:scanner".into()],
             user: None,
             remaining_uses: None,
+            site: None,
         });
         let enroll = |id: u32| {
             Enrollment::new(
@@ -150,7 +151,8 @@ impl Fleet {
     pub fn create_token(&mut self, scope: TokenScope) -> TokenHash {
         self.counter += 1;
         let hash = TokenHash::from_secret(&self.counter.to_le_bytes());
-        let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+        let token =
+            Token { scope, expires_unix_ms: None, is_revoked: false, ephemeral_lease: None };
         self.operate(Action::CreateToken { hash, token }).unwrap();
         hash
     }
@@ -162,6 +164,7 @@ impl Fleet {
             user: None,
             remaining_uses: None,
             allows_other_names: false,
+            site: None,
         });
         self.enroll_with(name, token_hash)
     }

@@ -37,6 +37,7 @@ fn build_site() -> Fleet {
         user: None,
         remaining_uses: None,
         allows_other_names: false,
+        site: None,
     });
     let enrollment = Enrollment::new(token_hash, "server".into(), get_server_keys(0));
     fleet.apply(Command::Enroll(vec![enrollment]));
@@ -302,7 +303,12 @@ fn nodes_are_told_when_a_setting_or_a_tag_changes_their_lease_terms() {
     let mut fleet = build_site();
     let mut settings = fleet.mesh.settings().clone();
     settings.offline_start_tags = ["tag:server".into()].into();
-    let retag = Identity { name: "scanner".into(), tags: vec!["tag:server".into()], user: None };
+    let retag = Identity {
+        name: "scanner".into(),
+        tags: vec!["tag:server".into()],
+        user: None,
+        site: None,
+    };
     let retag = PolicyRequest { retags: vec![retag], ..PolicyRequest::default() };
     let test_cases =
         [(Action::SetSettings(settings), "server"), (Action::ApplyPolicy(retag), "scanner")];
@@ -332,7 +338,7 @@ fn restore_waits_for_a_reserved_node_that_may_have_enrolled_since() {
     for remedy in remedies {
         let mut fleet = build_site();
         let tags = vec!["tag:printer".into()];
-        let identity = Identity { name: "printer".into(), tags, user: None };
+        let identity = Identity { name: "printer".into(), tags, user: None, site: None };
         let reservation = Reservation { identity, address: None };
         fleet.operate(Action::ImportInventory(vec![reservation])).unwrap();
         restore(&mut fleet);

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ceview_model::control::{ControllerMessage, Hello, PeerTarget};
+use ceview_model::control::{ControllerMessage, Hello, NodeStatus, PeerTarget};
 use ceview_model::encoding::Encoding;
-use ceview_model::{Head, IdentityKey, NodeId, Update, WireguardKey};
+use ceview_model::{ChangeId, Head, Identity, IdentityKey, NodeId, Update, WireguardKey};
 use ceview_rollout::*;
 
 const NODE_COUNT: u32 = 20_000;
@@ -51,9 +51,15 @@ impl Twins {
         for site in 0..SITE_COUNT {
             let (tags, user, remaining_uses) =
                 (vec![format!("tag:site-{site}").into()], None, None);
-            let scope =
-                TokenScope::Enroll { tags, user, remaining_uses, allows_other_names: false };
-            let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+            let scope = TokenScope::Enroll {
+                tags,
+                user,
+                remaining_uses,
+                allows_other_names: false,
+                site: None,
+            };
+            let token =
+                Token { scope, expires_unix_ms: None, is_revoked: false, ephemeral_lease: None };
             twins.submit(|_| Action::CreateToken { hash: get_hash(site), token: token.clone() });
         }
         let enroll = |id: NodeId| {
@@ -77,7 +83,10 @@ impl Twins {
 
     fn submit(&mut self, build_action: impl Fn(&Mesh) -> Action) {
         let key = self.now_ms.into();
-        self.apply(|mesh| Command::Operate(Request::new(key, "test", build_action(mesh)).into()));
+        self.apply(|mesh| {
+            let request = Request::new(key, "test", build_action(mesh));
+            Command::Operate(mesh.prepare_request(request).unwrap().into())
+        });
     }
 
     /// Every node may reach site 0 on `shared_port`, and site 1 may reach site 2 on `site_port`.
@@ -238,4 +247,206 @@ fn all_nodes_of_a_dead_replica_become_offline_over_several_entries() {
     counts.dedup();
     assert!(counts.len() > 2, "counts={counts:?}");
     twins.assert_equal(|mesh, id| mesh.get_node(id).unwrap().replica);
+}
+
+fn get_newest_change(mesh: &Mesh) -> &Change {
+    mesh.iter_changes().next_back().unwrap()
+}
+
+/// Returns a fleet in which each node is a peer of one of three hubs of site 0, and has every rule.
+fn build_hubs() -> Twins {
+    let mut twins = Twins::new();
+    twins.report(iter_ids(), |_| {
+        Report::Status(NodeStatus { is_forwarding: true, ..NodeStatus::default() })
+    });
+    twins.apply_policy(1, 1);
+    twins.report(iter_ids(), |id| {
+        Report::RequestPeering(PeerTarget::Name(format!("node-{}", id.0 % 3 * SITE_COUNT).into()))
+    });
+    twins.acknowledge(iter_ids(), |head| head);
+    twins
+}
+
+#[test]
+fn a_sliced_search_finds_the_flows_of_a_whole_one_and_holds_the_queue() {
+    let mut twins = build_hubs();
+    twins.report(iter_ids().filter(|id| id.0 % 7 != 3), |_| Report::Offline);
+    twins.apply_policy(2, 1);
+    let id = get_newest_change(&twins.mesh).id;
+    twins.acknowledge(iter_ids().filter(|id| id.0 % 7 == 3), |head| head);
+    twins.apply_policy(3, 1);
+    let list_flows = |mesh: &Mesh| mesh.get_progress(id).open_flows;
+    let (expected, mut slice_count) = (list_flows(&twins.reference), 0);
+    assert!(expected.len() > 15_000, "flow_count={}", expected.len());
+    while twins.mesh.has_unfinished_step() {
+        slice_count += 1;
+        if slice_count % 4 == 1 {
+            twins.mesh = Mesh::decode(&twins.mesh.encode()).unwrap();
+            assert!(list_flows(&twins.mesh) == expected, "slice_count={slice_count}");
+        }
+        twins.wait_for(SECOND / 20, 1);
+    }
+    assert!(slice_count > 4 && list_flows(&twins.mesh) == expected, "slice_count={slice_count}");
+    assert_eq!(get_newest_change(&twins.mesh).state, ChangeState::Queued);
+    // The hubs close every flow.
+    let hubs = (0..3).map(|index| NodeId(index * SITE_COUNT));
+    twins.report(hubs.clone(), |_| Report::Online);
+    twins.acknowledge(hubs, |head| head);
+    while twins.mesh.has_unfinished_step() {
+        twins.apply(|_| Command::Tick);
+    }
+    assert_eq!(twins.mesh.get_change(id).unwrap().state, ChangeState::Complete);
+    assert!(get_newest_change(&twins.mesh).generation.is_some());
+}
+
+/// The nodes before this one are offline in [`isolate_hubs`].
+const ISOLATED_COUNT: u32 = 8000;
+
+/// Returns the number of entries until no search is left.
+fn finish_searches(twins: &mut Twins) -> usize {
+    let mut entry_count = 0;
+    while twins.mesh.has_unfinished_step() {
+        twins.wait_for(SECOND / 20, 1);
+        entry_count += 1;
+    }
+    entry_count
+}
+
+/// Applies a grant to site 0 for each source and port, which the online nodes acknowledge.
+fn apply_hub_grants(twins: &mut Twins, grants: &[(String, u16)]) -> ChangeId {
+    let grants = Vec::from_iter(grants.iter().map(|(source, port)| {
+        format!(r#"{{"src": ["{source}"], "dst": ["tag:site-0"], "ip": ["tcp:{port}"]}}"#)
+    }));
+    let text = format!(r#"{{"grants": [{}]}}"#, grants.join(","));
+    twins.submit(|mesh| {
+        let policy = Some(mesh.compile_policy(&text, &[]).unwrap());
+        Action::ApplyPolicy(PolicyRequest { policy, ..PolicyRequest::default() })
+    });
+    let online = iter_ids().filter(|&id| twins.mesh.get_node(id).unwrap().replica.is_some());
+    twins.acknowledge(Vec::from_iter(online).into_iter(), |head| head);
+    get_newest_change(&twins.mesh).id
+}
+
+/// Returns the fleet of [`build_hubs`] under `grants` and `overlap=true`, with its hubs in an outage.
+fn isolate_hubs(grants: &[(String, u16)]) -> Twins {
+    let mut twins = build_hubs();
+    let settings = Settings { is_overlapping: true, ..twins.mesh.settings().clone() };
+    twins.submit(|_| Action::SetSettings(settings.clone()));
+    apply_hub_grants(&mut twins, grants);
+    twins.wait_for(2 * SECOND, REPLICA_COUNT);
+    twins.acknowledge(iter_ids(), |head| head);
+    twins.report(iter_ids().take(ISOLATED_COUNT as usize), |_| Report::Offline);
+    twins
+}
+
+#[test]
+fn quick_changes_share_their_searches() {
+    let build_grants = |port| [("*".to_string(), 1), ("*".to_string(), port)];
+    let mut twins = isolate_hubs(&build_grants(2));
+    // The barriers show that the outage receives no further rule.
+    twins.wait_for(13 * SECOND, REPLICA_COUNT);
+    apply_hub_grants(&mut twins, &build_grants(3));
+    let single_count = finish_searches(&mut twins);
+    assert!(single_count > 2, "single_count={single_count}");
+    let ids = Vec::from_iter((4..60).map(|it| apply_hub_grants(&mut twins, &build_grants(it))));
+    let entry_count = finish_searches(&mut twins);
+    assert!(
+        entry_count <= 2 * single_count,
+        "entry_count={entry_count}, single_count={single_count}"
+    );
+    let flows = twins.mesh.get_progress(ids[ids.len() - 1]).open_flows;
+    assert!(flows.len() > 7000, "flow_count={}", flows.len());
+    assert!(flows.iter().all(|flow| flow.services.iter().map(ToString::to_string).eq(["tcp:2"])));
+}
+
+#[test]
+fn a_shared_search_finds_the_flows_of_separate_ones() {
+    let sources = (1..=20).flat_map(|site| ["*".to_string(), format!("tag:site-{site}")]);
+    let mut grants = Vec::from_iter(sources.zip(1..));
+    let (mut twins, mut ids) = (isolate_hubs(&grants), Vec::new());
+    while grants.len() > 1 {
+        grants.pop();
+        ids.push(apply_hub_grants(&mut twins, &grants));
+        match grants.len() {
+            // These nodes are behind only the later changes.
+            30 => twins.acknowledge(iter_ids().step_by(11), |head| head),
+            // So are these peerings.
+            25 => twins.report(iter_ids().take(500).skip(1), |_| {
+                Report::RequestPeering(PeerTarget::Name(format!("node-{}", 3 * SITE_COUNT).into()))
+            }),
+            // The earlier changes removed flows from the previous tags.
+            15 => twins.submit(|mesh| {
+                let mut identity =
+                    Identity::clone(&mesh.get_node(NodeId(1)).unwrap().record.identity);
+                identity.tags = vec!["tag:site-19".into()];
+                Action::ApplyPolicy(PolicyRequest { retags: vec![identity], ..Default::default() })
+            }),
+            _ => {}
+        }
+    }
+    let assert_same_flows = |twins: &Twins| {
+        for &id in ids.iter().step_by(3) {
+            let [flows, expected] =
+                [&twins.mesh, &twins.reference].map(|it| it.get_progress(id).open_flows);
+            assert!(flows == expected && !flows.is_empty(), "id={id}");
+        }
+    };
+    assert!(twins.mesh.has_unfinished_step());
+    twins.mesh = Mesh::decode(&twins.mesh.encode()).unwrap();
+    assert_same_flows(&twins);
+    finish_searches(&mut twins);
+    assert_same_flows(&twins);
+}
+
+#[test]
+fn a_large_outage_delays_no_removal_of_a_rule_that_it_never_received() {
+    let mut twins = build_hubs();
+    twins.report(iter_ids(), |_| Report::Offline);
+    twins.wait_for(13 * SECOND, REPLICA_COUNT);
+    let [kept, added] = [1, 2].map(|port| format!(r#""tcp:{port}""#));
+    for services in [format!("{kept}, {added}"), kept] {
+        let text = format!(
+            r#"{{"grants": [{{"src": ["*"], "dst": ["tag:site-0"], "ip": [{services}]}}]}}"#
+        );
+        twins.submit(|mesh| {
+            let policy = Some(mesh.compile_policy(&text, &[]).unwrap());
+            Action::ApplyPolicy(PolicyRequest { policy, ..PolicyRequest::default() })
+        });
+        twins.wait_for(4 * SECOND, REPLICA_COUNT);
+    }
+    assert_eq!(get_newest_change(&twins.mesh).state, ChangeState::Complete);
+    assert_eq!(get_newest_change(&twins.reference).state, ChangeState::Enforced);
+}
+
+#[test]
+fn a_mass_cut_off_takes_many_entries_and_spares_a_node_that_returns_meanwhile() {
+    let mut twins = Twins::new();
+    let absent = iter_ids().step_by(5);
+    twins.report(absent.clone(), |_| Report::Offline);
+    twins.submit(|_| {
+        Action::Renumber(RenumberRequest {
+            range: "10.1.0.0/16".parse().unwrap(),
+            explicit_addresses: BTreeMap::new(),
+            is_retire_manual: false,
+            is_staged: false,
+            deadline: Some(SECOND),
+        })
+    });
+    let is_cut_off = |mesh: &Mesh, id| mesh.get_node(id).unwrap().record.is_cut_off;
+    let count_cut_off = |mesh: &Mesh| iter_ids().filter(|&id| is_cut_off(mesh, id)).count();
+    // The two versions have other waves from here on, so only one is judged.
+    twins.reference = Mesh::default();
+    while !is_cut_off(&twins.mesh, NodeId(0)) {
+        twins.acknowledge(iter_ids().filter(|id| id.0 % 5 != 0), |head| head);
+        twins.now_ms += 400;
+        twins.apply(|_| Command::Tick);
+    }
+    assert!(count_cut_off(&twins.mesh) < 1000);
+    let last = absent.clone().last().unwrap();
+    twins.report([last].into_iter(), |_| Report::Online);
+    twins.acknowledge([last].into_iter(), |head| head);
+    (0..20).for_each(|_| twins.apply(|_| Command::Tick));
+    twins.mesh.check_invariants().unwrap();
+    assert_eq!(count_cut_off(&twins.mesh), absent.count() - 1);
+    assert!(!is_cut_off(&twins.mesh, last));
 }

@@ -19,8 +19,9 @@ fn create_site() -> Fleet {
         user: None,
         remaining_uses: None,
         allows_other_names: false,
+        site: None,
     };
-    let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+    let token = Token { scope, expires_unix_ms: None, is_revoked: false, ephemeral_lease: None };
     let hash = TokenHash::from_secret(&TOKEN_SECRET);
     fleet.operate(Action::CreateToken { hash, token }).unwrap();
     fleet

@@ -1,11 +1,13 @@
 //! Drives the state machine with scripted nodes, one behavior in each test.
 
+mod access;
 mod admission;
 mod adoption;
 mod deadlines;
 mod devices;
 mod enforcement;
 mod enrollment;
+mod ephemeral_nodes;
 mod exclusions;
 mod fleet;
 mod instances;
@@ -25,6 +27,8 @@ mod retired_ranges;
 mod revocation;
 mod rotation;
 mod rule_change;
+mod sites;
+mod stages;
 mod stored_entries;
 mod stored_format;
 mod unseen_changes;

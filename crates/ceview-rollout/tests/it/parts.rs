@@ -55,7 +55,8 @@ fn roll_back_part(fleet: &mut Fleet, part: &str, id: ChangeId) -> ChangeId {
 }
 
 fn retag_node(fleet: &mut Fleet, name: &str, tag: &str) -> ChangeId {
-    let retags = vec![Identity { name: name.into(), tags: vec![tag.into()], user: None }];
+    let retags =
+        vec![Identity { name: name.into(), tags: vec![tag.into()], user: None, site: None }];
     let id = fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..Default::default() }));
     fleet.run_for(SECOND);
     id
@@ -254,7 +255,7 @@ fn a_deny_test_of_main_runs_with_the_tags_of_an_intermediate_queued_retag() {
     apply_part(&mut fleet, "site", &[WEB]);
     let retags = [&["tag:db", "tag:server"][..], &["tag:db"]].map(|tags| {
         let tags = tags.iter().map(|&tag| tag.into()).collect();
-        let retags = vec![Identity { name: "db-1".into(), tags, user: None }];
+        let retags = vec![Identity { name: "db-1".into(), tags, user: None, site: None }];
         fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..Default::default() }))
     });
     assert_eq!(retags.map(|id| fleet.get_state(id)), [Queued; 2]);
@@ -351,7 +352,9 @@ fn a_rename_waits_for_no_held_part_and_is_refused_if_a_part_names_the_node() {
     [&[WEB][..], &[]].iter().for_each(|grants| _ = apply_part(&mut fleet, "site", grants));
     let rename = |name: &str| Action::RenameNode { name: name.into(), new_name: "other-1".into() };
     apply_part(&mut fleet, "data", &[("app-1", "tag:db", "tcp:1")]);
-    assert_refused(fleet.operate(rename("app-1")), "a rule names app-1");
+    assert_refused(fleet.operate(rename("app-1")), "a rule of part data names app-1");
+    create_part(&mut fleet, "named", "server-1");
+    assert_refused(fleet.operate(rename("server-1")), "a destination of part named names server-1");
     let id = fleet.submit(rename("db-1"));
     assert_eq!(fleet.get_state(id), Complete);
 }
@@ -394,4 +397,69 @@ fn state_version_5_has_no_parts() {
         destinations: vec![ceview_model::Selector::Any],
     };
     assert_refused(fleet.operate(action), "needs state version 6");
+}
+
+#[test]
+fn the_parts_together_leave_half_of_the_free_addresses() {
+    let mut fleet = build_fleet();
+    let halves = [("10.10.0.0/17", "tag:db", "tcp:1"), ("10.10.128.0/17", "tag:db", "tcp:2")];
+    let refused = prepare_text(&mut fleet, "data", &render_policy(&halves));
+    assert_refused(refused, "in part data, new nodes could get only 0 of the 65530 free");
+    // Each edit passes alone, so the entry repeats the check.
+    let edits = [("data", halves[0]), ("site", ("10.10.128.0/18", "tag:server", "tcp:1"))];
+    let [first, second] = edits
+        .map(|(part, grant)| prepare_text(&mut fleet, part, &render_policy(&[grant])).unwrap());
+    submit_prepared(&mut fleet, first);
+    assert_refused(fleet.propose(second), "the parts together must leave half");
+    fleet.enroll("app-2").unwrap();
+    // A subnet that is withheld already costs nothing.
+    apply_part(&mut fleet, "site", &[("10.10.1.0/24", "tag:server", "tcp:1")]);
+    apply_part(&mut fleet, "main", &[halves[1]]);
+    assert_refused(fleet.enroll("app-3"), "named by a rule of part main, a rule of part data");
+}
+
+#[test]
+fn a_retag_is_refused_if_it_breaks_a_test_of_another_part() {
+    let mut fleet = build_fleet();
+    let prepare_retag = |fleet: &mut Fleet, tag: &str| {
+        let retags = vec![Identity {
+            name: "scanner-1".into(),
+            tags: vec![tag.into()],
+            user: None,
+            site: None,
+        }];
+        prepare_plan(fleet, "main", |_| {
+            Ok((PolicyRequest { retags, ..Default::default() }, vec![]))
+        })
+    };
+    let stale = prepare_retag(&mut fleet, "tag:app").unwrap();
+    let text = r#"{"grants": [{"src": ["tag:app"], "dst": ["tag:db"], "ip": ["tcp:5432"]}],
+                   "tests": [{"src": "scanner-1", "deny": ["tag:db:5432"]}]}"#;
+    let request = prepare_text(&mut fleet, "data", text).unwrap();
+    submit_prepared(&mut fleet, request);
+    assert_eq!(fleet.propose(stale).unwrap_err().kind, RefusalKind::Conflict);
+    assert_refused(prepare_retag(&mut fleet, "tag:app"), "a test of part data");
+    prepare_retag(&mut fleet, "tag:spare").unwrap();
+}
+
+#[test]
+fn a_failed_test_and_a_refused_renumber_name_the_part() {
+    let mut fleet = build_isolated_site();
+    apply_part(&mut fleet, "site", &[WEB]);
+    let queued = apply_part(&mut fleet, "site", &[WEB, ("tag:scanner", "tag:server", "tcp:80")]);
+    for (port, origin) in [(443, String::new()), (80, format!(" of the queued change {queued}"))] {
+        let text =
+            format!(r#"{{"tests": [{{"src": "tag:scanner", "deny": ["tag:server:{port}"]}}]}}"#);
+        let expected = format!("tcp:{port}{origin} of part site allows it");
+        assert_refused(prepare_text(&mut fleet, "main", &text), &expected);
+    }
+    let id = apply_part(&mut fleet, "data", &[("10.10.200.0/24", "tag:db", "tcp:1")]);
+    let renumber = Action::Renumber(RenumberRequest {
+        range: "10.20.0.0/24".parse().unwrap(),
+        explicit_addresses: [].into(),
+        is_retire_manual: false,
+        deadline: None,
+        is_staged: false,
+    });
+    assert_refused(fleet.operate(renumber), &format!("change {id} in part data"));
 }

@@ -47,6 +47,24 @@ fn an_idle_peering_is_dropped_unless_its_groups_are_small() {
 }
 
 #[test]
+fn a_renumber_repeats_the_pass_only_if_a_literal_selects_peerings() {
+    for (literal, expected) in [("10.10.0.0/16", false), ("10.10.0.2", true)] {
+        let mut fleet = Fleet::new(&["server-1", "scanner-1", "scanner-2", "scanner-3"]);
+        fleet.edit_settings(|settings| settings.prepeer_large_group_size = 3);
+        fleet.apply_grants(&[(literal, "tag:server", "tcp:22")]);
+        fleet.run_for(Duration::from_secs(2));
+        fleet.submit(Action::Renumber(crate::renumber::make_request("100.64.0.0/16", &[])));
+        assert_eq!(fleet.mesh.is_reconciling_peerings(), expected, "literal={literal}");
+        fleet.run_for(Duration::from_secs(2));
+        // The pair that is peered ahead of use still outlasts its idle reports.
+        for [name, peer] in [["scanner-1", "server-1"], ["server-1", "scanner-1"]] {
+            fleet.report(name, Report::Idle(vec![fleet.get_id(peer)]));
+        }
+        assert_eq!(fleet.get_view("server-1").peers.len(), usize::from(expected));
+    }
+}
+
+#[test]
 fn relays_serve_an_idle_drop_until_it_is_acked_or_an_end_is_revoked() {
     let mut fleet = Fleet::new_site();
     fleet.edit_settings(|settings| settings.prepeer_small_group_size = 0);
@@ -120,8 +138,12 @@ fn a_large_pass_continues_in_later_entries_and_follows_changes_between_them() {
     names.iter().for_each(|name| fleet.freeze(name));
     // These raise the limit on pairs for each node.
     let to_row = |it| {
-        let identity =
-            Identity { name: format!("spare-{it}").into(), tags: Vec::new(), user: None };
+        let identity = Identity {
+            name: format!("spare-{it}").into(),
+            tags: Vec::new(),
+            user: None,
+            site: None,
+        };
         Reservation { identity, address: None }
     };
     fleet.operate(Action::ImportInventory((0..200).map(to_row).collect())).unwrap();

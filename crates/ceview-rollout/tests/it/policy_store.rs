@@ -10,7 +10,7 @@ use crate::fleet::{Fleet, render_policy};
 
 pub fn make_retag(name: &str, tags: &[&str]) -> Identity {
     let tags = tags.iter().map(|tag| format!("tag:{tag}").into()).collect();
-    Identity { name: name.into(), tags, user: None }
+    Identity { name: name.into(), tags, user: None, site: None }
 }
 
 pub fn make_retag_action(name: &str, tags: &[&str]) -> Action {

@@ -30,7 +30,8 @@ fn allow_ports(fleet: &mut Fleet, ports: &[u16]) -> ChangeId {
 }
 
 fn retag_scanner(fleet: &mut Fleet, tag: &str) -> ChangeId {
-    let retags = vec![Identity { name: "scanner-1".into(), tags: vec![tag.into()], user: None }];
+    let retags =
+        vec![Identity { name: "scanner-1".into(), tags: vec![tag.into()], user: None, site: None }];
     let id = fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..Default::default() }));
     fleet.run_for(SECOND);
     id

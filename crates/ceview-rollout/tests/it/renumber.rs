@@ -33,6 +33,23 @@ fn list_addresses(fleet: &Fleet, name: &str) -> Vec<String> {
 }
 
 #[test]
+fn policy_tests_follow_a_renumber_without_reading_every_node() {
+    let mut fleet = Fleet::new_site();
+    let compile = |fleet: &Fleet, address: &str| {
+        let text = format!(
+            r#"{{"grants": [{{"src": ["{address}"], "dst": ["tag:server"], "ip": ["tcp:22"]}}],
+            "tests": [{{"src": "scanner-1", "accept": ["server-1:22"]}}]}}"#
+        );
+        fleet.mesh.compile_policy(&text, &[]).is_ok()
+    };
+    assert!(compile(&fleet, "10.10.0.2"));
+    let (_, classification_count) = fleet.mesh.count_policy_cache_misses();
+    fleet.submit(Action::Renumber(make_request("100.64.0.0/16", &[("scanner-1", "100.64.9.9")])));
+    assert_eq!(["100.64.9.9", "100.64.0.2"].map(|it| compile(&fleet, it)), [true, false]);
+    assert_eq!(fleet.mesh.count_policy_cache_misses().1, classification_count);
+}
+
+#[test]
 fn retire_waits_for_a_straggler_while_others_switch_and_enroll() {
     let mut fleet = Fleet::new_site();
     fleet.take_offline("scanner-1");

@@ -413,7 +413,8 @@ fn create_site_with_resolver() -> Fleet {
 }
 
 fn reserve_address(fleet: &mut Fleet, name: &str, address: Option<Ipv4Addr>) {
-    let identity = Identity { name: name.into(), tags: vec!["tag:dns".into()], user: None };
+    let identity =
+        Identity { name: name.into(), tags: vec!["tag:dns".into()], user: None, site: None };
     fleet.operate(Action::ImportInventory(vec![Reservation { identity, address }])).unwrap();
 }
 
@@ -490,7 +491,7 @@ fn new_node_gets_no_address_of_a_controller() {
         }
         fleet.enroll("dns-1").unwrap();
         assert_eq!(fleet.get_record("dns-1").addresses.active(), Ipv4Addr::new(10, 10, 0, 5));
-        let identity = Identity { name: "dns-2".into(), tags: Vec::new(), user: None };
+        let identity = Identity { name: "dns-2".into(), tags: Vec::new(), user: None, site: None };
         let rows = vec![Reservation { identity, address: Some(controller) }];
         let refusal = fleet.operate(Action::ImportInventory(rows)).unwrap_err();
         assert!(refusal.message.contains("belongs to a controller"), "{refusal:?}");

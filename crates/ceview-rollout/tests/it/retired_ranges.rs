@@ -42,6 +42,24 @@ fn a_range_stays_retired_until_it_is_released_or_used_again() {
 }
 
 #[test]
+fn a_retirement_announces_the_ranges_only_if_it_drops_one() {
+    let mut fleet = Fleet::new_site();
+    let node_id = fleet.get_id("server-1");
+    // The last range contains the first of the two retired ones.
+    for (range, expected_lengths) in
+        [("100.64.0.0/16", &[2][..]), ("172.20.0.0/16", &[3]), ("10.0.0.0/8", &[4, 3])]
+    {
+        fleet.notices.clear();
+        complete_renumber(&mut fleet, range);
+        let lengths = fleet.notices.iter().filter_map(|(id, notice)| match notice {
+            Notice::Ranges(ranges) if *id == node_id => Some(ranges.len()),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(lengths), expected_lengths, "range={range}");
+    }
+}
+
+#[test]
 fn an_abort_retires_the_new_range() {
     let mut fleet = Fleet::new_site();
     let request = RenumberRequest { is_staged: true, ..make_request("100.64.0.0/10", &[]) };

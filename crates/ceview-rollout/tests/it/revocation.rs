@@ -122,6 +122,7 @@ fn a_repeated_enrollment_does_not_undo_the_removal_of_a_node_without_a_lease() {
         user: None,
         remaining_uses: None,
         allows_other_names: false,
+        site: None,
     };
     let (token_hash, keys) = (fleet.create_token(scope), make_keys(u128::MAX));
     let enroll = Command::Enroll(vec![Enrollment::new(token_hash, "job".into(), keys)]);
@@ -143,12 +144,18 @@ fn a_token_is_deleted_after_a_week_of_being_invalid_but_not_by_a_clock_step() {
         user: None,
         remaining_uses: None,
         allows_other_names: false,
+        site: None,
     };
     let revoked = fleet.create_token(scope.clone());
     fleet.operate(Action::RevokeToken(revoked.to_id())).unwrap();
     let [expired, valid] = [1, 30].map(|day_count| {
         let (hash, expires_unix_ms) = (TokenHash([day_count as u8; 32]), Some(day_count * DAY_MS));
-        let token = Token { scope: scope.clone(), expires_unix_ms, is_revoked: false };
+        let token = Token {
+            scope: scope.clone(),
+            expires_unix_ms,
+            is_revoked: false,
+            ephemeral_lease: None,
+        };
         fleet.operate(Action::CreateToken { hash, token }).unwrap();
         hash
     });

@@ -104,8 +104,12 @@ fn only_a_queued_rule_change_can_be_aborted() {
 #[test]
 fn tags_and_rules_change_in_one_generation() {
     let mut fleet = Fleet::new_site();
-    let retag =
-        |name: &str, tag: &str| Identity { name: name.into(), tags: vec![tag.into()], user: None };
+    let retag = |name: &str, tag: &str| Identity {
+        name: name.into(),
+        tags: vec![tag.into()],
+        user: None,
+        site: None,
+    };
     let mut request = fleet.make_policy_request(&[("tag:server", "tag:scanner", "tcp:22")]);
     request.retags = vec![retag("server-1", "tag:scanner"), retag("scanner-1", "tag:server")];
     let before = fleet.mesh.head().generation;
@@ -247,6 +251,7 @@ fn each_overlapping_change_lists_the_flows_that_it_and_earlier_ones_removed() {
         name: "scanner-1".into(),
         tags: vec!["tag:quarantine".into()],
         user: None,
+        site: None,
     }];
     let second =
         fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..PolicyRequest::default() }));
@@ -324,7 +329,7 @@ fn a_backlog_that_fits_no_message_leads_to_a_resync() {
     fleet.take_offline("scanner-1");
     let identities = [0, 1].map(|first| {
         let tags = (first..first + 64).map(|index| format!("tag:{index:063}").into()).collect();
-        Identity { name: "scanner-1".into(), tags, user: None }
+        Identity { name: "scanner-1".into(), tags, user: None, site: None }
     });
     let retags = identities.iter().cycle().take(64_000).cloned().collect();
     fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..PolicyRequest::default() }));

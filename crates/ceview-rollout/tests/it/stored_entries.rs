@@ -51,12 +51,13 @@ fn list_actions() -> Vec<Action> {
     let (range, address) = ("100.64.0.0/10".parse().unwrap(), Ipv4Addr::new(100, 64, 0, 9));
     let (deadline, id) = (Some(Duration::from_secs(60)), ChangeId(2));
     let user = Some("ada@example.com".into());
-    let identity = Identity { name: "server-1".into(), tags: vec!["tag:server".into()], user };
+    let identity =
+        Identity { name: "server-1".into(), tags: vec!["tag:server".into()], user, site: None };
     let grants = [("tag:scanner", "10.10.0.0/24", "tcp:443"), ("*", "server-1", "*")];
     let policy = Fleet::new_site().make_policy_request(&grants);
     let create_token = |scope| Action::CreateToken {
         hash: TokenHash([1; 32]),
-        token: Token { scope, expires_unix_ms: Some(5), is_revoked: false },
+        token: Token { scope, expires_unix_ms: Some(5), is_revoked: false, ephemeral_lease: None },
     };
     vec![
         Action::Initialize { range },
@@ -94,6 +95,7 @@ fn list_actions() -> Vec<Action> {
             user: identity.user.clone(),
             remaining_uses: Some(3),
             allows_other_names: false,
+            site: None,
         }),
         create_token(TokenScope::Replace { name: "server-1".into() }),
         create_token(TokenScope::Operator {

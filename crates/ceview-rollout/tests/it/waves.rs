@@ -98,6 +98,46 @@ fn connected_nodes_that_do_not_answer_delay_the_next_wave_by_one_second() {
 }
 
 #[test]
+fn the_window_grows_with_the_answers_unless_a_part_of_the_load_is_overdue() {
+    let count_next_waves = |delay_ms: u64| {
+        let mut fleet = build_connected_fleet(20 * WAVE_NODE_COUNT);
+        start_renumber(&mut fleet);
+        // The first two waves stay unanswered, like those of a replica with a long queue.
+        let answer_others = |fleet: &mut Fleet| {
+            let generation = fleet.mesh.head().generation;
+            report_for_all(fleet, |_, node_id| {
+                let is_prompt = node_id.0 as usize >= 2 * WAVE_NODE_COUNT;
+                is_prompt.then_some([Report::Ack { epoch: 0, generation }])
+            });
+            continue_step(fleet);
+        };
+        continue_step(&mut fleet);
+        fleet.now_ms += delay_ms;
+        (0..2).for_each(|_| answer_others(&mut fleet));
+        let switched_count = count_switched_nodes(&fleet);
+        answer_others(&mut fleet);
+        (count_switched_nodes(&fleet) - switched_count) / WAVE_NODE_COUNT
+    };
+    assert_eq!([200, 201].map(count_next_waves), [4, 2]);
+}
+
+#[test]
+fn only_one_wave_is_unanswered_while_a_replica_lags() {
+    let mut fleet = build_connected_fleet(12 * WAVE_NODE_COUNT);
+    start_renumber(&mut fleet);
+    continue_step(&mut fleet);
+    for expected_count in [5, 6] {
+        fleet.now_ms += 1000;
+        fleet.apply(Command::Tick);
+        continue_step(&mut fleet);
+        assert_eq!(count_switched_nodes(&fleet), expected_count * WAVE_NODE_COUNT);
+    }
+    acknowledge_head(&mut fleet);
+    continue_step(&mut fleet);
+    assert_eq!(count_switched_nodes(&fleet), 10 * WAVE_NODE_COUNT);
+}
+
+#[test]
 fn waves_for_offline_nodes_take_no_credit() {
     let mut fleet = Fleet::with_unconnected_nodes(5 * WAVE_NODE_COUNT as u32);
     start_renumber(&mut fleet);
@@ -133,4 +173,27 @@ fn a_second_rotation_leaves_the_unasked_nodes_to_the_first() {
     fleet.now_ms += 1000;
     fleet.apply(Command::Tick);
     assert_eq!(fleet.mesh.get_rotation(last), Some(first));
+}
+
+#[test]
+fn a_rule_change_between_the_waves_of_a_switch_finds_a_warm_cache() {
+    let render_policy = |port| {
+        let grant = format!(r#"{{"src": ["*"], "dst": ["*"], "ip": ["tcp:{port}"]}}"#);
+        let test = r#"{"src": "scanner-1", "deny": ["scanner-2:9"]}"#;
+        format!(r#"{{"grants": [{grant}], "tests": [{test}]}} // {port}"#)
+    };
+    let mut fleet = build_connected_fleet(2 * WAVE_NODE_COUNT);
+    let (request, _) = fleet.mesh.plan_policy(&render_policy(1), Vec::new()).unwrap();
+    fleet.submit(Action::ApplyPolicy(request));
+    let old_key = fleet.mesh.get_policy_cache_key();
+    start_renumber(&mut fleet);
+    let key = fleet.mesh.get_policy_cache_key();
+    fleet.mesh.clone().warm_policy_cache();
+    let miss_counts = fleet.mesh.count_policy_cache_misses();
+    assert!(key != old_key && miss_counts == (1, 1), "miss_counts={miss_counts:?}");
+    continue_step(&mut fleet);
+    assert_eq!(count_switched_nodes(&fleet), 2 * WAVE_NODE_COUNT);
+    fleet.mesh.plan_policy(&render_policy(2), Vec::new()).unwrap();
+    assert!(fleet.mesh.get_policy_cache_key() == key);
+    assert_eq!(fleet.mesh.count_policy_cache_misses(), miss_counts);
 }

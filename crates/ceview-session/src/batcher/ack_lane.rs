@@ -1,13 +1,13 @@
 //! The acknowledgements that wait for no other report. Many of their batches are in flight at once.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
 use ceview_rollout::{Ack, AckSets, NodeSet};
 use foldhash::HashSet;
 
-use super::{BatchId, MIN_BATCH_INTERVAL};
+use super::BatchId;
 
 /// Enough for a commit time of 240 ms. The leader takes 1,024 uncommitted entries from all replicas.
 const MAX_IN_FLIGHT_COUNT: usize = 24;
@@ -19,11 +19,13 @@ pub(super) struct AckLane {
     queued: BTreeMap<Ack, Vec<NodeId>>,
     in_flight: BTreeMap<BatchId, AckSets>,
     next_batch_at: Instant,
+    /// The time between two batches, unless the first was full.
+    pub interval: Duration,
 }
 
 impl AckLane {
-    pub fn new(now: Instant) -> Self {
-        Self { queued: BTreeMap::new(), in_flight: BTreeMap::new(), next_batch_at: now }
+    pub fn new(now: Instant, interval: Duration) -> Self {
+        Self { queued: BTreeMap::new(), in_flight: BTreeMap::new(), next_batch_at: now, interval }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -53,7 +55,7 @@ impl AckLane {
             sets.push((NodeSet::new(node_ids), ack));
         }
         if self.is_empty() {
-            self.next_batch_at = now + MIN_BATCH_INTERVAL;
+            self.next_batch_at = now + self.interval;
         }
         sets
     }

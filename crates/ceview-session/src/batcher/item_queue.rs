@@ -43,20 +43,32 @@ pub(super) struct ItemQueue<Waiter> {
     bulk_nodes: NodeCounts,
     /// The sum of the costs of all items.
     cost: usize,
+    /// The part of `cost` that is for key offers.
+    offer_cost: usize,
 }
 
 impl<Waiter> ItemQueue<Waiter> {
     pub fn new() -> Self {
-        let (urgent, bulk, bulk_nodes, cost) = Default::default();
-        Self { urgent, bulk, bulk_nodes, cost }
+        let (urgent, bulk, bulk_nodes, cost, offer_cost) = Default::default();
+        Self { urgent, bulk, bulk_nodes, cost, offer_cost }
     }
 
     pub fn cost(&self) -> usize {
         self.cost
     }
 
+    pub fn offer_cost(&self) -> usize {
+        self.offer_cost
+    }
+
+    /// Returns the node of the next item, if that is a key offer.
+    pub fn peek_offer(&self) -> Option<NodeId> {
+        self.urgent.front().or(self.bulk.front())?.0.get_offering_node()
+    }
+
     pub fn push_item(&mut self, item: BatchItem, waiter: Option<Waiter>) {
         self.cost += item.estimate_cost();
+        self.offer_cost += item.get_offering_node().map_or(0, |_| item.estimate_cost());
         match item {
             BatchItem::Report(node_id, ref report)
                 if report.commutes_with_acks() || self.bulk_nodes.contains(node_id) =>
@@ -77,6 +89,7 @@ impl<Waiter> ItemQueue<Waiter> {
             })
         })?;
         self.cost -= item.estimate_cost();
+        self.offer_cost -= item.get_offering_node().map_or(0, |_| item.estimate_cost());
         Some((item, waiter))
     }
 }

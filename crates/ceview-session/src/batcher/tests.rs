@@ -1,6 +1,6 @@
 use ceview_model::control::PeerTarget;
-use ceview_model::{Generation, LockId};
-use ceview_rollout::Ack;
+use ceview_model::{Generation, IdentityKey, LockId, WireguardKey};
+use ceview_rollout::{Ack, PublicKeys};
 
 use super::*;
 
@@ -100,6 +100,64 @@ fn an_ack_for_which_no_change_waits_leads_the_next_ordered_batch() {
     assert!(batcher.poll_command(now).is_none());
     batcher.handle_commit(id, Reply::Applied, now);
     assert_eq!(list_reports(&batcher.poll_command(now).unwrap().1), [(NodeId(1), build_ack(1))]);
+}
+
+#[test]
+fn key_offers_leave_in_parts_that_keep_the_order_of_each_node() {
+    let list_parts = |version, node_ids: &[u32]| {
+        let now = Instant::now();
+        let mut batcher = create_batcher(version, now);
+        for &index in node_ids {
+            let keys =
+                PublicKeys { wireguard: WireguardKey([1; 32]), identity: IdentityKey([2; 32]) };
+            let offer = Report::OfferKeys { request: Generation(1), keys: keys.into() };
+            batcher.push_item(BatchItem::Report(NodeId(index), offer), Some(()));
+        }
+        let parts = Vec::from_iter(std::iter::from_fn(|| batcher.poll_command(now)));
+        let mut offer_counts = Vec::new();
+        for (id, command) in parts.into_iter().rev() {
+            assert!(matches!(
+                command,
+                Command::ReportSets { sequence: 0, .. } | Command::Reports { sequence: 0, .. }
+            ));
+            assert_eq!(batcher.poll_command(now + MAX_BATCH_INTERVAL), None, "a part is in flight");
+            offer_counts.insert(0, batcher.handle_commit(id, Reply::Applied, now).len());
+        }
+        assert!(batcher.poll_command(now + MAX_BATCH_INTERVAL).is_some());
+        offer_counts
+    };
+    let mut node_ids = Vec::from_iter(0..5000);
+    assert_eq!(list_parts(FormatVersion::LATEST, &node_ids), [1024; MAX_PART_COUNT]);
+    assert_eq!(list_parts(FormatVersion::V5, &node_ids), [1024]);
+    node_ids[2500] = 7;
+    assert_eq!(list_parts(FormatVersion::LATEST, &node_ids), [1024, 1024, 452]);
+}
+
+#[test]
+fn batches_are_rarer_with_more_replicas_and_while_most_are_behind() {
+    let test_cases: [(&[u64], usize); _] = [
+        (&[0; 5], 100),
+        (&[0; 16], 24),
+        (&[0, 0, 0, 9000, 9000], 100),
+        (&[0, 0, 200, 200, 200], 10),
+        (&[300_000; 5], 4),
+    ];
+    for (delays_ms, expected_count) in test_cases {
+        let start = Instant::now();
+        let mut batcher = create_batcher(FormatVersion::LATEST, start);
+        let delays = Vec::from_iter(delays_ms.iter().zip(0..).map(|(&delay_ms, controller_id)| {
+            let (delay, is_own) = (Duration::from_millis(delay_ms), controller_id == 0);
+            ApplyDelay { controller_id, delay, is_own, is_leader: is_own }
+        }));
+        batcher.handle_apply_delays(&delays, start);
+        let commit_ack = |index: u32| {
+            let now = start + index * MILLISECOND;
+            batcher.push_item(BatchItem::Report(NodeId(index), build_ack(1)), None);
+            let (id, _) = batcher.poll_command(now)?;
+            Some(batcher.handle_commit(id, Reply::Applied, now))
+        };
+        assert_eq!((0..1000).filter_map(commit_ack).count(), expected_count, "{delays_ms:?}");
+    }
 }
 
 /// Commands commit in a random order, and each node reports a random mixture.

@@ -11,9 +11,14 @@ use super::*;
 fn open_connection(now: Instant) -> (Connection, Head) {
     let keys = PublicKeys { wireguard: WireguardKey([1; 32]), identity: IdentityKey([1; 32]) };
     let (tags, hash) = (vec!["tag:scanner".into()], TokenHash([2; 32]));
-    let scope =
-        TokenScope::Enroll { allows_other_names: false, tags, user: None, remaining_uses: None };
-    let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+    let scope = TokenScope::Enroll {
+        allows_other_names: false,
+        tags,
+        user: None,
+        remaining_uses: None,
+        site: None,
+    };
+    let token = Token { scope, expires_unix_ms: None, is_revoked: false, ephemeral_lease: None };
     let operate = |key, action| Command::Operate(Box::new(Request::new(key, "test", action)));
     let mut mesh = Mesh::default();
     for command in [

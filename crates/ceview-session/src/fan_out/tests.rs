@@ -143,7 +143,7 @@ fn a_proxy_costs_whole_packets_and_a_shared_delta_counts_once() {
 }
 
 #[test]
-fn a_request_for_keys_counts_as_a_whole_packet_also_through_a_proxy() {
+fn a_request_for_keys_counts_as_a_quarter_of_a_packet_through_a_proxy() {
     let count_released = |operation: Operation| {
         let (now, delta) = (Instant::now(), Arc::from([operation]));
         let mut fan_out = FanOut::new(now);
@@ -155,7 +155,7 @@ fn a_request_for_keys_counts_as_a_whole_packet_also_through_a_proxy() {
     };
     assert_eq!(count_released(Operation::SetKeyRequest(None)), 5000);
     let count = count_released(Operation::SetKeyRequest(Some(Generation(1)))) as f64;
-    assert_eq!(count, TRANSITION_WINDOW);
+    assert_eq!((count / TRANSITION_WINDOW).round(), 4.0);
 }
 
 #[test]
@@ -163,6 +163,9 @@ fn only_transitions_wait_for_a_backlog_of_reports() {
     let now = Instant::now();
     let (mut fan_out, [first, second]) = (FanOut::new(now), [None, None].map(create_mailbox));
     fan_out.set_report_backlog(true);
+    // These precede the first step of a renumber.
+    fan_out.deliver_notice(&first, Notice::Exclusions(Arc::default()));
+    fan_out.deliver_notice(&first, Notice::Ranges(Arc::default()));
     fan_out.deliver_notice(&first, create_notice(Priority::Transition));
     fan_out.deliver_notice(&second, create_notice(Priority::RuleChange));
     fan_out.release_mailboxes(now);

@@ -38,6 +38,16 @@ fn read_clock(now_ms: u64) -> ClockReading {
     ClockReading { boot_id: 0, boot_ms: now_ms, unix_ms: now_ms }
 }
 
+fn build_config(slot: Slot, instance: InstanceId, start_count: u8) -> ClientConfig {
+    ClientConfig {
+        name: format_name(slot),
+        instance,
+        token_secret: Some(get_token_secret(get_initial_tag(slot))),
+        heartbeat_timeout: Duration::from_secs(10),
+        seed: instance.0 * 100_000 + u64::from(start_count) * 1000,
+    }
+}
+
 impl Agent {
     pub fn start(
         slot: Slot,
@@ -46,13 +56,7 @@ impl Agent {
         disk: StoredNode,
         now_ms: u64,
     ) -> Result<Self> {
-        let config = ClientConfig {
-            name: format_name(slot),
-            instance,
-            token_secret: Some(get_token_secret(get_initial_tag(slot))),
-            heartbeat_timeout: Duration::from_secs(10),
-            seed: instance.0 * 100_000 + u64::from(start_count) * 1000,
-        };
+        let config = build_config(slot, instance, start_count);
         let mut client = ControlClient::restore(config, disk.clone(), read_clock(now_ms))?;
         // With another lock, a clone would also make its original a suspected instance (R33), which
         // would hide a missing `Gate::EarlierInstance`.
@@ -90,6 +94,16 @@ impl Agent {
 
     pub fn restart(&mut self, disk: StoredNode, now_ms: u64) -> Result<()> {
         *self = Self::start(self.slot, self.client.instance(), self.start_count + 1, disk, now_ms)?;
+        Ok(())
+    }
+
+    /// Replaces the process with one that continues its client (R40).
+    pub fn reload(&mut self, now_ms: u64) -> Result<()> {
+        let config = build_config(self.slot, self.client.instance(), self.start_count);
+        let snapshot = self.client.export_snapshot(read_clock(now_ms));
+        self.client = ControlClient::import_snapshot(config, snapshot, read_clock(now_ms))?;
+        self.client.set_lock_id(LockId(1));
+        self.disconnect();
         Ok(())
     }
 

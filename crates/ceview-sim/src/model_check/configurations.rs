@@ -1,6 +1,9 @@
 //! The configurations that the model checker searches.
 
+mod access;
 mod adoptions;
+mod sites;
+mod stages;
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -8,6 +11,7 @@ use std::time::Duration;
 use ceview_rollout::{Action, ChangeKind, Settings};
 use ipnet::Ipv4Net;
 
+pub use self::sites::build_old_disk_queue;
 use crate::policy::{format_name, format_part, format_tag, get_initial_tag};
 use crate::{Grant, Operation, RuleChange, Selector, ServiceState, Slot};
 
@@ -18,6 +22,7 @@ pub struct Budget {
     pub silent_ticks: u8,
     pub heartbeats: u8,
     pub disconnects: u8,
+    pub reloads: u8,
     pub crashes: u8,
     pub rollbacks: u8,
     pub shutdowns: u8,
@@ -62,6 +67,8 @@ pub struct Configuration {
     pub has_initial_backup: bool,
     /// Each wave has one owner, so a step takes several entries, as in a large fleet.
     pub has_single_node_waves: bool,
+    /// Otherwise the leader's wall clock stands still, so that the times of events add no states.
+    pub has_wall_clock: bool,
     pub budget: Budget,
 }
 
@@ -94,6 +101,7 @@ impl Configuration {
             reorders_grants: false,
             has_initial_backup: false,
             has_single_node_waves: false,
+            has_wall_clock: false,
             budget,
         }
     }
@@ -275,6 +283,16 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             .with_third_node()
             .with_two_faulty_nodes(),
         new("rules-revoke", &[allow_ports(&[1]), Revoke(0), Revoke(1)], budget!(ticks: 1)),
+        new("rules-slices", &move_access(), budget!(disconnects: 1))
+            .with_third_node()
+            .with_serial_order()
+            .with_single_node_waves(),
+        new("rules-rollback-slices", &roll_back_removal(), budget!())
+            .with_serial_order()
+            .with_single_node_waves(),
+        new("rules-deadline-slices", &close, budget!(ticks: 2))
+            .with_deadline()
+            .with_single_node_waves(),
         new("rules-retag", &swap_tags(), budget!(crashes: 1)),
         new("rules-retag-serial", &swap_tags(), budget!(crashes: 1)).with_serial_order(),
         new("rules-peering", &close, budget!(ticks: 1, disconnects: 2, peering_drops: 1))
@@ -304,6 +322,10 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             .with_offline_start(),
         new("keys-full-disk", &[Rotate(Some(0))], budget!(ticks: 1, full_disks: 1, crashes: 1))
             .with_two_faulty_nodes(),
+        new("rules-reload", &close, budget!(early_reports: 1, reloads: 1, crashes: 1)),
+        new("rules-offline-start-reload", &close, budget!(full_disks: 1, reloads: 1, crashes: 1))
+            .with_offline_start(),
+        new("keys-reload", &[Rotate(Some(0))], budget!(full_disks: 1, reloads: 1, crashes: 1)),
         new("rules-failover", &close, budget!(failovers: 1, shutdowns: 1, rollbacks: 1)),
         new("rules-clone", &close, budget!(ticks: 1, clones: 1, disconnects: 1)),
         new("exact-clone", &[], budget!(exact_clones: 1, displacements: 3)),
@@ -409,6 +431,9 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
     ]
     .into_iter()
     .chain(adoptions::list_configurations())
+    .chain(access::list_configurations())
+    .chain(sites::list_configurations())
+    .chain(stages::list_configurations())
     .collect()
 }
 
@@ -573,6 +598,7 @@ pub fn list_full_configurations() -> Vec<Configuration> {
             std::slice::from_ref(&renumber),
             budget!(ticks: 2, early_reports: 3, crashes: 1),
         ),
+        sites::build_old_disk_revocation(),
         new("all-kinds", &[renumber, rotate, allow_ports(&[1])], budget!(ticks: 1)),
     ]
 }

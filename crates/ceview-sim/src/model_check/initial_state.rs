@@ -25,6 +25,7 @@ impl State {
             has_lost_keys: false,
             has_failed_write: false,
             clock_id: 1,
+            has_wall_clock: configuration.has_wall_clock,
             operation_count: 0,
             budget: configuration.budget,
             stalled: None,

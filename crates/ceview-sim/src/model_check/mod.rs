@@ -16,7 +16,8 @@ use ceview_rollout::{Gate, set_single_node_waves};
 use foldhash::HashSet;
 
 pub use self::configurations::{
-    Budget, Configuration, list_full_configurations, list_quick_configurations,
+    Budget, Configuration, build_old_disk_queue, list_full_configurations,
+    list_quick_configurations,
 };
 use self::state::State;
 pub use self::steps::Step;

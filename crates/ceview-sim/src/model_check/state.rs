@@ -81,6 +81,7 @@ pub(super) struct State {
     pub has_lost_keys: bool,
     pub has_failed_write: bool,
     pub clock_id: u64,
+    pub has_wall_clock: bool,
     pub operation_count: usize,
     pub budget: Budget,
     /// A proposal that can commit at any later time, or never.
@@ -137,7 +138,8 @@ impl State {
     }
 
     pub fn commit(&mut self, command: Command, operation: Option<&Operation>) -> Result<Reply> {
-        let stamp = Stamp { clock_id: self.clock_id, monotonic_ms: self.now_ms, unix_ms: 0 };
+        let unix_ms = if self.has_wall_clock { self.now_ms } else { 0 };
+        let stamp = Stamp { clock_id: self.clock_id, monotonic_ms: self.now_ms, unix_ms };
         let Controller { mesh, oracle } = self.controller.get_mut();
         let mut notices: Vec<(NodeId, Notice)> = Vec::new();
         let reply = oracle.apply_entry(mesh, &Entry { stamp, command }, operation, &mut notices)?;
@@ -243,6 +245,11 @@ impl State {
             oracle.check_keys_after_resyncs(&nodes)?;
         }
         crate::oracle::legacy_paths::check_legacy_paths(mesh, &nodes)?;
+        oracle.check_access(
+            mesh,
+            nodes.iter().copied(),
+            (self.now_ms, |[monotonic_ms, _]| monotonic_ms),
+        )?;
         oracle.check_nodes(mesh, &nodes)
     }
 

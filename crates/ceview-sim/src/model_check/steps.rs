@@ -39,6 +39,8 @@ pub enum Step {
     Connect(Slot),
     /// The connection ends, and the node is reported offline.
     Disconnect(Slot),
+    /// Another process continues the node from its memory, on a new connection.
+    Reload(Slot),
     /// The node loses what it has not persisted, and starts again.
     Crash(Slot),
     /// The node starts again from its disk as it was before the script.
@@ -114,6 +116,7 @@ impl State {
                 steps.extend(owners.map(|owner| (Step::KeepSession(slot, owner), can_keep)));
                 steps.extend([
                     (Step::Disconnect(slot), budget.disconnects > 0 && is_connected),
+                    (Step::Reload(slot), budget.reloads > 0),
                     (
                         Step::ReportEarly(slot),
                         budget.early_reports > 0 && has_write && has_messages,
@@ -201,12 +204,19 @@ impl State {
             | Step::FillDisk(slot)
             | Step::Heartbeat(slot)
             | Step::Disconnect(slot)
+            | Step::Reload(slot)
             | Step::Crash(slot)
             | Step::RollBackDisk(slot)
             | Step::ShutDown(slot)
             | Step::DelayReports(slot)
             | Step::DelayBulkReports(slot)
             | Step::FailOver(slot) => self.take_node_step(slot, step)?,
+        }
+        let has_grants = |agent: &&mut Shared<Agent>| {
+            agent.client.view().is_some_and(|view| !view.access.as_slice().is_empty())
+        };
+        for agent in self.agents.iter_mut().filter(has_grants) {
+            agent.get_mut().client.update_access(self.now_ms);
         }
         self.check_invariants()?;
         self.check_fences()
@@ -289,6 +299,7 @@ impl State {
                 agent.disconnect();
                 self.commit_reports(vec![(to_id(slot), Report::Offline)])
             }
+            Step::Reload(_) => agent.reload(now_ms),
             Step::ReportEarly(_) => {
                 let reports = self.send_messages(slot)?;
                 self.commit_reports(reports)
@@ -300,6 +311,10 @@ impl State {
             Step::Crash(_) => agent.restart(agent.disk.clone(), now_ms),
             Step::RollBackDisk(_) => {
                 self.has_lost_keys = true;
+                if self.backups[slot].header.lease.is_some() {
+                    let Controller { mesh, oracle, .. } = self.controller.get_mut();
+                    oracle.record_old_disk(mesh, to_id(slot));
+                }
                 agent.restart(self.backups[slot].clone(), now_ms)
             }
             Step::DelayReports(_) => {
@@ -355,6 +370,7 @@ impl State {
             Step::SilentTick => &mut budget.silent_ticks,
             Step::Heartbeat(_) => &mut budget.heartbeats,
             Step::Disconnect(_) => &mut budget.disconnects,
+            Step::Reload(_) => &mut budget.reloads,
             Step::CloneDisk(_) => &mut budget.clones,
             Step::CloneMachine(_) => &mut budget.exact_clones,
             Step::ReportEarly(_) => &mut budget.early_reports,

@@ -13,6 +13,8 @@ use super::RunningNode;
 pub(super) struct Instances {
     current: BTreeMap<NodeId, InstanceId>,
     acked: BTreeMap<(NodeId, InstanceId), Generation>,
+    /// The nodes that have started from an old disk with a lease, each with the newest generation at that time.
+    pub old_disks: BTreeMap<NodeId, Generation>,
 }
 
 impl Instances {
@@ -24,6 +26,12 @@ impl Instances {
                 self.acked.insert((node.id(), instance), mesh.get_acked(node.id()));
             }
         }
+    }
+
+    /// Returns whether `node` has started from an old disk, and may be behind what its earlier process
+    /// acknowledged. Only `complete` and the lists of open flows cover such a node (R33).
+    pub fn is_behind_earlier_process(&self, node: &RunningNode) -> bool {
+        self.old_disks.get(&node.view.local.id).is_some_and(|&it| node.view.head.generation < it)
     }
 
     pub fn is_replaced(&self, node: &RunningNode) -> bool {
@@ -42,7 +50,10 @@ impl Instances {
             true => self.acked.get(&(node_id, node.client.instance())).copied(),
             false => mesh.get_node(node_id).map(|state| mesh.get_acked(state.id())),
         };
-        acked.unwrap_or_default()
+        match self.is_behind_earlier_process(node) {
+            true => acked.unwrap_or_default().min(node.view.head.generation),
+            false => acked.unwrap_or_default(),
+        }
     }
 }
 

@@ -3,12 +3,14 @@
 //! It reads the states of changes and the membership of nodes from the mesh, since those are the
 //! product's claims. What the rules allow comes from [`crate::policy`].
 
+mod access;
 mod cut_offs;
 mod holds;
 mod instances;
 pub(crate) mod legacy_paths;
 mod nodes;
 mod rotations;
+mod stages;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -33,6 +35,8 @@ struct Version {
     rules: Rc<Rules>,
     /// Set for the part of the change, and for each one whose verdicts it changes.
     is_part_changed: [bool; PART_COUNT],
+    /// An operator has let this stage or retag overlap, so it can make a source pass a staged flow at once.
+    is_forced: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -64,6 +68,8 @@ struct EnforcementClaim {
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Oracle {
     queued: Vec<(ChangeId, RuleChange)>,
+    /// The started changes that have both versions in force, with their parts.
+    stages: Vec<stages::OpenStage>,
     /// The empty rule set, then the result of each started rule change.
     versions: Vec<Version>,
     /// For each part, the index of the oldest version whose traffic may still flow.
@@ -79,6 +85,7 @@ pub(crate) struct Oracle {
     exposed_keys: ExposedKeys,
     cut_offs: CutOffs,
     holds: Holds,
+    access_grants: Vec<access::AccessGrant>,
     instances: Instances,
     restore: Restore,
     members: BTreeMap<NodeId, Member>,
@@ -93,9 +100,11 @@ impl Default for Oracle {
             generation: Generation(0),
             rules: Rc::default(),
             is_part_changed: Default::default(),
+            is_forced: false,
         };
         Self {
             queued: Vec::new(),
+            stages: Vec::new(),
             versions: vec![empty],
             oldest_versions: Default::default(),
             open_states: BTreeMap::new(),
@@ -106,6 +115,7 @@ impl Default for Oracle {
             exposed_keys: ExposedKeys::default(),
             cut_offs: CutOffs::default(),
             holds: Holds::default(),
+            access_grants: Vec::new(),
             instances: Instances::default(),
             restore: Restore::default(),
             members: BTreeMap::new(),
@@ -138,6 +148,9 @@ impl Oracle {
                     let queued = self.queued.iter_mut().filter(|it| Some(it.0) == outcome);
                     queued.for_each(|(_, change)| change.is_overlapping = true);
                 }
+                if let (Some(id), Operation::GrantAccess(grant, duration)) = (outcome, operation) {
+                    self.record_grant(id, grant, *duration, entry.stamp);
+                }
                 if let (Some(id), &Operation::Rotate(slot)) = (outcome, operation) {
                     self.exposed_keys.record_rotation(mesh, id, slot);
                 }
@@ -156,8 +169,11 @@ impl Oracle {
         self.holds.check_entry(mesh, new_operation)?;
         self.exposed_keys.check_ended_rotations(mesh)?;
         let last_change = self.last_change;
-        self.follow_changes(mesh)?;
+        let subject = if let Reply::Operated(Ok(id)) = reply { id } else { None };
+        let steps = self.list_stage_steps(mesh, new_operation.zip(subject))?;
+        self.follow_changes(mesh, steps)?;
         self.follow_members(mesh, last_change);
+        self.follow_grants(mesh, entry.stamp)?;
         self.cut_offs.check_entry(mesh, new_operation, |node_id| self.members[&node_id].joined)?;
         self.instances.follow_mesh(mesh);
         self.restore.follow_mesh(mesh);
@@ -180,6 +196,11 @@ impl Oracle {
         self.cut_offs.record_recovery(node_id);
     }
 
+    /// Records that `node_id` has started from an old disk that has a lease.
+    pub fn record_old_disk(&mut self, mesh: &Mesh, node_id: NodeId) {
+        self.instances.old_disks.insert(node_id, mesh.head().generation);
+    }
+
     /// Returns whether `node` has not followed the last restore.
     pub fn runs_lost_history(&self, node: &RunningNode) -> bool {
         self.restore.is_lost(node)
@@ -194,7 +215,7 @@ impl Oracle {
         self.instances.is_replaced(node)
     }
 
-    fn follow_changes(&mut self, mesh: &Mesh) -> Result<()> {
+    fn follow_changes(&mut self, mesh: &Mesh, mut steps: Vec<stages::StageStep>) -> Result<()> {
         let new_changes =
             mesh.iter_changes().rev().take_while(|change| change.id > self.last_change);
         self.open_states.extend(new_changes.map(|change| (change.id, ChangeState::Queued)));
@@ -208,6 +229,7 @@ impl Oracle {
             .filter_map(|(index, it)| Some((get_generation(it)?, index)))
             .min()
         {
+            self.follow_stage_steps(mesh, &mut steps, generation);
             let (id, RuleChange { part, is_serial, .. }) = self.queued[index];
             let previous = self.versions[self.get_newest_version()].generation;
             let mut queue = self.queued.iter().filter(|queued| queued.1.part == part).peekable();
@@ -219,6 +241,7 @@ impl Oracle {
                 || queue.any(|queued| queued.1.is_overlapping);
             self.start_rule_change(mesh, index, generation, is_released);
         }
+        self.follow_stage_steps(mesh, &mut steps, Generation(u64::MAX));
         self.follow_enforcement(mesh);
         for (id, previous) in std::mem::take(&mut self.open_states) {
             let change = mesh.get_change(id)?;
@@ -240,7 +263,7 @@ impl Oracle {
             }
             let index = self.versions.iter().rposition(|version| version.id == id);
             ensure!(index.is_some(), "P1: change={id} started before an earlier one");
-            if change.state == ChangeState::Complete {
+            if change.state >= ChangeState::Complete {
                 self.expire_versions(index.unwrap_or(0), index.unwrap_or(0));
             }
         }
@@ -314,7 +337,9 @@ impl Oracle {
         let (id, change) = self.queued.remove(index);
         let previous_version = self.get_newest_version();
         let previous = &self.versions[previous_version].rules;
-        let rules = Rc::new(previous.apply_change(&change));
+        let staged = stages::OpenStage::start(mesh, id, &change, previous);
+        let (stage, rules) = staged.unzip();
+        let rules = Rc::new(rules.unwrap_or_else(|| previous.apply_change(&change)));
         let slots = Vec::from_iter(mesh.iter_nodes().map(|node| get_slot(&node.record)));
         let is_part_changed = std::array::from_fn(|part| {
             let retagged = change.retags.iter().map(|it| it.0).filter(|slot| slots.contains(slot));
@@ -324,10 +349,19 @@ impl Oracle {
             part == change.part
                 || flows.any(|it| previous.part_allows(part, it) != rules.part_allows(part, it))
         });
-        self.versions.push(Version { id, generation, rules, is_part_changed });
+        let is_forced = change.is_overlapping && (stage.is_some() || !change.retags.is_empty());
+        self.versions.push(Version { id, generation, rules, is_part_changed, is_forced });
         if !is_released {
             self.expire_versions(previous_version + 1, previous_version);
         }
+        self.stages.extend(stage);
+        self.claim_enforcement(mesh);
+    }
+
+    /// Records what the next `enforced` time of the newest version's change claims.
+    fn claim_enforcement(&mut self, mesh: &Mesh) {
+        let id = self.versions[self.get_newest_version()].id;
+        self.unenforced.retain(|claim| self.versions[claim.version].id != id);
         self.unenforced.push(EnforcementClaim {
             version: self.get_newest_version(),
             exempts_from_ms: (mesh.now() + mesh.settings().step_timeout).0,
@@ -428,5 +462,15 @@ impl Oracle {
         self.versions[versions]
             .iter()
             .map(move |version| version.rules.allows(source, destination, port))
+    }
+
+    /// Like [`Self::iter_verdicts`], for the filter of the destination `node_id`, which knows its stage.
+    pub fn iter_inbound_verdicts(
+        &self,
+        versions: RangeInclusive<usize>,
+        flow: (Slot, Slot, u16),
+        node_id: NodeId,
+    ) -> impl Iterator<Item = bool> {
+        self.versions[versions].iter().map(move |version| version.rules.accepts(flow, node_id))
     }
 }

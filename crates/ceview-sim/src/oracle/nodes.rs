@@ -18,6 +18,8 @@ pub(crate) struct RunningNode<'a> {
     pub client: &'a ControlClient,
     pub view: &'a NodeView,
     pub is_forwarding: bool,
+    /// On the node's own clock.
+    pub now_ms: u64,
 }
 
 impl<'a> RunningNode<'a> {
@@ -26,6 +28,7 @@ impl<'a> RunningNode<'a> {
             client,
             view: client.view()?,
             is_forwarding: client.check_forwarding(now_ms).is_ok(),
+            now_ms,
         })
     }
 
@@ -34,7 +37,7 @@ impl<'a> RunningNode<'a> {
     }
 
     /// Returns this node's record of `other`, if it would exchange traffic with it.
-    fn get_peer(&self, other: &Self) -> Option<&'a NodeRecord> {
+    pub(super) fn get_peer(&self, other: &Self) -> Option<&'a NodeRecord> {
         let peer = self.view.peers.get(&other.view.local.id);
         peer.map(|peer| &peer.record).filter(|record| !record.is_cut_off)
     }
@@ -52,6 +55,7 @@ pub(crate) fn check_projection(view: &NodeView, projection: &NodeView) -> Result
     ensure!(
         (view.head, &view.local, view.key_request, &view.rules)
             == (projection.head, &projection.local, projection.key_request, &projection.rules)
+            && view.access.as_slice() == projection.access.as_slice()
             && actual_records.eq(expected_records),
         "R2: the view is not the projection\nview: {view:?}\nprojection: {projection:?}"
     );
@@ -125,7 +129,9 @@ impl Oracle {
             "P5: {name} forwards at generation={generation} after acked={acked}"
         );
         let own_version = self.get_version_at(generation);
-        let is_live = state.get_state(mesh.now()) == NodeState::Live && !self.is_replaced(node);
+        let is_live = state.get_state(mesh.now()) == NodeState::Live
+            && !self.is_replaced(node)
+            && !self.instances.is_behind_earlier_process(node);
         let claims = self.newly_enforced.iter();
         let claims = claims.filter(|claim| is_live && !claim.exempt_nodes.contains(&state.id()));
         for peer in view.peers.values().map(|peer| &peer.record) {
@@ -145,8 +151,12 @@ impl Oracle {
                     let flow = (get_slot(source), get_slot(destination), port);
                     let is_allowed =
                         view.rules.allows(source.as_subject(), destination.as_subject(), UDP, port);
-                    let matches =
-                        |versions| self.iter_verdicts(versions, flow).any(|it| it == is_allowed);
+                    let matches = |versions| match destination.id == view.local.id {
+                        true => self
+                            .iter_inbound_verdicts(versions, flow, destination.id)
+                            .any(|it| it == is_allowed),
+                        false => self.iter_verdicts(versions, flow).any(|it| it == is_allowed),
+                    };
                     ensure!(
                         matches(own_version..=own_version),
                         "P6: {name} has is_allowed={is_allowed} for flow={flow:?}, unlike version={own_version}"
@@ -218,6 +228,9 @@ impl Oracle {
                     ids.iter().any(|&id| mesh.get_progress(id).open_flows.iter().any(is_named)),
                     "R9: flow={flow:?} passes both ends, and changes={ids:?} do not name it"
                 );
+            }
+            if passes {
+                self.check_staged_removal(mesh, [source, destination], flow)?;
             }
             flows.extend(passes.then_some(flow));
         }

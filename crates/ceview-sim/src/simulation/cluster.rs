@@ -172,3 +172,8 @@ fn trace_sets(environment: &Environment, sets: &[(NodeSet, impl std::fmt::Debug)
         environment.trace(|| format!("commit {report:?} of {:?}", Vec::from_iter(nodes.iter())));
     }
 }
+
+/// Returns the simulated time at which a leader read its monotonic and wall clocks.
+pub(super) fn read_real_time([_, unix_ms]: [u64; 2]) -> u64 {
+    unix_ms - INITIAL_UNIX_MS
+}

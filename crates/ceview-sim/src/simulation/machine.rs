@@ -4,13 +4,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use ceview_model::control::{NodeMessage, PeerTarget, Rejection};
-use ceview_model::{Generation, Head, InstanceId, LockId, NodeView};
+use ceview_model::{Generation, Head, InstanceId, LockId, NodeId, NodeView};
 use ceview_node::{
     ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, Header, HeartbeatSettings,
     KeyPair, LinkConfig, Node, Now, SecretKeys, StoredNode, Write,
 };
 use ceview_tunnel::relay::Hop;
-use ceview_tunnel::{Entropy, Event, Output, PrivateKey};
+use ceview_tunnel::{Entropy, Event, Output, PeerStatus, PrivateKey};
 use rand::RngExt;
 
 use super::INITIAL_UNIX_MS;
@@ -167,6 +167,10 @@ impl Machine {
 
     pub fn get_view(&self) -> Option<&NodeView> {
         self.get_client()?.view()
+    }
+
+    pub(super) fn get_peer_status(&self, peer_id: NodeId) -> Option<PeerStatus> {
+        self.process.as_ref()?.node.data_plane()?.get_peer_status(peer_id, self.get_now().instant)
     }
 
     pub(super) fn get_running_node(&self) -> Option<RunningNode<'_>> {

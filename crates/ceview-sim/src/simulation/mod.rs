@@ -13,6 +13,7 @@ mod fences;
 mod fleet;
 mod machine;
 mod network;
+mod old_keys;
 mod proxy;
 mod removals;
 mod replica;
@@ -40,7 +41,10 @@ use self::proxy::{Proxy, Servers};
 use self::removals::Removals;
 use self::replica::Replica;
 pub use self::replica::{PacketCounts, PacketKind, ReportCounts};
-pub use self::schedule::{Coverage, run_seed, run_seed_with_parts};
+pub use self::schedule::{
+    Coverage, run_seed, run_seed_beside_stage, run_seed_with_access, run_seed_with_parts,
+    run_seed_with_sites, run_seed_with_stages,
+};
 pub use self::traffic::Flow;
 pub use self::underlay::{AddressFamily, Attachment};
 use self::underlay::{REPLICA_COUNT, describe_cluster};
@@ -121,6 +125,11 @@ impl Simulation {
         }
         simulation.operate(Operation::Other(Action::SetCluster(describe_cluster())), None)?;
         Ok(simulation)
+    }
+
+    /// Gives each later datagram, message, disk write and commit a random delay of at most `delay_ms`.
+    pub fn set_max_delay(&mut self, delay_ms: u64) {
+        self.environment.max_delay_ms = delay_ms;
     }
 
     pub fn now_ms(&self) -> u64 {
@@ -231,7 +240,10 @@ impl Simulation {
                 let is_only_held = progress.hold.is_some() && progress.pending_responses.is_empty();
                 !is_only_held && !awaits_only_revoked_peers(change.id)
             }
-            ChangeKind::Renumber | ChangeKind::KeyRotation | ChangeKind::Adoption => true,
+            ChangeKind::Renumber
+            | ChangeKind::KeyRotation
+            | ChangeKind::Adoption
+            | ChangeKind::Access => true,
         };
         if let Some(change) = mesh.iter_open_changes().find(is_unfinished) {
             return Some(format!(
@@ -318,6 +330,7 @@ impl Simulation {
         self.advance_gateways()?;
         self.record_services();
         self.check_invariants()?;
+        self.check_confirmed_keys()?;
         self.check_availability()?;
         self.check_removals()?;
         self.check_gaps()
@@ -367,6 +380,8 @@ impl Simulation {
             self.checked_state = state.collect();
             oracle.check_nodes(mesh, &nodes().collect::<Vec<_>>())?;
         }
+        let time = (self.environment.now_ms, cluster::read_real_time as _);
+        oracle.check_access(mesh, nodes(), time)?;
         for node in nodes().filter(|node| node.is_forwarding && !oracle.runs_lost_history(node)) {
             let is_leased = mesh.get_node(node.view.local.id).is_some_and(|state| {
                 match oracle.is_replaced(&node) {

@@ -30,8 +30,9 @@ impl Removals {
             return false;
         }
         let previous_count = self.unchecked.len();
-        let changes = (mesh.iter_changes())
-            .filter(|it| matches!(it.kind, ChangeKind::Policy | ChangeKind::Revocation));
+        let changes = (mesh.iter_changes()).filter(|it| {
+            matches!(it.kind, ChangeKind::Policy | ChangeKind::Revocation | ChangeKind::Access)
+        });
         let generations =
             changes.filter_map(|it| it.generation).filter(|&it| it > last_head.generation);
         self.unchecked.extend(generations.map(|generation| (generation, now_ms)));

@@ -134,7 +134,7 @@ impl Simulation {
 
 fn iter_frames(output: &Output) -> impl Iterator<Item = (SocketAddr, &[u8])> {
     output.iter_stream_commands().filter_map(|command| match command {
-        StreamCommand::Send(remote, frame) => Some((remote, frame)),
+        StreamCommand::Send(remote, frame, _) => Some((remote, frame)),
         StreamCommand::Close(_) | StreamCommand::Replace(_) => None,
     })
 }

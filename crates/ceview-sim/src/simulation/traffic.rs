@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
 
 use super::clones::MachineIndex;
+use super::cluster::read_real_time;
 use super::{Machine, RECOVERY_TIMEOUT_MS, Simulation};
 use crate::Slot;
 use crate::oracle::is_member;
@@ -239,7 +240,9 @@ impl Simulation {
             || (is_revoked(key.0) && is_revoked(key.1));
         let versions = oldest_version..=oracle.get_newest_version();
         ensure!(
-            is_exempt || oracle.iter_verdicts(versions.clone(), key).any(|is_allowed| is_allowed),
+            is_exempt
+                || oracle.may_be_granted(key, (probe.sent_ms, read_real_time), is_hostile)
+                || oracle.iter_verdicts(versions.clone(), key).any(|is_allowed| is_allowed),
             "P2: n{slot} received {probe:?} of flow={key:?}, which versions={versions:?} deny"
         );
         self.delivery_count += 1;
@@ -301,7 +304,9 @@ impl Simulation {
             && ends.iter().all(is_available)
             && source.is_forwarding
             && destination.is_forwarding
-            && oracle.iter_verdicts(versions, flow.get_key()).all(|is_allowed| is_allowed)
+            && oracle
+                .iter_inbound_verdicts(versions, flow.get_key(), destination.view.local.id)
+                .all(|is_allowed| is_allowed)
             && oracle.are_current_members(&source, &destination);
         let is_peered = source.is_peered_with(&destination);
         let has_recovered = ends.iter().all(|&slot| self.has_recovered(slot));

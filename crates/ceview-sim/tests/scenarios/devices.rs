@@ -101,6 +101,33 @@ fn remove_rule_after_partition() -> Result<()> {
     simulation.converge(MINUTE)
 }
 
+#[test]
+fn the_revocations_of_a_device_and_its_peer_complete_once_the_gateways_have_stopped_it()
+-> Result<()> {
+    for has_takeover in [false, true] {
+        let mut simulation = start_site(PRINTER)?;
+        let until_ms = simulation.now_ms() + 20_000;
+        for slot in [GATEWAYS[0], SERVER] {
+            simulation.machines[slot].block_control(until_ms);
+        }
+        simulation.machines[DEVICE].block_control(u64::MAX);
+        if has_takeover {
+            simulation.claim_device(GATEWAYS[1]);
+            simulation.run_for(2 * SECOND)?;
+        }
+        let mut ids = Vec::new();
+        for slot in [SERVER, DEVICE] {
+            ids.push(submit(&mut simulation, Operation::Revoke(slot), None)?);
+        }
+        let is_complete = |it: &Simulation, id| get_state(it, id) == ChangeState::Complete;
+        simulation.run_for(15 * SECOND)?;
+        assert!(!ids.iter().any(|&id| is_complete(&simulation, id)), "has_takeover={has_takeover}");
+        simulation.run_until(MINUTE, |it| ids.iter().all(|&id| is_complete(it, id)))?;
+        simulation.run_for(5 * SECOND)?;
+    }
+    Ok(())
+}
+
 /// The client loads its new file only after the rotation has waited for it.
 fn rotate_client_late() -> Result<()> {
     let mut simulation = start_site(CLIENT)?;
@@ -126,6 +153,30 @@ fn removing_a_gate_of_devices_breaks_a_promise() -> Result<()> {
         let error = result.err().with_context(|| format!("the promises hold without {gate:?}"))?;
         let violation = format!("{error:#}");
         ensure!(violation.contains(expected_violation), "gate={gate:?}: {violation}");
+    }
+    Ok(())
+}
+
+#[test]
+fn access_to_a_device_ends_on_time_at_a_standby_without_a_controller() -> Result<()> {
+    for link in [PRINTER, CLIENT] {
+        let mut simulation = start_site(link)?;
+        change_rules(&mut simulation, [Grant::allow_all(1)])?;
+        simulation.converge(MINUTE)?;
+        let granted_ms = simulation.now_ms();
+        let grant = Grant::between(SERVER, DEVICE, 2);
+        simulation.operate(Operation::GrantAccess(grant, 20 * SECOND), None)?;
+        simulation.run_for(3 * SECOND)?;
+        simulation.crash_gateway(GATEWAYS[0], 60_000);
+        simulation.claim_device(GATEWAYS[1]);
+        simulation.run_for(5 * SECOND)?;
+        for slot in [SERVER, DEVICE, GATEWAYS[1]] {
+            simulation.machines[slot].block_control(granted_ms + 60_000);
+        }
+        simulation.run_for(20 * SECOND)?;
+        let elapsed_ms = simulation.flows[2].last_reply_ms.unwrap_or(0).saturating_sub(granted_ms);
+        assert!((18_000..22_000).contains(&elapsed_ms), "link={link:?} elapsed_ms={elapsed_ms}");
+        wait_for_replies(&mut simulation, 2 * SECOND)?;
     }
     Ok(())
 }

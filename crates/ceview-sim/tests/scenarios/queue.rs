@@ -4,7 +4,7 @@ use ceview_rollout::{Gate, PartName};
 
 use super::*;
 
-fn set_site_isolated(simulation: &mut Simulation, is_isolated: bool) -> Result<()> {
+pub fn set_site_isolated(simulation: &mut Simulation, is_isolated: bool) -> Result<()> {
     let until_ms = if is_isolated { u64::MAX } else { simulation.now_ms() };
     let state = Some(if is_isolated { NodeState::Offline } else { NodeState::Live });
     [SCANNER, SERVER].iter().for_each(|&slot| simulation.machines[slot].block_control(until_ms));
@@ -24,7 +24,7 @@ fn allow_ports(simulation: &mut Simulation, ports: &[u16]) -> Result<ChangeState
 
 /// Asserts that `run` passes, and that the oracle reports `expected_violation` without `gate`.
 #[track_caller]
-fn assert_needs_gate(gate: Gate, expected_violation: &str, run: fn() -> Result<()>) {
+pub fn assert_needs_gate(gate: Gate, expected_violation: &str, run: fn() -> Result<()>) {
     run().unwrap();
     Gate::set_removed(Some(gate));
     let result = run();
@@ -113,5 +113,36 @@ fn a_retag_holds_the_part_that_loses_a_flow() {
         assert_eq!(allow_ports(&mut simulation, &[1])?, ChangeState::Complete);
         set_site_isolated(&mut simulation, false)?;
         simulation.converge(MINUTE)
+    });
+}
+
+/// Stages the removal of port 2, advances the server before or after its site is isolated, and ends the
+/// stage. Returns the change's state.
+fn end_stage_past_isolated_site(is_advanced_first: bool) -> Result<ChangeState> {
+    let mut simulation = start_mesh()?;
+    let change = RuleChange { is_staged: true, ..RuleChange::from_grants([Grant::allow_all(1)]) };
+    let id = submit(&mut simulation, Operation::ChangeRules(change), None)?;
+    set_site_isolated(&mut simulation, !is_advanced_first)?;
+    SCANNER_FLOWS.iter().for_each(|&it| assert_has_no_gap(&simulation, it));
+    for slot in [SERVER, SCANNER] {
+        simulation.operate(Operation::MoveStage { slot: Some(slot), is_advanced: true }, None)?;
+    }
+    simulation.run_for(3 * SECOND)?;
+    set_site_isolated(&mut simulation, true)?;
+    simulation.operate(Operation::MoveStage { slot: None, is_advanced: true }, None)?;
+    simulation.run_for(3 * SECOND)?;
+    let state = get_state(&simulation, id);
+    assert_has_no_gap(&simulation, SCANNER_FLOWS[0]);
+    set_site_isolated(&mut simulation, false)?;
+    simulation.converge(MINUTE)?;
+    Ok(state)
+}
+
+#[test]
+fn the_end_of_a_stage_waits_only_for_a_site_that_missed_its_advance() {
+    assert_eq!(end_stage_past_isolated_site(true).unwrap(), ChangeState::Complete);
+    assert_needs_gate(Gate::StagedDestination, "passes both ends", || {
+        assert_eq!(end_stage_past_isolated_site(false)?, ChangeState::Enforced);
+        Ok(())
     });
 }

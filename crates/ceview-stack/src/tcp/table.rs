@@ -55,7 +55,7 @@ pub(crate) struct TcpTable {
     /// The local ports of active opens. They are unique across remote addresses, because conntrack
     /// sees the old and the new address of a peer as the same peer.
     used_ports: HashSet<u16>,
-    ports: PortAllocator,
+    pub ports: PortAllocator,
     /// Connections that may have a packet to send, served in rotation.
     scheduled: VecDeque<ConnectionId>,
     timers: BTreeSet<(Instant, ConnectionId)>,
@@ -170,6 +170,15 @@ impl TcpTable {
                 self.timers.insert((deadline, id));
             }
         }
+    }
+
+    /// Lists the local and the remote end of each connection that still exchanges segments.
+    pub fn list_connections(&self) -> Vec<(SocketAddrV4, SocketAddrV4)> {
+        let connections = self.ids_by_tuple.values().map(|&id| &self.entries[id].connection);
+        connections
+            .filter(|it| !it.is_in_time_wait())
+            .map(|it| (it.tuple.local, it.tuple.remote))
+            .collect()
     }
 
     pub(super) fn has_scheduled_connections(&self) -> bool {

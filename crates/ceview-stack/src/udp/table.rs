@@ -44,7 +44,7 @@ pub(super) struct Binding {
 #[derive(Default)]
 pub(crate) struct UdpTable {
     pub(super) bindings: HashMap<u16, Binding>,
-    pub(super) ports: PortAllocator,
+    pub ports: PortAllocator,
 }
 
 impl UdpTable {
@@ -94,6 +94,10 @@ impl UdpTable {
         if let Some(sender) = binding.flows.remove(&key) {
             sender.send_replace(Some(error.clone()));
         }
+    }
+
+    pub fn list_ports(&self) -> Vec<(u16, Vec<(Ipv4Addr, SocketAddrV4)>)> {
+        self.bindings.iter().map(|(&port, it)| (port, it.flows.keys().copied().collect())).collect()
     }
 
     pub fn wake_receivers(&mut self) {

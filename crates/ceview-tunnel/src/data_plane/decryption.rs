@@ -98,6 +98,7 @@ impl DataPlane {
 
     /// Packets keep their order if the batches come back in theirs.
     pub fn handle_batch(&mut self, context: &mut Context<'_>, batch: DecryptedBatch) {
+        self.shared.relays.last_datagram_at = Some(context.now);
         let DatagramBatch { bytes, entries, keys } = batch.0;
         let offset = context.output.adopt_bytes(bytes);
         for (source, content) in entries {

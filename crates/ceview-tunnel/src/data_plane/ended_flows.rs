@@ -13,7 +13,7 @@ use crate::packet::{Packet, Payload};
 use crate::{Context, HashMap, RefusalReason};
 
 /// The peer and the expiry of each flow, by protocol, local end and remote end.
-pub(super) struct EndedFlows(HashMap<(u8, SocketAddrV4, SocketAddrV4), (NodeId, Instant)>);
+pub(super) struct EndedFlows(pub HashMap<(u8, SocketAddrV4, SocketAddrV4), (NodeId, Instant)>);
 
 impl EndedFlows {
     pub fn new(hasher: FixedState) -> Self {

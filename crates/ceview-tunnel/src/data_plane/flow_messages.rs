@@ -88,9 +88,17 @@ pub(super) struct FlowExchange {
 }
 
 impl FlowExchange {
+    /// Iterates over the peers that have not acknowledged the last restart.
+    pub fn iter_uninformed_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.notices.keys().copied()
+    }
+
+    pub fn announce_restart_to(&mut self, peer_ids: impl IntoIterator<Item = NodeId>) {
+        self.notices = peer_ids.into_iter().map(|id| (id, PendingNotice::default())).collect();
+    }
+
     pub fn announce_restart(&mut self, view: &NodeView) {
-        let peers = super::legacy::iter_enrolled_peers(view);
-        self.notices = peers.map(|id| (id, PendingNotice::default())).collect();
+        self.announce_restart_to(super::legacy::iter_enrolled_peers(view));
     }
 }
 

@@ -80,6 +80,12 @@ impl DataPlane {
         self.shared.handshakes.reconnects = super::legacy::iter_enrolled_peers(view).collect();
     }
 
+    /// Makes this end neither set nor read the tag of a fallback, like release 0.4.0.
+    #[cfg(feature = "untagged-handshakes")]
+    pub fn ignore_fallback_tags(&mut self) {
+        self.shared.ignores_fallback_tags = true;
+    }
+
     pub(super) fn handle_initiation(
         &mut self,
         context: &mut Context<'_>,
@@ -251,15 +257,25 @@ impl DataPlane {
         }
         // Both ends may have confirmed the switch, and the initiation from the new key is answered.
         let tag = FallbackTag::from_timestamp(responder.timestamp);
-        let peer = context.view.peers.get(&peer_id);
-        if peer.is_some_and(|peer| tag.is_superseded(keys.remote, &peer.record.keys)) {
+        #[cfg(feature = "untagged-handshakes")]
+        let tag = if shared.ignores_fallback_tags { FallbackTag::NONE } else { tag };
+        let peer_keys = context.view.peers.get(&peer_id).map(|peer| &peer.record.keys);
+        if peer_keys.is_some_and(|peer_keys| tag.is_superseded(keys.remote, peer_keys)) {
             return Ok(());
         }
+        self.peers.entry(peer_id).or_insert_with(|| PeerState::new(shared));
+        if peer_keys.is_some_and(|peer_keys| tag.may_be_superseded(keys.remote, peer_keys))
+            && let Some(true) = self.update_tunnel(context, peer_id, |tunnel, context| {
+                tunnel.reverse_handshake(keys.remote, context.node.now)
+            })
+        {
+            return Ok(());
+        }
+        let shared = &mut self.shared;
         let is_peer_key = |key| self.directory.find_by_key(key).is_some();
         let is_new = shared.local_keys.accept_timestamp(keys, responder.timestamp, is_peer_key);
-        self.peers.entry(peer_id).or_insert_with(|| PeerState::new(shared));
         self.update_tunnel(context, peer_id, |tunnel, context| match is_new {
-            true => tunnel.send_response(context, keys, answered),
+            true => tunnel.send_response(context, keys, tag, answered),
             false => tunnel.handle_old_initiation(context.node.now),
         });
         is_new.then_some(()).ok_or(DropReason::InvalidDatagram)

@@ -47,6 +47,7 @@ fn resolve_conflicts(
 impl DataPlane {
     /// Handles one UDP datagram. The driver splits a GRO buffer into its segments.
     pub fn handle_datagram(&mut self, context: &mut Context<'_>, source: SocketAddr, bytes: &[u8]) {
+        self.shared.relays.last_datagram_at = Some(context.now);
         self.receive_datagram(context, Hop::Udp(source), bytes);
     }
 
@@ -75,7 +76,13 @@ impl DataPlane {
             (Some(Frame::Delivery { source: peer_id, payload }), _)
                 if let Some(relay) = relays.accept_delivery(source, context.now) =>
             {
-                self.reassemble_message(context, Path::Relayed { relay, peer_id }, payload)
+                relays.record_payload(payload.len());
+                match payload {
+                    [] => self.handle_relay_hint(context, relay, peer_id),
+                    _ => {
+                        self.reassemble_message(context, Path::Relayed { relay, peer_id }, payload)
+                    }
+                }
             }
             (Some(frame), _) if relays.handle_frame(context, &self.shared.clock, &frame) => Ok(()),
             _ => Err(DropReason::InvalidDatagram),
@@ -84,6 +91,20 @@ impl DataPlane {
             self.shared.counters.count_drop(reason);
         }
         self.poll_relays(context);
+    }
+
+    fn handle_relay_hint(
+        &mut self,
+        context: &mut Context<'_>,
+        relay: SocketAddr,
+        peer_id: NodeId,
+    ) -> Result<(), DropReason> {
+        let peer = context.view.peers.get(&peer_id).ok_or(DropReason::InvalidDatagram)?;
+        if let Some(state) = self.peers.get_mut(&peer_id) {
+            let context = &mut TunnelContext { node: context, shared: &mut self.shared, peer };
+            state.tunnel.handle_relay_hint(context, relay);
+        }
+        Ok(())
     }
 
     /// Handles a whole message at once, and a fragmented one with its last fragment.
@@ -202,9 +223,17 @@ impl DataPlane {
         let verdict = conflict.and_then(|()| {
             state.filter.check_packet(&filter_context, output, Direction::Inbound, &packet)
         });
+        let mut record_drop = |reason| {
+            self.recent_drops.record_drop(Direction::Inbound, &packet, reason, now);
+            Err(reason)
+        };
+        if let (Some(log), Ok(_) | Err(Denial::NotAllowed)) = (&mut self.flow_log, &verdict) {
+            let (sample, is_denied) = ((Direction::Inbound, packet.length), verdict.is_err());
+            log.record_filtered(view, &filter_context, sample, is_denied, packet.can_open_flow());
+        }
         let (addresses, remote_port) = match verdict {
             Ok(translation) => translation,
-            Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),
+            Err(Denial::NotAllowed) => return record_drop(DropReason::IngressDenied),
             Err(Denial::Consumed) => return Ok(()),
             Err(Denial::UnknownInitiator(ends)) => {
                 if expires_at > now {
@@ -216,6 +245,10 @@ impl DataPlane {
                 return Ok(());
             }
             Err(denial @ (Denial::InvalidAddress | Denial::ConnectionGone)) => {
+                let result = record_drop(match denial {
+                    Denial::InvalidAddress => DropReason::InvalidAddress,
+                    _ => DropReason::IngressDenied,
+                });
                 // The peer may continue a flow that this node has lost or reset.
                 let bytes = output.get_staged_packet();
                 let rejection = build_rejection(&packet, bytes, RefusalReason::AddressRetired);
@@ -228,10 +261,7 @@ impl DataPlane {
                 if denial == Denial::InvalidAddress {
                     self.probe_retired_connection(context, peer_id, &packet);
                 }
-                return Err(match denial {
-                    Denial::InvalidAddress => DropReason::InvalidAddress,
-                    _ => DropReason::IngressDenied,
-                });
+                return result;
             }
             Err(Denial::OrphanFragment) => {
                 let bytes = &output.get_staged_packet()[..packet.length];

@@ -211,7 +211,10 @@ impl DataPlane {
                     if flow.is_inbound { Direction::Inbound } else { Direction::Outbound };
                 let (source, destination) =
                     direction.orient(view.local.as_subject(), peer.as_subject());
-                !view.rules.allows(source, destination, flow.protocol, flow.port)
+                !view
+                    .list_rule_sets()
+                    .iter()
+                    .any(|it| it.allows(source, destination, flow.protocol, flow.port))
             })
         };
         let is_falling_back = |&(peer_id, &used_at): &(&NodeId, &Instant)| {

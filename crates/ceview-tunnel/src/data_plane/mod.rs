@@ -3,7 +3,9 @@
 #[cfg(feature = "egress-bypass")]
 mod compromised;
 mod decryption;
+mod diagnostics;
 mod ended_flows;
+mod flow_log;
 pub(crate) mod flow_messages;
 mod handshakes;
 mod inbound;
@@ -13,6 +15,7 @@ mod old_flows;
 mod outbound;
 mod refresh;
 mod retired_keys;
+mod snapshot;
 mod stored_flows;
 mod suspension;
 mod timers;
@@ -42,6 +45,7 @@ use ended_flows::EndedFlows;
 use flow_messages::{FlowExchange, PeerExchange};
 pub use old_flows::OldFlowScan;
 use refresh::RefreshSweep;
+pub use snapshot::DataPlaneSnapshot;
 use stored_flows::InheritedFlows;
 use suspension::Suspensions;
 use timers::RevocationSweep;
@@ -70,6 +74,7 @@ pub struct DataPlane {
     ended_flows: EndedFlows,
     flow_store: FlowStore,
     flow_exchange: FlowExchange,
+    flow_log: Option<Box<crate::FlowLog>>,
     /// Present if the machine has an interface of an old mesh.
     legacy: Option<Box<legacy::LegacyPath>>,
     /// `None` once the node has forwarded.
@@ -78,6 +83,7 @@ pub struct DataPlane {
     suspensions: Suspensions,
     usage: UsageArchive,
     usage_queries: Option<Box<UsageQueries>>,
+    recent_drops: diagnostics::RecentDrops,
     idle: IdleTracker,
     confirmations: ConfirmationBatch,
     /// The number of `peers` with `is_on_old_local_key`.
@@ -131,6 +137,7 @@ impl DataPlane {
             ended_flows: EndedFlows::new(shared.hasher.clone()),
             flow_store: FlowStore::default(),
             flow_exchange: FlowExchange::default(),
+            flow_log: None,
             legacy: None,
             inherited: Some(Box::default()),
             shared,
@@ -142,6 +149,7 @@ impl DataPlane {
             suspensions: Suspensions::default(),
             usage: UsageArchive::new(now),
             usage_queries: None,
+            recent_drops: diagnostics::RecentDrops::default(),
             idle: IdleTracker::new(now),
             confirmations: ConfirmationBatch::default(),
             old_local_key_peer_count: 0,
@@ -211,14 +219,15 @@ impl DataPlane {
         self.poll_relays(context);
     }
 
-    /// Gives the controllers' addresses to a node that forwards before its first `Welcome`.
+    /// Gives the relays' addresses to a node that forwards before its first `Welcome`.
     pub fn set_initial_relays(
         &mut self,
         context: &mut Context<'_>,
-        relays: &[Vec<SocketAddr>],
+        controllers: &[Vec<SocketAddr>],
+        dedicated: &[crate::relay::DedicatedRelay],
         is_metered: bool,
     ) {
-        self.shared.relays.set_initial_relays(relays, is_metered);
+        self.shared.relays.set_initial_relays(context, (controllers, dedicated), is_metered);
         self.poll_relays(context);
     }
 
@@ -269,7 +278,7 @@ impl DataPlane {
     /// Must follow each message from a controller, whose relay then has no reason to be silent.
     pub fn record_controller_message(&mut self, context: &mut Context<'_>) {
         let packet_count = self.shared.counters.received_packet_count;
-        self.shared.relays.record_controller_message(packet_count, context.now);
+        self.shared.relays.record_controller_message(context.view, packet_count, context.now);
         self.poll_relays(context);
     }
 
@@ -285,11 +294,20 @@ impl DataPlane {
 
     /// Must follow each `NodeView::set_endpoints` that returned true.
     pub fn handle_endpoints_change(&mut self, context: &mut Context<'_>, peer_id: NodeId) {
+        self.shared.relays.handle_peer_change(context.view, peer_id);
+        // The peer's release decides whether the access grants apply to it.
+        if self.peers.contains_key(&peer_id)
+            && let [_, None] = context.view.list_rule_sets_for(peer_id)
+            && !context.view.access.active_rules().as_slice().is_empty()
+        {
+            self.rule_version.advance(ceview_model::EditedServices::Any);
+            self.revocation_sweep.schedule(context.now);
+        }
         if let Some(state) = self.peers.get_mut(&peer_id) {
             state.tunnel.handle_path_change(context.now);
             self.poll_peer(context, peer_id);
-            self.poll_relays(context);
         }
+        self.poll_relays(context);
     }
 
     /// Lists every owner whose switch this node can confirm now, for use after a reconnect.

@@ -86,14 +86,17 @@ impl DataPlane {
             return self.shared.counters.count_drop(DropReason::MalformedPacket);
         };
         let bytes = &bytes[..packet.length];
-        match self.route_packet(context, &packet, bytes, expires_at) {
-            Ok(()) => {}
-            Err(Failure::Dropped(reason)) => self.shared.counters.count_drop(reason),
+        let reason = match self.route_packet(context, &packet, bytes, expires_at) {
+            Ok(()) => return,
+            Err(Failure::Dropped(reason)) => reason,
             Err(Failure::Refused(reason)) => {
-                self.shared.counters.count_drop(reason.into());
+                self.record_refused_packet(context, &packet, reason);
                 write_rejection(context.output, &packet, bytes, reason);
+                reason.into()
             }
-        }
+        };
+        self.shared.counters.count_drop(reason);
+        self.recent_drops.record_drop(Direction::Outbound, &packet, reason, context.now);
     }
 
     fn route_packet(
@@ -248,6 +251,21 @@ impl DataPlane {
             FilterContext::new(view, &peer.record, &self.rule_version, untracked, now);
         let verdict =
             state.filter.check_packet(&filter_context, context.output, Direction::Outbound, packet);
+        let mut record_packet = |byte_count, is_denied| {
+            if let Some(log) = &mut self.flow_log {
+                let sample = (Direction::Outbound, byte_count);
+                log.record_filtered(
+                    view,
+                    &filter_context,
+                    sample,
+                    is_denied,
+                    packet.can_open_flow(),
+                );
+            }
+        };
+        if verdict == Err(Denial::NotAllowed) {
+            record_packet(packet.length, true);
+        }
         let (AddressPair { local: source, remote: destination }, remote_port) = match verdict {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),
@@ -293,7 +311,9 @@ impl DataPlane {
             bytes
         };
         let tunnel_context = &mut TunnelContext { node: context, shared, peer };
-        if send_on_path(&mut state.tunnel, tunnel_context, legacy_state, wire_bytes) {
+        let is_sent = send_on_path(&mut state.tunnel, tunnel_context, legacy_state, wire_bytes);
+        record_packet(if is_sent { packet.length } else { 0 }, false);
+        if is_sent {
             shared.counters.sent_packet_count += 1;
         } else if !state.outbound.push(&self.queue_budget, bytes, expires_at) {
             return Err(Failure::Dropped(DropReason::NoSession));

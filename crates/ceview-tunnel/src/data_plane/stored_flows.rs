@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{FilterContext, FlowEnds, FlowRecord, get_max_flow_count};
-use crate::{FlowClock, FlowWrite, HostConnections, StoredFlows};
+use crate::{FlowClock, FlowWrite, HostConnections, MirroredFlows, StoredFlows};
 
 /// What a data plane keeps of earlier runs until it forwards, because it needs a current view.
 #[derive(Default)]
@@ -52,6 +52,26 @@ impl DataPlane {
     /// filter then asks the peer about an unknown one, and resets it only if the peer has no record either.
     pub fn expect_unlisted_connections(&mut self) {
         self.flow_store.untracked.is_unlisted = true;
+    }
+
+    /// Returns the UDP flows of a device, for the gateway that may take it over.
+    pub fn export_udp_flows(&self, view: &NodeView, now: Instant) -> MirroredFlows {
+        let active = self.peers.iter().map(|(&peer_id, state)| (peer_id, &state.filter.tracker));
+        let records = (active.chain(self.suspensions.iter_trackers()))
+            .flat_map(|(peer_id, tracker)| tracker.iter_records(now).map(move |it| (peer_id, it)));
+        MirroredFlows::encode_records(records, view, now)
+    }
+
+    /// Restores the `flows` that the last gateway of a device had at `exported_at`. The current rules
+    /// decide about their next packets.
+    pub fn import_udp_flows(
+        &mut self,
+        context: &mut Context<'_>,
+        flows: &MirroredFlows,
+        exported_at: Instant,
+    ) {
+        let records = flows.decode_records(context.view, exported_at, context.now);
+        self.restore_records(context, records);
     }
 
     /// States which TCP connections the machine has from before this run.

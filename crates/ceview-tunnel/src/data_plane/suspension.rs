@@ -199,7 +199,10 @@ impl DataPlane {
         let (view, request_address) = (context.view, record.addresses.target());
         let Some(state) = self.peers.get_mut(&record.id) else { return };
         if state.filter.tracker.count_flows() == 0
-            || !view.rules.relates(view.local.as_subject(), record.as_subject())
+            || !view
+                .list_rule_sets()
+                .iter()
+                .any(|it| it.relates(view.local.as_subject(), record.as_subject()))
         {
             return;
         }

@@ -1,8 +1,8 @@
 //! Reports which services this node and its peers use (`journal/live-impact.md`).
 
 use std::cmp::Reverse;
-use std::sync::Arc;
-use std::time::Instant;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, ServiceUse, UsageQuery, UsageReport};
 
@@ -13,15 +13,23 @@ use crate::filter::{ConnectionTracker, ServiceHistory, ServiceKey};
 /// A call visits no further peer after this many flows, so a hub forwards packets in between.
 pub(super) const MAX_ENTRIES_PER_CALL: usize = 4096;
 
+/// The query whose report is for the node's own disk.
+static EXPORT_QUERY: LazyLock<Arc<UsageQuery>> = LazyLock::new(|| {
+    let (services, excluded_peers) = (Vec::new(), Vec::new());
+    Arc::new(UsageQuery { id: 0, max_age: UsageQuery::MAX_AGE, services, excluded_peers })
+});
+
 /// The uses of the filters that the data plane has discarded.
 pub(super) struct UsageArchive {
     started_at: Instant,
+    /// Before `started_at` if an earlier run has stored its uses.
+    complete_from: Instant,
     pub peers: HashMap<NodeId, ServiceHistory>,
 }
 
 impl UsageArchive {
     pub fn new(now: Instant) -> Self {
-        Self { started_at: now, peers: HashMap::default() }
+        Self { started_at: now, complete_from: now, peers: HashMap::default() }
     }
 
     pub fn record_flows(&mut self, peer_id: NodeId, tracker: &ConnectionTracker, now: Instant) {
@@ -50,8 +58,15 @@ pub(super) struct UsageQueries {
     waiting: Vec<Arc<UsageQuery>>,
     pass: Option<UsagePass>,
     reports: Vec<UsageReport>,
+    export: Option<UsageReport>,
     /// In the past while `waiting` or `pass` has a query.
     pub due_at: Option<Instant>,
+}
+
+impl UsageQueries {
+    fn is_idle(&self) -> bool {
+        self.reports.is_empty() && self.export.is_none() && self.due_at.is_none()
+    }
 }
 
 struct UsagePass {
@@ -124,8 +139,36 @@ impl DataPlane {
 
     pub fn poll_usage_report(&mut self) -> Option<UsageReport> {
         let report = self.usage_queries.as_mut()?.reports.pop();
-        self.usage_queries.take_if(|it| it.reports.is_empty() && it.due_at.is_none());
+        self.usage_queries.take_if(|queries| queries.is_idle());
         report
+    }
+
+    /// Starts a report of every use, for [`Self::restore_usage`] in the next run. A cancellation drops it.
+    pub fn start_usage_export(&mut self, now: Instant) {
+        self.start_usage_query(EXPORT_QUERY.clone(), now);
+    }
+
+    pub fn poll_usage_export(&mut self) -> Option<UsageReport> {
+        let report = self.usage_queries.as_mut()?.export.take();
+        self.usage_queries.take_if(|queries| queries.is_idle());
+        report
+    }
+
+    /// Adds the uses of an earlier run, whose ages and coverage count from `now`.
+    pub fn restore_usage(&mut self, report: &UsageReport, now: Instant) {
+        let mut coverage = report.coverage;
+        for &ServiceUse { peer, is_inbound, protocol, port, age_s, .. } in &report.uses {
+            let age = Duration::from_secs(age_s.into());
+            let (key, history) = (
+                ServiceKey { is_inbound, protocol, port },
+                self.usage.peers.entry(peer).or_default(),
+            );
+            match now.checked_sub(age) {
+                Some(used_at) => history.record_use(key, used_at),
+                None => coverage = coverage.min(age),
+            }
+        }
+        self.usage.complete_from = now.checked_sub(coverage).unwrap_or(self.usage.complete_from);
     }
 
     pub fn cancel_usage_queries(&mut self) {
@@ -152,7 +195,11 @@ impl DataPlane {
                 let report = UsageReport { query_id: query.id, ..UsageReport::default() };
                 (query, report)
             });
-            UsagePass { remaining, reports: reports.collect(), complete_from: archive.started_at }
+            UsagePass {
+                remaining,
+                reports: reports.collect(),
+                complete_from: archive.complete_from,
+            }
         });
         let (mut entry_count, mut open_counts) =
             (0, HashMap::with_hasher(self.shared.hasher.clone()));
@@ -172,10 +219,14 @@ impl DataPlane {
             entry_count += pass.record_peer(peer_id, entries, &mut open_counts, now);
         }
         if let Some(pass) = queries.pass.take_if(|pass| pass.remaining.is_empty()) {
-            for (_, mut report) in pass.reports {
+            for (query, mut report) in pass.reports {
                 truncate_report(&mut report);
                 report.coverage = now.saturating_duration_since(pass.complete_from);
-                queries.reports.push(report);
+                report.uptime = Some(now.saturating_duration_since(archive.started_at));
+                match Arc::ptr_eq(&query, &EXPORT_QUERY) {
+                    true => queries.export = Some(report),
+                    false => queries.reports.push(report),
+                }
             }
             queries.due_at.take_if(|_| queries.waiting.is_empty());
         }

@@ -109,6 +109,7 @@ impl DataPlane {
         self.revocation_sweep.record_edits(change, now);
         resumed_peers.into_iter().for_each(|peer_id| self.poll_peer(context, peer_id));
         for edit in edits.iter().filter(|edit| edit.id != view.local.id) {
+            self.shared.relays.handle_peer_change(view, edit.id);
             self.handle_peer_edit(context, edit);
         }
         // A restored cluster gives the IDs of lost nodes to others.

@@ -92,6 +92,8 @@ pub(super) struct Flow {
     pub is_bound: bool,
     /// The flow was opened against `initiator`, and revoked. Its datagrams are no replies.
     pub is_reversed: bool,
+    /// `ceview trace` opened the flow, so it is no use of its rule.
+    pub is_probe: bool,
     pub verdict: Verdict,
     /// The version under which `verdict` was computed, or 0 if that was in an earlier run.
     pub rule_version: u64,
@@ -111,6 +113,7 @@ impl Flow {
             has_outlived_address: false,
             is_bound: false,
             is_reversed: false,
+            is_probe: false,
             verdict: Verdict::Allowed,
             rule_version: 0,
             tcp: TcpState::default(),

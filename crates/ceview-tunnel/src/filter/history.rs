@@ -28,7 +28,9 @@ impl ServiceHistory {
     }
 
     pub(super) fn record_flow(&mut self, ports: FlowPorts, flow: &Flow) {
-        self.record_use(ports.to_service_key(flow.initiator), flow.used_at);
+        if !flow.is_probe {
+            self.record_use(ports.to_service_key(flow.initiator), flow.used_at);
+        }
     }
 
     pub fn merge_history(&mut self, other: &Self) {
@@ -36,7 +38,7 @@ impl ServiceHistory {
         self.forgotten_until = self.forgotten_until.max(other.forgotten_until);
     }
 
-    fn record_use(&mut self, key: ServiceKey, used_at: Instant) {
+    pub fn record_use(&mut self, key: ServiceKey, used_at: Instant) {
         match self.entries.binary_search_by_key(&key, |entry| entry.0) {
             Ok(index) => self.entries[index].1 = self.entries[index].1.max(used_at),
             Err(index) => self.entries.insert(index, (key, used_at)),

@@ -10,10 +10,12 @@
 mod flow;
 mod fragments;
 mod history;
+mod mirrored;
 mod observed;
 mod policy;
 mod port_aliases;
 mod previous_release;
+mod probes;
 mod record;
 mod resets;
 mod store;
@@ -35,9 +37,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) use flow::{DATAGRAM_TIMEOUT, FlowEnds};
 use flow::{Flow, FlowPorts, InitiatorState};
 pub(crate) use history::{ServiceHistory, ServiceKey};
+pub use mirrored::MirroredFlows;
+pub(crate) use observed::ObservedSnapshot;
 pub(crate) use policy::{FilterContext, get_max_flow_count};
 pub use record::FlowClock;
-pub(crate) use record::FlowRecord;
+pub(crate) use record::{EncodedFlow, FlowRecord};
 pub(crate) use store::FlowStore;
 pub use store::{FlowWrite, StoredFlows};
 use tcp::LocalSocket;
@@ -146,6 +150,7 @@ impl Filter {
                 Some(flow) => {
                     let result =
                         continue_flow(context, output, direction, ports, kind, input, flow);
+                    context.set_matched_flow(flow.initiator, ports, false);
                     if let Some(index) = index.filter(|_| flow.needs_record(ports.protocol, now)) {
                         self.tracker.flows.update_record(ports, index, now);
                     }
@@ -238,6 +243,7 @@ impl Filter {
             }
             None => direction,
         };
+        context.set_matched_flow(initiator, ports, true);
         let is_socket_absent = is_unknown_connection
             && peer_record.is_none()
             && direction == Direction::Inbound
@@ -337,6 +343,7 @@ fn check_related_packet(
     packet: &Packet,
     flow: &mut Flow,
 ) -> Result<FlowAddresses, Denial> {
+    context.set_matched_flow(flow.initiator, ports, false);
     if !flow.has_known_initiator() || !flow.revalidate(context, ports) {
         return Err(Denial::NotAllowed);
     }

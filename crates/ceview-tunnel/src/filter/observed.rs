@@ -9,7 +9,7 @@ use std::time::Instant;
 use ceview_model::{LegacyFlow, LegacyState, NodeRecord, TCP};
 
 use super::flow::{DATAGRAM_TIMEOUT, FlowEnds, FlowPorts};
-use super::{ConnectionTracker, Direction, UntrackedConnections};
+use super::{ConnectionTracker, Direction, FlowClock, UntrackedConnections};
 use crate::packet::{ECHO_PORT, Packet, Payload, SegmentKind};
 use crate::{HashMap, HashSet};
 
@@ -24,7 +24,30 @@ pub(crate) struct ObservedFlows {
     pub services: HashSet<LegacyFlow>,
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(crate) struct ObservedSnapshot {
+    flows: Vec<(Ipv4Addr, FlowPorts, Direction, u64)>,
+    services: Vec<LegacyFlow>,
+}
+
 impl ObservedFlows {
+    pub fn export(&self, clock: FlowClock) -> ObservedSnapshot {
+        let flows = self.flows.iter().map(|(&(remote, ports), &(initiator, used_at))| {
+            (remote, ports, initiator, clock.to_millis(used_at))
+        });
+        ObservedSnapshot {
+            flows: flows.collect(),
+            services: self.services.iter().copied().collect(),
+        }
+    }
+
+    pub fn import(&mut self, snapshot: ObservedSnapshot, clock: FlowClock, now: Instant) {
+        for (remote, ports, initiator, used_at_ms) in snapshot.flows {
+            self.flows.insert((remote, ports), (initiator, clock.to_instant(used_at_ms, now)));
+        }
+        self.services.extend(snapshot.services);
+    }
+
     pub fn may_lack_services(&self) -> bool {
         self.services.len() >= MAX_SERVICE_COUNT
     }

@@ -1,14 +1,16 @@
 //! The policy stage: whether the rules allow a flow in the direction of its initiator (R7).
 
+use std::cell::Cell;
 use std::time::Instant;
 
-use ceview_model::{NodeRecord, NodeView, RuleSet, TCP};
+use ceview_model::{NodeRecord, NodeView, TCP};
 use serde::{Deserialize, Serialize};
 
 use super::flow::{Flow, FlowEnds, FlowPorts, REVOKED_TIMEOUT};
 use super::translation::TunnelAddresses;
 use super::{Direction, RuleVersion, UntrackedConnections};
 use crate::RefusalReason;
+use crate::flow_log::MatchedFlow;
 use crate::packet::{Packet, Payload, Segment};
 
 /// Each peer gets an equal share of this many entries, within `FLOW_LIMIT_RANGE`.
@@ -23,7 +25,7 @@ pub(super) enum Verdict {
 
 /// Everything outside the connection tracker on which the fate of a packet depends.
 pub(crate) struct FilterContext<'a> {
-    pub rules: &'a RuleSet,
+    view: &'a NodeView,
     /// The node whose traffic is filtered.
     pub local: &'a NodeRecord,
     /// The peer that the tunnel authenticates.
@@ -32,6 +34,8 @@ pub(crate) struct FilterContext<'a> {
     pub untracked: &'a UntrackedConnections,
     pub max_flow_count: usize,
     pub now: Instant,
+    /// The flow of the last packet that was checked in this context, for the flow log.
+    pub matched_flow: Cell<Option<MatchedFlow>>,
 }
 
 impl<'a> FilterContext<'a> {
@@ -43,8 +47,22 @@ impl<'a> FilterContext<'a> {
         untracked: &'a UntrackedConnections,
         now: Instant,
     ) -> Self {
-        let (rules, local, max_flow_count) = (&view.rules, &view.local, get_max_flow_count(view));
-        Self { rules, local, peer, rule_version, untracked, max_flow_count, now }
+        let (local, max_flow_count) = (&view.local, get_max_flow_count(view));
+        Self {
+            view,
+            local,
+            peer,
+            rule_version,
+            untracked,
+            max_flow_count,
+            now,
+            matched_flow: Cell::new(None),
+        }
+    }
+
+    pub(super) fn set_matched_flow(&self, initiator: Direction, ports: FlowPorts, is_new: bool) {
+        let (protocol, port) = (ports.protocol, ports.get_service_port(initiator));
+        self.matched_flow.set(Some(MatchedFlow { initiator, protocol, port, is_new }));
     }
 
     pub(super) fn allows(&self, initiator: Direction, ports: FlowPorts) -> bool {
@@ -52,7 +70,13 @@ impl<'a> FilterContext<'a> {
             initiator.orient(self.local.as_subject(), self.peer.as_subject());
         let port = ports.get_service_port(initiator);
         self.get_legacy_state().is_unfiltered(self.peer.legacy)
-            || !self.peer.is_cut_off && self.rules.allows(source, destination, ports.protocol, port)
+            || !self.peer.is_cut_off
+                && self
+                    .view
+                    .list_rule_sets_for(self.peer.id)
+                    .into_iter()
+                    .flatten()
+                    .any(|it| it.allows(source, destination, ports.protocol, port))
     }
 
     fn get_legacy_state(&self) -> ceview_model::LegacyState {

@@ -24,13 +24,14 @@ pub struct FlowClock {
 }
 
 impl FlowClock {
-    fn to_millis(self, instant: Instant) -> u64 {
+    /// Returns the reading of the monotonic clock at `instant`.
+    pub fn to_millis(self, instant: Instant) -> u64 {
         let time = self.monotonic_time + instant.saturating_duration_since(self.instant);
         time.saturating_sub(self.instant.saturating_duration_since(instant)).as_millis() as u64
     }
 
     /// Returns the instant of the reading `millis`, but none after `latest`.
-    fn to_instant(self, millis: u64, latest: Instant) -> Instant {
+    pub fn to_instant(self, millis: u64, latest: Instant) -> Instant {
         let time = Duration::from_millis(millis.min(self.to_millis(latest)));
         let instant = self.instant + time.saturating_sub(self.monotonic_time);
         instant.checked_sub(self.monotonic_time.saturating_sub(time)).unwrap_or(instant)
@@ -50,7 +51,7 @@ pub(crate) struct FlowRecord {
 pub(super) type RecordKey = (FlowPorts, AddressPair, Ipv4Addr);
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct EncodedFlow {
+pub(crate) struct EncodedFlow {
     ports: FlowPorts,
     wire_remote_port: Option<Port>,
     application: AddressPair,
@@ -82,7 +83,7 @@ impl FlowRecord {
         self.flow.may_be_connected().then_some((ends, self.flow.initiator))
     }
 
-    pub(super) fn encode(self, clock: FlowClock) -> EncodedFlow {
+    pub fn encode(self, clock: FlowClock) -> EncodedFlow {
         let Self { ports, wire_remote_port, flow } = self;
         let FlowAddresses { application, wire } = flow.addresses;
         EncodedFlow {

@@ -76,6 +76,22 @@ impl ConnectionTracker {
         self.insert_flow(ports, flow, max_flow_count, now);
     }
 
+    /// Adds the flows of a process whose applications keep running, so each socket keeps its state.
+    pub fn import_flows(
+        &mut self,
+        mut records: Vec<FlowRecord>,
+        max_flow_count: usize,
+        now: Instant,
+    ) {
+        records.sort_by_key(|record| record.flow.used_at);
+        for FlowRecord { ports, wire_remote_port, flow } in records {
+            if let Some(port) = wire_remote_port {
+                self.aliases.restore_alias(flow.addresses.wire, ports, port);
+            }
+            self.insert_flow(ports, flow, max_flow_count, now);
+        }
+    }
+
     /// Adds `flow` at index 0 on `ports`, in place of the entry that has its packets.
     pub(super) fn insert_flow(
         &mut self,
@@ -279,9 +295,10 @@ impl ConnectionTracker {
     /// and whether it is open.
     pub fn iter_uses(&self, now: Instant) -> impl Iterator<Item = (ServiceKey, Instant, bool)> {
         let former = self.flows.history().into_iter().flat_map(ServiceHistory::iter);
-        let present = self.flows.iter().map(move |(ports, flow)| {
-            (ports.to_service_key(flow.initiator), flow.used_at, flow.is_open(now))
-        });
+        let present =
+            self.flows.iter().filter(|(_, flow)| !flow.is_probe).map(move |(ports, flow)| {
+                (ports.to_service_key(flow.initiator), flow.used_at, flow.is_open(now))
+            });
         present.chain(former.map(|(key, used_at)| (key, used_at, false)))
     }
 

@@ -52,7 +52,7 @@ pub(crate) struct UntrackedConnections {
 }
 
 impl UntrackedConnections {
-    pub(super) fn insert(&mut self, ends: FlowEnds, initiator: Direction) {
+    pub fn insert(&mut self, ends: FlowEnds, initiator: Direction) {
         if self.current.len() >= GENERATION_SIZE {
             self.previous = std::mem::take(&mut self.current);
         }
@@ -80,7 +80,7 @@ impl UntrackedConnections {
     }
 
     /// Iterates over the older generation first.
-    pub(super) fn iter(&self) -> impl Iterator<Item = (FlowEnds, Direction)> {
+    pub fn iter(&self) -> impl Iterator<Item = (FlowEnds, Direction)> {
         self.previous.iter().chain(&self.current).map(|(&ends, &initiator)| (ends, initiator))
     }
 

@@ -23,6 +23,16 @@ pub struct AddressAliases {
 }
 
 impl AddressAliases {
+    /// Iterates over each mesh address that has an alias, with that alias.
+    pub(super) fn iter_aliases(&self) -> impl Iterator<Item = (Ipv4Addr, Ipv4Addr)> {
+        self.aliases.iter().map(|(&address, &alias)| (address, alias))
+    }
+
+    pub(super) fn restore_aliases(&mut self, pairs: Vec<(Ipv4Addr, Ipv4Addr)>) {
+        self.addresses = pairs.iter().map(|&(address, alias)| (alias, address)).collect();
+        self.aliases = pairs.into_iter().collect();
+    }
+
     /// Returns the address under which the client sees the mesh address `address`.
     pub fn assign_alias(&mut self, address: Ipv4Addr) -> Ipv4Addr {
         let index = self.routes.partition_point(|route| route.broadcast() < address);

@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 
 use ceview_model::UDP;
 use etherparse::{TcpHeaderSlice, TcpSlice, tcp_option};
+use serde::{Deserialize, Serialize};
 
 use super::{AddressAliases, Packet, Payload, Port, SegmentKind};
-use crate::DEFAULT_MTU;
+use crate::{DEFAULT_MTU, FlowClock};
 
 const MAX_FLOW_COUNT: usize = 1 << 16;
 const MIN_SWEEP_FLOW_COUNT: usize = 64;
@@ -21,7 +22,7 @@ const CLOSING_TIMEOUT: Duration = Duration::from_secs(20 * 60);
 const TRANSIENT_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_SEGMENT_SIZE: u16 = DEFAULT_MTU as u16 - 40;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct FlowKey {
     protocol: u8,
     remote: Ipv4Addr,
@@ -46,7 +47,33 @@ pub struct DeviceMapping {
     last_fragment: Option<(u16, Ipv4Addr)>,
 }
 
+/// A [`DeviceMapping`] for the next process of its gateway.
+#[derive(Serialize, Deserialize)]
+pub struct MappingSnapshot {
+    /// With the `overlay_address`, `has_closed` and the expiry of each.
+    flows: Vec<(FlowKey, Ipv4Addr, bool, u64)>,
+    aliases: Vec<(Ipv4Addr, Ipv4Addr)>,
+}
+
 impl DeviceMapping {
+    pub fn export(&self, clock: FlowClock) -> MappingSnapshot {
+        let flows = self.flows.iter().map(|(&key, flow)| {
+            (key, flow.overlay_address, flow.has_closed, clock.to_millis(flow.expires_at))
+        });
+        let aliases = self.aliases.iter().flat_map(AddressAliases::iter_aliases);
+        MappingSnapshot { flows: flows.collect(), aliases: aliases.collect() }
+    }
+
+    pub fn import(&mut self, snapshot: MappingSnapshot, clock: FlowClock, now: Instant) {
+        for (key, overlay_address, has_closed, expires_at_ms) in snapshot.flows {
+            let expires_at = clock.to_instant(expires_at_ms, now + ESTABLISHED_TIMEOUT);
+            self.flows.insert(key, Flow { overlay_address, has_closed, expires_at });
+        }
+        if let Some(aliases) = &mut self.aliases {
+            aliases.restore_aliases(snapshot.aliases);
+        }
+    }
+
     pub fn new(lan_address: Ipv4Addr) -> Self {
         let sweep_flow_count = MIN_SWEEP_FLOW_COUNT;
         let (aliases, flows, last_fragment) = Default::default();

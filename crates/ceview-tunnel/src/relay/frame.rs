@@ -23,7 +23,7 @@ const NOT_LIVE: u32 = 0x89;
 const NEWEST_TIMESTAMP: u32 = 0x8a;
 const TOKEN_QUERY: u32 = 0x8b;
 
-const BINDING_SIZE: usize = 62;
+pub(super) const BINDING_SIZE: usize = 62;
 const TAG_OFFSET: usize = 20;
 const TAG_SIZE: usize = 12;
 /// This part of a tag covers no payload, so that a node recognizes its header in a refusal.
@@ -47,8 +47,10 @@ pub(crate) enum Frame<'a> {
         header: Header,
         payload: &'a [u8],
     },
-    /// Returns a header whose tag is wrong for the sender's address or for the relay's key.
+    /// Returns a header whose tag is wrong for the sender's address or for the relay's key. A relay
+    /// without a controller also refuses a frame between nodes that it does not know as peers.
     Refusal(Header),
+    /// Without a payload, it says that `source` has sent this relay the keepalive that was asked for.
     Delivery {
         source: NodeId,
         payload: &'a [u8],
@@ -89,6 +91,7 @@ pub(crate) struct Header {
     pub source: NodeId,
     pub destination: NodeId,
     /// Nanoseconds since the Unix epoch on the sender's clock. Increases with each frame.
+    /// From an agent with `Capability::RelayVersion3`, the lowest byte is the label of the payload's flow.
     pub timestamp: u64,
     pub tag: [u8; TAG_SIZE],
 }
@@ -145,6 +148,12 @@ impl FrameKey {
         let hash = fields.iter().fold(&mut hasher, |hasher, field| hasher.update(field)).finalize();
         *hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes")
     }
+}
+
+/// Returns the number by which a TLS connection queues the frames of one label to or from `node_id`.
+/// The number 0 is that of the frames without a payload.
+pub(super) fn get_flow_number(node_id: NodeId, label: u8) -> u64 {
+    (u64::from(node_id.0) + 1) << 8 | u64::from(label)
 }
 
 impl Header {

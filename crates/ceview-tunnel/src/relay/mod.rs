@@ -10,8 +10,8 @@ mod server;
 
 use std::net::SocketAddr;
 
-pub use client::{NetworkFault, Underlay};
-pub(crate) use client::{RelayCheck, RelayCheckResult, RelayClient};
+pub use client::{DedicatedRelay, NetworkFault, Underlay};
+pub(crate) use client::{RelayCheck, RelayCheckResult, RelayClient, RelaySnapshot};
 pub(crate) use frame::Frame;
 pub use frame::{decode_public_address, encode_query};
 pub use server::{RelayDirectory, RelayServer};

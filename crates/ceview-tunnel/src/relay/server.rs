@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 
 use super::Hop;
 use super::frame::{
-    Binding, DELIVERY_HEADER_SIZE, Frame, FrameKey, Header, TagScope, encode_binding,
+    BINDING_SIZE, Binding, DELIVERY_HEADER_SIZE, Frame, FrameKey, Header, TagScope, encode_binding,
+    get_flow_number,
 };
 use crate::{HashMap, Output, PrivateKey};
 
@@ -26,6 +27,10 @@ const REBOOT_TIME: Duration = Duration::from_secs(30);
 
 /// A node is not asked for a keepalive within this time of the last request or its last TLS frame.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Bound the peers that are told of a node's keepalive.
+const MAX_REQUESTER_COUNT: usize = 32;
+const REQUEST_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Bound the frames that wait for the directory.
 const MAX_DEFERRED_COUNT: usize = 4096;
@@ -44,6 +49,14 @@ pub trait RelayDirectory {
     fn request_keepalive(&mut self, node_id: NodeId);
     /// Returns whether the last key, peering or endpoints came from a cache, which may lack them.
     fn is_stale(&self) -> bool;
+    /// Returns whether a rejected frame between these nodes should wait for newer answers.
+    fn request_refresh(&mut self, _source: NodeId, _destination: NodeId) -> bool {
+        self.is_stale()
+    }
+    /// Returns false if no controller keeps the directory current, so that it may lack a peering.
+    fn has_controller(&self) -> bool {
+        true
+    }
 }
 
 /// Forwards datagrams between peered nodes. It holds at most one entry for each node of the mesh.
@@ -62,6 +75,8 @@ struct Client {
     frame_keys: SmallVec<[(WireguardKey, Option<FrameKey>); 2]>,
     location: Option<Location>,
     keepalive_requested_at: Option<Instant>,
+    /// The peers that wait for the node's keepalive, each with its address and the time of its request.
+    requesters: Vec<(NodeId, Hop, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -97,7 +112,7 @@ impl RelayServer {
     }
 
     /// Writes at most one frame to `output`, which is no longer than `frame`, and a `TokenQuery` to an
-    /// authenticated sender. Returns the node that `frame` authenticates.
+    /// authenticated sender. A keepalive also answers the requests for it. Returns the node that `frame` authenticates.
     pub fn handle_frame(
         &mut self,
         directory: &mut impl RelayDirectory,
@@ -111,7 +126,12 @@ impl RelayServer {
             Frame::Query { nonce } => {
                 let relay_key = self.private_key.public_key();
                 let binding = Binding { relay_key, public_address: sender.get_address() };
-                output.send_frame(sender, &encode_binding(nonce, binding));
+                // Over TLS the padding is returned, so that it tests both directions.
+                let size = if let Hop::Tls(_) = sender { frame.len() } else { BINDING_SIZE };
+                let (answer, padding) =
+                    output.append_frame(sender, size, 0).split_at_mut(BINDING_SIZE);
+                answer.copy_from_slice(&encode_binding(nonce, binding));
+                padding.fill(0);
                 return None;
             }
             Frame::Forward { header, payload } => (header, Some(payload)),
@@ -126,7 +146,7 @@ impl RelayServer {
         let scope = payload.map_or(TagScope::PresenceQuery, TagScope::Payload);
         let Some(key_index) = self.authenticate(directory, sender.get_address(), &header, scope)
         else {
-            if !self.defer_frame(directory, sender, frame, now) {
+            if !self.defer_frame(directory, sender, (&header, frame), now) {
                 output.send_frame(sender, &header.encode_refusal());
             }
             return None;
@@ -150,10 +170,23 @@ impl RelayServer {
             if payload.is_none() {
                 output.send_frame(sender, &header.encode_presence(true));
             }
-        } else if self.serve_pair(directory, sender, (&header, payload), now, output).is_none() {
-            self.defer_frame(directory, sender, frame, now);
+            if location.is_some() {
+                self.notify_requesters(&header, now, output);
+            }
+        } else if self.serve_pair(directory, sender, (&header, payload), now, output).is_none()
+            && !self.defer_frame(directory, sender, (&header, frame), now)
+            && !directory.has_controller()
+            && !directory.are_peered(header.source, header.destination)
+        {
+            output.send_frame(sender, &header.encode_refusal());
         }
         Some(header.source)
+    }
+
+    /// Counts the nodes whose address the relay knows from their own frames.
+    pub fn count_nodes(&self, now: Instant) -> usize {
+        let locations = self.clients.values().filter_map(|client| client.location);
+        locations.filter(|location| now < location.last_received_at + ADDRESS_LIFETIME).count()
     }
 
     pub fn has_deferred_frames(&self) -> bool {
@@ -167,7 +200,7 @@ impl RelayServer {
         std::mem::take(&mut self.deferred).into_iter().map(|(hop, frame, _)| (hop, frame)).collect()
     }
 
-    /// Sends a frame of the controller itself, whose relay is bound to `local`, to a node.
+    /// Sends a controller's own frame to a node. The relay is bound to `local`.
     pub fn send_to_node(
         &self,
         (node_id, endpoints): (NodeId, &Endpoints),
@@ -207,14 +240,28 @@ impl RelayServer {
     ) -> Option<()> {
         directory.are_peered(header.source, header.destination).then_some(())?;
         match payload {
-            Some([]) => self.request_keepalive(directory, header.destination, now),
+            Some([]) => {
+                if has_version_3(directory, header.source) {
+                    let requesters =
+                        &mut self.clients.entry(header.destination).or_default().requesters;
+                    requesters
+                        .retain(|&(id, _, at)| id != header.source && now < at + REQUEST_LIFETIME);
+                    if requesters.len() < MAX_REQUESTER_COUNT {
+                        requesters.push((header.source, sender, now));
+                    }
+                }
+                self.request_keepalive(directory, header.destination, now)
+            }
             Some(payload) => {
                 let location = self.find_location(header.destination, now);
                 let target = location.map(|location| location.hop).or_else(|| {
                     let endpoints = directory.get_endpoints(header.destination)?;
                     select_published_address(&endpoints, sender).map(Hop::Udp)
                 })?;
-                deliver_payload(target, header, payload, output);
+                let has_label =
+                    matches!(target, Hop::Tls(_)) && has_version_3(directory, header.source);
+                let label = if has_label { header.timestamp as u8 } else { 0 };
+                deliver_payload(target, (header, label), payload, output);
             }
             None => {
                 if let Some(is_live) = directory.is_live(header.destination) {
@@ -225,18 +272,28 @@ impl RelayServer {
         Some(())
     }
 
+    /// Tells the peers that have asked for `keepalive` that its sender is reachable here.
+    fn notify_requesters(&mut self, keepalive: &Header, now: Instant, output: &mut Output) {
+        let Some(client) = self.clients.get_mut(&keepalive.source) else { return };
+        for (_, hop, requested_at) in std::mem::take(&mut client.requesters) {
+            if now < requested_at + REQUEST_LIFETIME {
+                output.send_frame(hop, &keepalive.encode_delivery());
+            }
+        }
+    }
+
     /// Keeps a rejected frame if `directory` is stale. Returns false if the rejection stands.
     fn defer_frame(
         &mut self,
-        directory: &impl RelayDirectory,
+        directory: &mut impl RelayDirectory,
         sender: Hop,
-        frame: &[u8],
+        (header, frame): (&Header, &[u8]),
         now: Instant,
     ) -> bool {
         self.remove_expired_frames(now);
-        let is_deferred = directory.is_stale()
-            && frame.len() <= MAX_DEFERRED_SIZE
-            && self.deferred.len() < MAX_DEFERRED_COUNT;
+        let is_deferred = frame.len() <= MAX_DEFERRED_SIZE
+            && self.deferred.len() < MAX_DEFERRED_COUNT
+            && directory.request_refresh(header.source, header.destination);
         if is_deferred {
             self.deferred.push_back((sender, frame.into(), now));
         }
@@ -351,8 +408,19 @@ impl RelayServer {
     }
 }
 
-fn deliver_payload(target: Hop, header: &Header, payload: &[u8], output: &mut Output) {
-    let buffer = output.append_frame(target, DELIVERY_HEADER_SIZE + payload.len());
+fn has_version_3(directory: &mut impl RelayDirectory, node_id: NodeId) -> bool {
+    let endpoints = directory.get_endpoints(node_id);
+    endpoints.is_some_and(|it| it.capabilities.contains(Capability::RelayVersion3))
+}
+
+fn deliver_payload(
+    target: Hop,
+    (header, label): (&Header, u8),
+    payload: &[u8],
+    output: &mut Output,
+) {
+    let flow = get_flow_number(header.source, label);
+    let buffer = output.append_frame(target, DELIVERY_HEADER_SIZE + payload.len(), flow);
     buffer[..DELIVERY_HEADER_SIZE].copy_from_slice(&header.encode_delivery());
     buffer[DELIVERY_HEADER_SIZE..].copy_from_slice(payload);
 }

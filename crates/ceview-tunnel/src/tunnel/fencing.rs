@@ -13,7 +13,7 @@ use crate::path::Path;
 use crate::{DropReason, Event, HashMap};
 
 /// The process at the other end of a session.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(super) enum RemoteProcess {
     /// No `Ping` or `Pong` has arrived.
     Unknown,
@@ -24,7 +24,7 @@ pub(super) enum RemoteProcess {
 
 /// The fences that sessions have shown and the view lacks. A node without a controller has no others.
 #[derive(Default)]
-pub(crate) struct LearnedFences(HashMap<NodeId, (FencingToken, WireguardKey)>);
+pub(crate) struct LearnedFences(pub HashMap<NodeId, (FencingToken, WireguardKey)>);
 
 impl LearnedFences {
     /// Returns the later of the published and the learned fence of `peer`.

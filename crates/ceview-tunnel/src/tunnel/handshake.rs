@@ -1,14 +1,15 @@
 //! Creates, retransmits and accepts the handshake messages of a tunnel.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use ceview_model::WireguardKey;
 use ceview_wireguard::{Cipher, Cookie, CookieReply, Initiator, Response};
 
 use super::key_choice::get_replaced_key;
 use super::reachability::Arrival;
 use super::session::PathScope;
 use super::session::{Attempt, INITIATION_REUSE_TIME, Session, State};
-use super::{Refusal, Tunnel, TunnelContext};
+use super::{ACTIVITY_TIMEOUT, Refusal, Tunnel, TunnelContext};
 use crate::DropReason;
 use crate::handshake::{
     AnsweredInitiation, FallbackTag, InitiationDigest, Job, ReceivedResponse,
@@ -25,6 +26,10 @@ const MAX_SESSION_COUNT: usize = 8;
 /// Bound the work and the datagrams that an observer of a handshake can cause with forged answers.
 const MAX_QUEUED_RESPONSE_COUNT: u8 = 4;
 const MAX_COOKIE_RETRY_COUNT: u8 = 4;
+
+/// How long a node tries the peer's new key before it answers the old one, in case the peer has lost
+/// the new one with its disk. That peer still connects within the 2 s of P3.
+const NEW_KEY_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Tunnel {
     /// Returns whether [`Self::send_initiation`] would only retransmit.
@@ -67,7 +72,12 @@ impl Tunnel {
         let view_keys = &context.node.view.local.keys;
         let is_fallback = get_replaced_key(view_keys) == Some(keys.local)
             && shared.local_keys.contains(view_keys.active());
-        let tag = is_fallback.then(|| FallbackTag::from_new_key(view_keys.active()));
+        let tag = match is_fallback {
+            #[cfg(feature = "untagged-handshakes")]
+            _ if shared.ignores_fallback_tags => FallbackTag::from_new_key(keys.remote),
+            true => FallbackTag::from_new_key(view_keys.active()),
+            false => FallbackTag::NONE,
+        };
         shared.counters.initiation_count += 1;
         shared.handshakes.jobs.push(Job::CreateInitiation {
             local_key,
@@ -102,6 +112,7 @@ impl Tunnel {
         &mut self,
         context: &mut TunnelContext<'_, '_>,
         keys: StaticKeys,
+        tag: FallbackTag,
         answered: AnsweredInitiation,
     ) {
         if self.refusal == Some(Refusal::Fenced) {
@@ -109,7 +120,6 @@ impl Tunnel {
         }
         let (path, digest) = (answered.received.path, answered.received.digest);
         let index = context.shared.allocate_index(context.peer.record.id);
-        let tag = FallbackTag::from_timestamp(answered.responder.timestamp);
         let (response, cipher) = answered.responder.into_session(index);
         // The initiation may be a replay, so `path` does not become the tunnel's path yet.
         context.shared.send_datagram(context.node, path, response.as_datagram());
@@ -125,6 +135,22 @@ impl Tunnel {
     pub fn handle_old_initiation(&mut self, now: Instant) {
         self.record_activity(now);
         self.reachability.start_probe(now);
+    }
+
+    /// Handles an initiation from the peer's replaced key that may be a fallback without a tag (R12).
+    /// Returns whether this end initiates to the new key instead of answering. The peer listens on
+    /// that key whether or not it has switched.
+    pub fn reverse_handshake(&mut self, old_key: WireguardKey, now: Instant) -> bool {
+        // This end has not confirmed the switch.
+        if self.has_live_session(|keys| keys.remote == old_key) {
+            return false;
+        }
+        self.reversed_at.take_if(|reversed_at| now >= *reversed_at + ACTIVITY_TIMEOUT);
+        let is_reversed = now < *self.reversed_at.get_or_insert(now) + NEW_KEY_TIMEOUT;
+        if is_reversed {
+            self.handle_old_initiation(now);
+        }
+        is_reversed
     }
 
     /// Answers a retransmitted initiation with the stored response.

@@ -16,6 +16,7 @@ mod refresh;
 mod retries;
 mod schedule;
 mod session;
+mod snapshot;
 
 use std::time::{Duration, Instant};
 
@@ -31,6 +32,7 @@ pub(crate) use receive::{Plaintext, TransportPayload};
 pub(crate) use refresh::{ChangeCounts, LocalChange};
 use schedule::Schedule;
 use session::{Session, State};
+pub(crate) use snapshot::TunnelSnapshot;
 
 use crate::local_keys::StaticKeys;
 use crate::path::Path;
@@ -79,6 +81,8 @@ pub(crate) struct Tunnel {
     local_peer_count: u32,
     remote_peer_count: Option<u32>,
     last_packet_at: Option<Instant>,
+    /// The first call of [`Self::reverse_handshake`] since a session was last confirmed.
+    reversed_at: Option<Instant>,
     refusal: Option<Refusal>,
     /// Whether the peer has a fence, as of the last [`Self::apply_fence`].
     has_fence: bool,
@@ -129,7 +133,7 @@ impl Tunnel {
     /// That includes an answered fallback, because its initiator may have confirmed already.
     pub fn uses_old_remote_key(&self, peer_keys: &Keys) -> bool {
         self.sessions.iter().any(|session| match session.state {
-            State::Responded { tag, .. } => tag.is_superseded(session.keys.remote, peer_keys),
+            State::Responded { tag, .. } => tag.may_be_superseded(session.keys.remote, peer_keys),
             _ => session.is_live() && Some(session.keys.remote) == get_replaced_key(peer_keys),
         })
     }
@@ -167,15 +171,31 @@ impl Tunnel {
             Some(true) if paths.is_none() => self.select_datagram_size(context, index, path),
             Some(true) | None => SAFE_DATAGRAM_SIZE,
         };
-        let session = &mut self.sessions[index];
-        if paths.is_none() && size <= max_size {
-            return session.send_plaintext(context, path, packet);
+        if path.is_relayed() || paths.is_some() {
+            context.shared.relays.flow_label = context.shared.compute_flow_label(packet);
         }
+        let is_sent = match paths.as_deref() {
+            None if size <= max_size => self.sessions[index].send_plaintext(context, path, packet),
+            paths => self.send_copies(context, (index, paths.unwrap_or(&[path])), packet, max_size),
+        };
+        context.shared.relays.flow_label = 0;
+        is_sent
+    }
+
+    /// Sends `packet` on each of `paths`, in fragments if it exceeds `max_size`.
+    fn send_copies(
+        &mut self,
+        context: &mut TunnelContext<'_, '_>,
+        (index, paths): (usize, &[Path]),
+        packet: &[u8],
+        max_size: usize,
+    ) -> bool {
+        let (session, size) = (&mut self.sessions[index], get_datagram_size(packet.len()));
         // The receiver's replay window discards all but the first copy.
         let mut datagram = vec![0; size];
         let Some(cipher) = &mut session.cipher else { return false };
         cipher.write_encrypted(packet, &mut datagram);
-        for &path in paths.as_deref().unwrap_or(&[path]) {
+        for &path in paths {
             if size > max_size {
                 context.shared.send_fragments(context.node, path, &datagram, max_size);
             }

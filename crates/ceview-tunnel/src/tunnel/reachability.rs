@@ -66,9 +66,9 @@ type Paths = SmallVec<[Path; 4]>;
 pub(super) struct Reachability {
     /// Where the newest authentic message came from.
     pub path: Option<Path>,
-    path_last_received_at: Option<Instant>,
+    pub path_last_received_at: Option<Instant>,
     /// Like `path_last_received_at`, without pings and late messages. See [`Arrival::is_ping`].
-    path_confirmed_at: Option<Instant>,
+    pub path_confirmed_at: Option<Instant>,
     unanswered_since: Option<Instant>,
     /// The newest packet since the peer's last message that was no reply to that message.
     last_request_at: Option<Instant>,
@@ -88,6 +88,8 @@ pub(super) struct Reachability {
     silent_round_count: u8,
     /// The time of the first of those calls.
     first_silent_round_at: Option<Instant>,
+    /// No relay has reported the peer's keepalive since the last of those calls.
+    accepts_hint: bool,
     hole_punches: Backoff,
     last_inbound_packet_at: Option<Instant>,
     /// When an inbound stream counts as stalled, which can mean that the local NAT has rebound.
@@ -339,7 +341,7 @@ impl Reachability {
             None => OWN_RELAY_DELAY,
         };
         let fallback = (is_exhaustive && self.is_silent_for(delay, context.node.now))
-            .then(|| relays.find_relay_after_home(self.relay_rotation_count.into()))
+            .then(|| relays.find_relay_after_home(context.peer, self.relay_rotation_count.into()))
             .flatten();
         // A firewall can make two nodes need a relay although neither publishes one.
         // A site can also stop passing UDP, and only its own relay then reaches the peer.
@@ -351,9 +353,9 @@ impl Reachability {
         let needs_relay = |relay| {
             home.is_some() || self.path.is_some_and(Path::is_relayed) || may_be_at_site(relay)
         };
-        let standbys = (relays.iter_relays()).filter(|&relay| {
-            needs_all_relays && needs_relay(relay) && Some(relay) != home.or(fallback)
-        });
+        let candidates = needs_all_relays.then(|| relays.list_relays(context.peer));
+        let standbys = (candidates.into_iter().flatten())
+            .filter(|&relay| needs_relay(relay) && Some(relay) != home.or(fallback));
         let relayed = (standbys.chain(home.or(fallback)))
             .filter(|_| scope != PathScope::Direct)
             .map(|relay| Path::Relayed { relay, peer_id });
@@ -372,6 +374,7 @@ impl Reachability {
         let silent_since = *self.unanswered_since.get_or_insert(now);
         let silent_since = retried_at - (retried_at - silent_since).min(MAX_RETRY_INTERVAL);
         self.silent_round_count = self.silent_round_count.saturating_add(1);
+        self.accepts_hint = true;
         self.relay_rotation_count = match self.is_silent_for(RELAY_ROTATION_DELAY, now) {
             true => self.relay_rotation_count.wrapping_add(1),
             false => 0,
@@ -390,12 +393,12 @@ impl Reachability {
         // The previous round has tried every relay, so failing over has not helped.
         let needs_tls = self.silent_round_count > 1;
         let current = self.path.filter(|path| path.is_relayed()).map(Path::get_next_hop);
-        let homes: SmallVec<[_; 8]> = match peer.endpoints.relay {
+        let homes = match peer.endpoints.relay {
             Some(_) => shared.relays.select_relay(peer).into_iter().collect(),
             None if self.probe.is_some() || self.silent_round_count > 1 => {
-                shared.relays.iter_relays().collect()
+                shared.relays.list_relays(peer)
             }
-            None => SmallVec::new(),
+            None => Vec::new(),
         };
         let probed_at = self.probe.as_ref().map(|probe| probe.started_at);
         let failed_at = first_round_at.or(probed_at).unwrap_or(silent_since);
@@ -416,15 +419,15 @@ impl Reachability {
         relays: &RelayClient,
         peer: &Peer,
         now: Instant,
-    ) -> SmallVec<[SocketAddr; 8]> {
+    ) -> Vec<SocketAddr> {
         let relay = match peer.endpoints.relay {
-            Some(_) if relays.has_unknown_home(peer) => return relays.iter_relays().collect(),
+            Some(_) if relays.has_unknown_home(peer) => return relays.list_relays(peer),
             Some(_) => relays.select_relay(peer),
             None if !self.is_silent_for(ROUTE_CHECK_DELAY, now) => None,
             None if self.silent_round_count <= MAX_BROADCAST_ROUND_COUNT => {
-                return relays.iter_relays().collect();
+                return relays.list_relays(peer);
             }
-            None => relays.find_relay_after_home(self.relay_rotation_count.into()),
+            None => relays.find_relay_after_home(peer, self.relay_rotation_count.into()),
         };
         relay.into_iter().collect()
     }
@@ -448,6 +451,26 @@ impl Tunnel {
         }
     }
 
+    /// Repeats the waiting ping or initiation through `relay`, which the silent peer has just reached.
+    /// Anyone can forge that claim, so it counts once in each retry round.
+    pub fn handle_relay_hint(&mut self, context: &mut TunnelContext<'_, '_>, relay: SocketAddr) {
+        let reachability = &mut self.reachability;
+        if !std::mem::take(&mut reachability.accepts_hint) || reachability.silent_round_count == 0 {
+            return;
+        }
+        let path = Path::Relayed { relay, peer_id: context.peer.record.id };
+        if let Some(index) = self.find_sending_index(context.node.now) {
+            return self.send_pings(context, index, [path]);
+        }
+        for session in &mut self.sessions {
+            if let State::Initiated(attempt) = &mut session.state
+                && let Some(initiation) = attempt.build_initiation()
+            {
+                context.shared.send_datagram(context.node, path, initiation.as_datagram());
+            }
+        }
+    }
+
     pub(super) fn poll_reachability(
         &mut self,
         context: &mut TunnelContext<'_, '_>,
@@ -460,8 +483,9 @@ impl Tunnel {
         if self.reachability.stream_stalls_at.take_if(|at| deadline.has_passed(*at)).is_some() {
             // Only an outbound datagram can show the peer and the relay a new public address.
             context.shared.relays.expedite_keepalive();
+            context.shared.relays.test_segments(deadline.now);
             if !context.shared.relays.is_behind_nat() {
-                context.shared.relays.check_route(deadline.now);
+                context.shared.relays.check_route_for_traffic(deadline.now);
             }
             self.send_message(context, TunnelMessage::StallNotice);
             self.reachability.checks_relay_at.get_or_insert(deadline.now);
@@ -548,6 +572,9 @@ impl Tunnel {
         }
         if scope >= PathScope::Published {
             context.shared.relays.expedite_keepalive();
+        }
+        if scope == PathScope::Published && round == 0 && !is_background {
+            context.shared.relays.check_distant_route(deadline.now);
         }
         let paths = self.reachability.list_paths(context, scope);
         self.send_pings(context, index, paths);

@@ -205,6 +205,7 @@ impl Tunnel {
             }
         }
         context.shared.counters.session_count += 1;
+        self.reversed_at = None;
         self.needs_poll = true;
     }
 

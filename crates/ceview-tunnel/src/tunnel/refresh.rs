@@ -16,6 +16,11 @@ pub(crate) enum LocalChange {
 pub(crate) struct ChangeCounts([u32; 4]);
 
 impl ChangeCounts {
+    pub fn has_stopped_since(&self, earlier: &Self) -> bool {
+        let index = LocalChange::ForwardingStopped as usize;
+        self.0[index] != earlier.0[index]
+    }
+
     pub fn record_change(&mut self, change: LocalChange) {
         self.0[change as usize] = self.0[change as usize].wrapping_add(1);
     }

@@ -208,7 +208,8 @@ fn an_end_that_skips_a_removal_probes_its_connection() {
     let source = Selector::Tag("tag:scanner".into());
     let rules = RuleSet::from(vec![Rule { source, ..build_rule(0, 1, TCP, Some(22)) }]);
     let retag = |tag: &str| {
-        let identity = Identity { name: "node-0".into(), tags: vec![tag.into()], user: None };
+        let identity =
+            Identity { name: "node-0".into(), tags: vec![tag.into()], user: None, site: None };
         Operation::SetIdentity(NodeId(0), Arc::new(identity))
     };
     let [removal, addition] = [rules.diff(&RuleSet::default()), RuleSet::default().diff(&rules)]
@@ -393,7 +394,8 @@ fn retagging_revokes_a_flow() {
     let source = Selector::Tag("tag:scanner".into());
     let mut network = create_network(&[Rule { source, ..build_rule(0, 1, TCP, Some(22)) }]);
     let retag = |tag: &str| {
-        let identity = Identity { name: "node-0".into(), tags: vec![tag.into()], user: None };
+        let identity =
+            Identity { name: "node-0".into(), tags: vec![tag.into()], user: None, site: None };
         Operation::SetIdentity(NodeId(0), Arc::new(identity))
     };
     network.broadcast(retag("tag:scanner"));
@@ -514,5 +516,36 @@ fn open_flows_follow_any_sequence_of_rule_changes() {
                 false => assert_blocked_at_both_ends(&mut network, 0, &packet),
             }
         }
+    }
+}
+
+#[test]
+fn an_access_grant_admits_no_flow_from_an_agent_that_gets_no_grant() {
+    use ceview_model::{AccessGrant, AccessGrants, Capabilities, ChangeId, Endpoints};
+
+    let network = &mut Network::new_pair(1);
+    // Only the source holds the rule, as it does during a stage.
+    let rule = build_rule(0, 1, TCP, Some(22));
+    network.set_rules(&[0], std::slice::from_ref(&rule));
+    network[1].view.access = AccessGrants::from(vec![Arc::new(AccessGrant {
+        id: ChangeId(1),
+        source: rule.source,
+        destination: rule.destination,
+        services: vec![rule.service],
+        started_at: Default::default(),
+        duration: seconds(60),
+    })]);
+    network[1].view.access.activate(|_| true);
+    open_connection(network);
+
+    let current = Endpoints::clone(&network[0].endpoints);
+    let previous = Endpoints { capabilities: Capabilities::default(), ..current.clone() };
+    for (version, endpoints, is_granted) in [(100, previous, false), (101, current, true)] {
+        network[1].view.set_endpoints(NodeId(0), Arc::new(Endpoints { version, ..endpoints }));
+        network.call(1, |plane, context| plane.handle_endpoints_change(context, NodeId(0)));
+        let syn = build_tcp((get_old_address(0), version as u16), get_server(), "S", 100, None);
+        assert_eq!(network.transfer(0, 1, &syn).contains(&syn), is_granted);
+        let segment = build_client_segment();
+        assert!(is_granted || !network.transfer(0, 1, &segment).contains(&segment));
     }
 }

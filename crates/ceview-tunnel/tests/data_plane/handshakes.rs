@@ -207,7 +207,9 @@ fn timestamp_high_water_follows_initiations() {
     let initial = network[0].data_plane.get_timestamp_high_water();
     network.run_for(seconds(50));
     network.echo_for(millis(100));
-    assert_eq!(network[0].data_plane.get_timestamp_high_water(), initial + seconds(50));
+    // The tag of an initiation takes the last three digits of the nanoseconds.
+    let elapsed = network[0].data_plane.get_timestamp_high_water() - initial;
+    assert_eq!(elapsed.as_micros(), seconds(50).as_micros());
 }
 
 #[test]

@@ -45,10 +45,27 @@ fn assert_old_key_is_unused(
     assert_ne!(network[owner].get_status(peer, network.now).local_key, old_key);
 }
 
-#[test]
-fn fallback_opens_no_session_after_both_ends_have_confirmed() {
+/// The end that neither sets nor reads the tag of a fallback.
+#[derive(Clone, Copy)]
+enum PreviousRelease {
+    Owner,
+    Peer,
+}
+
+fn create_network(seed: u64, owner: usize, previous_release: Option<PreviousRelease>) -> Network {
+    let mut network = Network::new_pair(seed);
+    match previous_release {
+        Some(PreviousRelease::Owner) => network[owner].data_plane.ignore_fallback_tags(),
+        Some(PreviousRelease::Peer) => network[1 - owner].data_plane.ignore_fallback_tags(),
+        None => {}
+    }
+    network
+}
+
+fn check_fallbacks_after_both_confirmations(previous_release: Option<PreviousRelease>) {
     for seed in 0..40 {
-        let (mut network, owner) = (Network::new_pair(seed), seed as usize % 2);
+        let owner = seed as usize % 2;
+        let mut network = create_network(seed, owner, previous_release);
         (network.delay, network.jitter) = (millis(5 + 10 * seed), millis(30));
         network.loss_rate = if seed % 4 < 2 { 0.0 } else { 0.1 };
         let operations = switch_owner_key(&mut network, owner);
@@ -57,14 +74,46 @@ fn fallback_opens_no_session_after_both_ends_have_confirmed() {
 }
 
 /// Covers the round trip between the straggler's response and the owner's first transport message.
-#[test]
-fn fallback_that_was_answered_before_the_switch_delays_the_confirmation() {
+fn check_fallbacks_around_the_switch(previous_release: Option<PreviousRelease>) {
     for seed in 0..30 {
-        let mut network = Network::new_pair(seed);
+        let mut network = create_network(seed, 0, previous_release);
         network.delay = millis(200);
         let operations = switch_owner_key(&mut network, 0);
         assert_old_key_is_unused(&mut network, 0, &operations, 1000 + 100 * seed, seed);
     }
+}
+
+#[test]
+fn fallback_opens_no_session_after_both_ends_have_confirmed() {
+    check_fallbacks_after_both_confirmations(None);
+}
+
+#[test]
+fn fallback_that_was_answered_before_the_switch_delays_the_confirmation() {
+    check_fallbacks_around_the_switch(None);
+}
+
+#[test]
+fn fallback_from_release_0_4_0_opens_no_session_on_a_confirmed_key() {
+    check_fallbacks_after_both_confirmations(Some(PreviousRelease::Owner));
+    check_fallbacks_around_the_switch(Some(PreviousRelease::Owner));
+}
+
+/// An open bug: `journal/bugs/fallback-after-confirmation.md`.
+#[test]
+#[should_panic(expected = "a session uses the confirmed key")]
+fn fallback_to_release_0_4_0_opens_no_session_on_a_confirmed_key() {
+    check_fallbacks_around_the_switch(Some(PreviousRelease::Peer));
+}
+
+#[test]
+fn owner_of_release_0_4_0_that_has_not_switched_connects_to_a_peer_that_has_confirmed() {
+    let mut network = create_network(1, 0, Some(PreviousRelease::Owner));
+    let [accept, switch, _] = network.generate_key(0);
+    network.apply(1, vec![accept, switch]);
+    network.run_for(millis(100));
+    let report = network.run_echoes(&[(0, 1)], millis(20), seconds(5), |_, _| {});
+    assert!(report.lost_count == 0 && report.max_gap < millis(100), "{report:?}");
 }
 
 #[test]

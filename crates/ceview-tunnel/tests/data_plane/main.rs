@@ -1,15 +1,18 @@
 //! Drives data planes through their public interface, on a simulated network in virtual time.
 
 mod addresses;
+mod dedicated_relays;
 mod fencing;
 mod filter;
 mod floods;
+mod flow_log;
 mod handshakes;
 mod hub;
 mod hub_failover;
 mod initiators;
 mod key_fallback;
 mod keys;
+mod large_fleet;
 mod legacy;
 mod nat;
 mod overload;
@@ -18,6 +21,7 @@ mod relay_failover;
 mod relay_liveness;
 mod relay_load;
 mod relay_trust;
+mod reloads;
 mod restart_notices;
 mod retries;
 mod reused_addresses;

@@ -212,9 +212,7 @@ fn a_hub_whose_socket_overflows_at_its_start_publishes_no_relay() {
     }
 }
 
-/// An open bug: `journal/bugs/site-without-udp.md`.
 #[test]
-#[should_panic(expected = "the first contact exceeds the limit")]
 fn a_node_is_reachable_in_time_after_its_udp_is_limited_to_one_relay() {
     let network = &mut create_network(false, |_| {});
     network.is_blocked = |sent| {
@@ -222,6 +220,7 @@ fn a_node_is_reachable_in_time_after_its_udp_is_limited_to_one_relay() {
         ends.iter().any(|it| it.port() == 10_000 + GATEWAY as u16) && !ends.contains(&RELAY)
     };
     let gap = network.echo_for(seconds(10)).max_gap;
+    println!("gap={gap:?}");
     assert!(gap < seconds(6), "no path: gap={gap:?}");
     assert!(gap < MAX_GAP, "the first contact exceeds the limit: gap={gap:?}");
 }
@@ -323,7 +322,8 @@ fn a_node_without_udp_has_traffic_after_a_start_without_a_controller() {
         network.restart(GATEWAY);
         network[GATEWAY].streams.clear();
         let relays = RELAYS.map(|relay| vec![relay, to_ipv6(relay)]);
-        network.call(GATEWAY, |plane, context| plane.set_initial_relays(context, &relays, true));
+        network
+            .call(GATEWAY, |plane, context| plane.set_initial_relays(context, &relays, &[], true));
         let report = network.run_echoes(&[pair], millis(20), seconds(5), |_, _| {});
         assert!(report.max_gap < MAX_GAP, "pair={pair:?} {report:?}");
     }
@@ -695,9 +695,7 @@ fn a_new_tunnel_reaches_a_site_without_udp_in_time() {
     }
 }
 
-/// An open bug: `journal/bugs/idle-public-node-loses-udp.md`.
 #[test]
-#[should_panic(expected = "the replacement exceeds the limit")]
 fn an_inbound_flow_over_tls_survives_a_smaller_mtu_in_time() {
     let measure_gap = |phase| {
         let network = &mut create_network(true, |network| {
@@ -710,19 +708,78 @@ fn an_inbound_flow_over_tls_survives_a_smaller_mtu_in_time() {
         run_one_way_flow(network, (SERVER, GATEWAY), seconds(10))
     };
     let gap = (0..8).map(measure_gap).max().unwrap();
+    println!("gap={gap:?}");
     assert!(gap < seconds(4), "no replacement: gap={gap:?}");
     assert!(gap < MAX_GAP, "the replacement exceeds the limit: gap={gap:?}");
 }
 
-/// An open bug: `journal/bugs/idle-public-node-loses-udp.md`.
 #[test]
-#[should_panic(expected = "the fallback exceeds the limit")]
 fn a_distant_node_is_reachable_in_time_after_it_loses_udp() {
     let network = &mut create_network(false, |network| network.delay = millis(75));
     block_udp(network);
     let gap = network.echo_for(seconds(10)).max_gap;
     assert!(gap < seconds(4), "no fallback: gap={gap:?}");
     assert!(gap < MAX_GAP, "the fallback exceeds the limit: gap={gap:?}");
+}
+
+#[test]
+fn a_distant_node_falls_back_in_time_whatever_its_role() {
+    let mut gaps = Vec::new();
+    for (has_nat, is_metered) in [(false, false), (false, true), (true, false), (true, true)] {
+        for pair in [(SERVER, GATEWAY), (GATEWAY, SERVER)] {
+            for is_active in [false, true] {
+                let measure_gap = |phase| {
+                    let network = &mut create_network(is_metered, |network| {
+                        network.delay = millis(75);
+                        network[GATEWAY].nat = has_nat.then(|| Nat::new(Symmetric, 1));
+                    });
+                    let duration = seconds(3) + millis(330) * phase;
+                    match is_active {
+                        true => _ = network.run_echoes(&[pair], millis(20), duration, |_, _| {}),
+                        false => network.run_for(duration),
+                    }
+                    block_udp(network);
+                    network.run_echoes(&[pair], millis(20), seconds(6), |_, _| {}).max_gap
+                };
+                let gap = (0..4).map(measure_gap).max().unwrap();
+                println!(
+                    "has_nat={has_nat} is_metered={is_metered} pair={pair:?} is_active={is_active} gap={gap:?}"
+                );
+                gaps.push(gap);
+            }
+        }
+    }
+    assert!(gaps.iter().all(|&gap| gap < MAX_GAP), "gaps={gaps:?}");
+}
+
+#[test]
+fn forged_reports_of_a_keepalive_cause_one_initiation_in_a_round() {
+    let network = &mut create_network(false, |network| network[GATEWAY].is_reachable = false);
+    network.run_echoes(&[(SERVER, GATEWAY)], millis(100), seconds(2), |_, _| {});
+    let (server, report) =
+        (network[SERVER].socket_address, [0x85, 0, 0, 0, GATEWAY as u8, 0, 0, 0]);
+    let datagrams = network.capture_datagrams(|network| {
+        (0..100).for_each(|_| network.inject(RELAYS[1], server, &report));
+        network.run_for(network.delay);
+    });
+    assert_eq!(datagrams.iter().filter(|it| it.bytes.len() == 32 + 148).count(), 1);
+}
+
+#[test]
+fn each_flow_has_its_own_queue_at_the_node_and_at_the_relay() {
+    let network = &mut create_network(false, block_udp);
+    network.echo_for(seconds(1));
+    let server = (get_old_address(SERVER), ECHO_PORT);
+    let mut list_flows = |port| {
+        network.stream_flows.clear();
+        network.send(GATEWAY, &build_udp((get_old_address(GATEWAY), port), server, &[0; 300]));
+        network.run_for(millis(100));
+        let large = network.stream_flows.iter().filter(|&&(size, _)| size > 300);
+        Vec::from_iter(large.map(|&(_, flow)| flow))
+    };
+    let (first, second, first_again) = (list_flows(1), list_flows(2), list_flows(1));
+    assert_eq!((first.len(), &first), (2, &first_again));
+    assert!(first.iter().all(|flow| !second.contains(flow)), "first={first:?} second={second:?}");
 }
 
 /// Linux retransmits at these intervals, in milliseconds, if the round trip is short.

@@ -53,7 +53,7 @@ fn a_node_that_starts_without_a_controller_asks_for_the_relays_and_uses_them() {
     let report = network.run_echoes(&[(0, 1)], millis(20), seconds(3), |network, _| {
         if network[0].data_plane.take_lookup_request() {
             let relays = RELAYS.map(|relay| vec![relay, to_ipv6(relay)]);
-            network.call(0, |plane, context| plane.set_initial_relays(context, &relays, true));
+            network.call(0, |plane, context| plane.set_initial_relays(context, &relays, &[], true));
         }
     });
     assert!(report.lost_count == 0 && report.max_gap < seconds(1), "{report:?}");

@@ -176,14 +176,28 @@ fn connection_whose_initiator_neither_end_can_tell_is_reset_after_a_takeover() {
 }
 
 #[test]
-#[should_panic(expected = "the stream waits for its client")]
-fn subscription_under_a_one_way_rule_continues_after_a_takeover() {
-    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
-    let reply = build_udp(get_server(), get_client(), b"stream");
-    assert_passes(&mut network, 0, &build_udp(get_client(), get_server(), b"subscribe"));
-    assert_passes(&mut network, 1, &reply);
-    take_over_devices(&mut network, &[0]);
-    assert!((0..20).any(|_| does_pass(&mut network, 1, &reply)), "the stream waits for its client");
+fn subscription_under_a_one_way_rule_continues_after_a_takeover_until_its_expiry_or_removal() {
+    for (device, delay, is_removed, expected) in
+        [(0, 1, false, true), (1, 1, false, true), (0, 400, false, false), (0, 1, true, false)]
+    {
+        let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+        let reply = build_udp(get_server(), get_client(), b"stream");
+        assert_passes(&mut network, 0, &build_udp(get_client(), get_server(), b"subscribe"));
+        assert_passes(&mut network, 1, &reply);
+        let (node, exported_at) = (&network[device], network.now);
+        let flows = node.data_plane.export_udp_flows(&node.view, exported_at);
+        for _ in 0..delay {
+            network.run_for(seconds(1));
+            assert_passes(&mut network, 1, &reply);
+        }
+        if is_removed {
+            network[device].view.rules = Default::default();
+        }
+        take_over_devices(&mut network, &[device]);
+        network.call(device, |plane, context| plane.import_udp_flows(context, &flows, exported_at));
+        let label = format!("device={device} delay={delay} is_removed={is_removed}");
+        assert_eq!(does_pass(&mut network, 1, &reply), expected, "{label}");
+    }
 }
 
 /// Makes the writes of the node `index` fail from now on.

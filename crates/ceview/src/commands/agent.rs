@@ -49,12 +49,17 @@ pub struct Arguments {
     has_sparse_heartbeats: bool,
     #[command(flatten)]
     gateway: ceview_agent::GatewayArguments,
+    #[command(flatten)]
+    flow_log: ceview_agent::FlowLogArguments,
     /// Run N independent nodes, named NAME-1 to NAME-N
     #[arg(long = "nodes", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     node_count: Option<u32>,
     /// Worker threads [default: 8, or 1 for each 250 nodes, up to the number of cores]
     #[arg(long = "threads", value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     thread_count: Option<u16>,
+    /// What the standard input is, in a process that a reload has started
+    #[arg(long = "inherit", hide = true)]
+    inherited_socket: Option<ceview_agent::InheritedSocket>,
     #[command(flatten)]
     apps: AppArgs,
 }
@@ -68,11 +73,13 @@ pub fn drop_capabilities(arguments: &Arguments) -> anyhow::Result<()> {
     .context("cannot drop an unused capability")
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+/// After a reload, it can return a command that has to replace this process.
+pub fn run(arguments: Arguments) -> anyhow::Result<Option<std::process::Command>> {
     let node_count = arguments.node_count.unwrap_or(1);
     if node_count > 1 && (!arguments.apps.is_empty() || arguments.listen.port() != 0) {
-        let message =
-            format!("--nodes {node_count} cannot share proxies, forwards or a fixed --listen port");
+        let message = format!(
+            "--nodes {node_count} cannot share proxies, forwards, --metrics or a fixed --listen port"
+        );
         return Err(Failure::usage(message)
             .with_help("run those nodes in agents of their own")
             .into());
@@ -88,7 +95,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         data_directory: arguments.data_directory,
         apps: arguments.apps,
         gateway: arguments.gateway,
+        flow_log: arguments.flow_log,
         thread_count: arguments.thread_count.map(usize::from),
+        inherited_socket: arguments.inherited_socket,
     })
 }
 

@@ -7,11 +7,13 @@ use ceview_api::{
 };
 
 use crate::commands::key::Selection;
-use crate::operator::change_text::{format_state, render_detail};
+use crate::operator::change_text::{format_state, join_sections, render_detail};
 use crate::operator::format::{format_count, format_relative, format_table};
 use crate::operator::old_addresses_text::render_old_address_uses;
+use crate::operator::stage_text::fetch_remaining_impact;
 use crate::operator::submit::{
-    DryRunArguments, RetirementArguments, SubmitArguments, submit_action, submit_change,
+    DryRunArguments, RetirementArguments, StepArguments, SubmitArguments, submit_action,
+    submit_change,
 };
 use crate::operator::wait::{Milestone, wait_and_print, wait_for_abort_and_print};
 use crate::options::{GlobalOptions, parse_keyword};
@@ -49,7 +51,7 @@ pub enum Arguments {
         #[arg(long, value_parser = ceview_api::parse_duration, value_name = "DURATION")]
         wait_timeout: Option<Duration>,
     },
-    /// Drop a queued rule change, undo an unfinished renumber or adoption, or stop a rotation
+    /// Drop a queued rule change, undo a staged or unconfirmed one or an unfinished renumber or adoption, or stop a rotation
     Abort {
         id: u64,
         #[command(flatten)]
@@ -61,21 +63,27 @@ pub enum Arguments {
         #[command(flatten)]
         submit: SubmitArguments,
     },
-    /// Switch nodes in a renumber or an adoption with --staged; --node also overrides that node's listeners
+    /// Keep a rule change that --revert-after would undo
+    Confirm {
+        id: u64,
+        #[command(flatten)]
+        submit: SubmitArguments,
+    },
+    /// Switch nodes in a renumber, an adoption or a rule change with --staged; --node also overrides that node's listeners
     Advance {
         id: u64,
         #[command(flatten)]
         selection: Selection,
         #[command(flatten)]
-        submit: SubmitArguments,
+        step: StepArguments,
     },
-    /// Move nodes of a renumber back to their old addresses, or of an adoption to the old mesh; --node also overrides that node's listeners
+    /// Move nodes of a renumber back to their old addresses, of an adoption to the old mesh, or of a staged rule change to the old rules; --node also overrides that node's listeners
     Revert {
         id: u64,
         #[command(flatten)]
         selection: Selection,
         #[command(flatten)]
-        submit: SubmitArguments,
+        step: StepArguments,
     },
     /// Let a renumber with --staged or --manual-retire retire its old addresses, or an adoption the old mesh
     ApproveRetire {
@@ -111,7 +119,14 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         }
         Arguments::Show { id, limit } => options.run_with_client(async |client| {
             let limit = limit.unwrap_or(if options.json { ceview_api::MAX_PAGE_SIZE } else { 20 });
-            print_result(options.json, &client.get_change(id, limit).await?, render_detail)
+            let detail = client.get_change(id, limit).await?;
+            let impact = match options.json {
+                true => None,
+                false => fetch_remaining_impact(client, &detail.change).await,
+            };
+            print_result(options.json, &detail, |detail| {
+                join_sections([render_detail(detail), impact.unwrap_or_default()])
+            })
         }),
         Arguments::Wait { id, until, wait_timeout } => options.run_with_client(async |client| {
             let change = client.get_change(id, 0).await?.change;
@@ -130,12 +145,19 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         Arguments::Start { id, submit } => {
             submit_change(options, &Operation::StartChange(id), submit)
         }
-        Arguments::Advance { id, selection, submit } => {
-            submit_change(options, &Operation::AdvanceRenumber(id, selection.into()), submit)
+        Arguments::Confirm { id, submit } => {
+            submit_change(options, &Operation::ConfirmChange(id), submit)
         }
-        Arguments::Revert { id, selection, submit } => {
-            submit_change(options, &Operation::RevertRenumber(id, selection.into()), submit)
-        }
+        Arguments::Advance { id, selection, step } => submit_change(
+            options,
+            &Operation::AdvanceRenumber(id, selection.into()),
+            step.into_submit(),
+        ),
+        Arguments::Revert { id, selection, step } => submit_change(
+            options,
+            &Operation::RevertRenumber(id, selection.into()),
+            step.into_submit(),
+        ),
         Arguments::ApproveRetire { id, retirement } => {
             submit_change(options, &Operation::ApproveRetire(id), retirement.into_submit())
         }

@@ -20,7 +20,7 @@ use self::status::refresh_config;
 use crate::exit::Failure;
 use crate::operator::output_file::validate_output_path;
 use crate::options::GlobalOptions;
-use crate::output::print_result;
+use crate::output::{note, print_result};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -68,6 +68,8 @@ enum Command {
     FinalizeUpgrade(upgrade::FinalizeArguments),
     /// Update the controllers' addresses and trust anchors in the operator's configuration file
     RefreshConfig,
+    /// Print the PEM certificate with which curl, Prometheus or a browser verifies each controller's host
+    TrustAnchor,
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
@@ -103,6 +105,17 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
         Command::RetireCa => administer(options, async |client| {
             client.retire_previous_authorities().await?;
             Ok("only the current authority is trusted".into())
+        }),
+        Command::TrustAnchor => options.run_with_client(async |client| {
+            let authority = client.get_authority().await?;
+            let anchor = authority.trust_anchor.clone().ok_or_else(|| {
+                Failure::failed("the controller that answered runs an earlier release")
+                    .with_help("upgrade every controller first")
+            })?;
+            print_result(options.json, &authority, |_| {
+                note(&format!("the trust anchor permits {}", authority.hosts.join(", ")));
+                anchor.clone()
+            })
         }),
         Command::RefreshConfig => options.run_with_client(async |client| {
             let config = refresh_config(client, options).await?;

@@ -1,16 +1,30 @@
 //! `ceview events` and `ceview audit`.
 
-use ceview_api::{Client, Event};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use ceview_api::{AuditQuery, Client, Event};
 
 use crate::operator::format::{format_list, format_table, format_timestamp};
 use crate::options::GlobalOptions;
 use crate::output::{escape_lines, print_result, try_print_bytes, warn};
 
+const DEFAULT_AUDIT_LIMIT: usize = 50;
+
 #[derive(clap::Args)]
 pub struct AuditArguments {
-    /// How many of the newest entries to print
-    #[arg(long, default_value_t = 50)]
-    limit: usize,
+    /// How many of the newest entries to print [default: 50, or all that match a filter]
+    #[arg(long)]
+    limit: Option<usize>,
+    /// Only entries since a duration ago, such as 90d, or since a UTC date or time, such as
+    /// 2027-01-31 or 2027-01-31T08:00:00Z
+    #[arg(long = "since", value_name = "TIME", value_parser = parse_since)]
+    since_unix_ms: Option<u64>,
+    /// Only the requests of the operator token with this name
+    #[arg(long, value_name = "NAME")]
+    actor: Option<String>,
+    /// Only entries whose text has this node name as a whole word
+    #[arg(long, value_name = "NAME")]
+    node: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -23,9 +37,30 @@ pub struct Arguments {
     follow: bool,
 }
 
+fn parse_since(text: &str) -> Result<u64, String> {
+    let time = match ceview_api::duration::parse_duration(text) {
+        Ok(age) => SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH),
+        Err(_) => humantime::parse_rfc3339_weak(text)
+            .or_else(|_| humantime::parse_rfc3339_weak(&format!("{text}T00:00:00")))
+            .map_err(|_| "expected a duration such as 90d, or a UTC date or time such as 2027-01-31 or 2027-01-31T08:00:00Z")?,
+    };
+    Ok(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+}
+
 pub fn run_audit(arguments: AuditArguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let AuditArguments { limit, since_unix_ms, actor, node } = arguments;
+    let has_filter = since_unix_ms.is_some() || actor.is_some() || node.is_some();
+    let limit = limit.unwrap_or(if has_filter { usize::MAX } else { DEFAULT_AUDIT_LIMIT });
+    let query = AuditQuery { since_unix_ms, actor, node };
     let mut entries =
-        options.run_with_client(async |client| Ok(client.list_audit(arguments.limit).await?))?;
+        options.run_with_client(async |client| Ok(client.search_audit(&query, limit).await?))?;
+    let is_match = |it: &Event| {
+        query.matches_entry(it.unix_ms, it.actor.as_deref().unwrap_or_default(), &it.message)
+    };
+    anyhow::ensure!(
+        entries.iter().all(is_match),
+        "the controller ignored --since, --actor or --node, which need release 0.5.0"
+    );
     entries.reverse();
     let to_row = |entry: &Event| {
         [

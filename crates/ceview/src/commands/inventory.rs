@@ -16,7 +16,7 @@ use crate::output::print_result;
 pub enum Arguments {
     /// Reserve names, addresses and tags, which nodes get when they enroll under those names
     Import {
-        /// The columns name, address, tags and user, and for devices via with lan_address or wireguard_key; or - for standard input
+        /// The columns name, address, tags, user and site, and for devices via with lan_address or wireguard_key; or - for standard input
         #[arg(value_name = "CSV")]
         file: PathBuf,
         /// Read the file of another mesh instead of CSV
@@ -63,19 +63,22 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
                               target_address,
                               tags,
                               user,
+                              site,
                               queued,
                               export_digest,
                               device,
                               ..
                           }| {
                 // Like `policy get`, so that applying both undoes no queued change.
-                let (tags, user) = queued.map_or((tags, user), |it| (it.tags, it.user));
+                let (tags, user, site) =
+                    queued.map_or((tags, user, site), |it| (it.tags, it.user, it.site));
                 let client = device.as_ref().and_then(|device| device.wireguard.as_ref());
                 InventoryRow {
                     name,
                     address: target_address.or(addresses.first().copied()),
                     tags: Some(tags),
                     user,
+                    site,
                     export_digest,
                     lan_address: device.as_ref().and_then(|device| device.lan_address),
                     wireguard_key: client.map(|client| client.key.clone()),
@@ -90,34 +93,28 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
     }
 }
 
+/// Omits the columns of sites and of devices if no row has any.
 fn format_inventory(rows: &[InventoryRow]) -> String {
-    let to_cells = |row: &InventoryRow| {
-        let address = row.address.map(|address| address.to_string()).unwrap_or_default();
-        let [user, digest] =
-            [&row.user, &row.export_digest].map(|it| it.clone().unwrap_or_default());
-        [row.name.clone(), address, row.tags.as_deref().unwrap_or_default().join(" "), user, digest]
-    };
-    if rows.iter().all(|row| row.via.is_none()) {
-        let headings = ["name", "address", "tags", "user", "export_digest"];
-        return write_table(headings, rows.iter().map(to_cells));
-    }
-    let to_device_cells = |row: &InventoryRow| {
-        let [name, address, tags, user, digest] = to_cells(row);
-        let lan_address = row.lan_address.map(|address| address.to_string()).unwrap_or_default();
-        let [via, key, new_key] = [&row.via, &row.wireguard_key, &row.new_wireguard_key]
-            .map(|it| it.clone().unwrap_or_default());
-        [name, address, tags, user, digest, via, lan_address, key, new_key]
-    };
-    let headings = [
-        "name",
-        "address",
-        "tags",
-        "user",
-        "export_digest",
-        "via",
-        "lan_address",
-        "wireguard_key",
-        "new_wireguard_key",
+    type Column = (&'static str, fn(&InventoryRow) -> Option<String>);
+    let mut columns: Vec<Column> = vec![
+        ("name", |row| Some(row.name.clone())),
+        ("address", |row| row.address.map(|address| address.to_string())),
+        ("tags", |row| row.tags.as_ref().map(|tags| tags.join(" "))),
+        ("user", |row| row.user.clone()),
+        ("export_digest", |row| row.export_digest.clone()),
     ];
-    write_table(headings, rows.iter().map(to_device_cells))
+    if rows.iter().any(|row| row.site.is_some()) {
+        columns.insert(4, ("site", |row| row.site.clone()));
+    }
+    if rows.iter().any(|row| row.via.is_some()) {
+        columns.extend::<[Column; 4]>([
+            ("via", |row| row.via.clone()),
+            ("lan_address", |row| row.lan_address.map(|address| address.to_string())),
+            ("wireguard_key", |row| row.wireguard_key.clone()),
+            ("new_wireguard_key", |row| row.new_wireguard_key.clone()),
+        ]);
+    }
+    let to_cells =
+        |row| Vec::from_iter(columns.iter().map(|(_, read)| read(row).unwrap_or_default()));
+    write_table(columns.iter().map(|&(heading, _)| heading), rows.iter().map(to_cells))
 }

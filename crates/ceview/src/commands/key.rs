@@ -27,6 +27,9 @@ pub struct Selection {
     /// The nodes with this tag
     #[arg(long)]
     tag: Option<String>,
+    /// The nodes of this site
+    #[arg(long)]
+    site: Option<String>,
     /// One node
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
@@ -34,7 +37,8 @@ pub struct Selection {
 
 impl From<Selection> for NodeSelection {
     fn from(selection: Selection) -> Self {
-        selection.tag.map(Self::Tag).or(selection.node.map(Self::Node)).unwrap_or(Self::All)
+        let group = selection.tag.map(Self::Tag).or(selection.site.map(Self::Site));
+        group.or(selection.node.map(Self::Node)).unwrap_or(Self::All)
     }
 }
 

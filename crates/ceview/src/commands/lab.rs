@@ -5,9 +5,11 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
-use ceview_checker::Report;
-use ceview_lab::{ClusterOptions, DetachedLab, Plan, PlanOptions, RunOptions, Scenario};
+use anyhow::{Context, Result, bail};
+use ceview_lab::{
+    ClusterOptions, DetachedLab, Plan, PlanOptions, RunOptions, RunReport, Scenario, Verdict,
+};
+use futures::{Stream, StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::Failure;
@@ -113,10 +115,10 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
     match arguments.command {
         Command::Up { dir, controllers, nodes } => {
             let lab = block_on(async {
-                let interrupt = listen_for_interrupt()?;
+                let interrupt = listen_for_interrupts()?.into_future();
                 tokio::select! {
                     result = DetachedLab::start(&dir, controllers, nodes) => result,
-                    () = interrupt => anyhow::bail!("interrupted"),
+                    _ = interrupt => bail!("interrupted"),
                 }
             })?;
             note(&format!("{controllers} controllers and {nodes} nodes are up"));
@@ -207,12 +209,8 @@ pub fn run_and_report(
             .into(),
     };
     let result = block_on(async {
-        let interrupt = listen_for_interrupt()?;
-        let note_interrupt = async {
-            interrupt.await;
-            is_interrupted = true;
-        };
-        ceview_lab::run_plan(plan, build_options(directory.clone()), Box::pin(note_interrupt)).await
+        let interrupts = listen_for_interrupts()?.inspect(|()| is_interrupted = true);
+        ceview_lab::run_plan(plan, build_options(directory.clone()), Box::pin(interrupts)).await
     });
     let result = result.and_then(|report| {
         report.map_or(Ok(()), |report| publish_report(&report, report_path, global))
@@ -224,13 +222,17 @@ pub fn run_and_report(
     result
 }
 
-fn publish_report(report: &Report, path: Option<&Path>, global: &GlobalOptions) -> Result<()> {
+fn publish_report(report: &RunReport, path: Option<&Path>, global: &GlobalOptions) -> Result<()> {
     if let Some(path) = path {
         write_report(path, &serde_json::to_vec_pretty(report)?)?;
     }
-    print_result(global.json, report, |report| {
-        let mut text =
-            format!("\n{:<44} {:>10.1}\n", "controller_max_rss_mb", report.controller_max_rss_mb);
+    print_result(global.json, report, |RunReport { verdict, phases }| {
+        let mut text = String::from_iter(phases.iter().map(|it| it.format_times() + "\n"));
+        let Verdict::Checked(report) = verdict else {
+            return text + "\nverdict: FAIL before the history was checked";
+        };
+        text +=
+            &format!("\n{:<44} {:>10.1}\n", "controller_max_rss_mb", report.controller_max_rss_mb);
         let clock_error =
             Some(("clock_error_ms", report.clock_error_ms)).filter(|(_, error)| *error > 0.0);
         let measurements = report.measurements.iter().map(|(name, value)| (name.as_str(), *value));
@@ -241,12 +243,11 @@ fn publish_report(report: &Report, path: Option<&Path>, global: &GlobalOptions) 
         );
         format!("{text}\n{report}")
     })?;
-    anyhow::ensure!(
-        report.violation_count == 0,
-        "the run has {} violations",
-        report.violation_count
-    );
-    Ok(())
+    match &report.verdict {
+        Verdict::Checked(report) if report.violation_count == 0 => Ok(()),
+        Verdict::Checked(report) => bail!("the run has {} violations", report.violation_count),
+        Verdict::Unchecked { error, .. } => bail!("{error}"),
+    }
 }
 
 fn write_report(path: &Path, bytes: &[u8]) -> Result<()> {
@@ -254,16 +255,12 @@ fn write_report(path: &Path, bytes: &[u8]) -> Result<()> {
         .with_context(|| format!("cannot write the report {}", path.display()))
 }
 
-/// Returns a future that completes on Ctrl-C or SIGTERM.
-fn listen_for_interrupt() -> Result<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
+/// Returns a stream with an item for each Ctrl-C or SIGTERM.
+fn listen_for_interrupts() -> Result<impl Stream<Item = ()> + Unpin> {
+    let listen = |kind| {
+        signal(kind).map(|mut signal| stream::poll_fn(move |context| signal.poll_recv(context)))
+    };
+    Ok(stream::select(listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?))
 }
 
 fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {

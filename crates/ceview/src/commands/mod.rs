@@ -1,5 +1,6 @@
 //! One module for each subcommand, with its `Arguments` and a synchronous `run`.
 
+pub mod access;
 pub mod adopt;
 pub mod agent;
 pub mod change;
@@ -19,8 +20,14 @@ pub mod overview;
 pub mod ping;
 pub mod policy;
 pub mod range;
+#[cfg(feature = "operator")]
+pub mod relay;
+pub mod reload;
 pub mod renumber;
 pub mod settings;
+pub mod site;
 pub mod status;
 #[cfg(feature = "operator")]
 pub mod token;
+#[cfg(feature = "operator")]
+pub mod trace;

@@ -30,6 +30,9 @@ pub enum Arguments {
         /// Only nodes with this tag
         #[arg(long)]
         tag: Option<String>,
+        /// Only nodes of this site; "" for those without one
+        #[arg(long)]
+        site: Option<String>,
         /// live, offline, cut_off, reserved or revoked
         #[arg(long, value_parser = parse_keyword::<NodeState>)]
         state: Option<NodeState>,
@@ -39,12 +42,18 @@ pub enum Arguments {
         /// Only nodes that report an error
         #[arg(long)]
         failing: bool,
-        /// Only nodes with this text in their name, tags, user or address; an exact match comes first
+        /// Only devices and WireGuard clients
+        #[arg(long)]
+        devices: bool,
+        /// Only nodes with this text in their name, tags, user, site or address; an exact match comes first
         #[arg(long, value_name = "TEXT")]
         search: Option<String>,
         /// Only nodes that are connected through this proxy
         #[arg(long, value_name = "NAME")]
         proxy: Option<String>,
+        /// Only nodes whose agent has such a version: 0.4.0, 0.4, '<0.5' or '>=0.4.1, <0.6'
+        #[arg(long, value_name = "REQUIREMENT")]
+        version: Option<String>,
     },
     /// Show a node's state, lease, keys and peers
     Show {
@@ -52,7 +61,7 @@ pub enum Arguments {
         #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
         name: String,
     },
-    /// Change a node's tags or user, as a rule change
+    /// Change a node's tags, user or site, as a rule change
     Tag {
         name: String,
         #[command(flatten)]
@@ -111,6 +120,9 @@ pub struct TagEdit {
     /// The new owner, which rules see while the node has no tags; "" for none
     #[arg(long)]
     user: Option<String>,
+    /// The new site; "" for none
+    #[arg(long)]
+    site: Option<String>,
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
@@ -118,16 +130,19 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         Arguments::Add(arguments) => add::add_node(options, arguments),
         Arguments::SetKey(arguments) => client_config::set_key(options, arguments),
         Arguments::Config(arguments) => client_config::export_config(options, arguments),
-        Arguments::List { tag, state, lag, failing, search, proxy } => {
+        Arguments::List { tag, site, state, lag, failing, devices, search, proxy, version } => {
             options.run_with_client(async |client| {
                 let nodes = client
                     .list_nodes(&NodeFilter {
                         tag,
+                        site,
                         state,
                         min_lag: lag,
                         failing: failing.then_some(true),
+                        device: devices.then_some(true),
                         search,
                         proxy,
+                        version,
                     })
                     .await?;
                 print_result(options.json, &nodes, |nodes| render_list(nodes))
@@ -138,9 +153,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             print_result(options.json, &client.get_node(&name, limit).await?, render_detail)
         }),
         Arguments::Tag { name, edit, change } => {
-            let TagEdit { tags, set, add, remove, clear, user } = edit;
+            let TagEdit { tags, set, add, remove, clear, user, site } = edit;
             let set = Some([tags, set].concat()).filter(|tags| clear || !tags.is_empty());
-            let request = TagRequest { set, add, remove, user, options: change.to_options() };
+            let request = TagRequest { set, add, remove, user, site, options: change.to_options() };
             submit_change(options, &Operation::TagNode(name, request), change.into_submit(false))
         }
         Arguments::ConfirmDown { selection, submit } => {
@@ -165,11 +180,17 @@ fn render_list(nodes: &[Node]) -> String {
             } else {
                 node.state.to_string()
             },
-            format_list(&node.addresses),
+            format_list(&node.addresses)
+                + &node.former_address.map(|it| format!(" (was {it})")).unwrap_or_default(),
             node.generation.to_string(),
             node.lag.to_string(),
             format_list(&node.agent_version),
-            format_list(node.tags.iter().chain(&node.user)),
+            format_list(
+                node.tags
+                    .iter()
+                    .chain(&node.user)
+                    .chain(&node.site.as_ref().map(|it| format!("site:{it}"))),
+            ),
         ]
     };
     format_table(
@@ -204,6 +225,7 @@ fn render_detail(detail: &NodeDetail) -> String {
         ("addresses", Some(format_list(&node.addresses))),
         ("tags", Some(format_list(&node.tags))),
         ("user", node.user.clone()),
+        ("site", node.site.clone()),
         ("device", node.device.as_ref().map(add::describe_link)),
         (
             "client key",
@@ -239,6 +261,10 @@ fn render_detail(detail: &NodeDetail) -> String {
                 Some(id) => format!("{}, unless it answers change {id}", format_time(it)),
                 None => format!("{}, unless it renews", format_time(it)),
             }),
+        ),
+        (
+            "ephemeral",
+            detail.is_ephemeral.then(|| "it is removed when it stops or its lease ends".into()),
         ),
         ("enrolled with", detail.token_id.as_ref().map(|id| format!("token {id}"))),
         ("public keys", Some(format_list(&node.public_keys))),

@@ -40,10 +40,10 @@ pub enum Arguments {
     Apply {
         /// The HuJSON policy, or - for standard input
         file: PathBuf,
-        /// Also give nodes the tags and users in this CSV, in the same generation
+        /// Also give nodes the tags, users and sites in this CSV, in the same generation
         #[arg(long, value_name = "CSV")]
         inventory: Option<PathBuf>,
-        /// Apply the file even if it undoes what other operators have changed since its base, or its base is of another part
+        /// Apply the file even if it undoes what other operators have changed since its base
         #[arg(long)]
         force: bool,
         /// Submit only what the file changes since its base, and write the merged policy back to it
@@ -108,6 +108,9 @@ pub enum Arguments {
         /// The newer rule change [default: the newest]
         #[arg(long, value_name = "ID")]
         to: Option<u64>,
+        /// Exit with status 4 if the texts or the flows differ
+        #[arg(long)]
+        exit_code: bool,
         #[command(flatten)]
         part: PartArgument,
     },
@@ -181,25 +184,13 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
                 print_result(options.json, &client.explain_flow(&query).await?, render_explanation)
             })
         }
-        Arguments::Diff { file: Some(file), .. } => {
-            let preview = preview_text(options, &file, read_policy(&file)?)?;
-            let (text_diff, flows) =
-                (preview.text_diff.unwrap_or_default(), preview.flows.unwrap_or_default());
-            let value = json!({ "text_diff": text_diff, "flows": flows });
-            print_result(options.json, &value, |_| {
-                render_diff("saved", &file.to_string_lossy(), &text_diff, &flows)
-            })
+        Arguments::Diff { file, from, to, exit_code, .. } => {
+            let is_different = match file {
+                Some(file) => print_file_diff(options, &file)?,
+                None => print_version_diff(options, DiffQuery { from, to })?,
+            };
+            if exit_code && is_different { Err(Failure::different().into()) } else { Ok(()) }
         }
-        Arguments::Diff { file: None, from, to, .. } => options.run_with_client(async |client| {
-            print_result(
-                options.json,
-                &client.diff_policies(DiffQuery { from, to }).await?,
-                |diff| {
-                    let [from, to] = [diff.from, diff.to].map(|id| format!("change {id}"));
-                    render_diff(&from, &to, &diff.text_diff, &diff.flows)
-                },
-            )
-        }),
         Arguments::Usage { unused, .. } => options.run_with_client(async |client| {
             let mut usage = client.get_policy_usage().await?;
             usage.rules.retain(|rule| !unused || rule.is_unused());
@@ -210,6 +201,33 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             print_result(options.json, &versions, |versions| render_history(versions))
         }),
     }
+}
+
+/// Returns whether `file` differs from the newest saved policy.
+fn print_file_diff(options: &GlobalOptions, file: &Path) -> anyhow::Result<bool> {
+    let preview = preview_text(options, file, read_policy(file)?)?;
+    let (text_diff, flows) =
+        (preview.text_diff.unwrap_or_default(), preview.flows.unwrap_or_default());
+    let value = json!({ "text_diff": text_diff, "flows": flows });
+    print_result(options.json, &value, |_| {
+        render_diff("saved", &file.to_string_lossy(), &text_diff, &flows)
+    })?;
+    Ok(has_differences(&text_diff, &flows))
+}
+
+/// Returns whether the two versions differ.
+fn print_version_diff(options: &GlobalOptions, query: DiffQuery) -> anyhow::Result<bool> {
+    let diff = options.run_with_client(async |client| Ok(client.diff_policies(query).await?))?;
+    print_result(options.json, &diff, |diff| {
+        let [from, to] = [diff.from, diff.to].map(|id| format!("change {id}"));
+        render_diff(&from, &to, &diff.text_diff, &diff.flows)
+    })?;
+    Ok(has_differences(&diff.text_diff, &diff.flows))
+}
+
+/// A retag changes flows and no text.
+fn has_differences(text_diff: &str, flows: &FlowDiff) -> bool {
+    !text_diff.is_empty() || flows.opened_count + flows.closed_count > 0 || flows.is_incomplete
 }
 
 fn print_policy(options: &GlobalOptions, id: Option<u64>) -> anyhow::Result<()> {
@@ -234,7 +252,9 @@ fn print_policy(options: &GlobalOptions, id: Option<u64>) -> anyhow::Result<()> 
         }
         Ok(policy)
     })?;
-    if let Some(state @ (PolicyState::Queued | PolicyState::Aborted)) = policy.state {
+    if policy.version.as_ref().is_some_and(is_staged) {
+        warn(&format!("change {} is staged or unconfirmed, and can still be undone", policy.id));
+    } else if let Some(state @ (PolicyState::Queued | PolicyState::Aborted)) = policy.state {
         warn(&format!("change {} is {state}, and not in force", policy.id));
     }
     if !options.json && !std::io::stdout().is_terminal() {
@@ -297,18 +317,21 @@ fn check_policy(
     })
 }
 
-fn render_explanation(explanation: &Explanation) -> String {
-    let Explanation { is_allowed, source, destination, service, rules, notes } = explanation;
+pub fn render_explanation(explanation: &Explanation) -> String {
+    let Explanation { is_allowed, source, destination, service, rules, grants, notes } =
+        explanation;
     let (verdict, reason) = match (is_allowed, rules.is_empty()) {
-        (true, _) if rules.len() > 1 => ("allowed", "by each of these rules:"),
+        (true, _) if rules.len() + grants.len() > 1 => ("allowed", "by each of these rules:"),
         (true, _) => ("allowed", "by this rule:"),
         (false, true) => ("denied", "because no rule leads from one node to the other"),
         (false, false) => ("denied", "because the rules between these nodes allow only:"),
     };
-    let rules = format_columns(rules.iter().map(|rule| {
+    let grants = grants.iter().map(super::access::describe_as_rule);
+    let rules = rules.iter().map(|rule| {
         let part = rule.part.as_ref().map(|name| format!("part {name}, ")).unwrap_or_default();
         [format!("{part}line {}", rule.line), rule.text.clone()]
-    }));
+    });
+    let rules = format_columns(rules.chain(grants));
     let notes: String = notes.iter().flat_map(|note| ["note: ", note, "\n"]).collect();
     format!("{verdict}: {source} -> {destination} {service}, {reason}\n{}{notes}", indent(&rules))
 }
@@ -321,11 +344,15 @@ fn render_diff(from: &str, to: &str, text_diff: &str, flows: &FlowDiff) -> Strin
     join_sections([text, render_flow_diff(flows)])
 }
 
+fn is_staged(version: &PolicyVersion) -> bool {
+    version.change.as_ref().is_some_and(|change| change.stage.is_some())
+}
+
 fn render_history(versions: &[PolicyVersion]) -> String {
     let to_row = |version: &PolicyVersion| {
         [
             version.id.to_string(),
-            version.state.to_string(),
+            if is_staged(version) { "staged".into() } else { version.state.to_string() },
             format_time(version.saved_unix_ms),
             version.actor.clone(),
             version.description.clone(),

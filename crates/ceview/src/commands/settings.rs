@@ -19,7 +19,7 @@ pub enum Arguments {
 Examples:
   ceview settings set offline_deadline=48h drain=5s
   ceview settings set offline_deadline_by_tag.tag:gateway=72h    # =none removes the entry
-  ceview settings set offline_start_tags=tag:scanner,tag:server
+  ceview settings set offline_start_sites=north,south            # ='*' for every site
   ceview settings set key_lifetime=90d                           # =none turns it off")]
     Set {
         #[arg(value_name = "NAME=VALUE", required = true, value_parser = parse_assignment)]
@@ -44,8 +44,10 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         Arguments::Get { name } => {
             let settings =
                 options.run_with_client(async |client| Ok(client.get_settings().await?))?;
-            let settings: Map<String, Value> =
+            let mut settings: Map<String, Value> =
                 serde_json::from_value(serde_json::to_value(settings)?)?;
+            // The API omits it while it is empty.
+            settings.entry("offline_start_sites").or_insert(Value::Array(Vec::new()));
             let Some(name) = name else {
                 let rows = settings.iter().map(|(name, value)| [name.clone(), format_value(value)]);
                 return print_result(options.json, &settings, |_| format_columns(rows));
@@ -71,11 +73,10 @@ fn build_patch(assignments: &[(String, String)]) -> Result<Value, Failure> {
         let (name, key) =
             path.split_once('.').map_or((&**path, None), |(name, key)| (name, Some(key)));
         let name = normalize_name(name);
+        let is_list = name.ends_with("_tags") || name.ends_with("_sites");
         let value = match text.as_str() {
-            "none" if name.ends_with("_tags") => Value::Array(Vec::new()),
-            _ if name.ends_with("_tags") => {
-                text.split([',', ' ']).filter(|tag| !tag.is_empty()).collect()
-            }
+            "none" if is_list => Value::Array(Vec::new()),
+            _ if is_list => text.split([',', ' ']).filter(|tag| !tag.is_empty()).collect(),
             "none" => Value::Null,
             _ => serde_json::from_str(text).unwrap_or_else(|_| text.as_str().into()),
         };

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use ceview_agent::local::{REQUEST_TIMEOUT, Request, send_request_with_timeout};
-use ceview_agent::{GatewayState, PeerReport, RelayReport, StatusReport};
+use ceview_agent::{FlowLogReport, GatewayState, PeerReport, RelayReport, StatusReport};
 
 use crate::operator::format::{
     format_count, format_fields, format_list, format_ms, format_omitted, format_quantity,
@@ -56,7 +56,8 @@ fn format_summary(reports: &[StatusReport]) -> String {
 
 fn format_report(report: &StatusReport) -> String {
     let generation = format!("{} ({} on disk)", report.generation, report.persisted_generation);
-    let lease = report.lease_remaining_ms.map(|ms| format!("expires in {}", format_ms(ms)));
+    let suffix = if report.can_start_offline { "; can start offline" } else { "" };
+    let lease = report.lease_remaining_ms.map(|ms| format!("expires in {}{suffix}", format_ms(ms)));
     let drops = report.drops.iter().map(|(reason, count)| format!("{reason}={count}"));
     let traffic = format!(
         "{} bytes over {}",
@@ -85,6 +86,7 @@ fn format_report(report: &StatusReport) -> String {
         ("failing", report.network_error.as_deref().map(String::from)),
         ("addresses", Some(format_list(&report.addresses))),
         ("tags", Some(format_list(&report.tags))),
+        ("site", report.site.as_deref().map(String::from)),
         ("public keys", Some(format_list(&report.public_keys))),
         ("generation", Some(generation)),
         ("lease", lease.or(Some("none".into()))),
@@ -98,6 +100,7 @@ fn format_report(report: &StatusReport) -> String {
         ("rules", Some(report.rule_count.to_string())),
         ("peers", Some(format!("{} ({} with a session)", report.peers.len(), report.tunnel_count))),
         ("drops", Some(format_list(drops))),
+        ("flow log", report.flow_log.as_ref().map(format_flow_log)),
     ]);
     let fields = fields + &report.gateway.as_ref().map(format_gateway).unwrap_or_default();
     if report.peers.is_empty() {
@@ -106,6 +109,19 @@ fn format_report(report: &StatusReport) -> String {
     let rows = report.peers.iter().take(MAX_SHOWN_PEER_COUNT).map(format_peer);
     let table = format_table(["PEER", "ADDRESSES", "ENDPOINT", "STATE"], rows);
     format!("{fields}\n{table}{}", format_omitted(MAX_SHOWN_PEER_COUNT, report.peers.len() as u64))
+}
+
+fn format_flow_log(report: &FlowLogReport) -> String {
+    let mut text = format!(
+        "{} delivered, {} and {} lost",
+        format_quantity(report.delivered_record_count, "record"),
+        format_quantity(report.lost_record_count, "record"),
+        format_quantity(report.lost_packet_count, "packet"),
+    );
+    for (action, error) in [("deliver", &report.delivery_error), ("store", &report.spool_error)] {
+        text.extend(error.as_ref().map(|error| format!("; cannot {action}: {error}")));
+    }
+    text
 }
 
 fn format_gateway(gateway: &GatewayState) -> String {

@@ -38,6 +38,9 @@ pub struct CreateArguments {
     /// The owner of those nodes
     #[arg(long)]
     user: Option<String>,
+    /// The site of those nodes; without it, an imported name keeps its site
+    #[arg(long, conflicts_with_all = ["replace", "operator"])]
+    site: Option<String>,
     /// Enroll any number of nodes
     #[arg(long)]
     reusable: bool,
@@ -47,6 +50,12 @@ pub struct CreateArguments {
     /// Also enroll names that were not imported, although imported rows have these tags
     #[arg(long, conflicts_with_all = ["replace", "operator"])]
     allow_other_names: bool,
+    /// Remove each node when it stops, or when it has been offline for its lease
+    #[arg(long, conflicts_with_all = ["replace", "operator"])]
+    ephemeral: bool,
+    /// How long such a node forwards without a controller, and can delay a change [default: 2m]
+    #[arg(long, value_name = "DURATION", requires = "ephemeral", value_parser = ceview_api::parse_duration)]
+    ephemeral_lease: Option<Duration>,
     /// A duration, or never [default: 30d to enroll, never for an operator]
     #[arg(long, value_name = "DURATION", value_parser = parse_lifetime)]
     expires: Option<Lifetime>,
@@ -59,7 +68,7 @@ pub struct CreateArguments {
     /// Allow the operator only reads and dry runs
     #[arg(long, requires = "operator", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace"])]
     read_only: bool,
-    /// Allow the operator only these changes: policy, policy:PART, nodes, enroll, renumber or keys
+    /// Allow the operator only these actions: policy, policy:PART, nodes, enroll, renumber, keys or diagnose
     #[arg(long = "scope", value_name = "SCOPE", value_delimiter = ',', num_args = 1.., value_parser = parse_scope)]
     #[arg(requires = "operator", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace", "read_only"])]
     scopes: Option<Vec<Scope>>,
@@ -125,6 +134,7 @@ fn create_token(options: &GlobalOptions, arguments: CreateArguments) -> anyhow::
     let CreateArguments {
         tags,
         user,
+        site,
         reusable,
         uses,
         expires,
@@ -134,6 +144,8 @@ fn create_token(options: &GlobalOptions, arguments: CreateArguments) -> anyhow::
         write_config,
         scopes,
         allow_other_names,
+        ephemeral,
+        ephemeral_lease,
     } = arguments;
     write_config.as_deref().map(validate_config_path).transpose()?;
     let scope = match (operator, replace) {
@@ -148,9 +160,16 @@ fn create_token(options: &GlobalOptions, arguments: CreateArguments) -> anyhow::
             TokenScope::Operator { name, read_only, scopes: scopes.map(|_| kinds), policy_parts }
         }
         (None, Some(name)) => TokenScope::Replace { name },
-        (None, None) => {
-            TokenScope::Enroll { tags, user, reusable, remaining_uses: uses, allow_other_names }
-        }
+        (None, None) => TokenScope::Enroll {
+            tags,
+            user,
+            site,
+            reusable,
+            remaining_uses: uses,
+            allow_other_names,
+            ephemeral,
+            ephemeral_lease,
+        },
     };
     let Lifetime(lifetime) = expires.unwrap_or(Lifetime(scope.get_default_lifetime()));
     let (config, created) = options.run_with_client(async |client| {
@@ -193,13 +212,15 @@ fn format_expiry(token: &Token) -> String {
 
 fn describe_scope(scope: &TokenScope) -> String {
     match scope {
-        TokenScope::Enroll { tags, user, remaining_uses, .. } => {
+        TokenScope::Enroll { tags, user, site, remaining_uses, ephemeral, .. } => {
+            let noun = if *ephemeral { "ephemeral node" } else { "node" };
             let nodes = remaining_uses
-                .map_or("any number of nodes".into(), |it| format_quantity(it.into(), "node"));
+                .map_or(format!("any number of {noun}s"), |it| format_quantity(it.into(), noun));
             let attributes: Vec<_> = tags.iter().chain(user).map(String::as_str).collect();
             let attributes =
                 if attributes.is_empty() { "untagged".into() } else { attributes.join(" ") };
-            format!("enrolls {nodes} as {attributes}")
+            let site = site.as_ref().map(|site| format!(" in site {site}")).unwrap_or_default();
+            format!("enrolls {nodes} as {attributes}{site}")
         }
         TokenScope::Replace { name } => format!("replaces {name}"),
         TokenScope::Operator { name, scopes: Some(scopes), policy_parts, .. } => {

@@ -16,8 +16,11 @@ const MAX_LAGGING_NAME_COUNT: usize = 5;
 
 pub fn format_state(change: &Change) -> String {
     match change.state {
+        _ if change.is_aborting && change.is_provisional => "aborting (provisional)".into(),
         _ if change.is_aborting => "aborting".into(),
         _ if change.skipped_by.is_some() => "skipped".into(),
+        _ if change.stage.is_some_and(|it| it.awaits_confirmation) => "unconfirmed".into(),
+        _ if change.stage.is_some() => "staged".into(),
         ChangeState::Enforced if change.held_node_count > 0 => "staged".into(),
         _ if change.is_provisional => "provisional".into(),
         state => state.to_string(),
@@ -42,10 +45,17 @@ fn format_latency(change: &Change, unix_ms: Option<u64>) -> Option<String> {
     unix_ms.map(|unix_ms| format_ms(unix_ms.saturating_sub(change.saved_unix_ms)))
 }
 
+/// Omits the time and the audience of `change`, which are those of its first step.
+pub fn render_step_headline(change: &Change) -> String {
+    let progress =
+        change.stage.map(|it| format!(" ({})", super::stage_text::describe_progress(it)));
+    let (id, state) = (change.id, format_state(change));
+    format!("change {id} {state}: {}{}", change.description, progress.unwrap_or_default())
+}
+
 pub fn render_headline(change: &Change) -> String {
-    // The time and the audience of an adoption are those of its first step, not of the latest one.
-    if change.kind == ceview_api::ChangeKind::Adoption {
-        return format!("change {} {}: {}", change.id, format_state(change), change.description);
+    if change.kind == ceview_api::ChangeKind::Adoption || change.stage.is_some() {
+        return render_step_headline(change);
     }
     let reached_at =
         change.ended_unix_ms.or(change.enforced_unix_ms).filter(|_| !change.is_aborting);
@@ -76,7 +86,17 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
         ("generation", change.generation.map(|generation| generation.to_string())),
         ("affects", change.generation.map(|_| format_quantity(change.audience_count, "node"))),
         ("not switched", is_staged.then(|| format_quantity(change.held_node_count, "node"))),
-        ("enforced", after_saving(change.enforced_unix_ms).filter(|_| !is_staged)),
+        (
+            "undone",
+            change
+                .stage
+                .and_then(|it| it.revert_unix_ms)
+                .map(|it| format_time(it) + ", unless confirmed"),
+        ),
+        (
+            "enforced",
+            after_saving(change.enforced_unix_ms).filter(|_| !is_staged && change.stage.is_none()),
+        ),
         ("ended", after_saving(change.ended_unix_ms)),
         ("deadline", change.deadline_unix_ms.map(format_time)),
     ]);
@@ -256,6 +276,9 @@ pub fn render_stragglers(heading: &str, stragglers: &Stragglers) -> String {
         [node.name.clone(), node.awaited.clone(), since, until, cut_off, state]
     };
     let end = match until_unix_ms {
+        UNKNOWN_END_UNIX_MS if stragglers.nodes.iter().any(|it| it.awaited == "client_key") => {
+            "each WireGuard client has loaded a new file".into()
+        }
         UNKNOWN_END_UNIX_MS => "each has resynced or is confirmed down".into(),
         _ => format!("{} at the latest", format_time(until_unix_ms)),
     };

@@ -75,7 +75,9 @@ pub fn read_inventory_rows(path: &Path) -> anyhow::Result<Vec<InventoryRow>> {
     read_inventory_file(path).map(convert_rows)
 }
 
-fn convert_rows(Inventory { rows, has_user_column, .. }: Inventory) -> Vec<InventoryRow> {
+fn convert_rows(
+    Inventory { rows, has_user_column, has_site_column, .. }: Inventory,
+) -> Vec<InventoryRow> {
     let to_row =
         |ceview_policy::InventoryRow { identity, address, export_digest, device }| InventoryRow {
             name: identity.name.into(),
@@ -83,6 +85,7 @@ fn convert_rows(Inventory { rows, has_user_column, .. }: Inventory) -> Vec<Inven
             export_digest,
             tags: Some(identity.tags.into_iter().map(String::from).collect()),
             user: has_user_column.then(|| identity.user.unwrap_or_default().into()),
+            site: has_site_column.then(|| identity.site.unwrap_or_default().into()),
             lan_address: match device {
                 Some((_, ceview_model::DeviceLink::Lan(address), _)) => Some(address),
                 _ => None,

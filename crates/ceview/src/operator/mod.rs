@@ -11,6 +11,7 @@ pub mod old_addresses_text;
 pub mod output_file;
 pub mod policy_cache;
 pub mod preview_text;
+pub mod stage_text;
 pub mod submit;
 pub mod usage_text;
 pub mod wait;

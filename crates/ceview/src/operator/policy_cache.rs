@@ -13,7 +13,6 @@ use std::path::{Path, PathBuf};
 use ceview_api::{Client, Config, KnownPolicy};
 use serde::{Deserialize, Serialize};
 
-use crate::exit::Failure;
 use crate::options::GlobalOptions;
 
 const FORMAT_VERSION: u32 = 1;
@@ -86,31 +85,11 @@ impl PolicyCache {
         Self { part: part.map_or(self.part, str::to_ascii_lowercase), ..self }
     }
 
-    /// Returns the part and the change ID of the base of `file`.
-    fn find_base(&self, file: &Path) -> Option<(&str, u64)> {
-        let key = to_cache_key(file)?;
-        let part = self.content.base_parts.get(&key).map_or(MAIN_PART, String::as_str);
-        Some((part, *self.content.base_ids.get(&key)?))
-    }
-
     /// Returns `None` if `file` has no base in the command's part.
     pub fn find_base_id(&self, file: &Path) -> Option<u64> {
-        self.find_base(file).filter(|(part, _)| *part == self.part).map(|(_, id)| id)
-    }
-
-    /// Fails if the base of `file` belongs to another part than the command's.
-    pub fn check_base_part(&self, file: &Path) -> Result<(), Failure> {
-        match self.find_base(file) {
-            Some((part, id)) if part != self.part => Err(Failure::failed(format!(
-                "the base of {file:?} is change {id} of part {part}, not of part {}",
-                self.part
-            ))
-            .with_help(format!(
-                "give --part {part}, or --force to apply the file to part {}",
-                self.part
-            ))),
-            _ => Ok(()),
-        }
+        let key = to_cache_key(file)?;
+        let part = self.content.base_parts.get(&key).map_or(MAIN_PART, String::as_str);
+        self.content.base_ids.get(&key).copied().filter(|_| part == self.part)
     }
 
     pub fn find_text(&self, id: u64) -> Option<&str> {

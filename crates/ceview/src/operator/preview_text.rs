@@ -104,7 +104,12 @@ fn render_flow_changes(heading: &str, changes: &[FlowChange], total_count: u64) 
     let to_row = |change: &FlowChange| {
         [
             format!("{} ({})", change.source, format_count(change.source_count)),
-            format!("{} ({})", change.destination, format_count(change.destination_count)),
+            format!(
+                "{} ({}){}",
+                change.destination,
+                format_count(change.destination_count),
+                if change.is_same_site { " in the same site" } else { "" }
+            ),
             format_list(&change.services),
             format_count(change.pair_count),
         ]

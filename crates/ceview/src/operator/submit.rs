@@ -8,7 +8,7 @@ use ceview_api::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::change_text::{join_sections, render_headline, render_stragglers};
+use super::change_text::{join_sections, render_headline, render_step_headline, render_stragglers};
 use super::confirmation::{ask_confirmation, is_interactive};
 use super::merged_file::{MergedFile, update_merged_file};
 use super::old_addresses_text::render_old_address_uses;
@@ -17,7 +17,7 @@ use super::preview_text::render_preview;
 use super::usage_text::render_impact;
 use super::wait::{
     Milestone, note_queue_cause, wait_and_print, wait_for_advance_and_print, wait_for_milestone,
-    wait_for_unchanged_and_print, warn_of_remaining_access,
+    wait_for_step_and_print, wait_for_unchanged_and_print, warn_of_remaining_access,
 };
 use crate::options::GlobalOptions;
 use crate::output::{note, print_result, warn};
@@ -88,10 +88,31 @@ pub struct RuleChangeArguments {
     /// On a terminal, do not ask before ending connections that are in use, holding the queue, or restoring tags
     #[arg(long, short)]
     yes: bool,
+    /// Keep the old rules in force, and count the connections that the new ones would end; `change advance` switches destinations
+    #[arg(long)]
+    staged: bool,
+    /// Undo the change this long after its start, unless `change confirm` comes first
+    #[arg(long, value_parser = ceview_api::parse_duration, value_name = "DURATION")]
+    revert_after: Option<Duration>,
     #[command(flatten)]
     deadline: DeadlineArguments,
     #[command(flatten)]
     submit: SubmitArguments,
+}
+
+#[derive(clap::Args)]
+pub struct StepArguments {
+    /// In a rule change, refuse if the step ends more connections than this, open now or used in the last 24 h
+    #[arg(long, value_name = "COUNT")]
+    max_ended: Option<u64>,
+    #[command(flatten)]
+    submit: SubmitArguments,
+}
+
+impl StepArguments {
+    pub fn into_submit(self) -> SubmitArguments {
+        SubmitArguments { guards: Guards::new(false, self.max_ended, true), ..self.submit }
+    }
 }
 
 #[derive(clap::Args)]
@@ -121,7 +142,7 @@ impl RetirementArguments {
 
 impl RuleChangeArguments {
     pub fn into_submit(self, is_forced: bool) -> SubmitArguments {
-        let guards = Guards::new(is_forced, self.max_ended, self.yes);
+        let guards = Guards::new(is_forced, self.max_ended, self.yes || self.staged);
         SubmitArguments { guards: Guards { max_opened: self.max_opened, ..guards }, ..self.submit }
     }
 
@@ -131,6 +152,8 @@ impl RuleChangeArguments {
             overlap: self.overlap,
             no_overlap: self.no_overlap,
             deadline: self.deadline.deadline,
+            staged: self.staged,
+            revert_after: self.revert_after,
         }
     }
 }
@@ -146,9 +169,6 @@ pub fn submit_change(
             arguments.guards;
         let file = arguments.policy_file.as_deref();
         let cache = file.and_then(|_| PolicyCache::load(options, client)).zip(file);
-        if !force && let Some((cache, file)) = &cache {
-            cache.check_base_part(file)?;
-        }
         let last_read = cache.as_ref().and_then(|(cache, file)| cache.find_base_id(file));
         let message = arguments.message;
         let query = WriteQuery {
@@ -178,18 +198,28 @@ pub fn submit_change(
             let (milestone, timeout) = (arguments.wait, arguments.wait_timeout);
             return wait_for_unchanged_and_print(options, client, change, milestone, timeout).await;
         }
+        let is_step = matches!(
+            operation,
+            Operation::AdvanceRenumber(..)
+                | Operation::RevertRenumber(..)
+                | Operation::ConfirmChange(_)
+        );
         if arguments.wait == Milestone::Saved {
             note_queue_cause(client, &change).await;
-            return print_result(options.json, &change, render_headline);
+            let render = if is_step { render_step_headline } else { render_headline };
+            return print_result(options.json, &change, render);
         }
-        if matches!(operation, Operation::AdvanceRenumber(..) | Operation::RevertRenumber(..))
-            && arguments.wait == Milestone::Enforced
-        {
+        if is_step && change.kind == ceview_api::ChangeKind::Policy {
+            let (milestone, timeout) = (arguments.wait, arguments.wait_timeout);
+            return wait_for_step_and_print(options, client, change, milestone, timeout).await;
+        }
+        if is_step && arguments.wait == Milestone::Enforced {
             return wait_for_advance_and_print(options, client, change, arguments.wait_timeout)
                 .await;
         }
-        let is_later_step = change.kind == ceview_api::ChangeKind::Adoption
-            && !matches!(operation, Operation::Adopt(_));
+        let is_later_step = is_step
+            || change.kind == ceview_api::ChangeKind::Adoption
+                && !matches!(operation, Operation::Adopt(_));
         if !is_later_step && !matches!(operation, Operation::StartChange(_)) {
             note_saved(&change);
         }

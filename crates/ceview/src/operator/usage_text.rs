@@ -126,5 +126,8 @@ fn render_gaps(unheard: &NodeNames, partial: &NodeNames, period: &str) -> String
         }
     };
     render(unheard, "did not report, and connections between such nodes are missing")
-        + &render(partial, &format!("reported less than {period}, as after a restart"))
+        + &render(
+            partial,
+            &format!("reported less than {period}, as after an enrollment or a restore"),
+        )
 }

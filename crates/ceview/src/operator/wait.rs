@@ -15,7 +15,8 @@ use tokio::time::sleep;
 
 use super::change_text::{
     describe_skip, format_state, render_headline, render_lagging_nodes, render_old_keys,
-    render_open_flows, render_queue_cause, render_steps, split_open_flows, summarize_wait,
+    render_open_flows, render_queue_cause, render_step_headline, render_steps, split_open_flows,
+    summarize_wait,
 };
 use super::format::format_quantity;
 use crate::exit::Failure;
@@ -86,17 +87,37 @@ pub async fn wait_and_print(
     let is_unexpected_end = match latest.state {
         ChangeState::Aborted => !matches!(milestone, Milestone::Aborted | Milestone::Saved),
         ChangeState::Complete => milestone == Milestone::Aborted,
-        _ => false,
+        // The `enforced` time of such a rule change is that of its abort.
+        _ => {
+            latest.is_aborting
+                && (latest.kind, milestone) == (ChangeKind::Policy, Milestone::Enforced)
+        }
     };
-    anyhow::ensure!(!is_unexpected_end, "change {id} ended as {}, not {milestone}", latest.state);
-    if matches!(latest.kind, ChangeKind::Renumber | ChangeKind::Adoption)
-        && latest.state == ChangeState::Enforced
+    anyhow::ensure!(
+        !is_unexpected_end,
+        "change {id} ended as {}, not {milestone}",
+        if latest.is_aborting { ChangeState::Aborted } else { latest.state }
+    );
+    note_operator_hold(client, &latest).await;
+    if !options.json
+        && let Some(text) = super::stage_text::fetch_remaining_impact(client, &latest).await
+    {
+        note(text.trim_end());
+    }
+    Ok(())
+}
+
+/// Says what the operator has to do before `change` goes on, if anything.
+async fn note_operator_hold(client: &Client, change: &Change) {
+    let id = change.id;
+    change.stage.inspect(|&stage| note(&super::stage_text::describe_next_step(id, stage)));
+    if matches!(change.kind, ChangeKind::Renumber | ChangeKind::Adoption)
+        && change.state == ChangeState::Enforced
         && let Ok(ChangeDetail { hold: Some(hold), .. }) = client.get_change(id, 0).await
         && matches!(hold.kind, HoldKind::Stage | HoldKind::Listeners)
     {
         note(&format!("waiting: {} (`ceview change show {id}`)", hold.message));
     }
-    Ok(())
 }
 
 /// What a rule change prints if it only repeats `change`.
@@ -185,7 +206,7 @@ async fn wait_for_lagging_nodes(client: &Client, id: u64) -> Result<Change, Clie
 pub async fn warn_of_remaining_access(client: &Client, change: &Change) -> Result<(), Failure> {
     let &Change { id, kind, state, .. } = change;
     let claims_success = match kind {
-        ChangeKind::Policy | ChangeKind::Revocation => {
+        ChangeKind::Policy | ChangeKind::Revocation | ChangeKind::Access => {
             matches!(state, ChangeState::Enforced | ChangeState::Complete)
         }
         ChangeKind::KeyRotation => state == ChangeState::Complete,
@@ -231,8 +252,8 @@ pub async fn wait_for_milestone(
 ) -> Result<(), Failure> {
     // A rule change can be complete before a live node has applied it.
     let lacks_enforcement = |change: &Change| {
-        (milestone, change.kind, change.state)
-            == (Milestone::Enforced, ChangeKind::Policy, ChangeState::Complete)
+        (milestone, change.kind) == (Milestone::Enforced, ChangeKind::Policy)
+            && matches!(change.state, ChangeState::Enforced | ChangeState::Complete)
             && change.enforced_unix_ms.is_none()
     };
     let (id, state) = (change.id, milestone.to_state());
@@ -311,7 +332,39 @@ pub async fn wait_for_abort_and_print(
     };
     let result = wait_with_progress(client, &mut change, wait, timeout).await;
     print_result(options.json, &change, render_headline)?;
-    Ok(result?)
+    Ok(result.and(warn_of_remaining_access(client, &change).await)?)
+}
+
+/// Waits for an advance, a revert or the confirmation of the rule change `change`.
+pub async fn wait_for_step_and_print(
+    options: &GlobalOptions,
+    client: &Client,
+    mut change: Change,
+    milestone: Milestone,
+    timeout: Option<Duration>,
+) -> anyhow::Result<()> {
+    let (id, step) = (change.id, change.clone());
+    let wait = async {
+        let mut latest = match milestone {
+            Milestone::Enforced => client.wait_for_step(&step).await?,
+            _ => client.wait_for_change(id, milestone.to_state()).await?,
+        };
+        if (milestone, latest.enforced_unix_ms) == (Milestone::Enforced, None) {
+            latest = wait_for_enforcement(client, id).await?;
+        }
+        Ok(latest)
+    };
+    let result = wait_with_progress(client, &mut change, wait, timeout).await;
+    print_result(options.json, &change, render_step_headline)?;
+    result.and(warn_of_remaining_access(client, &change).await)?;
+    let is_aborted = change.is_aborting || change.state == ChangeState::Aborted;
+    anyhow::ensure!(
+        is_aborted == (milestone == Milestone::Aborted),
+        "change {id} is {}",
+        format_state(&change)
+    );
+    note_operator_hold(client, &change).await;
+    Ok(())
 }
 
 /// Waits until the live nodes that an advance or revert of the renumber `change` selected have moved.
@@ -322,11 +375,13 @@ pub async fn wait_for_advance_and_print(
     timeout: Option<Duration>,
 ) -> anyhow::Result<()> {
     let wait = client.wait_for_live_nodes(change.id);
-    if let Err(failure) = wait_with_progress(client, &mut change, wait, timeout).await {
-        print_result(options.json, &change, render_headline)?;
-        return Err(failure.into());
-    }
-    wait_and_print(options, client, change, Milestone::Enforced, None).await
+    let result = wait_with_progress(client, &mut change, wait, timeout).await;
+    print_result(options.json, &change, render_step_headline)?;
+    result?;
+    let id = change.id;
+    anyhow::ensure!(change.state != ChangeState::Aborted, "change {id} ended as aborted");
+    note_operator_hold(client, &change).await;
+    Ok(())
 }
 
 /// Runs `wait`, and keeps `latest` up to date.

@@ -392,6 +392,12 @@ fn start_with_lagging_voter(
     cluster.wait_until_healthy();
     cluster.run("controller transfer-leader 1");
     cluster.create(2, "join");
+    // The armed link would stop this entry too, and the promotion behind it.
+    wait_until("the leader has announced controller 3 to the nodes", || {
+        let token: ceview_proto::EnrollmentToken =
+            cluster.run("token create --tag tag:truck").trim().parse().unwrap();
+        (token.controllers.len() == 3).then_some(())
+    });
     cluster.save_policy(&[1], 1);
     cluster.edit_config(2, edit_third_config);
     is_armed.store(true, Ordering::SeqCst);

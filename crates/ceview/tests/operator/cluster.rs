@@ -65,6 +65,14 @@ pub fn render_policy(grants: &[(&str, &str, &str)]) -> String {
     format!("{{\n  \"grants\": [\n{}  ],\n}}\n", grants.iter().map(render).collect::<String>())
 }
 
+/// Like [`render_policy`], for `part`.
+pub fn render_part(part: &str, grants: &[(&str, &str, &str)]) -> String {
+    match part {
+        "main" => render_policy(grants),
+        _ => render_policy(grants).replacen('{', &format!("{{\"part\": \"{part}\","), 1),
+    }
+}
+
 pub struct Cluster {
     agents: RefCell<BTreeMap<String, Agent>>,
     controllers: support::Cluster,
@@ -163,7 +171,7 @@ impl Cluster {
         // A file's base belongs to one part, so each part has its own file.
         let part = options.split_whitespace().skip_while(|word| *word != "--part").nth(1);
         let file = format!("{}.hujson", part.unwrap_or("policy"));
-        self.write_file(&file, render_policy(grants));
+        self.write_file(&file, render_part(part.unwrap_or("main"), grants));
         self.get_json(&format!("policy apply {file} {options}"))
     }
 

@@ -269,3 +269,25 @@ fn apply_is_refused_if_the_history_has_forgotten_what_followed_the_last_read() {
     download_policy(&cluster, "");
     cluster.apply_grants(&[], "");
 }
+
+#[test]
+fn diff_with_exit_code_tells_a_difference_from_a_failure() {
+    let cluster = Cluster::start_with_inventory();
+    let get_status = |arguments: &str| cluster.run(&format!("policy diff {arguments}")).status;
+    cluster.apply_grants(&[("tag:scanner", "tag:server", "tcp:443")], "");
+    let text = cluster.run_expecting_success("policy get");
+    cluster.write_file("comment.hujson", format!("// A comment.\n{text}"));
+    cluster.write_file("invalid.hujson", "{");
+    for (arguments, expected_status) in [
+        ("policy.hujson --exit-code", 0),
+        ("comment.hujson --exit-code", 4),
+        ("comment.hujson --exit-code --json", 4),
+        ("comment.hujson", 0),
+        ("invalid.hujson --exit-code", 1),
+        ("--from 1 --to 1 --exit-code", 0),
+    ] {
+        assert_eq!(get_status(arguments), expected_status, "arguments={arguments:?}");
+    }
+    cluster.run_expecting_success("node tag server other");
+    assert_eq!(get_status("--exit-code"), 4, "a retag closes flows");
+}

@@ -43,6 +43,16 @@ impl Site {
         Self { agents, streams, cluster }
     }
 
+    /// Restarts an agent without its stored usage record.
+    fn restart_without_record(&mut self, index: usize) {
+        let agent = &mut self.agents[index];
+        agent.kill();
+        let path = agent.data_directory.join(["scanner.usage", "server.usage"][index]);
+        std::fs::remove_file(path).unwrap();
+        agent.restart();
+        agent.wait_until_forwarding();
+    }
+
     fn preview_grants(&self, grants: &[(&str, &str, &str)]) -> Value {
         self.cluster.write_file("policy.hujson", render_policy(grants));
         self.query_nodes("policy apply policy.hujson --dry-run", "/impact")
@@ -241,18 +251,38 @@ fn uses_outlive_a_replacement_a_retag_and_a_removal_of_their_node() {
 }
 
 #[test]
-fn restart_of_one_end_closes_its_connections_and_of_both_makes_the_impact_unknown() {
+fn uses_outlive_a_restart_of_both_ends() {
     let mut site = Site::start(1, ["", ""]);
     // A record that starts within 10 s of the enrollment counts as whole.
     std::thread::sleep(std::time::Duration::from_secs(12));
-    site.agents[1].restart();
-    site.agents[1].wait_until_forwarding();
+    // One end stops cleanly and the other is killed. Neither keeps its table of flows, as in a reboot.
+    send_signal(site.agents[0].get_pid(), Signal::TERM);
+    site.agents[0].wait_for_exit();
+    for (agent, name) in site.agents.iter_mut().zip(["scanner.flows", "server.flows"]) {
+        agent.kill();
+        std::fs::remove_file(agent.data_directory.join(name)).unwrap();
+        agent.restart();
+        agent.wait_until_forwarding();
+    }
+    let impact = site.preview_grants(&[]);
+    assert_eq!(
+        ["open_count", "recent_count", "unknown_pair_count"].map(|it| &impact[it]),
+        [0, 2, 0]
+    );
+    site.cluster.apply_grants(&GRANTS[..2], "--max-ended 0 --dry-run");
+}
+
+#[test]
+fn restart_of_one_end_closes_its_connections_and_two_lost_records_make_the_impact_unknown() {
+    let mut site = Site::start(1, ["", ""]);
+    // A record that starts within 10 s of the enrollment counts as whole.
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    site.restart_without_record(1);
     wait_until("both connections count as earlier uses", || {
         let impact = site.preview_grants(&[]);
         ["open_count", "recent_count", "unknown_pair_count"].map(|it| &impact[it]) == [0, 2, 0]
     });
-    site.agents[0].restart();
-    site.agents[0].wait_until_forwarding();
+    site.restart_without_record(0);
     let impact = site.preview_grants(&[]);
     assert_eq!([&impact["open_count"], &impact["unknown_pair_count"]], [0, 1], "{impact}");
     site.cluster.refuse("policy apply policy.hujson --max-ended 100", 1, "neither end reported");
@@ -265,8 +295,7 @@ fn a_stopped_node_and_a_restarted_or_replaced_peer_make_the_impact_unknown() {
     std::thread::sleep(std::time::Duration::from_secs(12));
     send_signal(site.agents[0].get_pid(), Signal::TERM);
     site.agents[0].wait_for_exit();
-    site.agents[1].restart();
-    site.agents[1].wait_until_forwarding();
+    site.restart_without_record(1);
     assert_eq!(site.count_unknown_pairs(), 1);
 
     site.cluster.run_expecting_success("settings set prepeer_small_group_size=0");
@@ -284,8 +313,7 @@ fn a_dropped_peering_without_a_report_makes_the_impact_unknown() {
     site.cluster.apply_grants(&[], "--wait complete");
     std::thread::sleep(std::time::Duration::from_secs(12));
     site.cluster.apply_grants(&GRANTS, "--wait complete");
-    site.agents[1].restart();
-    site.agents[1].wait_until_forwarding();
+    site.restart_without_record(1);
     assert_eq!(site.preview_grants(&[])["recent_count"], 2, "the metered end was not asked");
     site.agents[0].kill();
     assert_eq!(site.count_unknown_pairs(), 1, "the former peers are not unknown");

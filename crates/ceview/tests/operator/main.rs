@@ -1,8 +1,11 @@
 //! Runs the operator's commands and the HTTP API against real controllers and agents.
 
+mod access;
+mod audit;
 mod cluster;
 mod credentials;
 mod edits;
+mod ephemeral_nodes;
 mod failover;
 mod history;
 mod http;
@@ -11,6 +14,10 @@ mod nodes;
 mod parts;
 mod policy;
 mod refusals;
+mod stages;
 #[path = "../support/mod.rs"]
 mod support;
+mod trace;
+#[path = "../trace_support/mod.rs"]
+mod trace_support;
 mod transitions;

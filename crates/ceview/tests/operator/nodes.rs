@@ -22,6 +22,16 @@ fn imported_nodes_enroll_with_their_addresses_and_tags() {
     assert_eq!(list_names(&cluster, "--state reserved"), json!(["server"]));
     assert_eq!(list_names(&cluster, "--tag scanner"), json!(["scanner"]));
     assert_eq!(list_names(&cluster, "--search ADA@"), json!(["laptop"]));
+    let version = env!("CARGO_PKG_VERSION");
+    let (minor_version, _) = version.rsplit_once('.').unwrap();
+    for requirement in [version, minor_version, ">0.4,<99", &format!("v{version}")] {
+        let names = list_names(&cluster, &format!("--version {requirement}"));
+        assert_eq!(names, json!(["laptop", "scanner"]), "requirement={requirement}");
+    }
+    for requirement in ["0.4.0", "0.1.0", "<0.5"] {
+        assert_eq!(list_names(&cluster, &format!("--version {requirement}")), json!([]));
+    }
+    cluster.refuse("node list --version old", 1, "invalid version=\"old\"");
     assert_contains(&cluster.run_expecting_success("overview"), &["2 live, 1 reserved"]);
 
     let export = cluster.run_expecting_success("inventory export");
@@ -80,7 +90,7 @@ fn every_setting_can_be_set_read_and_audited() {
     let cluster = Cluster::start(1);
     let assignments = "drain=3s grace=11s key_lifetime=90d offline_deadline=2h offline_start_tags=tag:a,tag:b \
         overlap=false peering_idle_timeout=7h prepeer_large_group_size=9 prepeer_small_group_size=8 \
-        proxy_tags=tag:c replica_timeout=12s step_timeout=4s";
+        offline_start_sites=north,south proxy_tags=tag:c replica_timeout=12s step_timeout=4s";
     cluster.run_expecting_success(&format!(
         "settings set {assignments} offline_deadline_by_tag.tag:a=3h"
     ));
@@ -91,7 +101,7 @@ fn every_setting_can_be_set_read_and_audited() {
             "name={name}"
         );
     }
-    assert_eq!(cluster.get_json("settings get").as_object().unwrap().len(), 13);
+    assert_eq!(cluster.get_json("settings get").as_object().unwrap().len(), 14);
     cluster.run_expecting_success("settings set key-lifetime=none offline_deadline_by_tag.a=none");
     assert_eq!(
         cluster.get_json("audit --limit 1")[0]["message"],

@@ -5,7 +5,7 @@ use std::process::Child;
 
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, assert_contains, render_policy, run_command};
+use crate::cluster::{Cluster, assert_contains, render_part, render_policy, run_command};
 
 const SSH: (&str, &str, &str) = ("tag:scanner", "tag:server", "tcp:22");
 const SQL: (&str, &str, &str) = ("tag:app", "tag:db", "tcp:5432");
@@ -47,7 +47,7 @@ fn a_part_has_its_own_text_history_and_rollback() {
     assert_eq!(cluster.get_json("policy diff --part site")["from"], first);
     assert_eq!(
         cluster.run_expecting_success(&format!("policy get {first}")),
-        render_policy(&[SSH])
+        render_part("site", &[SSH])
     );
 
     cluster.refuse(&format!("policy rollback {first}"), 1, "belongs to part site, not main");
@@ -55,7 +55,7 @@ fn a_part_has_its_own_text_history_and_rollback() {
         .run_expecting_success(&format!("policy rollback {first} --part site --config site.toml"));
     for (name, grants) in [("site", &[SSH][..]), ("data", &[SQL]), ("main", &[])] {
         let text = cluster.run_expecting_success(&format!("policy get --part {name}"));
-        assert_eq!(text, render_policy(grants));
+        assert_eq!(text, render_part(name, grants));
     }
     // `main` has the same rule, so its removal from the part closes nothing.
     cluster.apply_grants(&[SSH], "");
@@ -69,8 +69,8 @@ fn a_part_has_its_own_text_history_and_rollback() {
 fn a_token_for_a_part_changes_nothing_else() {
     let cluster = Cluster::start_with_inventory();
     create_parts(&cluster);
-    cluster.write_file("ssh.hujson", render_policy(&[SSH]));
-    cluster.write_file("sql.hujson", render_policy(&[SQL]));
+    cluster.write_file("ssh.hujson", render_part("site", &[SSH]));
+    cluster.write_file("sql.hujson", render_part("site", &[SQL]));
     cluster.write_file(
         "tests.hujson",
         r#"{"tests": [{"src": "tag:scanner", "deny": ["tag:server:22"]}]}"#,
@@ -153,12 +153,12 @@ fn an_edit_is_merged_with_later_changes_of_its_own_part() {
     let base = apply_part(&cluster, "site", &[SSH], "complete")["id"].clone();
     apply_part(&cluster, "site", &[SSH, web], "complete");
     apply_part(&cluster, "data", &[SQL], "complete");
-    cluster.write_file("edit.hujson", render_policy(&[mail, SSH]));
+    cluster.write_file("edit.hujson", render_part("site", &[mail, SSH]));
     cluster.run_expecting_success(&format!(
         "policy apply edit.hujson --merge --base {base} --part site --config site.toml"
     ));
     let text = cluster.run_expecting_success("policy get --part site");
-    assert_eq!(text, render_policy(&[mail, SSH, web]));
+    assert_eq!(text, render_part("site", &[mail, SSH, web]));
     assert_eq!(cluster.run_expecting_success("policy get"), render_policy(&[]));
 }
 
@@ -169,31 +169,26 @@ fn spawn_download(cluster: &Cluster, options: &str, file: &str) -> Child {
 }
 
 #[test]
-fn a_file_whose_base_is_of_another_part_is_refused_without_force() {
+fn a_file_is_applied_only_to_the_part_that_it_declares() {
     let cluster = Cluster::start_with_inventory();
     create_parts(&cluster);
-    cluster.apply_grants(&[SSH], "--part site");
-    let id = cluster.apply_grants(&[SQL], "--part data")["id"].to_string();
-    let download = |options: &str| {
-        assert!(spawn_download(&cluster, options, "copy").wait().unwrap().success());
-    };
-    let message = format!("is change {id} of part data, not of part");
-    for (target, source) in [("main", "--part DATA"), ("site", "--part data"), ("main", &id)] {
-        download(&format!("--part {target}"));
-        download(source);
-        for options in ["", "--merge", "--merge --base 1", "--dry-run"] {
+    let main_id = cluster.apply_grants(&[SSH], "")["id"].clone();
+    cluster.apply_grants(&[SQL], "--part data");
+    // The part `site` still has its initial text. Another configuration reads each file.
+    for (source, target) in [("data", "main"), ("site", "main"), ("data", "site"), ("main", "site")]
+    {
+        let options = format!("--part {source} --config data.toml");
+        assert!(spawn_download(&cluster, &options, "copy").wait().unwrap().success());
+        for options in ["", "--force", "--dry-run"] {
             let line = format!("policy apply copy --part {target} {options}");
-            cluster.refuse(&line, 1, &format!("{message} {target}"));
+            cluster.refuse(&line, 1, &format!("belongs to part {source}, not to part {target}"));
         }
     }
-    cluster.refuse("policy apply copy", 1, "give --part data, or --force");
-    cluster.refuse("policy apply copy --merge --force", 2, "no recorded base");
-    cluster.run_expecting_success("policy apply copy --part data --merge");
-    assert_eq!(cluster.run_expecting_success("policy get"), render_policy(&[]));
-
-    cluster.run_expecting_success("policy apply copy --force");
-    assert_eq!(cluster.run_expecting_success("policy get"), render_policy(&[SQL]));
-    cluster.refuse("policy apply copy --part data", 1, "of part main, not of part data");
+    cluster.write_file("copy", render_part("DATA", &[]));
+    cluster.refuse("policy apply copy", 1, "give --part data");
+    cluster.refuse(&format!("policy apply copy --merge --base {main_id}"), 1, "give --part data");
+    cluster.run_expecting_success("policy apply copy --part data");
+    assert_eq!(cluster.run_expecting_success("policy get"), render_policy(&[SSH]));
 }
 
 #[test]

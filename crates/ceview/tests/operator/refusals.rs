@@ -15,7 +15,10 @@ use crate::http::HttpClient;
 fn build_body(template: &str) -> Value {
     let selection = json!({ "node": "missing" });
     match template.strip_prefix("/v1/").unwrap() {
-        "authority/retire"
+        "access/{id}/revoke"
+        | "authority/retire"
+        | "changes/{id}/confirm"
+        | "nodes/{name}/doctor"
         | "changes/{id}/abort"
         | "changes/{id}/start"
         | "changes/{id}/approve-cut-off"
@@ -26,9 +29,13 @@ fn build_body(template: &str) -> Value {
         | "nodes/{name}/remove"
         | "nodes/{name}/revoke"
         | "parts/{name}/remove"
+        | "relays/{name}/remove"
         | "tokens/{id}/revoke"
         | "adoption"
         | "upgrade/finalize" => json!({}),
+        "access" => json!({
+            "source": "missing", "destination": "missing", "services": ["22"], "duration": "1h"
+        }),
         "authority/rotate" => json!({ "replaces": "missing" }),
         "changes/{id}/advance" | "changes/{id}/revert" => selection,
         "changes/{id}/deadline" => json!({ "deadline": "1h" }),
@@ -51,9 +58,11 @@ fn build_body(template: &str) -> Value {
         "policy/edit" => json!({ "base_id": 99, "base_crc32": 0, "splices": [] }),
         "policy/patch" => json!({ "base_sha256": "00", "splices": [] }),
         "policy/rollback" => json!({ "id": 99 }),
+        "relays" => json!({ "name": "a", "address": "missing" }),
         "renumber" | "retired-ranges/release" => json!({ "range": "10.0.0.0/8" }),
         "settings" => json!({ "missing": 1 }),
         "tokens" => json!({ "scope": { "type": "replace", "name": "missing" } }),
+        "trace" => json!({ "source": "missing", "destination": "missing", "service": "22" }),
         route => panic!("add a body for route={route}"),
     }
 }
@@ -107,7 +116,10 @@ fn every_write_route_commits_the_refusal_of_a_final_attempt_or_reports_an_unknow
         let (final_status, _) = admin.send(&target, FINAL_ATTEMPT, &body);
         let is_committed = count_in_state(message) > previous_count;
         assert_eq!(final_status, if is_committed { status } else { 504 }, "{target}: {problem}");
-        assert_eq!(is_committed, !target.starts_with("POST /v1/controllers"), "{target}");
+        // A diagnosis passes nothing through the log.
+        let is_diagnosis = target == "POST /v1/trace" || target.ends_with("/doctor");
+        let is_logged = !is_diagnosis && !target.starts_with("POST /v1/controllers");
+        assert_eq!(is_committed, is_logged, "{target}");
     }
 }
 

@@ -140,6 +140,26 @@ fn an_advance_that_times_out_prints_the_change() {
 }
 
 #[test]
+fn a_wait_without_a_remedy_has_a_next_command_and_a_search_names_the_former_address() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.run_expecting_success("settings set drain=1h");
+    cluster.run_expecting_success("renumber 100.64.0.0/10");
+    crate::cluster::wait_until("the old addresses drain", || {
+        cluster.get_json("change show 2")["hold"]["kind"] == "drain"
+    });
+    assert_contains(&cluster.run_expecting_success("change show 2"), &["ceview change wait 2"]);
+    let search = || cluster.run_expecting_success("node list --search 10.10.1.5");
+    assert!(!search().contains("was"));
+
+    cluster.run_expecting_success("settings set drain=0s");
+    cluster.run_expecting_success("change wait 2");
+    assert_eq!(cluster.get_json("change show 2")["remedies"], json!([]));
+    assert_contains(&search(), &["100.64.1.5 (was 10.10.1.5)"]);
+    assert_eq!(cluster.get_json("node show SERVER.ceview.internal.")["name"], "server");
+    cluster.refuse("node show server.example.com", 1, "server.example.com");
+}
+
+#[test]
 fn an_abort_returns_to_the_old_range() {
     let cluster = Cluster::start_with_nodes();
     cluster.run_expecting_success("renumber 100.64.0.0/10 --manual-retire");

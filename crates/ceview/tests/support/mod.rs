@@ -72,6 +72,19 @@ pub fn exchange_echo(mut stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns the HTTP response of an agent's or a relay's `/metrics`.
+pub fn scrape_address(address: SocketAddr) -> String {
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    io::read_to_string(stream).unwrap()
+}
+
+/// Returns the value of `series`, which has its labels and lacks the prefix `ceview_`.
+pub fn find_metric(text: &str, series: &str) -> Option<f64> {
+    let prefix = format!("ceview_{series} ");
+    text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+}
+
 /// Controllers from `lab up`, which are stopped when this is dropped.
 pub struct Cluster {
     directory: TempDir,
@@ -203,6 +216,11 @@ impl Cluster {
         agent
     }
 
+    /// Starts an agent on a port below the ephemeral range, because a proxy needs it for TCP too.
+    pub fn start_proxy_agent(&self, name: &str) -> Agent {
+        self.start_agent(name, &["--listen", &format!("127.0.0.1:{}", allocate_address().port())])
+    }
+
     /// Starts an agent process, and does not wait for it.
     pub fn spawn_agent(&self, name: &str, arguments: &[&str]) -> Agent {
         let data_directory = self.get_path(name);
@@ -210,9 +228,16 @@ impl Cluster {
         if !arguments.contains(&"--listen") {
             command.args(["--listen", "127.0.0.1:0"]);
         }
-        command.arg("--data-dir").arg(&data_directory).args(arguments);
-        let process = spawn_logged(&mut command, &data_directory);
-        Agent { data_directory, command, process }
+        command.args(arguments);
+        Agent::spawn(command, data_directory)
+    }
+
+    /// Starts `ceview relay run`, and does not wait for it.
+    pub fn spawn_relay(&self, name: &str, arguments: &[&str]) -> Agent {
+        Agent::spawn(
+            self.build_command(&[&["relay", "run"], arguments].concat()),
+            self.get_path(name),
+        )
     }
 }
 
@@ -236,7 +261,7 @@ fn spawn_logged(command: &mut Command, data_directory: &Path) -> Child {
     command.stdout(Stdio::null()).stderr(log).spawn().unwrap()
 }
 
-/// An agent process, which is killed when this is dropped.
+/// The process of an agent or a relay, which is killed when this is dropped.
 pub struct Agent {
     pub data_directory: PathBuf,
     command: Command,
@@ -244,6 +269,11 @@ pub struct Agent {
 }
 
 impl Agent {
+    fn spawn(mut command: Command, data_directory: PathBuf) -> Self {
+        let process = spawn_logged(command.arg("--data-dir").arg(&data_directory), &data_directory);
+        Self { data_directory, command, process }
+    }
+
     pub fn get_pid(&self) -> u32 {
         self.process.id()
     }
@@ -293,6 +323,37 @@ impl Agent {
     /// Sets an environment variable for the next restart.
     pub fn set_variable(&mut self, name: &str, value: &Path) {
         self.command.env(name, value);
+    }
+
+    /// Runs `ceview reload`, and returns its report or its error message.
+    pub fn try_reload(&self) -> Result<Value, String> {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ceview"));
+        let output = command
+            .args(["reload", "--json", "--data-dir"])
+            .arg(&self.data_directory)
+            .output()
+            .unwrap();
+        match output.status.success() {
+            true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
+            false => Err(String::from_utf8(output.stderr).unwrap()),
+        }
+    }
+
+    #[track_caller]
+    pub fn reload(&self) -> Value {
+        self.try_reload().unwrap()
+    }
+
+    /// Restarts the agent from the program at `path`.
+    pub fn restart_from(&mut self, path: &Path) {
+        let mut command = Command::new(path);
+        command.args(self.command.get_args());
+        self.command
+            .get_envs()
+            .filter(|(_, value)| value.is_none())
+            .for_each(|(name, _)| _ = command.env_remove(name));
+        self.command = command;
+        self.restart();
     }
 
     /// Restarts the agent with a hard limit of `file_count` open files.

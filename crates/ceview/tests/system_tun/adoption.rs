@@ -1,7 +1,7 @@
 //! A running wireguard-go mesh moves to Ceview (R35, `docs/adoption.md`).
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::net::{IpAddr, TcpListener, TcpStream, UdpSocket};
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -159,14 +159,21 @@ fn wait_for_reset(stream: &TcpStream) {
     assert!(!matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut), "{error}");
 }
 
-/// Fails if a datagram from `sender` reaches [`DENIED_PORT`] of `receiver` during `action`.
-fn assert_datagrams_denied(sender: &Machine, receiver: &Machine, action: impl FnOnce()) {
-    let server = receiver.namespace.run(|| UdpSocket::bind(("0.0.0.0", DENIED_PORT))).unwrap();
-    let client = sender.namespace.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
-    let address = std::net::SocketAddr::from((receiver.address, DENIED_PORT));
-    measure_max_gap(|| _ = client.send_to(b"forbidden", address), action);
-    server.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
-    assert_eq!(server.recv(&mut [0; 16]).map_err(|it| it.kind()), Err(ErrorKind::WouldBlock));
+/// Fails if a datagram reaches [`DENIED_PORT`] during `action`. Each of `pairs` has a sender, a
+/// receiver and its address.
+fn assert_datagrams_denied(pairs: &[(&Namespace, &Namespace, IpAddr)], action: impl FnOnce()) {
+    let bind = |side: &Namespace, port| side.run(|| UdpSocket::bind(("0.0.0.0", port))).unwrap();
+    let sockets = Vec::from_iter(pairs.iter().map(|&(sender, receiver, address)| {
+        (bind(sender, 0), bind(receiver, DENIED_PORT), (address, DENIED_PORT))
+    }));
+    let send_all =
+        || sockets.iter().for_each(|(client, _, target)| _ = client.send_to(b"forbidden", target));
+    measure_max_gap(send_all, action);
+    for (_, server, target) in &sockets {
+        server.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        let result = server.recv(&mut [0; 16]).map_err(|it| it.kind());
+        assert_eq!(result, Err(ErrorKind::WouldBlock), "target={target:?}");
+    }
 }
 
 #[test]
@@ -202,54 +209,103 @@ fn two_sites_move_to_ceview_and_through_all_changes_without_a_gap() {
         let run_step = |verb, options| testbed.run_json(&format!("change {verb} {id} {options}"));
         wait_for_reset(&denied);
         assert_eq!(get_status(testbed)["unenforced_pair_count"], 1);
-        assert_datagrams_denied(south, north, || {
-            assert!(!south.can_connect(north, DENIED_PORT) && south.can_connect(hub, DENIED_PORT));
-            assert!(south.can_connect(north, 7) && north.is_on_old_mesh(&bulk));
-            assert!(
-                testbed.run_refused(&format!("change approve-retire {id}")).contains("south, hub")
-            );
+        assert_datagrams_denied(
+            &[(&south.namespace, &north.namespace, north.address.into())],
+            || {
+                assert!(
+                    !south.can_connect(north, DENIED_PORT) && south.can_connect(hub, DENIED_PORT)
+                );
+                assert!(south.can_connect(north, 7) && north.is_on_old_mesh(&bulk));
+                assert!(
+                    testbed
+                        .run_refused(&format!("change approve-retire {id}"))
+                        .contains("south, hub")
+                );
 
-            agents.push(hub.start_agent(testbed, &[]));
-            assert!(north.is_on_old_mesh(&bulk));
-            run_step("advance", "--tag north-gateway");
-            agents.push(south.start_agent(testbed, &gateway));
-            assert!(north.is_on_old_mesh(&bulk));
-            let scanner_streams = [(&scanners[0], "south"), (&scanners[1], "north-scanner")].map(
-                |((scanner, name), server)| {
-                    scanner.write_file(testbed, &format!("config {name}"), "file");
-                    scanner.load_file("file");
-                    scanner.connect(server)
-                },
-            );
-            assert_streams_survive(&scanner_streams.each_ref(), || {
-                for (verb, is_expected) in
-                    [("advance", false), ("revert", true), ("advance", false)]
-                {
-                    run_step(verb, "--tag south-gateway");
-                    assert_eq!(north.is_on_old_mesh(&bulk), is_expected, "verb={verb}");
-                }
-                run_step("advance", "--all");
-                run_step("approve-retire", "--wait complete");
-            });
-        });
+                agents.push(hub.start_agent(testbed, &[]));
+                assert!(north.is_on_old_mesh(&bulk));
+                run_step("advance", "--tag north-gateway");
+                agents.push(south.start_agent(testbed, &gateway));
+                assert!(north.is_on_old_mesh(&bulk));
+                let scanner_streams = [(&scanners[0], "south"), (&scanners[1], "north-scanner")]
+                    .map(|((scanner, name), server)| {
+                        scanner.write_file(testbed, &format!("config {name}"), "file");
+                        scanner.load_file("file");
+                        scanner.connect(server)
+                    });
+                assert_streams_survive(&scanner_streams.each_ref(), || {
+                    for (verb, is_expected) in
+                        [("advance", false), ("revert", true), ("advance", false)]
+                    {
+                        run_step(verb, "--tag south-gateway");
+                        assert_eq!(north.is_on_old_mesh(&bulk), is_expected, "verb={verb}");
+                    }
+                    run_step("advance", "--all");
+                    run_step("approve-retire", "--wait complete");
+                });
+            },
+        );
     });
-    // A rotation of all nodes would wait for new files on these.
-    for (_, name) in &scanners {
-        testbed.run_json(&format!("node remove {name}"));
-    }
 
+    let scanner_streams = [
+        scanners[0].0.connect("south"),
+        scanners[1].0.connect("north-scanner"),
+        wait_for_echo(&printers[1], &get_echo_address(testbed, "north-scanner").to_string()),
+    ];
     let printer_streams = [(&south.namespace, "north-printer"), (&printers[0], "south-printer")]
         .map(|(client, name)| wait_for_echo(client, &get_echo_address(testbed, name).to_string()));
-    let all_streams = Vec::from_iter(streams.iter().chain(&printer_streams));
+    let all_streams =
+        Vec::from_iter(streams.iter().chain(&printer_streams).chain(&scanner_streams));
     assert_streams_survive(&all_streams, || {
         for machine in [&mut *hub, &mut *north, &mut *south] {
             machine.wireguard = None;
         }
-        assert_datagrams_denied(south, north, || {
-            run_all_changes(&testbed.cluster, &build_policy(&["tcp:7", "udp:7"]))
+        let get_address = |name| get_echo_address(testbed, name).ip();
+        let denied_pairs = [
+            (&south.namespace, &north.namespace, north.address.into()),
+            (&scanners[0].0.namespace, &printers[1], get_address("south-printer")),
+            (&printers[0], &scanners[1].0.namespace, get_address("south-scanner")),
+        ];
+        let load_new_keys = || {
+            let is_rotating = |it: &Value| it.to_string().contains("key_rotation");
+            wait_until(|| testbed.run_json("change list"), is_rotating);
+            for (scanner, name) in &scanners {
+                scanner.write_file(testbed, &format!("set-key {name}"), "new");
+                scanner.load_keys("new");
+            }
+        };
+        assert_datagrams_denied(&denied_pairs, || {
+            std::thread::scope(|scope| {
+                scope.spawn(load_new_keys);
+                run_all_changes(&testbed.cluster, &build_policy(&["tcp:7", "udp:7"]));
+            })
         });
     });
     exchange_echo(&idle).unwrap();
+    scanners[0].0.connect("south-printer");
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn reloads_keep_the_connections_and_the_observed_flows_of_the_old_mesh() {
+    let OldMesh { machines: [_hub, north, south], testbed, .. } = &start_old_mesh();
+    let mut agent = north.start_agent(testbed, &[]);
+    let installation =
+        north.namespace.run(|| crate::reload_support::Installation::create(&mut agent));
+    let (streams, denied) =
+        ([north.connect(south, 7), south.connect(north, 7)], north.connect(south, DENIED_PORT));
+    installation.write_sample(&agent, "interface");
+    let reload = || {
+        assert_streams_survive(&streams.each_ref(), || _ = agent.reload());
+        // The controllers would take a new process without a report for one without the interface.
+        assert_eq!(agent.get_status()["drops"]["not_forwarding"], Value::Null);
+    };
+    reload();
+    wait_until(|| get_status(testbed), |it| it["denied_flow_count"] == 1);
+    testbed.run_json("adopt --staged");
+    wait_for_reset(&denied);
+    assert_datagrams_denied(&[(&south.namespace, &north.namespace, north.address.into())], reload);
+    assert!(north.is_on_old_mesh(&streams[0]) && !north.can_connect(south, DENIED_PORT));
 }
 
 #[test]

@@ -17,12 +17,13 @@ use crate::devices::{
 };
 use crate::nat_support::{Namespace, run_script};
 use crate::support::{Agent, exchange_echo, wait_until};
+use crate::trace_support::{expect_check, expect_trace};
 use crate::tun_support::{Host, Testbed};
 use crate::{serve_echo, wait_for_echo};
 
 /// A machine that runs only `wg-quick`.
 pub struct StockClient {
-    namespace: Namespace,
+    pub namespace: Namespace,
     directory: tempfile::TempDir,
     /// wireguard-go has one directory of sockets for all namespaces.
     interface: String,
@@ -62,6 +63,15 @@ impl StockClient {
             .unwrap();
         let is_up = self.run_wg_quick("up").success();
         assert!(is_up, "{}", std::fs::read_to_string(self.get_path("log")).unwrap());
+    }
+
+    /// Unlike [`Self::load_file`], this keeps the interface and its routes, so no write of a test fails.
+    pub fn load_keys(&self, name: &str) {
+        let (path, interface) = (self.get_path(name).display().to_string(), &self.interface);
+        let script = format!(
+            "cp {path} {path}.conf; bash -c 'wg setconf {interface} <(wg-quick strip {path}.conf)'"
+        );
+        run_tool(&self.namespace, &script);
     }
 
     /// Runs `ceview node COMMAND`, which writes the file `name`.
@@ -230,12 +240,7 @@ fn a_rotation_accepts_both_keys_until_the_first_handshake_of_the_new_one() {
         );
         scanner.connect("server");
         assert_eq!(fixture.get_change(&change)["state"], "enforced");
-        // Unlike a restart of the interface, this keeps the routes, so no write of the test fails.
-        let script = format!(
-            "cp {path} {path}.conf; bash -c 'wg setconf {} <(wg-quick strip {path}.conf)'",
-            scanner.interface
-        );
-        run_tool(&scanner.namespace, &script);
+        scanner.load_keys("second");
         wait_until(|| fixture.get_change(&change), |it| it["state"] == "complete");
         assert_eq!(testbed.cluster.get_node("scanner")["device"]["wireguard"]["key"], key.trim());
     });
@@ -354,11 +359,11 @@ fn a_retired_key_stays_invalid_after_a_takeover_without_a_controller_and_a_resta
     block_controller(101);
     second.wait_for_role("standby_with_copies");
     scanner.load_file("second");
-    scanner.connect("server");
-    let path = testbed.cluster.get_path("second").join("devices/client-keys.json");
-    wait_until(|| std::fs::read_to_string(&path).unwrap_or_default(), |it| it.contains(':'));
+    // The gateway fails as soon as the new key has carried a packet.
+    exchange_datagram(&connect_udp(&scanner.namespace, addresses[0]));
+    first.agent.kill();
     scanner.run_wg_quick("down");
-    first.power_off();
+    first.namespace.run(|| run_script("ip link set eth0 down"));
     second.wait_for_role("active_without_controller");
     wait_for_new_connections(&server.namespace, &addresses[1..]);
     std::fs::copy(scanner.get_path("first"), thief.get_path("first")).unwrap();
@@ -366,7 +371,7 @@ fn a_retired_key_stays_invalid_after_a_takeover_without_a_controller_and_a_resta
     assert!(!thief.can_connect(addresses[0]));
 
     // No controller has heard of the new key's handshake, so only the gateway's files have it.
-    let path = path.with_file_name("client-endpoints.json");
+    let path = testbed.cluster.get_path("second").join("devices/client-endpoints.json");
     wait_until(
         || std::fs::read_to_string(&path).unwrap_or_default(),
         |it| it.contains("192.168.1.51"),
@@ -381,4 +386,71 @@ fn a_retired_key_stays_invalid_after_a_takeover_without_a_controller_and_a_resta
         || testbed.cluster.get_node("scanner"),
         |it| it["device"]["wireguard"]["new_key"].is_null(),
     );
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_key_that_a_standby_has_retired_stays_invalid_when_the_other_gateway_resumes() {
+    let mut testbed = Testbed::start();
+    let _server = start_server(&mut testbed);
+    testbed.cluster.apply_policy(&build_policy(&["*"]), "complete");
+    let site = Site::create("north", 101);
+    let scanner = StockClient::new(site.add_host("192.168.1.50"));
+    scanner.write_file(&testbed, "add scanner --tag printer --via tag:north-gateway", "first");
+    let [mut first, mut second] = site.add_gateway_pair(&testbed, "scanner");
+    scanner.write_file(&testbed, "config scanner", "first");
+    scanner.write_file(&testbed, "set-key scanner", "second");
+    scanner.load_file("first");
+    scanner.connect("server");
+    block_controller(101);
+    second.wait_for_role("standby_with_copies");
+    first.power_off();
+    second.wait_for_role("active_without_controller");
+    scanner.load_file("second");
+    scanner.connect("server");
+    second.power_off();
+    scanner.run_wg_quick("down");
+
+    unblock_controller();
+    first.power_on();
+    first.wait_for_role("active_with_silent_standby");
+    assert_eq!(first.agent.run_check("gateway")["verdict"], "warning");
+    second.power_on();
+    first.wait_for_role("active");
+    wait_until(
+        || testbed.cluster.get_node("scanner"),
+        |it| it["device"]["wireguard"]["new_key"].is_null(),
+    );
+    scanner.load_file("first");
+    assert!(!scanner.can_connect(get_echo_address(&testbed, "server")));
+    scanner.load_file("second");
+    scanner.connect("server");
+
+    // The revoked standby knows the gateway key of that file.
+    let id = testbed.cluster.submit_change(&["node", "revoke", "second"], "enforced")["id"].clone();
+    let get_change = || testbed.run_json(&format!("change show {id}"));
+    let is_explained = |it: &Value| {
+        let commands = ["ceview node set-key scanner", "ceview node confirm-down second"];
+        it["state"] == "enforced" && commands.iter().all(|text| it.to_string().contains(text))
+    };
+    wait_until(get_change, is_explained);
+    scanner.write_file(&testbed, "set-key scanner", "third");
+    scanner.load_file("third");
+    scanner.connect("server");
+    wait_until(get_change, |it| it["state"] == "complete");
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go and wg-quick"]
+fn trace_reaches_a_client_through_its_gateway() {
+    let Fixture { scanner, testbed, .. } = &Fixture::start();
+    let cluster = &testbed.cluster;
+    expect_trace(cluster, "server scanner 7 --peer", "reachable", "reaches");
+    expect_trace(cluster, "scanner server 7 --peer", "reachable", "reaches");
+    expect_trace(cluster, "server scanner 8", "blocked port_closed", "closed on scanner");
+    expect_check(cluster, "scanner", "device", "ok");
+
+    scanner.write_file(testbed, "add absent --tag printer --via tag:hub", "second");
+    let expected_text = "client absent is not connected to gateway hub";
+    expect_trace(cluster, "server absent 7", "blocked device_silent", expected_text);
 }

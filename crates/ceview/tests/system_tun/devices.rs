@@ -96,9 +96,20 @@ impl Site {
     }
 
     pub fn add_gateway(&self, testbed: &Testbed, name: &str, address: &str) -> Gateway {
+        self.add_gateway_with(testbed, name, address, &[])
+    }
+
+    pub fn add_gateway_with(
+        &self,
+        testbed: &Testbed,
+        name: &str,
+        address: &str,
+        extra_options: &[&str],
+    ) -> Gateway {
         let (namespace, token) =
             (self.add_host(address), testbed.cluster.create_token(&self.gateway_tag));
         let options = ["--listen", "0.0.0.0:0", "--token", &token, "--gateway", ROUTER_ADDRESS];
+        let options = [&options, extra_options].concat();
         let agent = namespace.run(|| testbed.cluster.spawn_agent(name, &options));
         agent.wait_until_forwarding();
         Gateway { agent, namespace }
@@ -326,6 +337,38 @@ fn assert_connections_survive_takeover(start_change: impl FnOnce(&Testbed)) {
         std::io::Write::write_all(&mut writer, b"1").unwrap();
         let result = crate::app_support::read_array(&reader).map_err(|error| error.kind());
         assert_eq!(result, Ok(*b"1"), "index={index}");
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_udp_stream_under_a_one_way_rule_survives_a_takeover_with_or_without_a_controller() {
+    for has_controller in [true, false] {
+        let mut testbed = Testbed::start();
+        let server = start_server(&mut testbed);
+        testbed.cluster.apply_policy(&build_policy(&["tcp:7", "udp:554"]), "complete");
+        let site = Site::create("north", 101);
+        let printer = site.add_printer(&testbed, "printer");
+        let mut first = site.add_gateway(&testbed, "first", "192.168.1.11");
+        let echo_address = get_echo_address(&testbed, "server");
+        wait_for_echo(&printer, &echo_address.to_string());
+        let source = server.namespace.run(|| UdpSocket::bind("0.0.0.0:554")).unwrap();
+        source.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+        let subscriber = connect_udp(&printer, (echo_address.ip(), 554).into());
+        subscriber.send(b"subscribe").unwrap();
+        let (_, target) = source.recv_from(&mut [0; 16]).unwrap();
+        // The standby starts now, so its first mirror has the flow.
+        let second = site.add_gateway(&testbed, "second", "192.168.1.12");
+        second.wait_for_role("standby");
+        if !has_controller {
+            block_controller(101);
+            second.wait_for_role("standby_with_copies");
+        }
+        first.power_off();
+        wait_for_new_connections(&printer, &[echo_address]);
+        source.send_to(b"stream", target).unwrap();
+        let result = subscriber.recv(&mut [0; 16]).map_err(|error| error.kind());
+        assert_eq!(result, Ok(6), "has_controller={has_controller}");
     }
 }
 

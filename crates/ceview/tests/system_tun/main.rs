@@ -9,6 +9,7 @@ mod containers;
 mod devices;
 mod doctor;
 mod exclusions;
+mod flow_log;
 mod host_programs;
 mod host_routes;
 mod http_proxy;
@@ -19,10 +20,17 @@ mod named_controllers;
 #[path = "../nat_support/mod.rs"]
 mod nat_support;
 mod outages;
+mod reload;
+#[path = "../reload_support/mod.rs"]
+mod reload_support;
 mod retired_ranges;
 #[path = "../support/mod.rs"]
 mod support;
 mod switch_holds;
+mod systemd;
+mod trace;
+#[path = "../trace_support/mod.rs"]
+mod trace_support;
 #[path = "../tun_support/mod.rs"]
 mod tun_support;
 

@@ -4,12 +4,13 @@ use std::io;
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
+use ceview_model::NodeId;
 use ceview_model::control::PeerTarget;
-use ceview_model::{NodeId, NodeView};
 use parking_lot::Mutex;
 
 use crate::apps::Sockets;
 use crate::apps::target::parse_target;
+use crate::node_query::NodeQuery;
 
 /// The time between two lookups of a name that the flow's peer has lost, which is the DNS server's TTL.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,21 +38,14 @@ impl<'a> NameWatch<'a> {
         if Instant::now() < *self.next_lookup_at.lock() {
             return false;
         }
-        let (expected_name, peer_id) = (name.clone(), self.peer_id);
-        let get_node_id = move |view: &NodeView| peer_id.unwrap_or(view.local.id);
-        let has_kept_name = move |view: &NodeView| {
-            view.get_record(get_node_id(view)).is_some_and(|it| it.identity.name == expected_name)
-        };
-        if self.sockets.read_view(has_kept_name).await == Some(true) {
+        let peer_id = self.peer_id;
+        let query = NodeQuery::SameNameOwner { name: name.clone(), peer_id };
+        if self.sockets.find_node(query).await.is_some() {
             return false;
         }
         let _ = tokio::time::timeout(LOOKUP_TIMEOUT, self.sockets.resolve(name)).await;
         *self.next_lookup_at.lock() = Instant::now() + LOOKUP_INTERVAL;
-        let name = name.clone();
-        let has_other_owner = move |view: &NodeView| {
-            let mut records = view.peers.values().map(|peer| &peer.record).chain([&view.local]);
-            records.any(|record| record.identity.name == name && record.id != get_node_id(view))
-        };
-        self.sockets.read_view(has_other_owner).await == Some(true)
+        let query = NodeQuery::OtherNameOwner { name: name.clone(), peer_id };
+        self.sockets.find_node(query).await.is_some()
     }
 }

@@ -38,7 +38,9 @@ const MAX_TOTAL_READ_AHEAD_LENGTH: usize = 128 << 20;
 pub(in crate::apps) struct StopState {
     pub is_stopping: CancellationToken,
     /// Has a token for each spliced connection.
-    pub(super) connections: TaskTracker,
+    pub connections: TaskTracker,
+    /// Has a token for each accepted local connection, also before it is spliced.
+    pub clients: TaskTracker,
     read_ahead_length: AtomicUsize,
     undelivered: Mutex<Vec<UndeliveredStream>>,
 }

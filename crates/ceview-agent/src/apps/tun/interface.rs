@@ -54,6 +54,9 @@ pub struct Interface {
     /// The addresses that [`Self::delete_translations`] has yet to handle.
     deleted_addresses: BTreeSet<Ipv4Addr>,
     has_applied_snapshot: bool,
+    has_listed_connections: bool,
+    /// A successor configures the kernel.
+    pub is_released: bool,
     legacy_link: Option<Arc<LegacyLink>>,
     /// That of the last snapshot.
     legacy_state: Option<LegacyState>,
@@ -68,15 +71,14 @@ struct Machine {
 }
 
 impl Interface {
-    /// Also returns the networks that an earlier run routed.
-    pub fn open(
+    pub fn new(
         name: &str,
         index: u32,
         wireguard_port: u16,
         is_probed: CancellationToken,
         legacy_link: Option<Arc<LegacyLink>>,
-    ) -> anyhow::Result<(Self, BTreeSet<Ipv4Net>)> {
-        let mut interface = Self {
+    ) -> Self {
+        Self {
             name: name.into(),
             index,
             routing: Routing::new(name, index),
@@ -85,25 +87,41 @@ impl Interface {
             wireguard_port,
             controllers: BTreeSet::new(),
             local_flows: LocalFlows::default(),
-            inherited_addresses: list_masqueraded_connections()
-                .chain(list_published_connections())
-                // The first update reports a failure of sock_diag.
-                .chain(list_open_connections().unwrap_or_default())
-                .map(|it| *it.local.ip())
-                .collect(),
+            inherited_addresses: BTreeSet::new(),
             is_probed,
             deleted_addresses: BTreeSet::new(),
             has_applied_snapshot: false,
+            has_listed_connections: false,
+            is_released: false,
             legacy_link,
             legacy_state: None,
-        };
+        }
+    }
+
+    /// Returns the networks that an earlier run routed.
+    pub fn read_earlier_run(&mut self) -> anyhow::Result<BTreeSet<Ipv4Net>> {
+        self.inherited_addresses = list_masqueraded_connections()
+            .chain(list_published_connections())
+            // The first update reports a failure of sock_diag.
+            .chain(list_open_connections().unwrap_or_default())
+            .map(|it| *it.local.ip())
+            .collect();
         // An agent on a kernel without policy routing or nftables fails here, and not later.
-        let inherited_ranges = interface.read_machine()?.installed.fallbacks;
-        Ok((interface, inherited_ranges))
+        Ok(self.read_machine()?.installed.fallbacks)
+    }
+
+    /// Like [`Self::read_earlier_run`], but edits nothing, because the predecessor may still resume.
+    pub fn continue_predecessor(
+        &mut self,
+        has_applied_snapshot: bool,
+    ) -> anyhow::Result<BTreeSet<Ipv4Net>> {
+        self.has_applied_snapshot = has_applied_snapshot;
+        Ok(self.routing.read_state()?.installed.fallbacks)
     }
 
     /// Configures the kernel for `node`. Fails with [`AddressInUse`] only before its first success.
     pub fn apply_snapshot(&mut self, mut node: NodeSnapshot) -> anyhow::Result<KernelSnapshot> {
+        anyhow::ensure!(!self.is_released, "another process has the interface");
         node.peers.sort_unstable();
         if !node.ambiguous_pairs.is_empty() {
             abort_or_warn(|local, remote| node.ambiguous_pairs.contains(&(local, remote)));
@@ -146,7 +164,7 @@ impl Interface {
         let deleted = installed.addresses.difference(&expected.addresses).copied();
         self.deleted_addresses.extend(deleted.filter(|&it| !is_underlay_address(dependencies, it)));
         let bindings = list_bindings().context("cannot list sockets with sock_diag")?;
-        let mut inherited_connections = (!self.has_applied_snapshot)
+        let mut inherited_connections = (!self.has_listed_connections)
             .then(|| list_host_connections(&expected.addresses))
             .transpose()
             .context("cannot list the connections with sock_diag")?;
@@ -163,7 +181,7 @@ impl Interface {
                 );
             }
         }
-        self.has_applied_snapshot = true;
+        (self.has_applied_snapshot, self.has_listed_connections) = (true, true);
         Ok(KernelSnapshot {
             sequence: node.sequence,
             installed: expected,

@@ -10,7 +10,6 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use ceview_model::LegacyState;
-use futures::FutureExt;
 use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
 use nix::sys::socket::sockopt::{RcvBufForce, SndBufForce};
 use nix::sys::socket::{LinkAddr, MsgFlags, SockaddrLike, bind, sendto, setsockopt};
@@ -21,6 +20,8 @@ use tokio::io::unix::AsyncFd;
 
 use super::firewall::IPV4_DESTINATION_OFFSET;
 use crate::packet_socket::{ReceiveBuffers, set_packet_option};
+use crate::reload::gate::read_batch_item;
+use crate::reload::{Descriptor, Descriptors};
 use crate::{NodeHandle, PacketBatch};
 
 const SOCKET_BUFFER_SIZE: usize = 4 << 20;
@@ -42,6 +43,14 @@ pub struct LegacyLink {
     sender: Socket,
     /// The index of the interface, and the address for which `receiver` takes packets.
     attachment: Mutex<Option<(u32, Ipv4Addr)>>,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(super) struct LegacyLinkSnapshot {
+    name: String,
+    receiver: Descriptor,
+    sender: Descriptor,
+    attachment: Option<(u32, Ipv4Addr)>,
 }
 
 fn build_link_address(index: u32, protocol: libc::c_int) -> LinkAddr {
@@ -69,8 +78,30 @@ impl LegacyLink {
         // In a user namespace the buffers keep their default size.
         let _ = setsockopt(&receiver, RcvBufForce, &SOCKET_BUFFER_SIZE);
         let _ = setsockopt(&sender, SndBufForce, &SOCKET_BUFFER_SIZE);
+        Self::from_sockets(name.into(), receiver, sender)
+    }
+
+    pub(super) fn export(&self, files: &mut Descriptors) -> io::Result<LegacyLinkSnapshot> {
+        Ok(LegacyLinkSnapshot {
+            name: self.name.clone(),
+            receiver: files.add_file(self.receiver.get_ref())?,
+            sender: files.add_file(&self.sender)?,
+            attachment: *self.attachment.lock(),
+        })
+    }
+
+    pub(super) fn import(
+        snapshot: LegacyLinkSnapshot,
+        files: &mut Descriptors,
+    ) -> anyhow::Result<Self> {
+        let LegacyLinkSnapshot { name, receiver, sender, attachment } = snapshot;
+        let link = Self::from_sockets(name, files.take_file(receiver)?, files.take_file(sender)?)?;
+        Ok(Self { attachment: attachment.into(), ..link })
+    }
+
+    fn from_sockets(name: String, receiver: Socket, sender: Socket) -> io::Result<Self> {
         Ok(Self {
-            name: name.into(),
+            name,
             // SAFETY: `receiver` owns its descriptor, and nothing replaces or closes it.
             receiver: unsafe { AsyncFd::register(receiver) }?,
             sender,
@@ -114,12 +145,12 @@ impl LegacyLink {
     pub async fn read_packets(self: Arc<Self>, node: NodeHandle) {
         let mut buffers = ReceiveBuffers::new();
         loop {
-            let mut batch = PacketBatch::default();
+            let (mut batch, mut permit) = (PacketBatch::default(), None);
             for _ in 0..MAX_READ_BATCH_LENGTH {
                 let interest = Interest::READABLE | Interest::ERROR;
                 let read =
                     self.receiver.async_io(interest, |mut socket| socket.read(&mut buffers.frame));
-                let result = if batch.is_empty() { Some(read.await) } else { read.now_or_never() };
+                let result = read_batch_item(read, batch.is_empty(), &mut permit).await;
                 // An error means that the interface went down, or that one packet had no valid header.
                 let Some(Ok(length)) = result else { break };
                 buffers.split_frame(length, 0).into_iter().flatten().for_each(|it| batch.push(it));

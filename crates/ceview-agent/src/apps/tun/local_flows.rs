@@ -92,7 +92,8 @@ mod tests {
     fn build_node() -> NodeRecord {
         NodeRecord {
             id: NodeId(0),
-            identity: Identity { name: "node".into(), tags: Vec::new(), user: None }.into(),
+            identity: Identity { name: "node".into(), tags: Vec::new(), user: None, site: None }
+                .into(),
             addresses: Addresses::Single([10, 10, 0, 1].into()),
             keys: Keys::Single(WireguardKey([0; 32])),
             is_cut_off: false,

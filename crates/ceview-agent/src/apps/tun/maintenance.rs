@@ -37,7 +37,7 @@ const FIREWALL_GROUPS: libc::c_int = 1 << (libc::NFNLGRP_NFTABLES - 1);
 
 pub struct Maintainer {
     node: NodeHandle,
-    interface: Arc<Mutex<Interface>>,
+    pub interface: Arc<Mutex<Interface>>,
     /// The node's task signals that the kernel has to follow it.
     pub update_request: Arc<Notify>,
     /// The addresses that the interface has, with their routes.

@@ -8,14 +8,16 @@ use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tun_rs::{AsyncDevice, GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN};
+use tun_rs::{GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN};
 
+use super::device::Device;
 use super::firewall::{IPV4_DESTINATION_OFFSET, IPV4_SOURCE_OFFSET};
 use super::sockets::Connection;
 use crate::log_limit::log_limited;
+use crate::packet_socket::{UNSENT_HEADER, merge_packets};
+use crate::reload::gate::read_batch_item;
 use crate::{PacketBatch, PacketSender, PortEvent};
 
 /// Holds one offloaded super-packet.
@@ -26,15 +28,15 @@ const WRITER_COUNT: usize = 16;
 const WRITER_QUEUE_LENGTH: usize = 16;
 
 /// Returns when the node has stopped.
-pub(super) async fn read_packets(device: Arc<AsyncDevice>, sender: PacketSender) -> io::Result<()> {
+pub(super) async fn read_packets(device: Arc<Device>, sender: PacketSender) -> io::Result<()> {
     let mut raw_buffer = vec![0; BUFFER_CAPACITY];
     let mut packets = vec![vec![0; ceview_tunnel::DEFAULT_MTU]; IDEAL_BATCH_SIZE];
     let mut lengths = [0; IDEAL_BATCH_SIZE];
     loop {
-        let mut batch = PacketBatch::default();
+        let (mut batch, mut permit) = (PacketBatch::default(), None);
         while batch.len() < MAX_READ_BATCH_LENGTH {
-            let read = device.recv_multiple(&mut raw_buffer, &mut packets, &mut lengths, 0);
-            let result = if batch.is_empty() { Some(read.await) } else { read.now_or_never() };
+            let read = device.read_packets(&mut raw_buffer, &mut packets, &mut lengths);
+            let result = read_batch_item(read, batch.is_empty(), &mut permit).await;
             let lengths = match result {
                 None => break,
                 Some(Ok(packet_count)) => &lengths[..packet_count],
@@ -56,7 +58,7 @@ pub(super) async fn read_packets(device: Arc<AsyncDevice>, sender: PacketSender)
 /// Drops the packets for a new address until it is in `addresses`. The kernel would forward them,
 /// or send the reply by another route.
 pub(super) async fn write_packets(
-    device: Arc<AsyncDevice>,
+    device: Arc<Device>,
     mut events: mpsc::Receiver<PortEvent>,
     addresses: watch::Receiver<BTreeSet<Ipv4Addr>>,
     ended: mpsc::Sender<Connection>,
@@ -84,13 +86,13 @@ pub(super) async fn write_packets(
 
 /// Starts each writer with its first packet. Dropping it stops them.
 struct PacketWriters {
-    device: Arc<AsyncDevice>,
+    device: Arc<Device>,
     queues: [Option<mpsc::Sender<Arc<PacketBatch>>>; WRITER_COUNT],
     tasks: JoinSet<()>,
 }
 
 impl PacketWriters {
-    pub fn new(device: Arc<AsyncDevice>) -> Self {
+    pub fn new(device: Arc<Device>) -> Self {
         Self { device, queues: Default::default(), tasks: JoinSet::new() }
     }
 
@@ -145,7 +147,7 @@ fn select_writer(packet: &[u8]) -> usize {
 }
 
 async fn run_writer(
-    device: Arc<AsyncDevice>,
+    device: Arc<Device>,
     index: usize,
     mut batches: mpsc::Receiver<Arc<PacketBatch>>,
 ) {
@@ -154,9 +156,10 @@ async fn run_writer(
         let packets: Vec<_> = batch.iter().filter(|it| select_writer(it) == index).collect();
         for packets in packets.chunks(IDEAL_BATCH_SIZE) {
             let buffers = fill_buffers(&mut buffers, packets);
-            let write = device.send_multiple(&mut gro_table, buffers, VIRTIO_NET_HDR_LEN);
-            if let Err(error) = write.await {
-                tracing::debug!(%error, "cannot write to the --tun interface");
+            for frame in merge_packets(&mut gro_table, buffers, device.has_udp_offload) {
+                if let Err(error) = device.write_frame(frame).await {
+                    tracing::debug!(%error, "cannot write to the --tun interface");
+                }
             }
         }
     }
@@ -168,7 +171,7 @@ fn fill_buffers<'a>(buffers: &'a mut Vec<Vec<u8>>, packets: &[&[u8]]) -> &'a mut
     buffers.resize_with(buffers.len().max(packets.len()), || Vec::with_capacity(BUFFER_CAPACITY));
     for (buffer, packet) in buffers.iter_mut().zip(packets) {
         buffer.clear();
-        buffer.resize(VIRTIO_NET_HDR_LEN, 0);
+        buffer.extend_from_slice(&UNSENT_HEADER);
         buffer.extend_from_slice(packet);
     }
     &mut buffers[..packets.len()]

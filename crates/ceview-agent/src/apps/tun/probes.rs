@@ -12,11 +12,12 @@ use std::time::Duration;
 use etherparse::PacketBuilder;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use tun_rs::{AsyncDevice, VIRTIO_NET_HDR_LEN};
+use tun_rs::VIRTIO_NET_HDR_LEN;
 
 use super::conntrack::{
     list_inbound_connections, list_masqueraded_connections, list_published_connections,
 };
+use super::device::Device;
 use super::routing::Routing;
 use super::sockets::{Connection, list_open_connections};
 use crate::NodeHandle;
@@ -44,7 +45,7 @@ enum Probe {
 /// Returns when the node has stopped. `is_probed` is cancelled after the first round.
 pub async fn probe_after_outages(
     node: &NodeHandle,
-    device: &AsyncDevice,
+    device: &Device,
     routing: Routing,
     is_probed: CancellationToken,
 ) {
@@ -73,7 +74,7 @@ pub async fn probe_after_outages(
 /// Probes only the `initial_connections`, which the first successful call sets. Later ones did not see
 /// the outage, and a probe would end one that a rejecting firewall has forgotten.
 async fn probe_connections(
-    device: &AsyncDevice,
+    device: &Device,
     routing: Routing,
     initial_connections: &mut Option<BTreeSet<Connection>>,
 ) -> io::Result<()> {
@@ -92,9 +93,9 @@ async fn probe_connections(
         for &(connection, probe) in batch {
             // The ACK can be inside the window by chance, and then gets no answer.
             if matches!(probe, Probe::Ack) {
-                device.send(&build_probe(connection, Probe::SynAck)).await?;
+                device.write_frame(&build_probe(connection, Probe::SynAck)).await?;
             }
-            device.send(&build_probe(connection, probe)).await?;
+            device.write_frame(&build_probe(connection, probe)).await?;
         }
         sleep(BATCH_INTERVAL).await;
     }

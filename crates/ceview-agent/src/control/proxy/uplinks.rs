@@ -16,6 +16,8 @@ const MAX_UPLINK_COUNT: usize = 5;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
+/// For one slot of a proxy without any uplink, because its nodes wait for the end of the outage.
+const MAX_URGENT_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_METERED_BACKOFF: Duration = Duration::from_secs(120);
 /// An uplink that lasts this long resets the backoff.
 const STABLE_UPLINK_AGE: Duration = Duration::from_secs(10);
@@ -81,7 +83,7 @@ impl Uplinks {
                 MonitorAction::Close(index) => self.close_slot(index, now),
             }
         }
-        self.get_uplink(self.monitor.get_active_id()?)
+        self.get_uplink(self.monitor.get_active_id().filter(|_| !self.monitor.is_in_outage(now))?)
     }
 
     fn get_uplink(&self, index: usize) -> Option<&Uplink> {
@@ -133,8 +135,12 @@ impl Uplinks {
 
     fn close_slot(&mut self, index: usize, now: Instant) {
         self.monitor.remove_uplink(index);
+        let limit = match (self.is_metered, index == 0 && self.monitor.get_active_id().is_none()) {
+            (true, _) => MAX_METERED_BACKOFF,
+            (false, true) => MAX_URGENT_BACKOFF,
+            (false, false) => MAX_BACKOFF,
+        };
         let slot = &mut self.slots[index];
-        let limit = if self.is_metered { MAX_METERED_BACKOFF } else { MAX_BACKOFF };
         slot.backoff = match slot.state {
             SlotState::Connected { since, .. } if now >= since + STABLE_UPLINK_AGE => MIN_BACKOFF,
             _ => (slot.backoff * 2).min(limit),

@@ -17,7 +17,7 @@ fn build_configs(current: Option<u8>, next: Option<u8>) -> ClientConfigs {
         let key = get_key(number?).public_key();
         Some(ClientConfig { key, gateway_secret: SECRET, routes: Default::default() })
     });
-    ClientConfigs { current, next }
+    ClientConfigs { current, next, ..ClientConfigs::default() }
 }
 
 /// Returns the client's end of the session. `time` orders the initiations.
@@ -125,6 +125,70 @@ fn a_key_that_the_previous_gateway_has_retired_is_refused() {
     tunnel.set_configs(build_configs(Some(1), Some(2)));
     assert!(open_session(&mut tunnel, 1, 1, now).is_none());
     assert_eq!(tunnel.get_confirmed_key(), Some(new_key));
+}
+
+#[test]
+fn a_handshake_that_a_standby_has_reported_retires_the_old_key() {
+    let (mut tunnel, now) = (ClientTunnel::default(), Instant::now());
+    tunnel.set_configs(build_configs(Some(1), Some(2)));
+    let mut old = open_session(&mut tunnel, 1, 1, now).unwrap();
+    let used_key = Some(get_key(2).public_key());
+    tunnel.set_configs(ClientConfigs { used_key, ..build_configs(Some(1), Some(2)) });
+    assert!(!is_accepted(&mut tunnel, build_datagram(&mut old), now));
+    assert_eq!(tunnel.get_confirmed_key(), Some(get_key(2).public_key()));
+}
+
+#[test]
+fn the_old_key_stays_retired_if_its_successor_is_replaced_before_a_controller_records_it() {
+    let (now, replaced_key) = (Instant::now(), get_key(2).public_key());
+    let mut running = ClientTunnel::default();
+    running.set_configs(build_configs(Some(1), Some(2)));
+    let mut cipher = open_session(&mut running, 2, 1, now).unwrap();
+    assert!(is_accepted(&mut running, build_datagram(&mut cipher), now));
+    let configs =
+        ClientConfigs { replaced_keys: vec![replaced_key], ..build_configs(Some(1), Some(3)) };
+    let restarted = ClientTunnel::new(None, Some(replaced_key));
+    for (mut tunnel, used_key) in
+        [(running, None), (restarted, None), (ClientTunnel::default(), Some(replaced_key))]
+    {
+        let configs = ClientConfigs { used_key, ..configs.clone() };
+        tunnel.set_configs(configs.clone());
+        assert_eq!(tunnel.get_confirmed_key(), Some(replaced_key));
+        assert!([1, 2].iter().all(|&number| open_session(&mut tunnel, number, 2, now).is_none()));
+        let mut cipher = open_session(&mut tunnel, 3, 3, now).unwrap();
+        assert!(is_accepted(&mut tunnel, build_datagram(&mut cipher), now));
+        tunnel.set_configs(configs);
+        assert_eq!(tunnel.get_confirmed_key(), Some(get_key(3).public_key()));
+        assert!(open_session(&mut tunnel, 1, 4, now).is_none());
+    }
+    // A successor without a handshake retires nothing.
+    let mut tunnel = ClientTunnel::default();
+    tunnel.set_configs(configs);
+    assert!(open_session(&mut tunnel, 1, 1, now).is_some());
+}
+
+#[test]
+fn a_new_key_carries_no_packet_until_its_handshake_is_durable_or_recorded() {
+    for is_recorded in [false, true] {
+        let (mut tunnel, now) = (ClientTunnel::default(), Instant::now());
+        let (packets, mut datagrams) = ([b"inbound".to_vec()], Vec::new());
+        tunnel.set_configs(build_configs(Some(1), Some(2)));
+        for (number, expected) in [(1, false), (2, true)] {
+            let mut cipher = open_session(&mut tunnel, number, number, now).unwrap();
+            assert!(is_accepted(&mut tunnel, build_datagram(&mut cipher), now));
+            assert_eq!(tunnel.hold_packets(&packets), expected, "number={number}");
+        }
+        tunnel.encrypt_packet(b"outbound", &mut datagrams, now);
+        tunnel.set_configs(build_configs(Some(1), Some(2)));
+        assert!(datagrams.is_empty() && tunnel.take_due_packets(now).is_empty());
+        assert_eq!(tunnel.release_packets(|_| false), None);
+        if is_recorded {
+            tunnel.set_configs(build_configs(Some(2), None));
+        }
+        assert_eq!(tunnel.release_packets(|_| !is_recorded).unwrap(), packets);
+        assert_eq!(tunnel.take_due_packets(now), [b"outbound"]);
+        assert!(!tunnel.hold_packets(&packets));
+    }
 }
 
 #[tokio::test]

@@ -120,11 +120,13 @@ fn is_claimed_after(states: &[[UplinkState; 2]], is_metered: bool) -> bool {
 
 #[test]
 fn a_standby_claims_at_once_if_only_the_uplink_of_the_active_gateway_is_down() {
-    use UplinkState::{Down, Up};
+    use UplinkState::{Down, Silent, Up};
     assert!(is_claimed_after(&[[Down, Up]; 3], false));
     assert!(!is_claimed_after(&[[Down, Up], [Down, Up], [Up, Up], [Down, Up]], false));
     // A shared uplink has returned, and the standby has noticed that first.
-    assert!(!is_claimed_after(&[&[[Down, Down]][..], &[[Down, Up]; 20]].concat(), false));
+    for state in [Down, Silent] {
+        assert!(!is_claimed_after(&[&[[Down, state]][..], &[[Down, Up]; 20]].concat(), false));
+    }
 }
 
 #[test]

@@ -15,6 +15,7 @@ use super::Supervisor;
 use crate::gateway::client_history::ClientHistory;
 use crate::gateway::client_tunnel::ClientPath;
 use crate::gateway::device_nodes::{NodeOrigin, StopMode};
+use crate::gateway::followers::Followers;
 use crate::gateway::handover::Handover;
 use crate::gateway::mirror::{Mirror, MirrorClient, StandbyState};
 
@@ -22,7 +23,7 @@ use crate::gateway::mirror::{Mirror, MirrorClient, StandbyState};
 pub(super) struct GroupState {
     term: u64,
     /// The devices of the last assignment.
-    node_ids: BTreeSet<NodeId>,
+    pub node_ids: BTreeSet<NodeId>,
     pub role: Role,
 }
 
@@ -32,6 +33,7 @@ pub(super) enum Role {
         /// What the standbys get, and its version.
         mirror: (u64, Mirror),
         reads_keys_at: Instant,
+        followers: Followers,
     },
     Standby {
         state: Arc<Mutex<StandbyState>>,
@@ -95,8 +97,9 @@ impl Supervisor {
             let mut state = match previous.remove(&group.via) {
                 Some(state) if state.term == group.term => state,
                 earlier => {
-                    let Mirror { keys, paths, .. } =
-                        earlier.map(GroupState::into_mirror).unwrap_or_default();
+                    let mut mirror = earlier.map(GroupState::into_mirror).unwrap_or_default();
+                    self.nodes.inherited_flows.extend(mirror.take_udp_flows());
+                    let Mirror { keys, paths, .. } = mirror;
                     inherited_keys.extend(keys);
                     self.client_history.paths.values.extend(paths);
                     let mut state = self.create_group_state(group, gateway_id);
@@ -133,12 +136,10 @@ impl Supervisor {
         }
         self.update_clients();
         let clients = assignment.groups.iter().flat_map(|group| &group.clients);
-        let next_keys =
-            BTreeSet::from_iter(clients.filter_map(|(id, it)| Some((*id, it.next.as_ref()?.key))));
-        self.client_history
-            .confirmed_keys
-            .values
-            .retain(|&id, key| next_keys.contains(&(id, *key)));
+        let successors = clients.flat_map(|(id, it)| it.iter_successors().map(|key| (*id, key)));
+        let successors = BTreeSet::from_iter(successors);
+        let confirmed_keys = &mut self.client_history.confirmed_keys.values;
+        confirmed_keys.retain(|&id, key| successors.contains(&(id, *key)));
         let get_mode = |node_id| match removed.contains(&node_id) {
             true => Some(StopMode::Remove),
             false => (!kept.contains(&node_id)).then_some(StopMode::Discard),
@@ -147,12 +148,13 @@ impl Supervisor {
         self.has_stored_handover = false;
         self.clear_handover_file().await;
         self.start_nodes(inherited_keys);
+        self.nodes.inherited_flows.clear();
     }
 
     fn create_group_state(&self, group: &DeviceGroup, gateway_id: Option<NodeId>) -> GroupState {
         let role = if group.active_gateway == gateway_id {
-            let (handover, mirror) = Default::default();
-            Role::Active { handover, mirror, reads_keys_at: Instant::now() }
+            let (handover, mirror, followers) = Default::default();
+            Role::Active { handover, mirror, followers, reads_keys_at: Instant::now() }
         } else {
             let (state, stop, active_key) =
                 (Arc::default(), CancellationToken::new(), watch::Sender::new(None));

@@ -2,24 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use ceview_model::{DeviceGroup, WireguardKey};
 use ceview_node::Node;
 use futures::future::join_all;
 
 use super::Supervisor;
-use super::groups::Role;
+use super::groups::{GroupState, Role};
 use crate::clock::read_clocks;
 use crate::gateway::device_nodes::{NodeOrigin, StopMode};
 use crate::gateway::handover::{Handover, HandoverAction};
-use crate::gateway::mirror::{Mirror, NodeCopies, SyncRequest, SyncResponse};
+use crate::gateway::mirror::{EXPORT_INTERVAL, Mirror, NodeCopies, SyncRequest, SyncResponse};
 use crate::log_limit::log_limited;
 
 /// Exists while the nodes on disk may be copies or have copies, so that no restart resumes them.
 pub(super) const HANDOVER_FILE_NAME: &str = "handover";
-/// Reading the keys wakes every node.
-const KEY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Supervisor {
     /// Returns `None` unless the standby with `key` may follow this gateway.
@@ -51,11 +49,30 @@ impl Supervisor {
         }
         let (version, mirror) = self.update_mirror(group).await?;
         response.mirror = (*version != request.mirror_version).then(|| (*version, mirror.clone()));
+        let sent = (*version, mirror.confirmed_keys.clone());
+        if let Role::Active { followers, .. } = &mut self.groups.get_mut(&group.via)?.role {
+            followers.record_request(key, request.mirror_version, sent, Instant::now());
+        }
         Some(response)
     }
 
+    /// Lets a client use its new key once this gateway's disk and its standbys have that handshake.
+    pub(super) fn release_client_packets(&self) {
+        let now = Instant::now();
+        self.nodes.context.clients.release_packets(|node_id, key| {
+            let is_mirrored = |state: &GroupState| match &state.role {
+                Role::Active { followers, .. } if state.node_ids.contains(&node_id) => {
+                    followers.have_key(node_id, key, now)
+                }
+                _ => true,
+            };
+            self.client_history.confirmed_keys.is_written(node_id, &key)
+                && self.groups.values().all(is_mirrored)
+        });
+    }
+
     async fn update_mirror(&mut self, group: &DeviceGroup) -> Option<&(u64, Mirror)> {
-        let Role::Active { handover, mirror: versioned, reads_keys_at } =
+        let Role::Active { handover, mirror: versioned, reads_keys_at, .. } =
             &mut self.groups.get_mut(&group.via)?.role
         else {
             return None;
@@ -63,19 +80,18 @@ impl Supervisor {
         let ((version, mirror), nodes) = (&mut *versioned, &self.nodes);
         let mut is_changed = false;
         if Instant::now() >= *reads_keys_at && *handover != Handover::Lost {
-            *reads_keys_at = Instant::now() + KEY_INTERVAL;
-            let read_keys = group.devices.iter().map(async |&(node_id, _)| {
-                Some((
-                    node_id,
-                    nodes
-                        .get_device(node_id)?
-                        .node
-                        .read_node(|it| it.client().export_keys())
-                        .await??,
-                ))
+            let now = Instant::now();
+            *reads_keys_at = now + EXPORT_INTERVAL;
+            let read_node =
+                move |it: &Node| it.client().export_keys().zip(it.export_udp_flows(now));
+            let exports = group.devices.iter().map(async |&(node_id, _)| {
+                let (keys, flows) = nodes.get_device(node_id)?.node.read_node(read_node).await??;
+                Some(((node_id, keys), (node_id, flows)))
             });
-            let keys = BTreeMap::from_iter(join_all(read_keys).await.into_iter().flatten());
+            let (keys, flows) = join_all(exports).await.into_iter().flatten().unzip();
             is_changed = std::mem::replace(&mut mirror.keys, keys) != mirror.keys;
+            is_changed |= std::mem::replace(&mut mirror.udp_flows, flows) != mirror.udp_flows;
+            mirror.flows_exported_at = Some(now);
         }
         let get_path = |node_id| nodes.context.clients.get_client(node_id)?.tunnel.lock().path;
         let paths = group.clients.iter().filter_map(|&(id, _)| Some((id, get_path(id)?))).collect();
@@ -140,6 +156,9 @@ impl Supervisor {
             let mut state = Arc::as_ref(state).lock();
             let copies = state.copies.take()?;
             state.runs_copies = true;
+            self.nodes
+                .inherited_flows
+                .extend(state.mirror.iter_mut().flat_map(Mirror::take_udp_flows));
             copies
         };
         tracing::warn!(via = %group.via, node_count = copies.nodes.len(), "taking over without a controller");

@@ -29,13 +29,18 @@ fn build_record(id: u8) -> NodeRecord {
 
 fn build_checkpoint(endpoints_version: u64) -> Checkpoint {
     let service = Service { protocol: TCP, first_port: 22, last_port: 22 };
-    let rule =
-        Rule { source: Selector::Any, destination: Selector::Tag("tag:server".into()), service };
+    let rule = Rule {
+        source: Selector::Any,
+        destination: Selector::Tag("tag:server".into()),
+        service,
+        is_same_site: false,
+    };
     let peer = Peer { record: build_record(2), endpoints: Arc::default() };
     let view = NodeView {
         head: Head::default(),
         local: build_record(1),
         key_request: None,
+        access: Default::default(),
         rules: vec![rule].into(),
         peers: [(NodeId(2), peer)].into(),
     };

@@ -28,6 +28,17 @@ use super::messages::{ControlOnlySetup, HostRequest, Tally};
 const MAX_ADMISSION_COUNT: usize = 128;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Lets every other thread preempt the calling one, which runs all nodes of the process.
+fn set_idle_priority() -> Result<()> {
+    // SAFETY: zero is a valid value of each field, and the call only reads `parameters`.
+    let result = unsafe {
+        let parameters: libc::sched_param = std::mem::zeroed();
+        libc::syscall(libc::SYS_sched_setscheduler, 0, libc::SCHED_IDLE, &raw const parameters)
+    };
+    anyhow::ensure!(result == 0, "cannot set low_priority: {}", std::io::Error::last_os_error());
+    Ok(())
+}
+
 /// What the nodes of a process share.
 struct Shared {
     underlay: Arc<Underlay>,
@@ -59,6 +70,9 @@ pub struct ControlOnlyHost {
 impl ControlOnlyHost {
     /// Starts the nodes.
     pub fn start(setup: ControlOnlySetup) -> Result<Self> {
+        if setup.has_low_priority {
+            set_idle_priority()?;
+        }
         let (controllers, trust_anchors) = (setup.controllers, setup.trust_anchors);
         let socket =
             UdpSocket::bind((setup.source_address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), 0))?;

@@ -199,10 +199,10 @@ impl EmulatedLink {
         (!is_blocked).then_some(conditions)
     }
 
-    /// Returns the one-way delay to the region of the controller at `remote`, if that is one.
+    /// Returns the one-way delay to the region of the controller or relay at `remote`, if that is one.
     pub(super) fn get_regional_delay(&self, remote: SocketAddr) -> Duration {
         let network = &self.underlay.network;
-        let controller = network.find_controller(remote);
+        let controller = network.find_server(remote);
         controller.map_or(Duration::ZERO, |it| network.get_controller_delay(self.uplink.region, it))
     }
 

@@ -50,7 +50,7 @@ impl EmulatedPlatform {
 
     /// A real machine can have an address in the range of a [`Scope`].
     fn decode_address(&self, address: SocketAddr) -> Option<(Scope, u32)> {
-        let is_real = self.link.underlay.network.is_controller_address(address);
+        let is_real = self.link.underlay.network.find_server(address).is_some();
         Scope::decode_address(address).filter(|_| !is_real)
     }
 

@@ -204,7 +204,7 @@ impl EmulatedStream {
     ) -> Poll<io::Result<usize>> {
         let shared = &self.shared;
         shared.is_relay.get_or_init(|| {
-            shared.link.underlay.network.is_controller_address(shared.remote)
+            shared.link.underlay.network.find_server(shared.remote).is_some()
                 && ClientKind::parse(bytes) == Some(ClientKind::Relay)
         });
         let conditions = shared.link.get_conditions(shared.get_path(false));

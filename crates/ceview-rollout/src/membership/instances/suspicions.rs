@@ -7,7 +7,7 @@ use ceview_model::{Generation, LockId, NodeId};
 use super::EarlierInstance;
 use crate::membership::leases::compute_lease_end;
 use crate::membership::{Members, Node};
-use crate::{ClusterTime, Settings};
+use crate::{ClusterTime, Gate, Settings};
 
 /// A node renews at most this often within one lease. Further ones are merged into the newest.
 const MAX_SUSPECTED_INSTANCE_COUNT: usize = 32;
@@ -16,9 +16,16 @@ impl Members {
     /// Records that a process which holds `lock_id` has connected. If the previous one had another lock
     /// and did not release its lease, the machine has crashed or has been copied with its identifiers.
     pub fn record_lock(&mut self, node_id: NodeId, lock_id: LockId, now: ClusterTime) {
+        let previous = std::mem::replace(&mut self.nodes[node_id].instances.lock_id, lock_id);
+        if ![LockId::default(), lock_id].contains(&previous) {
+            self.suspect_current_instance(node_id, now);
+        }
+    }
+
+    /// Records that an exact copy of the current instance of `node_id` may use its lease.
+    pub fn suspect_current_instance(&mut self, node_id: NodeId, now: ClusterTime) {
         let (acked, node) = (self.get_acked(node_id), &mut self.nodes[node_id]);
-        let previous = std::mem::replace(&mut node.instances.lock_id, lock_id);
-        if ![LockId::default(), lock_id].contains(&previous) && node.is_leased(now) {
+        if node.is_leased(now) {
             suspect_instance(node, acked, now);
             self.nodes.index_instances(node_id);
         }
@@ -36,7 +43,8 @@ impl Members {
     ) {
         let node = &self.nodes[node_id];
         if node.is_leased(now)
-            && settings.get_lease_terms(&node.record.identity).allows_offline_start
+            && node.get_lease_terms(settings).allows_offline_start
+            && !Gate::SuspectedDisk.is_removed()
         {
             suspect_disk(&mut self.nodes[node_id], generation, now);
             self.nodes.index_instances(node_id);
@@ -52,6 +60,10 @@ impl Members {
     ) {
         if !self.nodes[node_id].instances.suspected.is_empty() {
             self.nodes[node_id].instances.suspected = Vec::new();
+            // A revoked node erases its stored lease before it confirms its stop.
+            if self.nodes[node_id].instances.has_stopped {
+                return;
+            }
             let acked = self.get_acked(node_id);
             self.suspect_stored_lease(node_id, acked, now, settings);
             // The current disk can also hold a lease from earlier tags or settings.

@@ -59,6 +59,14 @@ impl Members {
         self.nodes[node_id].instances.has_stopped = true;
     }
 
+    /// Records that no gateway runs the revoked device `node_id`, which may have been deleted since.
+    pub fn record_device_stop(&mut self, node_id: NodeId) {
+        if self.get(node_id).is_some() {
+            self.end_earlier_instances(node_id);
+            self.nodes[node_id].instances.has_stopped = true;
+        }
+    }
+
     pub fn record_duplicate_event(&mut self, node_id: NodeId, now: ClusterTime) {
         self.nodes[node_id].instances.next_duplicate_event_at = now + DUPLICATE_EVENT_INTERVAL;
     }

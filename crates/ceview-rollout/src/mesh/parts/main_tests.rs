@@ -23,12 +23,18 @@ impl Mesh {
         policy: &Policy,
         nodes: TestedNodes<'_>,
     ) -> Result<(), PolicyErrors> {
+        self.run_deny_tests(policy, self.get_granted_rules(), || nodes)?;
         if !self.tests_other_parts(policy) {
             return policy.run_tests(nodes);
         }
         let others = self.iter_stores().skip(1).flat_map(|store| store.iter_saved_rules());
         let possible = policy.rules().as_slice().iter().chain(others).cloned().collect();
-        policy.run_tests_on(&possible, Verdict::Deny, nodes)?;
+        let describe_rule = |rule: &_| self.describe_rule_origin(rule);
+        policy.run_tests_on(
+            &possible,
+            Verdict::Deny,
+            TestedNodes { describe_rule: &describe_rule, ..nodes },
+        )?;
         policy.run_tests_on(&self.build_certain_rules(policy.rules()), Verdict::Accept, nodes)
     }
 
@@ -58,24 +64,39 @@ impl Mesh {
         &self,
         request: &PolicyRequest,
     ) -> Result<Option<PartBasis>, Refusal> {
-        if self.parts.union.is_none() {
+        if !self.has_rules_outside_main() {
             return Ok(None);
         }
+        if self.get_selected_part().is_main() {
+            let main_revision = self.policies.get_saved_revision();
+            // Only a request that read the nodes, or retags them, can have run tests.
+            let parts_revision = (request.if_match.is_some() || !request.retags.is_empty())
+                .then_some(self.parts.revision);
+            return Ok(Some(PartBasis { main_revision, main_id: None, parts_revision }));
+        }
+        let delta = request.edit.as_ref().map(|edit| &*edit.rules);
+        self.check_delta_against_main(delta, request.if_match.is_some()).map(Some)
+    }
+
+    fn has_rules_outside_main(&self) -> bool {
+        self.parts.union.is_some() || !self.common.access.active().is_empty()
+    }
+
+    /// Like [`Self::check_against_main`], for a `delta` of the selected part or of an access grant.
+    pub(in crate::mesh) fn check_delta_against_main(
+        &self,
+        delta: Option<&RuleDelta>,
+        mut needs_main_id: bool,
+    ) -> Result<PartBasis, Refusal> {
         let main = self.get_main_store();
         let mut basis = PartBasis {
             main_revision: main.get_saved_revision(),
             main_id: None,
             parts_revision: None,
         };
-        if self.get_selected_part().is_main() {
-            // Only a request that read the nodes can have run tests.
-            basis.parts_revision = request.if_match.map(|_| self.parts.revision);
-            return Ok(Some(basis));
-        }
         let cached = self.parse_main_policies()?;
         let compiler = Compiler::default();
         let (mut policy, mut identities) = (cached[0].clone(), BTreeMap::new());
-        let mut needs_main_id = request.if_match.is_some();
         for queued in [None].into_iter().chain(main.queue().iter().map(Some)) {
             if let Some(queued) = queued {
                 identities.extend(queued.retags.iter().cloned());
@@ -88,21 +109,21 @@ impl Mesh {
                 }
             }
             needs_main_id |= policy.has_tests();
-            let Some(edit) = &request.edit else { continue };
+            let Some(delta) = delta else { continue };
             let subjects = std::cell::LazyCell::new(|| self.list_subjects(&identities));
             let get_nodes = || TestedNodes::new(&subjects, self.get_range());
             let to_refusal = |errors| describe_failure(errors, queued.map(|it| it.id));
-            if policy.has_test_of(&edit.rules.added, Verdict::Deny) {
-                let added = edit.rules.added.iter().cloned().collect();
+            if policy.has_test_of(&delta.added, Verdict::Deny) {
+                let added = delta.added.iter().cloned().collect();
                 policy.run_tests_on(&added, Verdict::Deny, get_nodes()).map_err(to_refusal)?;
             }
-            if policy.has_test_of(&edit.rules.removed, Verdict::Accept) {
+            if policy.has_test_of(&delta.removed, Verdict::Accept) {
                 basis.parts_revision = Some(self.parts.revision);
-                self.check_accept_tests(&policy, &edit.rules, get_nodes()).map_err(to_refusal)?;
+                self.check_accept_tests(&policy, delta, get_nodes()).map_err(to_refusal)?;
             }
         }
         basis.main_id = needs_main_id.then(|| main.get_saved().0);
-        Ok(Some(basis))
+        Ok(basis)
     }
 
     /// A test that fails without `delta` too, such as for a node that enrolled later, refuses nothing.
@@ -116,13 +137,7 @@ impl Mesh {
         let run_tests =
             |rules| policy.run_tests_on(&self.build_certain_rules(rules), Verdict::Accept, nodes);
         let edited = saved.apply_edit(Arc::default(), delta);
-        let Err(mut errors) = run_tests(&edited.rules) else { return Ok(()) };
-        if let Err(earlier) = run_tests(&saved.rules).map_err(|it| it.errors)
-            && !errors.is_truncated
-        {
-            errors.errors.retain(|error| earlier.iter().all(|it| it.location != error.location));
-        }
-        if errors.errors.is_empty() { Ok(()) } else { Err(errors) }
+        keep_new_failures(run_tests(&edited.rules), || run_tests(&saved.rules))
     }
 
     /// Returns the policy in force of `main` and then its newest saved one. Only these two are cached.
@@ -141,13 +156,30 @@ impl Mesh {
 
     /// Returns whether no part has changed in a way that `request` was not checked against.
     pub(in crate::mesh) fn is_part_basis_current(&self, request: &PolicyRequest) -> bool {
-        let main = self.get_main_store();
-        request.part_basis.map_or(self.parts.union.is_none() || request.basis.is_none(), |basis| {
-            basis.main_revision == main.get_saved_revision()
-                && basis.main_id.is_none_or(|id| id == main.get_saved().0)
-                && basis.parts_revision.is_none_or(|it| it == self.parts.revision)
-        })
+        let needs_no_basis = !self.has_rules_outside_main() || request.basis.is_none();
+        request.part_basis.map_or(needs_no_basis, |basis| self.is_basis_of_parts_current(basis))
     }
+
+    pub(in crate::mesh) fn is_basis_of_parts_current(&self, basis: PartBasis) -> bool {
+        let main = self.get_main_store();
+        basis.main_revision == main.get_saved_revision()
+            && basis.main_id.is_none_or(|id| id == main.get_saved().0)
+            && basis.parts_revision.is_none_or(|it| it == self.parts.revision)
+    }
+}
+
+/// Removes from `result` the tests that also fail in `run_before`.
+pub(super) fn keep_new_failures(
+    result: Result<(), PolicyErrors>,
+    run_before: impl FnOnce() -> Result<(), PolicyErrors>,
+) -> Result<(), PolicyErrors> {
+    let Err(mut errors) = result else { return Ok(()) };
+    if let Err(earlier) = run_before().map_err(|it| it.errors)
+        && !errors.is_truncated
+    {
+        errors.errors.retain(|error| earlier.iter().all(|it| it.location != error.location));
+    }
+    if errors.errors.is_empty() { Ok(()) } else { Err(errors) }
 }
 
 fn parse_main_text(text: &str) -> Result<Arc<Policy>, Refusal> {

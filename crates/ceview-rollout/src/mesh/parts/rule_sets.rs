@@ -1,26 +1,47 @@
 //! The rules that the nodes hold, now and after the changes of one part.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use ceview_model::{Identity, NodeId, Rule, RuleDelta, RuleSet, Selector, Subject};
 use foldhash::HashSet;
 
-use crate::parts::PartSet;
+use crate::parts::{PartSet, RuleUnion};
 use crate::policy_store::{PolicyStore, QueuedRuleChange};
 use crate::{Gate, Mesh, PartName};
 
 impl Mesh {
-    /// Returns the union of the rules in force of all parts.
+    /// Returns the union of the rules in force of all parts, with both versions of a staged one (R38).
     pub fn get_rules_in_force(&self) -> &Arc<RuleSet> {
         self.parts.union.as_ref().map_or(&self.policies.current().rules, |union| union.rules())
     }
 
-    /// Returns the rules in force that involve `subject`.
-    pub(in crate::mesh) fn select_rules(&self, subject: Subject<'_>) -> RuleSet {
-        match &self.parts.union {
-            Some(union) => union.select_rules(subject),
-            None => self.policies.select_rules(subject),
+    /// Returns the rules that the node `node_id` holds.
+    pub(in crate::mesh) fn select_rules(&self, node_id: NodeId, subject: Subject<'_>) -> RuleSet {
+        let Some(union) = &self.parts.union else { return self.policies.select_rules(subject) };
+        let mut rules = union.select_rules(subject);
+        if !self.stages.is_empty() {
+            rules.apply_delta(&self.stages.compute_restriction(node_id, subject, union));
         }
+        rules
+    }
+
+    /// Returns the union with the old version of the selected part, and without the rules that only one
+    /// version of another part has.
+    fn build_unstaged_union(&self) -> Option<Cow<'_, RuleUnion>> {
+        let mut union = Cow::Borrowed(self.parts.union.as_ref()?);
+        for (part, stage) in self.stages.iter() {
+            let is_selected = part == self.get_selected_part();
+            let old = if is_selected { &[] } else { stage.get_rules_of(false) };
+            let removed = [old, stage.get_rules_of(true)].concat();
+            union.to_mut().apply_part_delta(&RuleDelta { removed, added: Vec::new() });
+        }
+        Some(union)
+    }
+
+    /// Returns the rules in force on which the changes of the selected part build, whatever the stages do.
+    pub fn build_unstaged_rules(&self) -> Arc<RuleSet> {
+        self.build_union_with(&self.policies.current().rules)
     }
 
     /// Iterates over the rules that are in force or that a queued change adds, in any part.
@@ -35,15 +56,16 @@ impl Mesh {
 
     /// Returns `rules`, which are a version of the selected part, with those in force of the others.
     pub fn build_union_with(&self, rules: &Arc<RuleSet>) -> Arc<RuleSet> {
-        let Some(union) = &self.parts.union else { return rules.clone() };
-        let mut union = union.clone();
+        let Some(mut union) = self.build_unstaged_union().map(Cow::into_owned) else {
+            return rules.clone();
+        };
         union.apply_part_delta(&self.policies.current().rules.diff(rules));
         union.rules().clone()
     }
 
     /// Returns `delta` of the selected part, without the removal of rules that another part has in force.
     pub(in crate::mesh) fn to_union_delta(&self, delta: &Arc<RuleDelta>) -> Arc<RuleDelta> {
-        let Some(union) = &self.parts.union else { return delta.clone() };
+        let Some(union) = self.build_unstaged_union() else { return delta.clone() };
         let current = self.policies.current().rules.as_slice();
         let is_lost = |rule: &&Rule| {
             union.count_owners(rule) == u32::from(current.binary_search(rule).is_ok())
@@ -62,13 +84,33 @@ impl Mesh {
     }
 
     /// Iterates over the parts, other than `main`, of which a rule in force selects a node either
-    /// before or after `retags`, but not both.
+    /// before or after `retags`, but not both, or compares the site of a node that they move.
     pub(in crate::mesh) fn list_retagged_parts(
         &self,
         retags: &[(NodeId, Arc<Identity>)],
     ) -> impl Iterator<Item = &PartName> {
-        let mut selectors = HashSet::default();
-        for (node_id, identity) in retags.iter().take_while(|_| self.parts.union.is_some()) {
+        let test = self.parts.union.as_ref().and_then(|_| self.build_retag_test(retags));
+        let is_skipped = Gate::RetaggedParts.is_open(test.is_none());
+        let is_retagged = move |store: &&PolicyStore| {
+            let staged = self.stages.get(store.part()).map_or(&[][..], |it| it.get_rules_of(true));
+            let mut rules = store.current().rules.as_slice().iter().chain(staged);
+            !store.part().is_main() && test.as_ref().is_some_and(|test| rules.any(test))
+        };
+        self.iter_stores()
+            .take_while(move |_| !is_skipped)
+            .filter(is_retagged)
+            .map(PolicyStore::part)
+    }
+
+    /// Returns a function that says whether `retags` change which pairs a rule selects, or `None` if they
+    /// change that for no rule.
+    pub(in crate::mesh) fn build_retag_test(
+        &self,
+        retags: &[(NodeId, Arc<Identity>)],
+    ) -> Option<impl Fn(&Rule) -> bool + use<>> {
+        let (mut selectors, mut moved_selectors) = (HashSet::default(), HashSet::default());
+        let prefix_lengths = self.get_rules_in_force().prefix_lengths();
+        for (node_id, identity) in retags {
             let previous = self.common.members[*node_id].record.as_subject();
             let [before, after] =
                 [previous, Subject { identity, ..previous }].map(|it| it.list_selectors(0));
@@ -77,17 +119,14 @@ impl Mesh {
             if previous.identity.effective_user() != identity.effective_user() {
                 selectors.insert(Selector::SameUser);
             }
+            if !Gate::MovedParts.is_open(previous.identity.site == identity.site) {
+                moved_selectors.extend(previous.list_selectors(prefix_lengths));
+            }
         }
-        let is_skipped = Gate::RetaggedParts.is_open(selectors.is_empty());
-        let is_retagged = move |store: &&PolicyStore| {
-            let mut rules = store.current().rules.as_slice().iter();
-            !store.part().is_main()
-                && rules
-                    .any(|it| selectors.contains(&it.source) || selectors.contains(&it.destination))
-        };
-        self.iter_stores()
-            .take_while(move |_| !is_skipped)
-            .filter(is_retagged)
-            .map(PolicyStore::part)
+        (!selectors.is_empty()).then_some(move |rule: &Rule| {
+            [&rule.source, &rule.destination].into_iter().any(|end| {
+                selectors.contains(end) || rule.is_same_site && moved_selectors.contains(end)
+            })
+        })
     }
 }

@@ -15,8 +15,12 @@ impl Fleet {
         Self::with_device(build_client_import("printer", 1, None))
     }
 
+    fn get_client_configs(&self) -> &ClientConfigs {
+        &self.mesh.get_device(self.get_id("printer")).unwrap().0.configs
+    }
+
     fn list_client_configs(&self) -> Vec<ClientConfig> {
-        self.mesh.get_device(self.get_id("printer")).unwrap().0.configs.iter().cloned().collect()
+        self.get_client_configs().iter().cloned().collect()
     }
 
     fn list_client_keys(&self) -> Vec<u8> {
@@ -105,15 +109,113 @@ fn a_new_file_has_a_gateway_key_that_no_revoked_gateway_knows() {
 }
 
 #[test]
-#[should_panic(expected = "the client trusts the revoked gateway")]
-fn the_complete_revocation_of_a_gateway_ends_its_access_to_its_clients() {
+fn the_revocation_of_a_gateway_waits_until_its_clients_use_a_file_that_it_never_had() {
+    for is_retagged_first in [false, true] {
+        let mut fleet = Fleet::with_client();
+        fleet.operate(build_client_import("printer", 1, Some(2))).unwrap();
+        if is_retagged_first {
+            let retags = vec![Identity {
+                name: "gateway-3".into(),
+                tags: Vec::new(),
+                user: None,
+                site: None,
+            }];
+            fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..PolicyRequest::default() }));
+            fleet.run_for(2 * SECOND);
+        }
+        let id = fleet.submit(Action::Revoke("gateway-3".into()));
+        fleet.confirm_client_key("gateway-1", 2);
+        fleet.operate(build_client_import("printer", 2, Some(3))).unwrap();
+        fleet.run_for(5 * SECOND);
+        assert_eq!(fleet.get_state(id), ChangeState::Enforced);
+        assert_eq!(fleet.list_awaited(id), ["printer"]);
+        fleet.confirm_client_key("gateway-1", 3);
+        assert_eq!(fleet.get_state(id), ChangeState::Complete);
+    }
+}
+
+#[test]
+fn only_the_operator_ends_the_wait_for_a_client_without_a_new_file() {
+    for action in [Action::Remove("printer".into()), Action::ConfirmDown("gateway-3".into())] {
+        let mut fleet = Fleet::with_client();
+        let id = fleet.submit(Action::Revoke("gateway-3".into()));
+        // A client that is cut off still has its file.
+        let rotation = fleet.rotate_client(Some(20 * SECOND));
+        fleet.run_for(30 * SECOND);
+        let states = [rotation, id].map(|id| fleet.get_state(id));
+        assert_eq!(states, [ChangeState::Complete, ChangeState::Enforced]);
+        fleet.operate(action).unwrap();
+        fleet.run_for(2 * SECOND);
+        assert_eq!(fleet.get_state(id), ChangeState::Complete);
+    }
+}
+
+#[test]
+fn a_key_that_was_replaced_cut_off_or_revoked_is_never_valid_again() {
     let mut fleet = Fleet::with_client();
-    let secret = fleet.list_client_configs()[0].gateway_secret;
-    let id = fleet.submit(Action::Revoke("gateway-1".into()));
+    let assert_refused = |fleet: &mut Fleet, import| {
+        let refusal = fleet.operate(import).unwrap_err();
+        assert!(refusal.to_string().contains("was replaced, cut off or revoked"), "{refusal}");
+    };
+    for new_key in [2, 3] {
+        fleet.operate(build_client_import("printer", 1, Some(new_key))).unwrap();
+    }
+    fleet.confirm_client_key("gateway-1", 3);
+    fleet.rotate_client(Some(20 * SECOND));
+    fleet.run_for(30 * SECOND);
+    for key in [1, 2, 3] {
+        assert_refused(&mut fleet, build_client_import("phone", key, None));
+    }
+    assert_refused(&mut fleet, build_client_import("printer", 3, Some(1)));
+    fleet.operate(build_client_import("phone", 4, Some(5))).unwrap();
+    fleet.submit(Action::Remove("phone".into()));
+    fleet.operate(build_client_import("tablet", 4, Some(5))).unwrap();
+    fleet.submit(Action::Revoke("tablet".into()));
+    for key in [4, 5] {
+        assert_refused(&mut fleet, build_client_import("laptop", key, None));
+    }
+}
+
+#[test]
+fn the_handshake_that_a_standby_reports_reaches_the_active_gateway() {
+    let mut fleet = Fleet::with_client();
+    fleet.operate(build_client_import("printer", 1, Some(2))).unwrap();
+    for (gateway, expected) in [("gateway-3", false), ("gateway-2", true)] {
+        let revision = fleet.build_status("gateway-1").revision;
+        fleet.confirm_client_key(gateway, 2);
+        let is_revised = fleet.build_status("gateway-1").revision != revision;
+        assert_eq!((fleet.get_client_configs().is_next_used(), is_revised), (expected, expected));
+    }
+    fleet.operate(build_client_import("printer", 1, Some(3))).unwrap();
+    assert_eq!(fleet.list_client_keys(), [2, 3]);
+    assert!(!fleet.get_client_configs().is_next_used());
+}
+
+#[test]
+fn a_handshake_that_is_reported_after_the_replacement_of_its_key_retires_the_old_one() {
+    let mut fleet = Fleet::with_client();
+    let id = fleet.rotate_client(None);
+    for new_key in [2, 3, 4] {
+        fleet.operate(build_client_import("printer", 1, Some(new_key))).unwrap();
+    }
+    fleet.run_for(10 * SECOND);
+    assert_eq!(fleet.get_client_configs().replaced_keys, [2, 3].map(get_key));
+    fleet.confirm_client_key("gateway-2", 2);
+    assert_eq!(fleet.get_client_configs().used_key, Some(get_key(2)));
+    assert_eq!(
+        (fleet.get_state(id), fleet.list_client_keys()),
+        (ChangeState::Enforced, vec![1, 4])
+    );
+    fleet.confirm_client_key("gateway-1", 2);
+    assert_eq!((fleet.get_state(id), fleet.list_client_keys()), (ChangeState::Complete, vec![4]));
+    assert!(fleet.enroll_printer("gateway-1").is_err());
+    assert!(fleet.operate(build_client_import("phone", 1, None)).is_err());
+
+    fleet.report_status("gateway-1", fleet.build_status("gateway-1"));
     fleet.run_for(5 * SECOND);
-    let is_trusted = fleet.list_client_configs().iter().any(|it| it.gateway_secret == secret);
-    let is_complete = fleet.get_state(id) == ChangeState::Complete;
-    assert!(!(is_complete && is_trusted), "the client trusts the revoked gateway");
+    fleet.confirm_client_key("gateway-1", 4);
+    fleet.enroll_printer("gateway-1").unwrap();
+    assert_eq!(fleet.get_node_state("printer"), NodeState::Live);
 }
 
 #[test]

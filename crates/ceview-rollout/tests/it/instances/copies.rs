@@ -264,6 +264,31 @@ fn two_revoked_peers_do_not_hold_the_queue() {
 }
 
 #[test]
+fn the_old_disks_of_two_stopped_revoked_peers_leave_their_revocations_provisional() {
+    let mut fleet = build_site();
+    fleet.edit_settings(|it| {
+        it.offline_start_tags = ["tag:server".into(), "tag:scanner".into()].into()
+    });
+    ["scanner", "server"].iter().for_each(|name| fleet.bring_online(name));
+    ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
+    let ids = ["scanner", "server"].map(|name| fleet.submit(Action::Revoke(name.into())));
+    let get_provisional_flags =
+        |fleet: &Fleet| ids.map(|id| fleet.mesh.is_provisional(fleet.mesh.get_change(id).unwrap()));
+    fleet.run_for(SETTLE_TIME);
+    assert_eq!(get_provisional_flags(&fleet), [false; 2]);
+    for (name, instance) in [("scanner", 0), ("server", 1)] {
+        connect_revoked(&mut fleet, name, build_hello(instance, 0));
+    }
+    fleet.run_for(SETTLE_TIME);
+    assert_eq!(get_provisional_flags(&fleet), [true; 2]);
+    let server = fleet.mesh.find_node("server").unwrap();
+    assert!(fleet.mesh.find_earlier_instance_hold(ids[0], server).is_some());
+    ["scanner~earlier", "server~earlier"].iter().for_each(|name| confirm_down(&mut fleet, name));
+    fleet.run_for(SETTLE_TIME);
+    assert_eq!(fleet.mesh.iter_open_changes().count(), 0);
+}
+
+#[test]
 fn two_isolated_revoked_peers_hold_the_queue_until_one_is_confirmed_down() {
     let mut fleet = build_site();
     let id = revoke_both_peers(&mut fleet);

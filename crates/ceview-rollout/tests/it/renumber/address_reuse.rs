@@ -13,7 +13,8 @@ const OLD_RANGE: &str = "10.10.0.0/16";
 const NEW_RANGE: &str = "100.64.0.0/16";
 
 fn build_reservation(name: &str, address: Option<&str>) -> Reservation {
-    let identity = Identity { name: name.into(), tags: vec!["tag:guest".into()], user: None };
+    let identity =
+        Identity { name: name.into(), tags: vec!["tag:guest".into()], user: None, site: None };
     Reservation { identity, address: address.map(|it| it.parse().unwrap()) }
 }
 

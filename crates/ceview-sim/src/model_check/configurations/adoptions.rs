@@ -19,7 +19,8 @@ fn build_configuration(
 
 pub(super) fn list_configurations() -> Vec<Configuration> {
     let [adopt, stage] = [false, true].map(|is_staged| [Other(Action::Adopt { is_staged })]);
-    let identity = Identity { name: format_name(2), tags: vec![format_tag(0)], user: None };
+    let identity =
+        Identity { name: format_name(2), tags: vec![format_tag(0)], user: None, site: None };
     let reserve = Other(Action::ImportInventory(vec![Reservation { identity, address: None }]));
     let staged = [Advance(None), Revert(Some(1)), Advance(Some(1)), ApproveRetire];
     let in_turn = [Advance(Some(0)), Advance(Some(1)), ApproveRetire];

@@ -112,7 +112,7 @@ impl Uplinks {
                     (uplink.remote.last_received_at, uplink.remote.ping_interval) =
                         (now, Some(interval));
                     let status = RemoteStatus {
-                        balance: Default::default(),
+                        advice: Default::default(),
                         last_received_at: now,
                         is_serving: replica.is_serving(),
                         ping_interval: None,

@@ -34,6 +34,8 @@ pub struct Coverage {
     pub renumber_count: u64,
     pub rotation_count: u64,
     pub revocation_count: u64,
+    /// The starts and the ends of access grants.
+    pub access_change_count: u64,
     pub abort_count: u64,
     pub advance_count: u64,
     pub revert_count: u64,
@@ -57,6 +59,12 @@ struct Schedule {
     has_path_faults: bool,
     /// Rule changes go to every part of the policy.
     has_parts: bool,
+    /// A third of the operations grant or revoke access.
+    has_access_grants: bool,
+    /// Retags move nodes between sites, and grants select and compare sites.
+    has_sites: bool,
+    /// Some of them are staged, or are undone unless they are confirmed.
+    has_stages: bool,
     /// The kinds of operation and of fault that this run uses. Runs that lack some kinds reach
     /// deeper into the others.
     operation_mask: u64,
@@ -77,6 +85,38 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Result<Coverage> {
 
 /// Like [`run_seed`], with rule changes in several parts, which wait in their queues.
 pub fn run_seed_with_parts(seed: u64, is_tracing: bool) -> Result<Coverage> {
+    run_schedule(create_schedule_with_parts(seed)?, is_tracing)
+}
+
+/// Like [`run_seed_with_parts`], with sites.
+pub fn run_seed_with_sites(seed: u64, is_tracing: bool) -> Result<Coverage> {
+    run_schedule(Schedule { has_sites: true, ..create_schedule_with_parts(seed)? }, is_tracing)
+}
+
+/// Like [`run_seed`], with staged and unconfirmed rule changes. Some seeds also have parts, sites or access
+/// grants.
+pub fn run_seed_with_stages(seed: u64, is_tracing: bool) -> Result<Coverage> {
+    let mut schedule = match seed % 3 {
+        0 => Schedule::new(seed)?,
+        remainder => Schedule { has_sites: remainder == 1, ..create_schedule_with_parts(seed)? },
+    };
+    (schedule.has_stages, schedule.has_access_grants) = (true, seed.is_multiple_of(4));
+    schedule.operation_mask |= operations::RULE_CHANGE_MASK;
+    run_schedule(schedule, is_tracing)
+}
+
+/// Like [`run_seed_with_parts`], while the last part has staged every flow. Each removal and each end of an
+/// access grant then concerns a flow that its source passes.
+pub fn run_seed_beside_stage(seed: u64, is_tracing: bool) -> Result<Coverage> {
+    let mut schedule = create_schedule_with_parts(seed)?;
+    schedule.has_access_grants = seed.is_multiple_of(2);
+    let change = RuleChange::from_grants(Vec::from_iter(PORTS.map(Grant::allow_all)));
+    let change = RuleChange { part: PART_COUNT - 1, is_staged: true, ..change };
+    schedule.simulation.operate(Operation::ChangeRules(change), None)?;
+    run_schedule(schedule, is_tracing)
+}
+
+fn create_schedule_with_parts(seed: u64) -> Result<Schedule> {
     let mut schedule = Schedule { has_parts: true, ..Schedule::new(seed)? };
     schedule.operation_mask |= operations::RULE_CHANGE_MASK;
     let settings =
@@ -85,7 +125,12 @@ pub fn run_seed_with_parts(seed: u64, is_tracing: bool) -> Result<Coverage> {
     for operation in parts.chain([Operation::Other(Action::SetSettings(settings))]) {
         schedule.simulation.operate(operation, None)?;
     }
-    run_schedule(schedule, is_tracing)
+    Ok(schedule)
+}
+
+/// Like [`run_seed`], with access grants.
+pub fn run_seed_with_access(seed: u64, is_tracing: bool) -> Result<Coverage> {
+    run_schedule(Schedule { has_access_grants: true, ..Schedule::new(seed)? }, is_tracing)
 }
 
 fn run_schedule(mut schedule: Schedule, is_tracing: bool) -> Result<Coverage> {
@@ -102,8 +147,13 @@ fn run_schedule(mut schedule: Schedule, is_tracing: bool) -> Result<Coverage> {
     Ok(schedule.measure_coverage())
 }
 
-/// Returns what an open renumber needs from the operator.
+/// Returns what an open renumber or a staged rule change needs from the operator.
 fn find_operator_step(simulation: &Simulation) -> Option<Operation> {
+    let mesh = simulation.mesh();
+    if let Some(stage) = mesh.iter_open_changes().find_map(|change| mesh.summarize_stage(change)) {
+        let advance = Operation::MoveStage { slot: None, is_advanced: true };
+        return Some(if stage.awaits_confirmation { Operation::Confirm } else { advance });
+    }
     match simulation.mesh().get_renumber_hold()? {
         Hold::Stage { .. } => Some(Operation::Advance(None)),
         Hold::RetireApproval => Some(Operation::ApproveRetire),
@@ -195,6 +245,9 @@ impl Schedule {
             has_removals,
             has_path_faults,
             has_parts: false,
+            has_access_grants: false,
+            has_sites: false,
+            has_stages: false,
             operation_mask: draw_mask(),
             fault_mask: draw_mask(),
             backups: vec![StoredNode::default(); node_count],
@@ -371,6 +424,7 @@ impl Schedule {
             renumber_count: count_changes(ChangeKind::Renumber),
             rotation_count: count_changes(ChangeKind::KeyRotation),
             revocation_count: count_changes(ChangeKind::Revocation),
+            access_change_count: count_changes(ChangeKind::Access),
             abort_count: mesh
                 .iter_changes()
                 .filter(|change| change.state == ChangeState::Aborted)

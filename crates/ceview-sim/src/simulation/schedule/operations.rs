@@ -8,9 +8,9 @@ use ipnet::Ipv4Net;
 use super::{MAX_FAULT_MS, Schedule};
 use crate::operation::INITIAL_RANGE;
 use crate::policy::{
-    PART_COUNT, TAG_COUNT, create_identity, format_name, get_initial_tag, get_slot,
+    PART_COUNT, TAG_COUNT, add_site, create_identity, format_name, get_initial_tag, get_slot,
 };
-use crate::{Grant, Operation, PORTS, RuleChange, Selector};
+use crate::{Grant, Operation, PORTS, RuleChange, Selector, Slot};
 
 const RANGES: [Ipv4Net; 3] = [
     INITIAL_RANGE,
@@ -70,13 +70,18 @@ const KINDS: [Kind; 24] = [
 
 impl Schedule {
     pub(super) fn draw_operation(&mut self) -> Option<Operation> {
+        if self.has_access_grants && self.sample_range(2) == 0 {
+            return Some(self.draw_access_operation());
+        }
         let (index, slot) = (self.draw_index(KINDS.len()), self.draw_slot());
         let change_kind =
             self.choose(&[ChangeKind::Policy, ChangeKind::Renumber, ChangeKind::KeyRotation]);
         let range = self.simulation.mesh().get_range()?;
         let last_slot = self.simulation.machines.len() - 1;
         let is_enabled = self.operation_mask >> index & 1 == 1;
+        let is_staged = self.has_stages && self.simulation.mesh().has_stages();
         let operation = match KINDS[index] {
+            _ if is_staged && self.sample_range(1) == 0 => return Some(self.draw_stage_step(slot)),
             Kind::ChangeRules => Operation::ChangeRules(self.draw_rule_change()),
             Kind::Renumber => Operation::Renumber(self.choose(&RANGES)),
             Kind::StageRenumber => Operation::StageRenumber(self.choose(&RANGES)),
@@ -113,6 +118,18 @@ impl Schedule {
         is_enabled.then_some(operation)
     }
 
+    fn draw_access_operation(&mut self) -> Operation {
+        if self.sample_range(3) == 0 {
+            return Operation::RevokeAccess;
+        }
+        let [source, destination] = [(); 2].map(|()| match self.draw_selector() {
+            Selector::Network(_, slots) => Selector::Name(slots[0]),
+            selector => selector,
+        });
+        let duration = std::time::Duration::from_millis(1000 + self.sample_range(20_000));
+        Operation::GrantAccess(Grant { source, destination, port: PORTS.end - 1 }, duration)
+    }
+
     fn draw_rule_change(&mut self) -> RuleChange {
         let draw_grant = |schedule: &mut Self| {
             let port = PORTS.start + schedule.sample_range(PORTS.len() as u64 - 1) as u16;
@@ -124,12 +141,65 @@ impl Schedule {
         let mut retags: Vec<_> = (0..retag_count)
             .map(|_| (self.draw_slot(), self.sample_range(u64::from(TAG_COUNT) - 1) as u8))
             .collect();
+        if self.has_sites {
+            self.draw_sites(&mut grants, &mut retags);
+        }
         retags.retain(|retag| !self.has_removals || retag.0 + 1 < self.simulation.machines.len());
         let grants = (retags.is_empty() || self.sample_range(2) > 0).then_some(grants);
         let order = self.sample_range(5);
         let part =
             if self.has_parts && retags.is_empty() { self.draw_index(PART_COUNT) } else { 0 };
-        RuleChange { part, grants, retags, is_overlapping: order == 0, is_serial: order == 1 }
+        let kind = if self.has_stages && retags.is_empty() { self.sample_range(4) } else { 0 };
+        let (is_staged, revert_after) = (
+            kind >= 2,
+            (kind % 2 == 1).then(|| std::time::Duration::from_secs(1 + self.sample_range(20))),
+        );
+        RuleChange {
+            part,
+            grants,
+            retags,
+            is_overlapping: order == 0,
+            is_serial: order == 1,
+            is_staged,
+            revert_after,
+        }
+    }
+
+    fn draw_stage_step(&mut self, slot: crate::Slot) -> Operation {
+        match self.sample_range(8) {
+            0 => Operation::Abort(ChangeKind::Policy),
+            1 => Operation::Confirm,
+            2 | 3 => Operation::MoveStage { slot: None, is_advanced: self.sample_range(2) > 0 },
+            kind => Operation::MoveStage { slot: Some(slot), is_advanced: kind > 4 },
+        }
+    }
+
+    /// Restricts half of `grants` to one site, and gives most of `retags`, and sometimes every node, a site.
+    fn draw_sites(&mut self, grants: &mut [Grant], retags: &mut Vec<(Slot, u8)>) {
+        for grant in grants {
+            match self.draw_index(8) {
+                0 => grant.source = Selector::Site(self.draw_index(2) as u8),
+                1 => grant.destination = Selector::Site(self.draw_index(2) as u8),
+                _ => {}
+            }
+            if self.draw_index(2) == 0 {
+                *grant = grant.clone().restrict_to_site();
+            }
+        }
+        let mesh = self.simulation.mesh();
+        let slots = Vec::from_iter(mesh.iter_nodes().map(|node| get_slot(&node.record)));
+        if mesh.iter_sites().next().is_none() || self.draw_index(4) == 0 {
+            *retags = slots.into_iter().map(|slot| (slot, get_initial_tag(slot))).collect();
+        }
+        for (_, tag) in retags {
+            *tag = self.choose(&[
+                *tag,
+                add_site(*tag, 0),
+                add_site(*tag, 0),
+                add_site(*tag, 0),
+                add_site(*tag, 1),
+            ]);
+        }
     }
 
     fn draw_selector(&mut self) -> Selector {

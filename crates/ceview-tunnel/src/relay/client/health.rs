@@ -88,8 +88,8 @@ impl Health {
         self.unreachable_relay = silent_relay.filter(|_| is_overdue);
     }
 
-    pub(super) fn is_relay_silent(&self) -> bool {
-        self.relay_silent_since.is_some()
+    pub(super) fn was_relay_silent_before(&self, instant: Instant) -> bool {
+        self.relay_silent_since.is_some_and(|at| at < instant)
     }
 
     /// Returns the peers whose presence to query now.

@@ -11,7 +11,9 @@ use super::table::RelayAddresses;
 use super::timers::DEFAULT_CHECK_INTERVAL;
 use super::waiting::{self, WaitingPayload, WaitingQueue};
 use crate::relay::Hop;
-use crate::relay::frame::{Binding, Frame, FrameKey, HEADER_SIZE, Header, TagScope};
+use crate::relay::frame::{
+    Binding, Frame, FrameKey, HEADER_SIZE, Header, TagScope, get_flow_number,
+};
 use crate::time::{Deadline, TimestampClock};
 use crate::{Context, PrivateKey};
 
@@ -29,9 +31,6 @@ const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 /// An idle link replaces a connection that the relay has ended at most once in this many keepalive
 /// intervals. A relay that lacks descriptors closes connections on purpose.
 const REDIAL_INTERVAL_COUNT: u32 = 3;
-
-/// A keepalive over UDP asks the standby for an answer if that has been silent for this long.
-const STANDBY_CHECK_INTERVAL: Duration = Duration::from_secs(9);
 
 /// Whether the frame key has to be derived. A node that never sends a frame never does that.
 #[derive(PartialEq, Eq)]
@@ -59,8 +58,9 @@ pub(crate) enum RelayCheckResult {
 
 pub(super) struct Link {
     pub selector: RouteSelector,
-    /// No control connection shows whether this relay still runs.
-    pub is_standby: bool,
+    /// A keepalive over UDP asks for an answer if the relay has been silent for this long. `None` if
+    /// the control connection shows whether the relay still runs.
+    pub answer_interval: Option<Duration>,
     liveness: Liveness,
     /// Added to the timestamps, because the relay has a later one from an earlier run of the node.
     timestamp_offset: u64,
@@ -77,8 +77,12 @@ pub(super) struct Link {
     /// When the relay last refused a frame, showed a new key or ended the connection. It may have
     /// lost every location then.
     reset_at: Option<Instant>,
-    /// When an unchanged binding last answered a refusal, which leaves only the key as its cause.
+    /// When an unchanged binding last answered a refusal, which leaves only the key or the peering as its cause.
     key_refused_at: Option<Instant>,
+    /// That of the frame whose refusal caused the open query.
+    refused_destination: Option<NodeId>,
+    /// The destination of a presence query that waits for the binding and the key.
+    requested_presence: Option<NodeId>,
     redialed_at: Option<Instant>,
     /// No failure caused the last test of the route, so `MIN_CHECK_INTERVAL` does not follow it.
     was_check_periodic: bool,
@@ -91,6 +95,8 @@ pub(super) struct Link {
     last_used_at: Instant,
     /// Holds until the next frame.
     is_keepalive_expedited: bool,
+    /// A peer's request waits for the open query, and for the key.
+    pub is_keepalive_requested: bool,
     /// A `TokenQuery` is unanswered.
     is_token_requested: bool,
 }
@@ -99,7 +105,7 @@ impl Link {
     pub fn new(addresses: RelayAddresses, route: Route, now: Instant) -> Self {
         Self {
             selector: RouteSelector::new(addresses, route, now),
-            is_standby: false,
+            answer_interval: None,
             liveness: Liveness::default(),
             timestamp_offset: 0,
             binding: None,
@@ -110,6 +116,8 @@ impl Link {
             last_received_at: None,
             reset_at: None,
             key_refused_at: None,
+            refused_destination: None,
+            requested_presence: None,
             redialed_at: None,
             was_check_periodic: false,
             is_required: false,
@@ -117,6 +125,7 @@ impl Link {
             last_sent_at: None,
             last_used_at: now,
             is_keepalive_expedited: false,
+            is_keepalive_requested: false,
             is_token_requested: false,
         }
     }
@@ -147,6 +156,11 @@ impl Link {
         self.get_credentials().and(self.last_sent_at)
     }
 
+    /// Returns whether the link has been, or is being, used for more than queries.
+    pub fn has_sent_frames(&self) -> bool {
+        self.key.is_some() || !self.waiting.is_empty()
+    }
+
     pub fn expedite_keepalive(&mut self) {
         self.is_keepalive_expedited = true;
     }
@@ -169,14 +183,14 @@ impl Link {
 
     pub fn send_keepalive(&mut self, context: &mut Context<'_>, clock: &mut TimestampClock) {
         let (node_id, now) = (context.view.local.id, context.now);
-        let is_check_due =
-            self.last_received_at.is_none_or(|at| now >= at + STANDBY_CHECK_INTERVAL);
-        let needs_answer = !self.selector.is_querying()
-            && (self.selector.route == Route::Tls || (self.is_standby && is_check_due));
+        let is_check_due = (self.answer_interval)
+            .is_some_and(|interval| self.last_received_at.is_none_or(|at| now >= at + interval));
+        let needs_answer =
+            !self.selector.is_querying() && (self.selector.route == Route::Tls || is_check_due);
         if needs_answer {
             self.send_presence_query(context, clock, node_id);
         } else {
-            self.send_payload(context, clock, node_id, 0, |_| {});
+            self.send_payload(context, clock, node_id, (0, 0), |_| {});
         }
         if needs_answer {
             self.liveness.record_keepalive(now);
@@ -193,7 +207,7 @@ impl Link {
         if std::mem::take(&mut self.is_token_requested) {
             let bytes = postcard::to_vec(token).expect("a token serializes infallibly");
             let node_id = context.view.local.id;
-            self.send_payload(context, clock, node_id, bytes.len(), |it| {
+            self.send_payload(context, clock, node_id, (bytes.len(), 0), |it| {
                 it.copy_from_slice(&bytes)
             });
         }
@@ -206,7 +220,7 @@ impl Link {
         clock: &mut TimestampClock,
         peer_id: NodeId,
     ) {
-        if let Some(header) = self.create_header(context, clock, peer_id) {
+        if let Some(header) = self.create_header(context, clock, peer_id, 0) {
             let header = self.add_tag(header, TagScope::PresenceQuery);
             context.output.send_frame(self.selector.get_hop(), &header.encode_presence_query());
         }
@@ -230,6 +244,13 @@ impl Link {
         }
     }
 
+    pub fn test_segments(&mut self, now: Instant) {
+        if self.selector.has_open_stream() {
+            self.selector.start_padded_query();
+            self.liveness.record_keepalive(now);
+        }
+    }
+
     pub fn start_periodic_check(&mut self) {
         self.was_check_periodic = true;
         self.selector.start_query();
@@ -250,6 +271,14 @@ impl Link {
     /// One query serves the checks of all tunnels, and a delivery makes it unnecessary.
     pub fn check_relay(&mut self, check: RelayCheck, deadline: &mut Deadline) -> RelayCheckResult {
         let RelayCheck { peer_last_received_at, up_at, min_timeout } = check;
+        // The query takes the place of a keepalive, whose timeout replaces a stalled connection.
+        if self.selector.has_open_stream()
+            && !self.selector.is_querying()
+            && self.last_received_at < Some(up_at)
+            && self.reset_at <= Some(peer_last_received_at)
+        {
+            self.liveness.record_keepalive(deadline.now);
+        }
         if self.reset_at > Some(peer_last_received_at) {
             RelayCheckResult::Failed
         } else if self.last_received_at >= Some(up_at) {
@@ -264,6 +293,17 @@ impl Link {
     /// Returns whether the relay has turned out after `instant` to refuse this node's key.
     pub fn has_refused_key_since(&self, instant: Instant) -> bool {
         self.key_refused_at > Some(instant)
+    }
+
+    /// After a binding, returns the destination of a refused frame that this binding does not explain.
+    pub fn take_refused_destination(&mut self) -> Option<NodeId> {
+        self.refused_destination.take()
+    }
+
+    /// Renews the binding, and then sends a presence query about `destination`.
+    pub fn request_presence(&mut self, destination: NodeId, now: Instant) {
+        (self.requested_presence, self.last_used_at) = (Some(destination), now);
+        self.selector.request_answer(now, Duration::ZERO);
     }
 
     /// Handles the end of the TLS connection, at which the relay forgets this node's location.
@@ -346,15 +386,19 @@ impl Link {
         context: &mut Context<'_>,
         clock: &mut TimestampClock,
         destination: NodeId,
-        size: usize,
+        (size, label): (usize, u8),
         write_payload: impl FnOnce(&mut [u8]),
     ) {
-        let Some(header) = self.create_header(context, clock, destination) else {
+        let Some(header) = self.create_header(context, clock, destination, label) else {
             let mut payload = vec![0; size];
             write_payload(&mut payload);
             return self.waiting.push_payload(destination, payload.into(), context.now);
         };
-        let frame = context.output.append_frame(self.selector.get_hop(), HEADER_SIZE + size);
+        let frame = context.output.append_frame(
+            self.selector.get_hop(),
+            HEADER_SIZE + size,
+            get_flow_number(destination, label),
+        );
         let (header_bytes, payload) = frame.split_at_mut(HEADER_SIZE);
         write_payload(payload);
         header_bytes
@@ -380,7 +424,7 @@ impl Link {
                 self.is_required = false;
                 let previous = self.binding.replace(binding);
                 if previous != Some(binding) {
-                    self.last_refusal_at = None;
+                    (self.last_refusal_at, self.refused_destination) = (None, None);
                 } else if self.last_refusal_at >= Some(previous_answer_at) {
                     self.key_refused_at = Some(now);
                 }
@@ -399,6 +443,7 @@ impl Link {
                 self.liveness.cancel_checks();
                 if self.last_refusal_at.is_none_or(|at| now >= at + FIRST_QUERY_INTERVAL * 2) {
                     self.last_refusal_at = Some(now);
+                    self.refused_destination = Some(header.destination);
                     self.renew_binding();
                 }
                 true
@@ -479,16 +524,24 @@ impl Link {
         if had_open_stream && !self.selector.has_open_stream() {
             self.record_stream_loss(context.now);
         }
-        if keepalive_interval.is_some() || self.key.is_some() || !self.waiting.is_empty() {
+        let has_frames = !self.waiting.is_empty() || self.requested_presence.is_some();
+        if keepalive_interval.is_some() || self.key.is_some() || has_frames {
             self.request_key();
         }
         if self.get_credentials().is_none() {
             return;
         }
         for WaitingPayload { destination, bytes, .. } in self.waiting.take_payloads() {
-            self.send_payload(context, clock, destination, bytes.len(), |it| {
+            self.send_payload(context, clock, destination, (bytes.len(), 0), |it| {
                 it.copy_from_slice(&bytes)
             });
+        }
+        if !self.selector.is_querying() && std::mem::take(&mut self.is_keepalive_requested) {
+            self.send_keepalive(context, clock);
+        }
+        if let Some(destination) = self.requested_presence.take_if(|_| !self.selector.is_querying())
+        {
+            self.send_presence_query(context, clock, destination);
         }
         let Some(interval) = keepalive_interval else { return };
         let timeout = if self.is_keepalive_expedited { MIN_KEEPALIVE_INTERVAL } else { interval };
@@ -504,11 +557,12 @@ impl Link {
         context: &Context<'_>,
         clock: &mut TimestampClock,
         destination: NodeId,
+        label: u8,
     ) -> Option<Header> {
         self.get_credentials()?;
-        clock.issue_timestamp(context.now);
-        let timestamp =
-            (clock.get_high_water().as_nanos() as u64).saturating_add(self.timestamp_offset);
+        clock.issue_spaced_timestamp(context.now, Duration::from_nanos(1 << u8::BITS));
+        let time = (clock.get_high_water().as_nanos() as u64).saturating_add(self.timestamp_offset);
+        let timestamp = time & !u64::from(u8::MAX) | u64::from(label);
         let source = context.view.local.id;
         (self.last_sent_at, self.is_keepalive_expedited) = (Some(context.now), false);
         Some(Header { source, destination, timestamp, tag: Default::default() })

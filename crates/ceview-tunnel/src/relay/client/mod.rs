@@ -3,7 +3,11 @@
 mod health;
 mod link;
 mod liveness;
+mod overload;
+mod refusals;
 mod route;
+mod selection;
+mod snapshot;
 mod standby;
 mod table;
 mod timers;
@@ -13,7 +17,9 @@ mod waiting;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use ceview_model::{Capabilities, Endpoints, FencingToken, Keys, NodeId, Peer};
+use ceview_model::{
+    Capabilities, Capability, Endpoints, FencingToken, Keys, NodeId, NodeView, Peer,
+};
 
 use super::{Frame, Hop};
 use crate::local_keys::LocalKeys;
@@ -24,9 +30,12 @@ pub use health::NetworkFault;
 use link::Link;
 pub(crate) use link::{RelayCheck, RelayCheckResult};
 use liveness::TimeoutBackoff;
+use refusals::Refusals;
 use route::Route;
+use selection::Selection;
+pub(crate) use snapshot::RelaySnapshot;
 use standby::Standby;
-pub use table::Underlay;
+pub use table::{DedicatedRelay, Underlay};
 use table::{RelayAddresses, RelayTable};
 use timers::DEFAULT_CHECK_INTERVAL;
 use translation::TranslationCheck;
@@ -40,6 +49,14 @@ const PREVIOUS_HOME_TIME: Duration = Duration::from_secs(120);
 
 /// A socket that had a backlog this recently still receives, and may delay or lose a relay's answer.
 const SOCKET_BACKLOG_TIME: Duration = Duration::from_millis(400);
+
+/// Either end of a failing tunnel has waited longer than this before it acts.
+const SOCKET_SILENCE_TIME: Duration = Duration::from_millis(400);
+
+/// A frame with such a payload fits a minimal segment.
+const MAX_SMALL_PAYLOAD_SIZE: usize = 400;
+/// The end of each transfer looks like a stall. This keeps the tests at about a tenth of its bytes.
+const LARGE_PAYLOADS_PER_TEST: u8 = 32;
 
 /// Between requests to resolve the controllers' names again.
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
@@ -58,6 +75,10 @@ pub(crate) struct RelayClient {
     /// Peers reach a node behind NAT here when its home relay fails.
     standby: Standby,
     table: RelayTable,
+    selection: Selection,
+    refusals: Refusals,
+    /// Former dedicated relays, which get no further frame although a tunnel's path can name them.
+    removed_relays: Vec<SocketAddr>,
     translation: TranslationCheck,
     timeouts: TimeoutBackoff,
     is_metered: bool,
@@ -65,7 +86,21 @@ pub(crate) struct RelayClient {
     route: Route,
     pub health: Health,
     packet_count: u64,
+    /// `packet_count` when inbound packets last paused.
+    paused_packet_count: u64,
+    controller_message_at: Option<Instant>,
+    /// When traffic last depended on a relay's answer.
+    needed_at: Option<Instant>,
+    /// The last result of [`Self::compute_idle_delay`].
+    idle_delay: Duration,
+    is_isolated: bool,
     inbound_stalls_at: Option<Instant>,
+    /// When any UDP datagram last arrived.
+    pub last_datagram_at: Option<Instant>,
+    /// The relayed payloads that needed a large segment, since the last test of those.
+    large_payload_count: u8,
+    /// That of the packet which is being sent, and otherwise 0.
+    pub flow_label: u8,
     /// When a read of the UDP socket last left datagrams behind.
     pub socket_backlog_at: Option<Instant>,
     /// One for each relay in use: the node's own and those of peers.
@@ -92,13 +127,24 @@ impl RelayClient {
             previous_home: None,
             standby: Standby::default(),
             table: RelayTable::default(),
+            selection: Selection::default(),
+            refusals: Refusals::default(),
+            removed_relays: Vec::new(),
             translation: TranslationCheck::default(),
             timeouts: TimeoutBackoff::default(),
             is_metered: true,
             route: Route::default(),
             health: Health::default(),
             packet_count: 0,
+            paused_packet_count: 0,
+            controller_message_at: None,
+            needed_at: None,
+            idle_delay: Duration::ZERO,
+            is_isolated: false,
             inbound_stalls_at: None,
+            last_datagram_at: None,
+            large_payload_count: 0,
+            flow_label: 0,
             socket_backlog_at: None,
             links: Vec::new(),
             endpoints: None,
@@ -170,15 +216,23 @@ impl RelayClient {
         link.get_public_address().map(|_| link.selector.get_hop())
     }
 
-    /// Iterates over the relays among which each peer behind NAT has its standby.
-    pub fn iter_relays(&self) -> impl Iterator<Item = SocketAddr> {
-        self.table.iter()
+    /// Lists the relays among which `peer` has its home and its standby.
+    pub fn list_relays(&self, peer: &Peer) -> Vec<SocketAddr> {
+        if !peer.endpoints.capabilities.contains(Capability::DedicatedRelays) {
+            return self.table.iter().collect();
+        }
+        let home = peer.endpoints.relay.or(self.home);
+        self.table.list_relays(peer.record.id, home.is_some_and(|it| self.table.is_dedicated(it)))
     }
 
-    /// Returns the relay that is `offset` entries after the home relay, in cyclic order.
-    pub fn find_relay_after_home(&self, offset: usize) -> Option<SocketAddr> {
-        let home_index = self.table.iter().position(|relay| Some(relay) == self.home)?;
-        self.table.iter().nth((home_index + offset) % self.table.iter().count())
+    /// Returns the relay that is `offset` entries after the home relay, in a cycle over those of `peer`.
+    pub fn find_relay_after_home(&self, peer: &Peer, offset: usize) -> Option<SocketAddr> {
+        let (home, mut relays) = (self.home?, self.list_relays(peer));
+        let home_index = relays.iter().position(|&relay| relay == home).unwrap_or_else(|| {
+            relays.push(home);
+            relays.len() - 1
+        });
+        Some(relays[(home_index + offset) % relays.len()])
     }
 
     /// Returns the relay through which to reach `peer`, unless its own addresses should suffice.
@@ -231,25 +285,34 @@ impl RelayClient {
     }
 
     /// Has no effect after the first [`Self::set_underlay`].
-    pub fn set_initial_relays(&mut self, relays: &[Vec<SocketAddr>], is_metered: bool) {
+    pub fn set_initial_relays(
+        &mut self,
+        context: &Context<'_>,
+        (relays, dedicated): (&[Vec<SocketAddr>], &[DedicatedRelay]),
+        is_metered: bool,
+    ) {
         if self.home.is_none() {
             (self.is_metered, self.needs_poll) = (is_metered, true);
-            self.table = RelayTable::without_connection(relays);
+            self.table = RelayTable::without_connection(relays, dedicated);
+            self.update_candidates(context, false);
         }
     }
 
     pub fn set_underlay(&mut self, context: &mut Context<'_>, underlay: Underlay) {
         let previous_table = std::mem::replace(&mut self.table, RelayTable::new(&underlay));
         let remote_relays = self.table.get_remote_relays();
-        if !remote_relays.is_empty() && remote_relays != previous_table.get_remote_relays() {
+        if !remote_relays.is_empty()
+            && remote_relays != previous_table.get_remote_relays()
+            && !self.has_dedicated_home()
+        {
             self.standby.relay.take_if(|relay| !remote_relays.contains(relay));
         }
         self.is_metered = underlay.is_metered;
-        let home = self.table.resolve_address(underlay.controller).primary;
-        if self.home != Some(home) && self.is_behind_nat() {
-            self.previous_home = self.home.map(|relay| (relay, context.now + PREVIOUS_HOME_TIME));
-        }
         let has_moved = self.home.is_some() && self.local_addresses != underlay.local_addresses;
+        self.remove_former_relays(context, &previous_table);
+        self.update_candidates(context, has_moved);
+        let home = self.select_home().expect("the table has the relay of the controller");
+        self.move_home(context, home);
         if self.local_addresses != underlay.local_addresses {
             self.translation = TranslationCheck::default();
         }
@@ -267,13 +330,39 @@ impl RelayClient {
                 link.selector.start_query();
             }
         }
-        (self.home, self.local_addresses) = (Some(home), underlay.local_addresses);
+        self.local_addresses = underlay.local_addresses;
         self.has_moved |= has_moved;
         // What failed while the node had no controller says nothing about its network now.
         self.health = Health::default();
         self.get_link(context, home).renew_binding();
         self.needs_poll = true;
         self.announce_endpoints(context);
+    }
+
+    /// Closes the links to the dedicated relays that only `previous_table` has.
+    fn remove_former_relays(&mut self, context: &mut Context<'_>, previous_table: &RelayTable) {
+        self.removed_relays.extend(previous_table.iter_dedicated());
+        self.removed_relays.retain(|&relay| self.table.find_addresses(relay).is_none());
+        let is_removed = |relay: SocketAddr| self.removed_relays.contains(&relay);
+        self.standby.relay.take_if(|relay| is_removed(*relay));
+        self.previous_home.take_if(|(relay, _)| is_removed(*relay));
+        for mut link in self.links.extract_if(.., |link| is_removed(link.get_relay())) {
+            link.selector.close_stream(context.output);
+            // The tunnels look for another path now, and not after their timeouts.
+            self.has_moved |= link.has_sent_frames();
+        }
+    }
+
+    fn move_home(&mut self, context: &mut Context<'_>, home: SocketAddr) {
+        if self.home == Some(home) {
+            return;
+        }
+        if self.is_behind_nat() {
+            let previous = self.home.filter(|relay| !self.removed_relays.contains(relay));
+            self.previous_home = previous.map(|relay| (relay, context.now + PREVIOUS_HOME_TIME));
+        }
+        self.home = Some(home);
+        self.get_link(context, home);
     }
 
     /// Sends the next keepalive to the home relay soon, so that a rebound NAT mapping is noticed.
@@ -288,21 +377,50 @@ impl RelayClient {
         self.expedite_keepalive();
         // An overloaded hub is silent too, and would move all of its peers to a relay.
         if self.socket_backlog_at.is_none_or(|at| now >= at + SOCKET_BACKLOG_TIME) {
+            let is_public = !self.is_behind_nat();
+            let has_lost_datagrams = is_public && self.is_socket_silent(now);
             // UDP can have failed just after the last test. The relay limits the rate of requests.
             self.update_home_link(|link| {
                 link.selector.request_answer(now, Duration::ZERO);
                 // The first frame over TLS has to reach the relay before the peer's next retry.
                 link.request_key();
+                link.selector.allow_early_dial(has_lost_datagrams);
+                // The keepalive shows the peer the one relay that a firewall may still admit.
+                link.is_keepalive_requested |= is_public;
             });
-            self.check_route(now);
+            self.check_route_for_traffic(now);
         }
     }
 
-    /// Tests the route to the home relay, because traffic fails and UDP may have stopped working.
+    /// Tests the route to the home relay, because UDP may have stopped working.
     pub fn check_route(&mut self, now: Instant) {
+        self.record_need(now);
+        self.query_own_relays(now);
+    }
+
+    fn query_own_relays(&mut self, now: Instant) {
         self.update_home_link(|link| link.check_route(now));
         let standby = self.standby.relay.filter(|_| self.is_home_silent);
         self.update_link(standby, |link| link.check_route(now));
+    }
+
+    /// Like [`Self::check_route`], while traffic fails. An idle node never dials ahead, because its relay
+    /// may only be overloaded.
+    pub fn check_route_for_traffic(&mut self, now: Instant) {
+        self.check_route(now);
+        self.update_home_link(|link| link.selector.allow_early_dial(false));
+    }
+
+    /// Like [`Self::check_route`], as soon as a probe starts, if the relay is far and no datagram arrives.
+    pub fn check_distant_route(&mut self, now: Instant) {
+        let is_distant = self.find_home_link().is_some_and(|link| link.selector.is_distant());
+        if is_distant && self.route != Route::Tls && self.is_socket_silent(now) {
+            self.check_route_for_traffic(now);
+        }
+    }
+
+    fn is_socket_silent(&self, now: Instant) -> bool {
+        self.last_datagram_at.is_none_or(|at| now >= at + SOCKET_SILENCE_TIME)
     }
 
     /// Like [`Self::check_route`], for a peer that has not answered since `silent_since`. While the
@@ -313,7 +431,7 @@ impl RelayClient {
             selector.is_querying() || now >= selector.answered_at + interval
         });
         if is_due {
-            self.check_route(now);
+            self.check_route_for_traffic(now);
         }
     }
 
@@ -325,6 +443,7 @@ impl RelayClient {
         needs_tls: bool,
         now: Instant,
     ) {
+        self.record_need(now);
         let relay = Some(relay).filter(|&relay| Some(relay) != self.get_primary());
         self.update_link(relay, |link| link.check_route_to_peer(silent_since, needs_tls, now));
     }
@@ -354,6 +473,10 @@ impl RelayClient {
         check: RelayCheck,
         deadline: &mut Deadline,
     ) -> RelayCheckResult {
+        if self.removed_relays.contains(&relay) {
+            return RelayCheckResult::Failed;
+        }
+        self.record_need(context.now);
         let result = self.get_link(context, relay).check_relay(check, deadline);
         self.needs_poll |= !matches!(result, RelayCheckResult::Passed);
         result
@@ -369,7 +492,10 @@ impl RelayClient {
 
     /// Records that the control connection works, so that the home relay should answer too.
     /// `packet_count` is the total of inbound packets.
-    pub fn record_controller_message(&mut self, packet_count: u64, now: Instant) {
+    pub fn record_controller_message(&mut self, view: &NodeView, packet_count: u64, now: Instant) {
+        self.record_contact(now);
+        self.controller_message_at = Some(now);
+        self.needs_poll |= self.has_home_failed;
         let silent_link = self.find_home_link().filter(|link| link.selector.is_querying());
         self.health.record_relay_state(silent_link.map(Link::get_relay), now);
         // This is the only sign that a directly reachable node which only answers has lost UDP.
@@ -377,9 +503,17 @@ impl RelayClient {
             self.inbound_stalls_at =
                 Some(now + INBOUND_STALL_TIME).filter(|_| !self.is_behind_nat());
         }
-        let has_stalled = self.inbound_stalls_at.take_if(|at| *at <= now).is_some();
-        if has_stalled || self.health.is_relay_silent() {
+        let has_stalled = self.inbound_stalls_at.take_if(|at| *at <= now).is_some()
+            && overload::is_stream(
+                view,
+                packet_count
+                    .saturating_sub(std::mem::replace(&mut self.paused_packet_count, packet_count)),
+            );
+        if has_stalled {
             self.check_route(now);
+        } else if self.health.was_relay_silent_before(now) {
+            // One round for each further message reaches TLS before `Health` reports the relay.
+            self.query_own_relays(now);
         }
     }
 
@@ -398,10 +532,32 @@ impl RelayClient {
         size: usize,
         write_payload: impl FnOnce(&mut [u8]),
     ) {
+        if self.removed_relays.contains(&relay) {
+            return;
+        }
+        self.record_need(context.now);
         let is_primary = Some(relay) == self.get_primary();
         let is_ready = self.get_link(context, relay).prepare(is_primary, context.now);
         self.needs_poll |= !is_ready;
-        self.get_link(context, relay).send_payload(context, clock, peer_id, size, write_payload);
+        self.record_payload(size);
+        let payload = (size, self.flow_label);
+        self.get_link(context, relay).send_payload(context, clock, peer_id, payload, write_payload);
+    }
+
+    /// Records a payload of `size` bytes to or from a relay.
+    pub fn record_payload(&mut self, size: usize) {
+        let is_large = size > MAX_SMALL_PAYLOAD_SIZE;
+        self.large_payload_count = self.large_payload_count.saturating_add(is_large.into());
+    }
+
+    /// Sends a full segment each way on every TLS connection, because traffic has stalled. If the path's
+    /// MTU has shrunk, they are all replaced together. Otherwise each would answer pings, attract the
+    /// tunnels and stall in turn.
+    pub fn test_segments(&mut self, now: Instant) {
+        if self.route == Route::Tls && self.large_payload_count >= LARGE_PAYLOADS_PER_TEST {
+            (self.large_payload_count, self.needs_poll) = (0, true);
+            self.links.iter_mut().for_each(|link| link.test_segments(now));
+        }
     }
 
     /// Handles any frame but a `Delivery`. Returns false if it answers nothing that was sent.
@@ -411,7 +567,7 @@ impl RelayClient {
         clock: &TimestampClock,
         frame: &Frame<'_>,
     ) -> bool {
-        let mut has_new_address = false;
+        let (mut has_new_address, mut refusal) = (false, None);
         let is_valid = self.links.iter_mut().any(|link| {
             let address = link.get_last_public_address();
             let is_valid = link.handle_frame(context, clock, frame);
@@ -422,11 +578,22 @@ impl RelayClient {
                 let public_address = is_translated.then_some(binding.public_address);
                 let is_udp = link.selector.route != Route::Tls;
                 self.translation.record_answer(link.get_relay(), is_udp, public_address);
+                self.selection.record_answer(link.get_relay(), context.now);
+                refusal = link.take_refused_destination().map(|it| (link.get_relay(), it));
+                if Some(link.get_relay()) == self.table.get_controller() {
+                    self.refusals.record_controller_answer();
+                }
+            }
+            if is_valid && let Frame::Presence { header, .. } = frame {
+                self.refusals.record_acceptance(link.get_relay(), header.destination);
             }
             is_valid
         });
         if !is_valid {
             return false;
+        }
+        if let Some((relay, destination)) = refusal {
+            self.record_refusal(context, relay, destination);
         }
         // A NAT that has dropped one mapping has probably dropped the others.
         if has_new_address {
@@ -438,6 +605,7 @@ impl RelayClient {
             self.health.record_presence(header.destination, is_live, context.now);
         }
         self.needs_poll = true;
+        self.record_contact(context.now);
         self.follow_home_route(context.now);
         self.announce_endpoints(context);
         true
@@ -473,7 +641,7 @@ impl RelayClient {
     fn find_loopback_relay(&self, source: SocketAddr) -> Option<SocketAddr> {
         let is_local = source.ip().is_loopback()
             || self.local_addresses.iter().any(|local| local.ip() == source.ip());
-        (self.table.iter())
+        (self.table.iter().chain(self.table.iter_dedicated()))
             .find(|relay| is_local && relay.ip().is_loopback() && relay.port() == source.port())
     }
 
@@ -549,7 +717,10 @@ impl RelayClient {
             || self.get_home_hop().is_some_and(is_filtered);
         let local_addresses = self.local_addresses.iter().take(Endpoints::MAX_DIRECT_COUNT - 1);
         let endpoints = Endpoints {
-            capabilities: Capabilities::SUPPORTED,
+            capabilities: match self.selection.is_unreachable || self.refusals.is_fallback_active {
+                true => Capabilities::SUPPORTED.without(Capability::DedicatedRelays),
+                false => Capabilities::SUPPORTED,
+            },
             version: 0,
             fence: None,
             direct: local_addresses.copied().chain(public_address).collect(),

@@ -17,6 +17,12 @@ pub(super) const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(120);
 /// From this round on, a query also takes the routes that are worse than the current one. One lost
 /// datagram therefore costs no TLS handshake.
 const FALLBACK_ROUND: u32 = 2;
+/// A dial takes about this many round trips. So a distant node whose traffic fails dials that much
+/// before `FALLBACK_DELAY`, and gets its answer when a near one does.
+const DIAL_ROUND_TRIP_COUNT: u32 = 4;
+const FALLBACK_DELAY: Duration = FIRST_QUERY_INTERVAL.saturating_mul((1 << FALLBACK_ROUND) - 1);
+/// A query of this size, and its answer, fill a segment of a TLS connection.
+const PADDED_QUERY_SIZE: usize = 1220;
 /// A TLS connection is replaced after this many first intervals in which a query is open and nothing
 /// arrives, and by each later round.
 const RECONNECT_INTERVAL_COUNT: u32 = 5;
@@ -25,7 +31,9 @@ const RECONNECT_INTERVAL_COUNT: u32 = 5;
 const MAX_STREAM_SILENCE: Duration = Duration::from_secs(40);
 
 /// From best to worst.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub(super) enum Route {
     #[default]
     Udp,
@@ -41,6 +49,7 @@ pub(super) struct RouteOptions {
     pub worst_route: Route,
     /// The longest interval between attempts to return to a better route.
     pub max_upgrade_interval: Duration,
+    pub min_query_interval: Duration,
     /// The longest interval between the rounds of a query for which no traffic waits.
     pub max_query_interval: Duration,
     /// How long an answer may wait in this node's own backlog.
@@ -53,6 +62,9 @@ struct Query {
     first_sent_at: Option<Instant>,
     last_sent_at: Option<Instant>,
     has_requested_successor: bool,
+    /// The time from `first_sent_at` to a dial that precedes `FALLBACK_ROUND`.
+    dial_delay: Option<Duration>,
+    is_padded: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,6 +82,8 @@ pub(super) struct RouteSelector {
     /// A query on each route carries this number plus that of the route.
     nonce: Option<u64>,
     first_interval: Duration,
+    /// Of the last query that needed one round and no dial.
+    round_trip: Duration,
     /// A relay that leaves a query unanswered for this long counts as failed.
     answer_timeout: Duration,
     upgrades: Backoff,
@@ -89,6 +103,7 @@ impl RouteSelector {
             query: Some(Query::default()),
             nonce: None,
             first_interval: FIRST_QUERY_INTERVAL,
+            round_trip: Duration::ZERO,
             answer_timeout: FIRST_QUERY_INTERVAL,
             upgrades: Backoff::default(),
             stream: Stream::Closed,
@@ -122,6 +137,35 @@ impl RouteSelector {
 
     pub fn start_query(&mut self) {
         self.query.get_or_insert_default().retries = Backoff::default();
+    }
+
+    /// Forgets the rounds and the age of the open query.
+    pub fn restart_query(&mut self) {
+        if let Some(query) = &mut self.query {
+            *query = Query { is_padded: query.is_padded, ..Query::default() };
+        }
+    }
+
+    /// Starts a query that also tests whether the TLS connection still carries full segments.
+    pub fn start_padded_query(&mut self) {
+        self.start_query();
+        self.query.iter_mut().for_each(|query| query.is_padded = true);
+    }
+
+    /// Returns whether a dial takes most of the time that P3 leaves for the fallback.
+    pub fn is_distant(&self) -> bool {
+        FALLBACK_DELAY <= FIRST_QUERY_INTERVAL + DIAL_ROUND_TRIP_COUNT * self.round_trip
+    }
+
+    /// Lets the open query dial ahead, because traffic depends on the answer. Unless datagrams are
+    /// already known to be lost, its first round has to fail before.
+    pub fn allow_early_dial(&mut self, has_lost_datagrams: bool) {
+        let min_delay = if has_lost_datagrams { Duration::ZERO } else { self.first_interval };
+        let delay = FALLBACK_DELAY.saturating_sub(DIAL_ROUND_TRIP_COUNT * self.round_trip);
+        if let Some(query) = &mut self.query {
+            let delay = delay.max(min_delay);
+            query.dial_delay = Some(query.dial_delay.map_or(delay, |it| it.min(delay)));
+        }
     }
 
     /// Shortens the backoff of the open query, because traffic depends on the answer.
@@ -187,9 +231,12 @@ impl RouteSelector {
         };
         // The time of a TLS handshake or of an outage is no sample of the round trip.
         let has_dialed = route == Route::Tls && !self.has_open_stream();
-        if let Some(sent_at) = self.query.take().and_then(|query| query.first_sent_at)
+        if let Some(Query { first_sent_at: Some(sent_at), last_sent_at, .. }) = self.query.take()
             && !has_dialed
         {
+            if last_sent_at == Some(sent_at) {
+                self.round_trip = now - sent_at;
+            }
             let timeout = FIRST_QUERY_INTERVAL.max((now - sent_at) * 5 / 4);
             self.first_interval = timeout.min(MAX_URGENT_QUERY_INTERVAL / 2);
             if timeout <= MAX_URGENT_QUERY_INTERVAL {
@@ -210,6 +257,27 @@ impl RouteSelector {
     }
 
     pub fn poll(
+        &mut self,
+        output: &mut Output,
+        deadline: &mut Deadline,
+        options: RouteOptions,
+        generate_nonce: impl FnOnce() -> u64,
+    ) {
+        self.poll_rounds(output, deadline, options, generate_nonce);
+        let may_dial = options.worst_route == Route::Tls && self.stream == Stream::Closed;
+        if let Some(Query {
+            first_sent_at: Some(sent_at), dial_delay: Some(delay), retries, ..
+        }) = self.query
+            && may_dial
+            && retries.round <= FALLBACK_ROUND
+            && deadline.has_passed(sent_at + delay + options.backlog_delay)
+        {
+            // An answer over UDP comes sooner, and ends the dial.
+            self.send_queries(output, deadline.now, |_| true);
+        }
+    }
+
+    fn poll_rounds(
         &mut self,
         output: &mut Output,
         deadline: &mut Deadline,
@@ -244,8 +312,11 @@ impl RouteSelector {
             query.has_requested_successor = true;
             output.replace_stream(self.stream_address);
         }
-        let round =
-            query.retries.take_round(deadline, self.first_interval, options.max_query_interval);
+        let round = query.retries.take_round(
+            deadline,
+            self.first_interval.max(options.min_query_interval),
+            options.max_query_interval,
+        );
         let Some(round) = round else { return };
         let first_sent_at = *query.first_sent_at.get_or_insert(now);
         if query.last_sent_at.replace(now).is_none() {
@@ -280,7 +351,13 @@ impl RouteSelector {
                 }
                 Route::Udp | Route::FallbackUdp | Route::Tls => {}
             }
-            output.send_frame(self.to_hop(route), &encode_query(nonce.wrapping_add(route as u64)));
+            let mut frame = encode_query(nonce.wrapping_add(route as u64)).to_vec();
+            if route == Route::Tls
+                && self.query.as_mut().is_some_and(|it| std::mem::take(&mut it.is_padded))
+            {
+                frame.resize(PADDED_QUERY_SIZE, 0);
+            }
+            output.send_frame(self.to_hop(route), &frame);
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-#[derive(Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct TranslationCheck {
     /// The relays that have answered over UDP since the node's addresses last changed.
     answered_relays: Vec<SocketAddr>,
@@ -19,6 +19,10 @@ pub(super) struct TranslationCheck {
 impl TranslationCheck {
     pub fn has_answered(&self, relay: SocketAddr) -> bool {
         self.answered_relays.contains(&relay)
+    }
+
+    pub fn count_answers(&self) -> usize {
+        self.answered_relays.len()
     }
 
     pub fn get_public_address(&self) -> Option<SocketAddr> {

@@ -3,6 +3,7 @@
 mod nat;
 mod node;
 pub mod packets;
+mod reload;
 mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,9 +13,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{
-    Addresses, Endpoints, Keys, NodeId, Operation, Peer, Rule, RuleSet, Selector, Service, UDP,
+    Addresses, Endpoints, IdentityKey, Keys, NodeId, Operation, Peer, Rule, RuleSet, Selector,
+    Service, UDP,
 };
-use ceview_tunnel::relay::{Hop, RelayDirectory, RelayServer, Underlay};
+use ceview_tunnel::relay::{DedicatedRelay, Hop, RelayDirectory, RelayServer, Underlay};
 use ceview_tunnel::{
     Context, DataPlane, Entropy, Event, FlowClock, FlowWrite, Output, PrivateKey, StoredFlows,
     StreamCommand,
@@ -31,7 +33,7 @@ pub const ECHO_PORT: u16 = 7;
 pub const RELAYS: [SocketAddr; 3] = [build_relay(1), build_relay(2), build_relay(3)];
 pub const RELAY: SocketAddr = RELAYS[0];
 
-const fn build_relay(host: u8) -> SocketAddr {
+pub const fn build_relay(host: u8) -> SocketAddr {
     SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(198, 51, 100, host)), 7000)
 }
 
@@ -52,12 +54,17 @@ pub fn build_rule(source: usize, destination: usize, protocol: u8, port: Option<
     let service =
         Service { protocol, first_port: port.unwrap_or(0), last_port: port.unwrap_or(u16::MAX) };
     let select_node = |index| Selector::Node(format!("node-{index}").into());
-    Rule { source: select_node(source), destination: select_node(destination), service }
+    Rule {
+        source: select_node(source),
+        destination: select_node(destination),
+        service,
+        is_same_site: false,
+    }
 }
 
 pub fn build_echo_rule() -> Rule {
     let service = Service { protocol: UDP, first_port: ECHO_PORT, last_port: ECHO_PORT };
-    Rule { source: Selector::Any, destination: Selector::Any, service }
+    Rule { source: Selector::Any, destination: Selector::Any, service, is_same_site: false }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,11 +98,17 @@ pub struct Network {
     pub step_time: Duration,
     /// Every datagram that was sent, with its address after NAT, while this is `Some`.
     pub capture: Option<Vec<Datagram>>,
+    /// The size and the flow of each frame that was sent over TLS.
+    pub stream_flows: Vec<(usize, u64)>,
     /// The relays that run.
     pub relays: BTreeMap<SocketAddr, RelayServer>,
     pub relay_regions: Vec<u8>,
+    /// What the next [`Self::connect_controller`] announces.
+    pub dedicated_relays: Vec<SocketAddr>,
     /// The keys that a relay still has for a node, because its controller lags.
     pub outdated_keys: BTreeMap<(SocketAddr, NodeId), Keys>,
+    /// The relays without a controller, each with a node whose peerings it lacks.
+    pub missing_peerings: BTreeMap<SocketAddr, NodeId>,
     /// The relay that reads the directory.
     current_relay: SocketAddr,
     /// While set, the relays' directory answers from an empty cache.
@@ -130,7 +143,13 @@ impl RelayDirectory for Network {
     }
 
     fn are_peered(&mut self, first: NodeId, second: NodeId) -> bool {
+        let missing = self.missing_peerings.get(&self.current_relay);
         self[first.0 as usize].view.peers.contains_key(&second)
+            && missing.is_none_or(|it| ![first, second].contains(it))
+    }
+
+    fn has_controller(&self) -> bool {
+        !self.missing_peerings.contains_key(&self.current_relay)
     }
 
     fn get_endpoints(&mut self, node_id: NodeId) -> Option<Arc<Endpoints>> {
@@ -168,12 +187,15 @@ impl Network {
             get_extra_delay: |_| Duration::ZERO,
             step_time: Duration::from_micros(200),
             capture: None,
+            stream_flows: Vec::new(),
             relay_regions: Vec::new(),
+            dedicated_relays: Vec::new(),
             relays: BTreeMap::from([(
                 RELAY,
                 RelayServer::new(PrivateKey::from_bytes(rng.random())),
             )]),
             outdated_keys: BTreeMap::new(),
+            missing_peerings: BTreeMap::new(),
             current_relay: RELAY,
             is_directory_stale: false,
             keepalive_requests: BTreeSet::new(),
@@ -426,8 +448,19 @@ impl Network {
         let local_addresses = vec![self[index].socket_address];
         let relays = relays.iter().map(|&relay| vec![to_ipv6(relay), relay]).collect();
         let regions = self.relay_regions.clone();
-        let underlay = Underlay { local_addresses, controller, relays, regions, is_metered };
+        let dedicated_relays = self.list_dedicated_relays();
+        let underlay =
+            Underlay { local_addresses, controller, relays, regions, dedicated_relays, is_metered };
+        self[index].underlay = Some(underlay.clone());
         self.call(index, |data_plane, context| data_plane.set_underlay(context, underlay));
+    }
+
+    pub fn list_dedicated_relays(&self) -> Vec<DedicatedRelay> {
+        let describe = |address: &SocketAddr| DedicatedRelay {
+            key: IdentityKey(blake3::hash(address.to_string().as_bytes()).into()),
+            addresses: vec![*address],
+        };
+        self.dedicated_relays.iter().map(describe).collect()
     }
 
     /// Starts the relay at `address` with a new key and no state.
@@ -570,7 +603,8 @@ impl Network {
                 SocketAddr::V6(_) => to_ipv6(destination),
             };
             for command in output.iter_stream_commands() {
-                let StreamCommand::Send(node, frame) = command else { panic!("{command:?}") };
+                let StreamCommand::Send(node, frame, flow) = command else { panic!("{command:?}") };
+                self.stream_flows.push((frame.len(), flow));
                 self.send_stream_frame(select_source(node), node, frame, now);
             }
             for transmit in output.iter_transmits() {

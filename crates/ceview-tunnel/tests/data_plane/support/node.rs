@@ -57,6 +57,7 @@ pub struct Node {
     pub dial_count: usize,
     pub busy_until: Instant,
     pub flow_file: Vec<u8>,
+    pub underlay: Option<ceview_tunnel::relay::Underlay>,
     pub boot_id: u128,
     /// The reading of the node's monotonic clock at the start of the test.
     pub clock_offset: Duration,
@@ -81,7 +82,14 @@ impl Node {
             legacy: Default::default(),
         };
         let (rules, peers) = (vec![build_echo_rule()].into(), Default::default());
-        let view = NodeView { head: Head::default(), local, key_request: None, rules, peers };
+        let view = NodeView {
+            head: Head::default(),
+            local,
+            key_request: None,
+            rules,
+            peers,
+            access: Default::default(),
+        };
         let socket_address = SocketAddr::from(([192, 0, 2, 1], 10_000 + index as u16));
         let config = Config { entropy: Entropy::Seeded(rng.random()), unix_time: Duration::ZERO };
         Self {
@@ -111,6 +119,7 @@ impl Node {
             dial_count: 0,
             busy_until: now,
             flow_file: Vec::new(),
+            underlay: None,
             boot_id: 1,
             clock_offset: Duration::from_secs(1000),
             host_connections: None,

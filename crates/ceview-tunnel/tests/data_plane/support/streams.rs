@@ -44,7 +44,8 @@ impl Network {
     pub(super) fn run_stream_command(&mut self, index: usize, command: StreamCommand<'_>) {
         let (now, delay, node) = (self.now, self.delay, &mut self.nodes[index]);
         match command {
-            StreamCommand::Send(relay, frame) => {
+            StreamCommand::Send(relay, frame, flow) => {
+                self.stream_flows.push((frame.len(), flow));
                 let port = 30_000 + (self.datagram_count % 30_000) as u16;
                 let local = SocketAddr::new(node.socket_address.ip(), port);
                 let stream = Stream {

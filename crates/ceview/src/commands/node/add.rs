@@ -19,6 +19,9 @@ pub struct Arguments {
     /// The owner, which rules see while the node has no tags
     #[arg(long)]
     user: Option<String>,
+    /// The node's location, which rules can select and compare
+    #[arg(long)]
+    site: Option<String>,
     /// The node's address in the mesh [default: a free one]
     #[arg(long, value_name = "IP")]
     address: Option<Ipv4Addr>,
@@ -35,7 +38,8 @@ pub struct Arguments {
 }
 
 pub fn add_node(options: &GlobalOptions, arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { name, tags, user, address, via, lan_address, client, preview } = arguments;
+    let Arguments { name, tags, user, site, address, via, lan_address, client, preview } =
+        arguments;
     let confirmation = match &via {
         Some(_) => format!("added the device {name}; `ceview node show {name}` names its gateway"),
         None => format!("{name} is in the inventory, for the agent that enrolls under this name"),
@@ -45,6 +49,7 @@ pub fn add_node(options: &GlobalOptions, arguments: Arguments) -> anyhow::Result
         address,
         tags: Some(tags),
         user,
+        site,
         via,
         lan_address,
         ..InventoryRow::default()

@@ -8,10 +8,8 @@ use ceview_api::{
     Client, ClientError, ConfirmDownRequest, NodeFilter, NodeState, Operation, Preview, Problem,
     ProblemCode, WriteQuery,
 };
-use ceview_rollout::Node;
 use serde::Serialize;
 
-use super::EARLIER_SUFFIX;
 use crate::operator::preview_text::describe_release;
 use crate::operator::submit::{SubmitArguments, print_preview, print_previews, report_warnings};
 use crate::options::{GlobalOptions, parse_keyword};
@@ -24,12 +22,15 @@ const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
 pub struct Selection {
-    #[arg(value_name = "NAME", conflicts_with_all = ["tag", "state"])]
+    #[arg(value_name = "NAME", conflicts_with_all = ["tag", "site", "state"])]
     names: Vec<String>,
     /// Every node with this tag
     #[arg(long)]
     tag: Option<String>,
-    /// Every node in this state, such as reserved; with --tag, only those with the tag
+    /// Every node of this site
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    site: Option<String>,
+    /// Every node in this state, such as reserved; with --tag or --site, only the nodes that match all
     #[arg(long, value_parser = parse_keyword::<NodeState>)]
     state: Option<NodeState>,
 }
@@ -69,9 +70,10 @@ pub fn confirm_down(
         let preview = wait_until_offline(client, &operation, subject, timeout).await?;
         report_warnings(client.submit(&operation).await?);
         let released_changes = &preview.released_changes;
-        let confirmations = names
-            .iter()
-            .map(|name| Confirmation { message: describe_result(name), released_changes });
+        let confirmations = names.iter().map(|name| Confirmation {
+            message: format!("{name} is confirmed down"),
+            released_changes,
+        });
         let effect = match released_changes.as_slice() {
             [] => "No change completes or starts because of this.".into(),
             ids => format!("That is enough to {}.", describe_release(ids)),
@@ -89,12 +91,13 @@ pub fn confirm_down(
 }
 
 async fn list_names(client: &Client, selection: Selection) -> Result<Vec<String>> {
-    let Selection { names, tag, state } = selection;
+    let Selection { names, tag, site, state } = selection;
     if !names.is_empty() {
         return Ok(Vec::from_iter(BTreeSet::from_iter(names)));
     }
-    let nodes = client.list_nodes(&NodeFilter { tag, state, ..NodeFilter::default() }).await?;
-    ensure!(!nodes.is_empty(), "no node matches the given --tag and --state");
+    let nodes =
+        client.list_nodes(&NodeFilter { tag, site, state, ..NodeFilter::default() }).await?;
+    ensure!(!nodes.is_empty(), "no node matches the given --tag, --site and --state");
     Ok(nodes.into_iter().map(|node| node.name).collect())
 }
 
@@ -120,11 +123,4 @@ async fn wait_until_offline(
         }
         tokio::time::sleep(OFFLINE_POLL_INTERVAL).await;
     }
-}
-
-fn describe_result(name: &str) -> String {
-    let is_group = [Node::LOST_NODES_NAME, Node::SUSPECTED_INSTANCES_NAME].contains(&name);
-    let state =
-        if name.ends_with(EARLIER_SUFFIX) || is_group { "is confirmed down" } else { "is cut off" };
-    format!("{name} {state}")
 }

@@ -24,9 +24,6 @@ pub fn merge_file(
     let text = read_policy(&file)?;
     let request = options.run_with_client(async |client| {
         let cache = PolicyCache::load(options, client);
-        if !is_forced && let Some(cache) = &cache {
-            cache.check_base_part(&file)?;
-        }
         let base_id = base_id.or_else(|| cache.as_ref()?.find_base_id(&file)).ok_or_else(|| {
             Failure::usage(format!("{file:?} has no recorded base")).with_help(format!(
                 "give --base ID, or edit the result of `ceview policy get{} > FILE`",

@@ -27,15 +27,19 @@ pub enum Arguments {
 pub struct Definition {
     name: String,
     /// A tag such as tag:db, a user, a node name or a CIDR to which the part may grant access
-    #[arg(long = "dst", value_name = "SELECTOR", value_delimiter = ',', num_args = 1.., required = true)]
+    #[arg(long = "dst", value_name = "SELECTOR", value_delimiter = ',', num_args = 1.., required_unless_present = "sites")]
     destinations: Vec<String>,
+    /// The same as --dst site:SITE
+    #[arg(long = "site", value_name = "SITE", value_delimiter = ',', num_args = 1..)]
+    sites: Vec<String>,
     #[command(flatten)]
     preview: DryRunArguments,
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     match arguments {
-        Arguments::Create(Definition { name, destinations, preview }) => {
+        Arguments::Create(Definition { name, destinations, sites, preview }) => {
+            let destinations = append_sites(destinations, &sites);
             let confirmation = format!("part {name} is created");
             let operation = Operation::CreatePart(PartRequest { name, destinations });
             submit_action(options, &operation, preview, confirmation)
@@ -43,7 +47,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         Arguments::List => options.run_with_client(async |client| {
             print_result(options.json, &client.list_parts().await?, |parts| render_parts(parts))
         }),
-        Arguments::Set(Definition { name, destinations, preview }) => {
+        Arguments::Set(Definition { name, destinations, sites, preview }) => {
+            let destinations = append_sites(destinations, &sites);
             let confirmation =
                 format!("part {name} has the destinations {}", format_list(&destinations));
             let operation =
@@ -55,6 +60,12 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             submit_action(options, &Operation::RemovePart(name), preview, confirmation)
         }
     }
+}
+
+fn append_sites(mut destinations: Vec<String>, sites: &[String]) -> Vec<String> {
+    destinations
+        .extend(sites.iter().map(|it| format!("site:{}", ceview_policy::normalize_site(it))));
+    destinations
 }
 
 fn render_parts(parts: &[PolicyPart]) -> String {

@@ -1,0 +1,70 @@
+//! What the services of a node pass to the process's successor (R40).
+
+use std::io;
+use std::os::fd::OwnedFd;
+
+use serde::{Deserialize, Serialize};
+
+use super::drain::{Claim, PredecessorLink, SuccessorLink};
+use super::{Apps, tun};
+use crate::reload::{Channel, Descriptor, Descriptors};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AppsSnapshot {
+    listeners: Vec<(String, Descriptor)>,
+    interface: Option<tun::InterfaceSnapshot>,
+    /// The link to the userspace stack of the previous process, and the flows that stay there.
+    stack: Option<(Descriptor, Vec<Claim>)>,
+}
+
+#[derive(Default)]
+pub(crate) struct InheritedApps {
+    pub(super) listeners: Vec<(String, OwnedFd)>,
+    pub(super) interface: Option<tun::InheritedInterface>,
+    pub(super) predecessor: Option<PredecessorLink>,
+}
+
+impl InheritedApps {
+    pub fn new(snapshot: AppsSnapshot, files: &mut Descriptors) -> anyhow::Result<Self> {
+        let AppsSnapshot { listeners, interface, stack } = snapshot;
+        let listeners = listeners.into_iter().map(|(name, it)| Ok((name, files.take_file(it)?)));
+        Ok(Self {
+            listeners: listeners.collect::<anyhow::Result<_>>()?,
+            interface: interface.map(|it| tun::InheritedInterface::new(it, files)).transpose()?,
+            predecessor: match stack {
+                Some((link, claims)) => Some(PredecessorLink::new(
+                    Channel::from_socket(files.take_file(link)?)?,
+                    claims,
+                )),
+                None => None,
+            },
+        })
+    }
+}
+
+impl Apps {
+    /// Also returns this process's end of the link for [`Self::drain_connections`].
+    pub(crate) fn export_snapshot(
+        &self,
+        files: &mut Descriptors,
+    ) -> io::Result<(AppsSnapshot, Option<SuccessorLink>)> {
+        let (mut stack, mut link) = (None, None);
+        if self.sockets.is_some() {
+            let ((channel, remote_end), claims) = (Channel::create_pair()?, self.list_claims());
+            link = Some(SuccessorLink { channel, flow_count: claims.len() });
+            stack = Some((files.add_file(remote_end)?, claims));
+        }
+        let interface = self.interface.as_ref().map(|it| it.export_snapshot(files)).transpose()?;
+        Ok((
+            AppsSnapshot { listeners: self.listeners.export_sockets(files)?, interface, stack },
+            link,
+        ))
+    }
+
+    /// Returns once this process edits the kernel's routes and firewall no more.
+    pub(crate) async fn release_interface(&self) {
+        if let Some(interface) = &self.interface {
+            interface.release().await;
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Bounds the rate at which a whole fleet dials controllers that turn it away (R31).
+//!
+//! A refused dial costs a controller about seven packets. If every node repeated it within 2 s, a
+//! large fleet would fill the controllers' interfaces, and they could never elect a leader again
+//! (`journal/start-without-a-storm.md`).
+
+use std::time::{Duration, Instant};
+
+use ceview_model::NodeId;
+
+const MAX_DELAY: Duration = Duration::from_secs(32);
+/// A node's longest delay grows by a second with this many lower IDs for each controller.
+const NODES_PER_SECOND: f64 = 128.0;
+/// The ordinary backoff covers delays up to this.
+const MIN_DELAY: Duration = Duration::from_secs(2);
+/// The ordinary backoff outlasts an election or a short outage of the link with this many failures.
+const FREE_FAILURE_COUNT: u32 = 2;
+
+/// What decides a node's delay.
+pub(super) enum Dialer {
+    /// Knows nothing about the fleet, and nothing waits for it.
+    Unenrolled,
+    /// IDs are consecutive, so the ID is a lower bound of the fleet's size that needs no message.
+    Enrolled { node_id: NodeId, controller_count: usize, has_proxy: bool },
+}
+
+#[derive(Default)]
+pub(super) struct DialThrottle {
+    /// The recent direct dials that controllers have accepted and not served.
+    refusal_count: u32,
+    /// The times of the first and the last of those.
+    refused_at: Option<(Instant, Instant)>,
+    /// The direct dials since the last session that had no answer.
+    silence_count: u32,
+    ends_at: Option<Instant>,
+}
+
+impl DialThrottle {
+    /// `jitter` is from 0 to 1.
+    pub fn record_refusal(&mut self, dialer: Dialer, jitter: f64, now: Instant) {
+        self.refusal_count = self.refusal_count.saturating_add(1);
+        let first_refused_at = self.refused_at.map_or(now, |(first, _)| first);
+        self.refused_at = Some((first_refused_at, now));
+        let max_delay = match dialer {
+            Dialer::Unenrolled => (now - first_refused_at).min(MAX_DELAY),
+            Dialer::Enrolled { node_id, controller_count, has_proxy } => {
+                let free_count = if has_proxy { 0 } else { FREE_FAILURE_COUNT };
+                compute_max_delay(
+                    node_id,
+                    controller_count,
+                    self.refusal_count.saturating_sub(free_count),
+                )
+            }
+        };
+        self.start_delay(max_delay, jitter, now);
+    }
+
+    /// Records a dial without an answer. When an outage of many nodes' links ends, those with a proxy
+    /// then return through it, where they can wait for their turn.
+    pub fn record_silence(&mut self, dialer: Dialer, jitter: f64, now: Instant) {
+        if let Dialer::Enrolled { node_id, controller_count, has_proxy: true } = dialer {
+            self.silence_count = self.silence_count.saturating_add(1);
+            let count = self.silence_count.saturating_sub(FREE_FAILURE_COUNT) + self.refusal_count;
+            self.start_delay(compute_max_delay(node_id, controller_count, count), jitter, now);
+        }
+    }
+
+    /// Records that a controller serves the node. A refusal outlasts a session through a proxy, because
+    /// the same overload stalls that session again and again.
+    pub fn record_service(&mut self, is_proxied: bool, now: Instant) {
+        let is_recent = self.refused_at.is_some_and(|(_, last)| now < last + 2 * MAX_DELAY);
+        self.silence_count = 0;
+        if !(is_proxied && is_recent) {
+            *self = Self::default();
+        }
+    }
+
+    /// Records that a proxy is down, although the node's link works.
+    pub fn record_proxy_outage(&mut self) {
+        self.ends_at = self.ends_at.filter(|_| self.has_refusals());
+    }
+
+    fn start_delay(&mut self, max_delay: Duration, jitter: f64, now: Instant) {
+        self.ends_at = (max_delay > MIN_DELAY).then(|| now + max_delay.mul_f64(0.5 + jitter / 2.0));
+    }
+
+    pub fn has_refusals(&self) -> bool {
+        self.refusal_count > 0
+    }
+
+    /// Returns the time before which the node dials only proxies.
+    pub fn get_end(&self) -> Option<Instant> {
+        self.ends_at
+    }
+
+    /// Permits the next direct dial. If that is refused too, the delay keeps growing.
+    pub fn permit_dial(&mut self) {
+        self.ends_at = None;
+    }
+}
+
+impl Dialer {
+    /// Returns whether the node is in a fleet so large that its dials can be throttled.
+    pub fn is_in_large_fleet(&self) -> bool {
+        matches!(*self, Self::Enrolled { node_id, controller_count, .. }
+            if compute_max_delay(node_id, controller_count, 1) > MIN_DELAY)
+    }
+}
+
+fn compute_max_delay(node_id: NodeId, controller_count: usize, failure_count: u32) -> Duration {
+    let rank = f64::from(node_id.0) / controller_count.max(1) as f64;
+    let limit = Duration::from_secs_f64(rank / NODES_PER_SECOND).min(MAX_DELAY);
+    match failure_count {
+        0 => Duration::ZERO,
+        1 => limit / 4,
+        2 => limit / 2,
+        _ => limit,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the delay in seconds after each of five refusals, which are 3 s apart.
+    fn list_delays(build_dialer: impl Fn() -> Dialer) -> [u64; 5] {
+        let (mut throttle, start) = (DialThrottle::default(), Instant::now());
+        [0, 3, 6, 9, 12].map(|second| {
+            let now = start + Duration::from_secs(second);
+            throttle.record_refusal(build_dialer(), 1.0, now);
+            throttle.get_end().map_or(0, |time| (time - now).as_secs())
+        })
+    }
+
+    #[test]
+    fn the_delay_grows_with_the_fleet_and_a_small_fleet_has_none() {
+        let test_cases = [
+            (1_200, 5, true, [0, 0, 0, 0, 0]),
+            (10_000, 5, false, [0, 0, 3, 7, 15]),
+            (500_000, 16, false, [0, 0, 8, 16, 32]),
+            (500_000, 16, true, [8, 16, 32, 32, 32]),
+        ];
+        for (id, controller_count, has_proxy, expected) in test_cases {
+            let dialer = || Dialer::Enrolled { node_id: NodeId(id), controller_count, has_proxy };
+            assert_eq!(list_delays(dialer), expected, "id={id} has_proxy={has_proxy}");
+        }
+        assert_eq!(list_delays(|| Dialer::Unenrolled), [0, 3, 6, 9, 12]);
+    }
+
+    #[test]
+    fn a_refusal_outlasts_a_session_through_a_proxy_and_no_direct_one() {
+        let dialer =
+            || Dialer::Enrolled { node_id: NodeId(500_000), controller_count: 16, has_proxy: true };
+        for (is_proxied, second, is_kept) in [(true, 1, true), (false, 1, false), (true, 64, false)]
+        {
+            let (mut throttle, start) = (DialThrottle::default(), Instant::now());
+            throttle.record_refusal(dialer(), 1.0, start);
+            throttle.record_proxy_outage();
+            throttle.record_service(is_proxied, start + Duration::from_secs(second));
+            assert_eq!(throttle.get_end().is_some(), is_kept, "is_proxied={is_proxied}");
+        }
+    }
+
+    #[test]
+    fn silence_throttles_only_a_node_with_a_running_proxy_and_only_from_the_third_dial() {
+        for (has_proxy, expected) in [(true, [false, false, true]), (false, [false; 3])] {
+            let (mut throttle, now) = (DialThrottle::default(), Instant::now());
+            let results = [(); 3].map(|()| {
+                let dialer =
+                    Dialer::Enrolled { node_id: NodeId(500_000), controller_count: 16, has_proxy };
+                throttle.record_silence(dialer, 1.0, now);
+                throttle.get_end().is_some()
+            });
+            assert_eq!(results, expected);
+            throttle.record_proxy_outage();
+            assert_eq!(throttle.get_end(), None);
+        }
+    }
+}

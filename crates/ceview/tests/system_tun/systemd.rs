@@ -1,0 +1,165 @@
+//! The package and its unit under a real systemd, which is the first process of new namespaces.
+
+use std::path::PathBuf;
+use std::process::{Child, Command, Output};
+
+use crate::app_support::assert_streams_survive;
+use crate::devices::start_server;
+use crate::nat_support::Namespace;
+use crate::support::{exchange_echo, wait_until};
+use crate::tun_support::Testbed;
+use crate::wait_for_echo;
+
+/// Every write goes to a layer in memory, and systemd knows no unit of this machine. `$0` has the package.
+const BOOT_SCRIPT: &str = r#"
+    mount --bind "$0" /mnt
+    mount -t tmpfs none /run
+    for directory in etc usr var; do
+        mkdir -p /run/layers/$directory /run/work/$directory
+        mount -t overlay none /$directory \
+            -o lowerdir=/$directory,upperdir=/run/layers/$directory,workdir=/run/work/$directory
+    done
+    mount -t tmpfs none /tmp
+    mount -t tmpfs -o mode=755 none /dev
+    mkdir /dev/net
+    mknod -m 666 /dev/null c 1 3; mknod -m 666 /dev/urandom c 1 9; mknod -m 666 /dev/net/tun c 10 200
+    mount -t sysfs -o ro none /sys
+    mount -t cgroup2 none /sys/fs/cgroup
+    mount --bind -o ro /proc/sys /proc/sys
+    mkdir /run/units
+    for name in sysinit basic; do printf '[Unit]\nDefaultDependencies=no\n' > /run/units/$name.target; done
+    dpkg --install /mnt/*.deb
+    ln -s /lib/systemd/system/ceview-agent.service /run/units
+    mkdir /run/units/ceview-agent.service.d
+    printf '[Service]\nStandardOutput=append:/mnt/agent.log\n' > /run/units/ceview-agent.service.d/log.conf
+    export container=other SYSTEMD_UNIT_PATH=/run/units
+    export SYSTEMD_GENERATOR_PATH=/none SYSTEMD_ENVIRONMENT_GENERATOR_PATH=/none
+    exec setpriv --bounding-set=-sys_time,-sys_module,-sys_boot,-sys_rawio \
+        /lib/systemd/systemd --system --unit=basic.target --log-target=null
+"#;
+
+struct Systemd {
+    unshare: Child,
+    cgroup: PathBuf,
+}
+
+impl Systemd {
+    fn start(namespace: &Namespace, package_directory: PathBuf) -> Self {
+        let mounts = std::fs::read_to_string("/proc/self/mounts").unwrap();
+        let root =
+            mounts.lines().find(|it| it.contains(" cgroup2 ")).unwrap().split(' ').nth(1).unwrap();
+        let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap();
+        let own = cgroups.lines().find_map(|it| it.strip_prefix("0::")).unwrap();
+        let cgroup = PathBuf::from(format!("{root}{own}/ceview-test-{}", std::process::id()));
+        std::fs::create_dir(&cgroup).unwrap();
+        let script = r#"echo $$ > "$0/cgroup.procs"
+            exec unshare --cgroup --mount --ipc --uts --pid --kill-child --mount-proc sh -ec "$1" "$2""#;
+        let mut command = Command::new("sh");
+        command.args(["-ec", script]).arg(&cgroup).arg(BOOT_SCRIPT).arg(package_directory);
+        let systemd = Self { unshare: namespace.run(|| command.spawn()).unwrap(), cgroup };
+        wait_until(
+            || systemd.try_script("systemctl is-active basic.target"),
+            |it| it.status.success(),
+        );
+        systemd
+    }
+
+    fn try_script(&self, script: &str) -> Output {
+        // Until systemd runs, the process's mounts can still be those of this machine.
+        let pids = std::fs::read_to_string(self.cgroup.join("init.scope/cgroup.procs"));
+        let target = pids.unwrap_or_default().lines().next().unwrap_or("none").to_owned();
+        Command::new("nsenter")
+            .args(["--all", "--target", &target, "sh", "-ec", script])
+            .output()
+            .unwrap()
+    }
+
+    #[track_caller]
+    fn run_script(&self, script: &str) -> String {
+        let output = self.try_script(script);
+        assert!(output.status.success(), "{script}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn get_property(&self, name: &str) -> String {
+        self.run_script(&format!("systemctl show --value --property {name} ceview-agent"))
+            .trim()
+            .into()
+    }
+
+    /// Returns the ID of the process that runs the node, in systemd's namespace.
+    fn get_agent_pid(&self) -> String {
+        let list_pids = || self.run_script("pgrep --full '^/usr/bin/ceview agent'");
+        wait_until(list_pids, |pids| pids.lines().count() == 1).trim().into()
+    }
+}
+
+impl Drop for Systemd {
+    fn drop(&mut self) {
+        let _ = self.unshare.kill().and_then(|()| self.unshare.wait());
+        let mut command = Command::new("find");
+        command.arg(&self.cgroup).args(["-depth", "-type", "d", "-delete"]);
+        wait_until(|| command.output().unwrap(), |output| output.status.success());
+    }
+}
+
+#[test]
+#[ignore = "needs root, systemd, dpkg-dev, cgroup2, overlayfs and nftables"]
+fn package_upgrade_reloads_the_unit_and_keeps_its_connections() {
+    let mut testbed = Testbed::start();
+    let server = start_server(&mut testbed);
+    let (machine, directory) = (testbed.add_machine(), testbed.cluster.get_path("package"));
+    let mut command =
+        Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/build-deb"));
+    command
+        .arg(&directory)
+        .arg(env!("CARGO_BIN_EXE_ceview"))
+        .env("DPKG_DEB_COMPRESSOR_TYPE", "none");
+    assert!(command.output().unwrap().status.success());
+    let systemd = Systemd::start(&machine, directory);
+    systemd.run_script(&format!(
+        "printf 'CEVIEW_NAME=client\\nCEVIEW_AGENT_OPTIONS=--tun\\nCEVIEW_TOKEN={}\\n' > /etc/ceview/agent.env
+         systemctl start ceview-agent",
+        testbed.cluster.create_token("node")
+    ));
+    let stream = wait_for_echo(&machine, &format!("{}:7", server.get_address()));
+    let main_pid = systemd.get_property("MainPID");
+    assert_streams_survive(&[&stream], || {
+        for script in ["systemctl reload ceview-agent", "dpkg --install /mnt/*.deb"] {
+            let previous_pid = systemd.get_agent_pid();
+            systemd.run_script(script);
+            let pid = systemd.get_agent_pid();
+            assert_ne!(pid, previous_pid, "script={script}");
+            assert_eq!(
+                systemd.run_script(&format!("readlink /proc/{pid}/exe")).trim(),
+                "/usr/bin/ceview"
+            );
+        }
+        let pid = systemd.get_agent_pid();
+        systemd.run_script(
+            r#"mv /usr/bin/ceview /usr/bin/ceview-saved
+               printf '#!/bin/sh\n[ "$1" = agent ] || exec ceview-saved "$@"\nexit 9\n' > /usr/bin/ceview
+               chmod +x /usr/bin/ceview"#,
+        );
+        assert!(!systemd.try_script("systemctl reload ceview-agent").status.success());
+        systemd.run_script(
+            "grep -q 'exit status: 9' /mnt/agent.log; mv /usr/bin/ceview-saved /usr/bin/ceview",
+        );
+        assert_eq!(systemd.get_agent_pid(), pid);
+    });
+    assert_eq!(
+        ["MainPID", "ActiveState"].map(|it| systemd.get_property(it)),
+        [&main_pid, "active"]
+    );
+    testbed.cluster.submit_change(&["key", "rotate", "--all"], "complete");
+
+    systemd.run_script(&format!("kill -KILL {}", systemd.get_agent_pid()));
+    wait_until(|| systemd.get_property("NRestarts"), |count| count == "1");
+    exchange_echo(&stream).unwrap();
+    systemd.run_script(
+        "systemctl start ceview-agent; systemctl reload ceview-agent; systemctl stop ceview-agent",
+    );
+    assert_eq!(systemd.get_property("Result"), "success");
+    assert!(!systemd.try_script("pgrep ceview").status.success());
+    assert!(testbed.cluster.get_node("client")["lease_expires_unix_ms"].is_null());
+}
