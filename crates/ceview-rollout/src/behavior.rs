@@ -70,6 +70,8 @@ pub enum Behavior {
     StagedChanges,
     /// A token can enroll nodes that are removed once they have no lease (R17).
     EphemeralNodes,
+    /// The policy history keeps the version before the one in force, and the texts of every version (R22).
+    RetainedVersions,
 }
 
 impl FormatVersion {

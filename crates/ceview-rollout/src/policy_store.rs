@@ -21,7 +21,9 @@ use crate::common::Common;
 use crate::invariant::ensure;
 use crate::membership::Members;
 use crate::rule_change::RuleQueue;
-use crate::{Behavior, CompiledPolicy, InvariantError, PartName, PolicyEdit, Refusal};
+use crate::{
+    Behavior, CompiledPolicy, FormatVersion, InvariantError, PartName, PolicyEdit, Refusal,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct QueuedRuleChange {
@@ -248,7 +250,7 @@ impl PolicyStore {
     }
 
     /// Aborts change `id`, and returns whether it was queued. Later changes keep their policies.
-    pub fn abort_queued(&mut self, id: ChangeId, members: &Members) -> bool {
+    pub fn abort_queued(&mut self, id: ChangeId, common: &Common) -> bool {
         let Some(index) = self.queue.iter().position(|queued| queued.id == id) else {
             return false;
         };
@@ -266,10 +268,8 @@ impl PolicyStore {
             }
         }
         self.revision += 1;
-        self.append_version(PolicyVersion {
-            is_aborted: true,
-            ..self.to_version(&aborted, members)
-        });
+        let version = self.to_version(&aborted, &common.members);
+        self.append_version(PolicyVersion { is_aborted: true, ..version }, common.version);
         true
     }
 
@@ -298,14 +298,20 @@ impl PolicyStore {
         }
         for queued in &started {
             let is_skipped = queued.id != last.id;
-            self.append_version(PolicyVersion { is_skipped, ..self.to_version(queued, members) });
+            let version = PolicyVersion { is_skipped, ..self.to_version(queued, members) };
+            self.append_version(version, common.version);
         }
         started
     }
 
     /// Returns this store with the literals of the current and queued policies translated (R10).
     /// `edits` is empty, or has one entry for each of [`Self::iter_saved_texts`].
-    pub fn translate(&self, edits: &[PolicyEdit], version: PolicyVersion) -> Result<Self, Refusal> {
+    pub fn translate(
+        &self,
+        edits: &[PolicyEdit],
+        version: PolicyVersion,
+        format: FormatVersion,
+    ) -> Result<Self, Refusal> {
         let mut store = self.clone();
         if let [first, others @ ..] = edits {
             store.current_text = append_text(&mut store.texts, first)?;
@@ -325,12 +331,13 @@ impl PolicyStore {
         }
         store.saved.iter_mut().chain([&mut store.current]).for_each(|it| it.address_version += 1);
         store.revision += 1;
-        store.append_version(PolicyVersion {
+        let version = PolicyVersion {
             previous_text: self.current_text,
             text: store.current_text,
             byte_count: store.current.text.len() as u64,
             ..version
-        });
+        };
+        store.append_version(version, format);
         Ok(store)
     }
 

@@ -346,12 +346,13 @@ impl Mesh {
             message: origin.message.clone(),
             ..PolicyVersion::new(id, ChangeKind::Renumber, &origin.actor, description, &self.common)
         };
+        let format = self.common.version;
         // The other parts find the plan in the history of `main`, so that a snapshot has it once.
         let parts = self.translate_parts(plan, |store| {
             let edits = translation.part_edits.get(store.part()).map_or(&[][..], Vec::as_slice);
-            store.translate(edits, PolicyVersion { plan: None, ..version.clone() })
+            store.translate(edits, PolicyVersion { plan: None, ..version.clone() }, format)
         })?;
-        Ok((self.policies.translate(&translation.edits, version)?, parts))
+        Ok((self.policies.translate(&translation.edits, version, format)?, parts))
     }
 
     /// Changes target addresses and the rules that match them in one generation (R10).

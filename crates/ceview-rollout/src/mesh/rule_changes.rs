@@ -121,8 +121,7 @@ impl Mesh {
     ) -> Result<(), Refusal> {
         let origins =
             BTreeSet::from_iter(retags.iter().map(|it| self.policies.get_first_node_id(it.0)));
-        let later = self.iter_rule_changes_after(basis.newest_id);
-        let mut retagged = later.flat_map(|entry| self.policies.iter_retagged(entry.version));
+        let mut retagged = self.policies.iter_retagged_after(basis.newest_id);
         if basis.revision == self.policies.get_saved_revision()
             && !retagged.any(|it| origins.contains(&it))
         {
@@ -145,7 +144,7 @@ impl Mesh {
                 self.get_saved_policy().0
             )));
         }
-        if !self.policies.abort_queued(id, &self.common.members) {
+        if !self.policies.abort_queued(id, &self.common) {
             return Err(Refusal::conflict(format!("change {id} has already reached nodes"))
                 .with_help("`ceview policy rollback ID` submits an earlier policy again"));
         }

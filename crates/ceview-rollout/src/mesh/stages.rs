@@ -96,7 +96,7 @@ impl Mesh {
         if is_advanced {
             self.policies.start_oldest(1, &self.common);
         } else {
-            self.policies.abort_queued(stage.id, &self.common.members);
+            self.policies.abort_queued(stage.id, &self.common);
             self.changes.mark_aborting(stage.id);
         }
         let delta =

@@ -79,6 +79,7 @@ impl PolicyStore {
         let earlier =
             earlier.map(|index| (&self.history[index], self.first_position + index as u64));
         let replaced = earlier
+            .take_while(|(it, _)| self.has_texts(it))
             .filter(|(it, _)| it.kind == ChangeKind::Renumber && it.id > base_id)
             .flat_map(|(it, position)| {
                 TextLog::iter_ids_back(it.text, it.previous_text).map(move |id| (id, position))

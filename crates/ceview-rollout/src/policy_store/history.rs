@@ -9,7 +9,7 @@ use smol_str::SmolStr;
 
 use super::{PolicyStore, TextId};
 use crate::common::Common;
-use crate::{AddressPlan, ChangeKind};
+use crate::{AddressPlan, Behavior, ChangeKind, FormatVersion};
 
 /// 250 days at 200 changes a day.
 const MAX_VERSION_COUNT: usize = 50_000;
@@ -17,6 +17,11 @@ const MAX_VERSION_COUNT: usize = 50_000;
 const MAX_HISTORY_BYTES: usize = 32 << 20;
 /// A part other than `main` has limits that are smaller by this factor.
 const PART_LIMIT_DIVISOR: usize = 16;
+/// No limit on bytes forgets this many of the newest versions, so the last change can be undone.
+const MIN_VERSION_COUNT: usize = 2;
+/// The limit for text patches is at least this multiple of the largest version's text. A rollback
+/// across one complete rewrite needs two patches of that size.
+const MIN_TEXT_MULTIPLE: usize = 3;
 
 /// A rule change, or the translation of the policy by a renumber or its abort.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,8 +123,28 @@ impl PolicyVersion {
 }
 
 impl PolicyStore {
-    /// Iterates over the versions, newest first. Renumbers that kept the text are omitted.
+    /// Iterates over the versions, newest first. Renumbers that kept the text are omitted. The texts
+    /// of each can be built.
     pub fn iter_versions(&self) -> impl Iterator<Item = VersionEntry<'_>> {
+        self.iter_recorded_versions().take_while(|entry| self.has_texts(entry.version))
+    }
+
+    /// Returns whether the texts before and after `version` are retained. Without
+    /// [`Behavior::RetainedVersions`], the oldest versions of the history can lack them.
+    pub(super) fn has_texts(&self, version: &PolicyVersion) -> bool {
+        version.previous_text >= self.texts.oldest_id()
+    }
+
+    /// Iterates over the first node IDs of the nodes that the rule changes after `id` retag.
+    pub fn iter_retagged_after(&self, id: ChangeId) -> impl Iterator<Item = NodeId> {
+        let versions = self.iter_recorded_versions().map(|entry| entry.version);
+        versions
+            .filter(|version| version.kind == ChangeKind::Policy && !version.is_aborted)
+            .take_while(move |version| version.id > id)
+            .flat_map(|version| self.iter_retagged(version))
+    }
+
+    fn iter_recorded_versions(&self) -> impl Iterator<Item = VersionEntry<'_>> {
         let queued = self.queue.iter().rev().map(|queued| (VersionState::Queued, &queued.version));
         let mut state = VersionState::InForce;
         let is_listed = |it: &PolicyVersion| it.kind == ChangeKind::Policy || it.edits_text();
@@ -184,26 +209,54 @@ impl PolicyStore {
         queued.chain(version.retags.iter().map(|retag| retag.first_node_id))
     }
 
-    pub(super) fn append_version(&mut self, version: PolicyVersion) {
+    pub(super) fn append_version(&mut self, version: PolicyVersion, format: FormatVersion) {
         self.version_bytes += version.count_bytes();
         self.history.push_back(Arc::new(version));
+        let has_minimum = format.supports(Behavior::RetainedVersions);
         let divisor = if self.part.is_main() { 1 } else { PART_LIMIT_DIVISOR };
         let (mut max_count, max_bytes) = (MAX_VERSION_COUNT / divisor, MAX_HISTORY_BYTES / divisor);
         if self.texts.patch_bytes() > max_bytes {
-            // Forgetting an eighth at once amortizes the scan of the versions.
-            while self.texts.patch_bytes() > max_bytes / 8 * 7
-                && self.texts.oldest_id() < self.current_text
-            {
-                self.texts.forget_oldest();
+            match has_minimum {
+                true => self.forget_texts(
+                    max_bytes.max(MIN_TEXT_MULTIPLE * self.find_largest_byte_count()),
+                    self.find_oldest_required_text(),
+                ),
+                false => self.forget_texts(max_bytes, self.current_text),
             }
-            let has_texts = |it: &&Arc<PolicyVersion>| it.previous_text >= self.texts.oldest_id();
-            max_count = max_count.min(self.history.iter().rev().take_while(has_texts).count());
+            let retained = self.history.iter().rev().take_while(|it| self.has_texts(it));
+            max_count = max_count.min(retained.count());
         }
-        while self.history.len() > max_count || self.version_bytes > max_bytes {
+        let min_count = if has_minimum { MIN_VERSION_COUNT } else { 0 };
+        while self.history.len() > max_count
+            || self.version_bytes > max_bytes && self.history.len() > min_count
+        {
             let oldest = self.history.pop_front().expect("an empty history is within its limits");
             self.version_bytes -= oldest.count_bytes();
             self.first_position += 1;
         }
+    }
+
+    /// Forgets texts before `required_id` if the patches exceed `max_bytes`.
+    fn forget_texts(&mut self, max_bytes: usize, required_id: TextId) {
+        if self.texts.patch_bytes() <= max_bytes {
+            return;
+        }
+        // Forgetting an eighth at once amortizes the scan of the versions.
+        while self.texts.patch_bytes() > max_bytes / 8 * 7 && self.texts.oldest_id() < required_id {
+            self.texts.forget_oldest();
+        }
+    }
+
+    fn find_largest_byte_count(&self) -> usize {
+        self.history.iter().map(|version| version.byte_count as usize).max().unwrap_or(0)
+    }
+
+    /// Returns the text before the newest [`MIN_VERSION_COUNT`] versions that have been in force.
+    /// Those that are skipped or aborted since, or are about to be, have no earlier text.
+    fn find_oldest_required_text(&self) -> TextId {
+        let started = self.history.iter().rev().filter(|it| !it.is_aborted && !it.is_skipped);
+        let oldest = started.take(MIN_VERSION_COUNT).last();
+        oldest.map_or(self.texts.oldest_id(), |version| version.previous_text)
     }
 
     pub(super) fn count_version_bytes(&self) -> usize {

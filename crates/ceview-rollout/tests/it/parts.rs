@@ -463,3 +463,63 @@ fn a_failed_test_and_a_refused_renumber_name_the_part() {
     });
     assert_refused(fleet.operate(renumber), &format!("change {id} in part data"));
 }
+
+/// Returns a policy with `grants` and a comment of `byte_count` times `letter`.
+fn render_padded_policy(grants: &[Grant], letter: char, byte_count: usize) -> String {
+    format!("{} // {}", render_policy(grants), letter.to_string().repeat(byte_count))
+}
+
+fn apply_part_text(fleet: &mut Fleet, part: &str, text: &str) -> ChangeId {
+    let request = prepare_text(fleet, part, text).unwrap();
+    submit_prepared(fleet, request)
+}
+
+/// Lets a rollback skip 6 MiB of changes to `site`, and returns the ID of the change that held them.
+fn skip_large_changes(fleet: &mut Fleet) -> ChangeId {
+    let removal = apply_part(fleet, "site", &[WEB]);
+    for letter in 'a'..='l' {
+        let id = apply_part_text(fleet, "site", &render_padded_policy(&[], letter, 512 << 10));
+        assert_eq!(fleet.get_state(id), Queued);
+    }
+    roll_back_part(fleet, "site", ChangeId(1));
+    removal
+}
+
+/// Builds both texts of each listed version of `site`, and returns the versions' IDs.
+fn read_site_versions(fleet: &Fleet) -> Vec<ChangeId> {
+    let mesh = fleet.mesh.select_part(&parse_part("site")).unwrap();
+    mesh.find_unseen_changes("other", Some(ChangeId(1)), "{}", &[]);
+    let read_version = |entry: VersionEntry<'_>| {
+        mesh.get_policy_before(entry);
+        let text = mesh.get_policy_after(entry.version.id).unwrap().text;
+        assert_eq!(text.len() as u64, entry.version.byte_count);
+        entry.version.id
+    };
+    mesh.iter_policy_versions().map(read_version).collect()
+}
+
+#[test]
+fn skipped_changes_over_the_history_limit_keep_their_texts_and_the_previous_version() {
+    let mut fleet = build_isolated_site();
+    let removal = skip_large_changes(&mut fleet);
+    assert!(read_site_versions(&fleet).contains(&removal));
+    for grants in [&[SSH, WEB, SSH][..], &[WEB, SSH]] {
+        apply_part(&mut fleet, "site", grants);
+        read_site_versions(&fleet);
+    }
+    assert!(!read_site_versions(&fleet).contains(&removal));
+}
+
+#[test]
+fn truncation_of_a_part_over_the_history_limit_can_be_rolled_back_after_other_edits() {
+    let mut fleet = build_fleet();
+    let texts = ['a', 'b', 'c', 'd', 'e'].map(|it| render_padded_policy(&[WEB], it, 3 << 20));
+    let ids = texts.each_ref().map(|text| apply_part_text(&mut fleet, "site", text));
+    for grants in [&[][..], &[SSH], &[WEB], &[SSH, WEB]] {
+        apply_part(&mut fleet, "site", grants);
+    }
+    assert!(!read_site_versions(&fleet).contains(&ids[0]));
+    roll_back_part(&mut fleet, "site", ids[4]);
+    let mesh = fleet.mesh.select_part(&parse_part("site")).unwrap();
+    assert!(*mesh.get_current_policy().text == texts[4]);
+}
