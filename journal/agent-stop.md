@@ -1,5 +1,7 @@
 # A stopping agent delivers finished streams
 
+The timers, the budget and the last item of "What remains" below were replaced later: see [the stop notice](bugs/stop-loses-finished-streams.md).
+
 ## The problem
 
 After a plain SIGTERM, a running server got 130 kB of a 4.3 MB upload, and its client saw a clean end. The rest was in the server's agent,

@@ -24,7 +24,7 @@ use self::startup::{Agent, enable_bypass};
 use crate::apps::{self, AppArgs};
 use crate::doctor::NodeOwner;
 use crate::local::{ReloadRequest, Services};
-use crate::readiness::notify_ready;
+use crate::readiness::{extend_stop_timeout, notify_ready};
 use crate::reload::{InheritedSocket, Predecessor, Program, RunningAgent, WaiterLink};
 use crate::restart_backoff::RestartBackoff;
 use crate::{AgentError, FlowExporter, Host, NodeConfig, NodeHandle, StopReason};
@@ -238,7 +238,7 @@ async fn run_nodes(
     drop((server_task, requests));
     OptionFuture::from(predecessor.take_if(|_| exit.is_none()).map(Predecessor::report_stop)).await;
     if let Some(apps) = &services.apps {
-        state.undelivered = apps.end_connections().await;
+        state.undelivered = extend_stop_timeout(apps.end_connections()).await;
     }
     if let Some(gateway) = gateway {
         gateway.shut_down().await;

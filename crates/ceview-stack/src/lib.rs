@@ -21,5 +21,5 @@ pub use driver::Driver;
 pub use error::SocketError;
 pub use flow::Flow;
 pub use stack::Stack;
-pub use tcp::{TcpListener, TcpStream};
+pub use tcp::{InboundState, StopNotice, TcpListener, TcpStream};
 pub use udp::{Datagram, UdpFlow, UdpSocket};

@@ -29,6 +29,8 @@ struct Mesh {
     dns: SocketAddr,
     /// Forwards TCP and UDP to the echo port.
     forward: SocketAddr,
+    /// Forwards TCP to port 80.
+    service_forward: SocketAddr,
     /// Accepts the connections to TCP port 80 of the server.
     service: TcpListener,
 }
@@ -46,7 +48,7 @@ impl Mesh {
                 &format!("--expose=tcp:80={}", service.local_addr().unwrap()),
             ],
         );
-        let [socks, http, dns, forward] = [(); 4].map(|()| allocate_address());
+        let [socks, http, dns, forward, service_forward] = [(); 5].map(|()| allocate_address());
         let client = cluster.start_agent(
             "client",
             &[
@@ -55,9 +57,10 @@ impl Mesh {
                 &format!("--dns={dns}"),
                 &format!("--forward=tcp:{forward}=server:7"),
                 &format!("--forward=udp:{forward}=server:7"),
+                &format!("--forward=tcp:{service_forward}=server:80"),
             ],
         );
-        Self { client, server, cluster, socks, http, dns, forward, service }
+        Self { client, server, cluster, socks, http, dns, forward, service_forward, service }
     }
 
     /// Returns the client's and the server's end of a connection to port 80.
@@ -879,12 +882,11 @@ fn upload_is_delivered_after_both_ends_have_shut_down_and_the_servers_agent_has_
     }
 }
 
-/// The server's agent reads 24 MiB ahead, which lets the client finish into the buffers of its own agent.
-/// The kernel sizes those buffers, so the test tries several lengths.
+/// Reading ahead lets the client finish into the buffers of its own agent. The kernel sizes those
+/// buffers, so the test tries several lengths around each limit of that reading.
 #[test]
-#[should_panic(expected = "the client saw a clean end")]
 fn an_upload_that_finishes_during_a_stop_is_delivered_or_reset() {
-    for extra_length in [51 << 19, 52 << 19, 50 << 19, 54 << 19] {
+    for extra_length in [51 << 19, 52 << 19, 50 << 19, 54 << 19, 12 << 20, 16 << 20] {
         let mut mesh = Mesh::start(&["tcp:80"]);
         let (mut client, mut server) = mesh.connect_to_service();
         server.shutdown(Shutdown::Write).unwrap();
@@ -920,6 +922,103 @@ fn finished_upload_leaves_a_stopping_client_agent() {
     wait_until(|| TcpStream::connect(mesh.socks).is_err(), |&is_refused| is_refused);
     assert_complete_stream(&server, &upload);
     assert!(mesh.client.wait_for_exit().success());
+}
+
+/// Sends SIGTERM, and waits until the agent has begun to stop.
+fn begin_stop(agent: &Agent) {
+    send_signal(agent.get_pid(), Signal::TERM);
+    wait_until(|| agent.read_log(), |log| log.contains("ending the connections"));
+}
+
+/// The client's agent has accepted one connection, and the other is still in the kernel's queue.
+#[test]
+fn stop_delivers_finished_streams_that_have_no_mesh_connection_yet() {
+    let mut mesh = Mesh::start(&["tcp:7", "tcp:80"]);
+    exchange_echo(&connect_tcp(mesh.forward)).unwrap();
+    send_signal(mesh.server.get_pid(), Signal::STOP);
+    let upload = generate_bytes(1000);
+    connect_tcp(mesh.service_forward).write_all(&upload).unwrap();
+    // The agent has run since that connection was queued.
+    mesh.query_dns("server");
+    send_signal(mesh.client.get_pid(), Signal::STOP);
+    (0..20).for_each(|_| connect_tcp(mesh.service_forward).write_all(&upload).unwrap());
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    send_signal(mesh.client.get_pid(), Signal::CONT);
+    wait_until(|| mesh.client.read_log(), |log| log.contains("ending the connections"));
+    send_signal(mesh.server.get_pid(), Signal::CONT);
+    assert!(mesh.client.wait_for_exit().success());
+    mesh.service.set_nonblocking(true).unwrap();
+    (0..21).for_each(|_| assert_complete_stream(&mesh.service.accept().unwrap().0, &upload));
+}
+
+/// The peer's agent takes what its readers do not, so the stop needs none of them.
+#[test]
+fn stop_delivers_finished_uploads_whose_readers_are_stalled() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let uploads = [(); 3].map(|()| {
+        let (client, server) = mesh.connect_to_service();
+        (send_unread_upload(&client, &server, 3 * STACK_BUFFER_CAPACITY), server)
+    });
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    assert!(mesh.client.wait_for_exit().success());
+    uploads.iter().for_each(|(upload, server)| assert_complete_stream(server, upload));
+}
+
+/// The writer's agent is the old process of a reload, which the stop has to wait for.
+#[test]
+fn stop_after_a_reload_delivers_a_finished_upload() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (client, server) = mesh.connect_to_service();
+    mesh.client.reload();
+    let upload = send_unread_upload(&client, &server, 3 * STACK_BUFFER_CAPACITY);
+    drop(client);
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    assert!(mesh.client.wait_for_exit().success());
+    assert_complete_stream(&server, &upload);
+}
+
+#[test]
+fn stop_waits_for_an_upload_whose_agent_pauses() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (client, server) = mesh.connect_to_service();
+    server.shutdown(Shutdown::Write).unwrap();
+    let upload = send_unread_upload(&client, &server, 3 * STACK_BUFFER_CAPACITY / 2);
+    wait_until_closed(&client);
+    send_signal(mesh.client.get_pid(), Signal::STOP);
+    begin_stop(&mesh.server);
+    std::thread::sleep(Duration::from_secs(1));
+    send_signal(mesh.client.get_pid(), Signal::CONT);
+    assert_complete_stream(&server, &upload);
+    assert!(mesh.server.wait_for_exit().success());
+}
+
+#[test]
+fn stop_logs_a_lost_stream_whose_writer_has_closed() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (mut client, mut server) = mesh.connect_to_service();
+    send_signal(mesh.server.get_pid(), Signal::STOP);
+    client.write_all(&generate_bytes(600_000)).unwrap();
+    drop(client);
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    assert!(mesh.client.wait_for_exit().success());
+    send_signal(mesh.server.get_pid(), Signal::CONT);
+    let log = mesh.client.read_log();
+    assert!(log.contains("the peer has not taken a complete stream"), "log={log}");
+    assert!(server.read_to_end(&mut Vec::new()).is_err(), "a truncated upload ended with a FIN");
+}
+
+#[test]
+fn stop_of_the_readers_agent_resets_an_endless_upload() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (mut client, mut server) = mesh.connect_to_service();
+    server.shutdown(Shutdown::Write).unwrap();
+    let upload = std::thread::spawn(move || std::io::copy(&mut std::io::repeat(0), &mut client));
+    read_array::<1>(&server).unwrap();
+    let download = std::thread::spawn(move || std::io::copy(&mut server, &mut std::io::sink()));
+    send_signal(mesh.server.get_pid(), Signal::TERM);
+    assert!(mesh.server.wait_for_exit().success());
+    upload.join().unwrap().unwrap_err();
+    download.join().unwrap().unwrap_err();
 }
 
 #[test]

@@ -144,6 +144,8 @@ impl Apps {
         let receive = async {
             receive_from_successor(channel, port, &state, pending_lookups, is_ending).await;
             is_ending.cancel();
+            // No packet passes without the link.
+            self.sockets.iter().for_each(|it| it.stop.is_stalled.cancel());
             std::future::pending().await
         };
         let send = async {

@@ -21,16 +21,36 @@ use crate::log_limit::log_limited;
 /// How long a peer's connect waits for the exposed service's. A later refusal arrives as a reset.
 pub(crate) const MAX_HANDSHAKE_DELAY: Duration = Duration::from_millis(300);
 
-/// Carries a local connection to `target` in the mesh.
-pub(super) async fn forward_client(
+/// Carries a local connection to `target` in the mesh. Unlike a proxy's client, this one can write its
+/// whole stream and close before the mesh has a connection, so a stop waits for it from this call on.
+pub(super) fn forward_client(
     client: TcpStream,
     sockets: Sockets,
     target: HostPort,
-) -> io::Result<()> {
+) -> impl Future<Output = io::Result<()>> {
     // A connection can be older than the listener's option.
     reset_on_close(&client);
-    let mesh = connect_target(&sockets, &target).await?;
-    splice_streams(client, mesh).await
+    let token = sockets.stop.connections.token();
+    async move {
+        let has_input = || rustix::io::ioctl_fionread(&client).is_ok_and(|length| length > 0);
+        let wait_for_limit = async {
+            sockets.stop.is_stopping.cancelled().await;
+            if has_input() {
+                sockets.stop.is_stalled.cancelled().await;
+            }
+        };
+        let result = tokio::select! {
+            result = connect_target(&sockets, &target) => result,
+            () = wait_for_limit => Err(io::Error::other("the agent stops")),
+        };
+        let mesh = result.inspect_err(|error| {
+            if sockets.stop.is_stopping.is_cancelled() && has_input() {
+                sockets.stop.report_loss(&target, format_args!("cannot connect: {error}"));
+            }
+        })?;
+        drop(token);
+        splice_streams(client, mesh).await
+    }
 }
 
 /// Carries each connection of the deferred `listener` to `target` outside it, until the node stops.
@@ -56,7 +76,8 @@ pub(super) async fn expose_port(
                     None => connect.await,
                 }
             };
-            let (service, ()) = tokio::try_join!(get_service, mesh.stream.complete_handshake())?;
+            let open = futures::future::try_join(get_service, mesh.stream.complete_handshake());
+            let (service, ()) = mesh.stop.run_until_stalled(open).await?;
             splice_streams(service, mesh).await
         });
     }

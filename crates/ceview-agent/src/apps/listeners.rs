@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, UdpSocket};
 
 use crate::reload::{Descriptor, Descriptors};
 
-const BACKLOG: u32 = 4096;
+pub(super) const BACKLOG: u32 = 4096;
 /// The service has one, and [`Listeners`] another.
 pub(super) const DESCRIPTORS_PER_LISTENER: usize = 2;
 

@@ -139,13 +139,12 @@ impl Apps {
         self.listeners.close_duplicates();
         let Some(sockets) = &self.sockets else { return Vec::new() };
         sockets.stack().stop_accepting();
+        tracing::info!(count = sockets.stop.connections.len(), "ending the connections");
         let stop_predecessor =
             OptionFuture::from(sockets.predecessor.as_ref().map(|it| it.end_connections()));
-        tokio::join!(sockets.stop.finish_connections(), stop_predecessor);
+        tokio::join!(sockets.stop.finish_connections(sockets.stack()), stop_predecessor);
         let _ = tokio::time::timeout(RESET_TIMEOUT, sockets.reset_connections()).await;
-        // A connection whose handshake was under way is spliced only now.
-        sockets.stop.finish_connections().await;
-        sockets.stop.take_undelivered_streams()
+        sockets.stop.take_undelivered_streams().await
     }
 
     /// Sends one echo request for `ceview ping`.

@@ -10,10 +10,11 @@ use futures::FutureExt;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::task::JoinSet;
 
+use super::listeners::BACKLOG;
 use super::splice::{StopState, reset_on_close};
 use crate::descriptors::reserve_descriptor;
 use crate::log_limit::log_limited;
-use crate::reload::gate::read_input;
+use crate::reload::gate::{acquire_permit, read_input};
 
 /// How long a client has to send its request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,34 +26,41 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(super) async fn serve_connections<F>(
     listener: TcpListener,
     stop: Arc<StopState>,
-    serve_client: impl Fn(TcpStream) -> F,
+    serve_client: impl Fn(TcpStream) -> F + Sync,
 ) where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
-    let mut clients = JoinSet::new();
+    let (mut clients, token) = (JoinSet::new(), stop.listeners.token());
+    let start_client = |client: TcpStream, clients: &mut JoinSet<_>| {
+        let Ok(permit) = reserve_descriptor() else { return reset_on_close(&client) };
+        let _ = client.set_nodelay(true);
+        clients.spawn(stop.clients.track_future(serve_client(client)).inspect(|_| drop(permit)));
+    };
     while let Some((accepted, _input_permit)) = stop
         .is_stopping
         .run_until_cancelled(accept_next(read_input(listener.accept()), &mut clients))
         .await
     {
         match accepted {
-            Ok((client, _)) => {
-                let Ok(permit) = reserve_descriptor() else {
-                    reset_on_close(&client);
-                    continue;
-                };
-                let _ = client.set_nodelay(true);
-                clients.spawn(
-                    stop.clients.track_future(serve_client(client)).inspect(|_| drop(permit)),
-                );
-            }
+            Ok((client, _)) => start_client(client, &mut clients),
             Err(error) => {
                 log_limited!(warn, %error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
     }
-    drop(listener);
+    // A connection that the kernel has queued can hold a finished stream. After a reload, there is no
+    // permit, and the queue is the successor's.
+    if let Some(_input_permit) = tokio::task::unconstrained(acquire_permit()).now_or_never() {
+        let accept_queued = || {
+            let (socket, _) = socket2::SockRef::from(&listener).accept()?;
+            socket.set_nonblocking(true)?;
+            TcpStream::from_std(socket.into())
+        };
+        let queued = (0..=BACKLOG).map_while(|_| accept_queued().ok());
+        queued.for_each(|client| start_client(client, &mut clients));
+    }
+    drop((listener, token));
     accept_next(std::future::pending(), &mut clients).await
 }
 

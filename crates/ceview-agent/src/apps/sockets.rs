@@ -65,6 +65,7 @@ impl Sockets {
     ) -> Self {
         let (predecessor, port) = (predecessor.map(Arc::new), node.open_packet_port().await);
         let sockets = Self::open_with_port(node, Some(port), predecessor.clone());
+        sockets.stack.enable_stop_notices();
         if let Some(link) = predecessor {
             link.reserve_ports(&sockets.stack);
             let (node, stack) = (node.clone(), sockets.stack.clone());
@@ -88,6 +89,7 @@ impl Sockets {
     pub(super) fn is_unused(&self) -> bool {
         self.stop.clients.is_empty()
             && self.stop.connections.is_empty()
+            && self.stop.deliveries.is_empty()
             && self.predecessor.as_ref().is_none_or(|link| link.is_closed.is_cancelled())
     }
 

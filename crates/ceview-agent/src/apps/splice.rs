@@ -1,6 +1,7 @@
 //! Copies between a kernel TCP connection and a mesh connection.
 
 mod endpoint;
+mod finish;
 mod handover;
 mod stop;
 
@@ -11,12 +12,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::{Either, maybe_done};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::endpoint::{Endpoint, LocalStream};
 pub use self::handover::{
     DELIVERY_COMMAND, UndeliveredStream, deliver_inherited_streams, hand_over_streams,
 };
-pub(super) use self::stop::StopState;
+pub(super) use self::stop::{STALL_TIMEOUT, StopState};
 use super::Sockets;
 use super::target::HostPort;
 use crate::log_limit::log_limited;
@@ -31,12 +33,19 @@ const MAX_DISCARDED_LENGTH: usize = 64 << 20;
 pub(super) struct MeshStream {
     pub stream: ceview_stack::TcpStream,
     is_complete: bool,
-    stop: Arc<StopState>,
+    pub stop: Arc<StopState>,
+    _token: TaskTrackerToken,
 }
 
 impl MeshStream {
     pub fn new(stream: ceview_stack::TcpStream, sockets: &Sockets) -> Self {
-        Self { stream, is_complete: false, stop: sockets.stop.clone() }
+        let (stop, _token) = (sockets.stop.clone(), sockets.stop.connections.token());
+        Self { stream, is_complete: false, stop, _token }
+    }
+
+    /// Returns once this agent or the peer's stops.
+    async fn wait_for_stop(&self) {
+        self.stop.is_stopping.run_until_cancelled(self.stream.wait_for_stop_notice()).await;
     }
 }
 
@@ -63,16 +72,21 @@ pub(super) async fn splice_streams(
 ) -> io::Result<()> {
     let local = LocalStream::new(local)?;
     let stop = mesh.stop.clone();
-    let _token = stop.connections.token();
+    let _token = stop.deliveries.token();
     let (local_progress, mut backlogs) = (CopyProgress::default(), <[Backlog; 2]>::default());
     let copy = async {
-        copy_streams(&local, &mesh.stream, &local_progress, &mut backlogs).await?;
+        copy_streams(&local, &mesh, &local_progress, &mut backlogs).await?;
         // Linux aborts a closed socket whose reader pauses for some minutes.
         local.wait_until_delivered().await;
         io::Result::Ok(())
     };
-    let Some(result) = stop.is_stopping.run_until_cancelled(copy).await else {
-        Box::pin(stop.finish_connection(local, mesh, backlogs, &local_progress.has_read_data))
+    let result = tokio::select! {
+        biased;
+        () = mesh.wait_for_stop() => None,
+        result = copy => Some(result),
+    };
+    let Some(result) = result else {
+        Box::pin(finish::finish_connection(local, mesh, backlogs, &local_progress.has_read_data))
             .await;
         return Ok(());
     };
@@ -86,7 +100,7 @@ pub(super) async fn splice_streams(
     }
     mesh.is_complete = true;
     // A task of its own, so that a silent peer holds none of the applications' descriptors.
-    stop.connections.spawn(stop.clone().wait_for_delivery(mesh));
+    tokio::spawn(finish::wait_for_delivery(mesh));
     local.close()
 }
 
@@ -132,9 +146,17 @@ impl Backlog {
     /// Writes all bytes to `sink`, and frees them.
     async fn write_to(&mut self, sink: &impl Endpoint) -> io::Result<()> {
         while !self.is_empty() {
-            self.written_length += sink.write_bytes(&self.bytes[self.written_length..]).await?;
+            self.write_part(sink).await?;
         }
-        *self = Self::default();
+        Ok(())
+    }
+
+    /// Writes at least one byte. A cancelled call has written none.
+    async fn write_part(&mut self, sink: &impl Endpoint) -> io::Result<()> {
+        self.written_length += sink.write_bytes(&self.bytes[self.written_length..]).await?;
+        if self.is_empty() {
+            *self = Self::default();
+        }
         Ok(())
     }
 }
@@ -149,7 +171,7 @@ struct CopyProgress {
 /// Returns the first failure of either connection, once the other may be reset.
 async fn copy_streams(
     local: &LocalStream,
-    mesh: &ceview_stack::TcpStream,
+    MeshStream { stream: mesh, stop, .. }: &MeshStream,
     local_progress: &CopyProgress,
     [input, output]: &mut [Backlog; 2],
 ) -> io::Result<()> {
@@ -173,6 +195,9 @@ async fn copy_streams(
             // The peer acknowledges data before its application has read it.
             let has_lost_input = &local_progress.has_read_data;
             let has_shut_down = local_progress.has_read_fin.load(Ordering::Relaxed);
+            if mesh.get_unacknowledged_length() > 0 && local.has_received_fin() {
+                stop.report_failed_delivery(mesh.peer_addr(), error);
+            }
             drain_stream(mesh, error, inbound, local, has_lost_input, has_shut_down).await;
         }
         Either::Right(error) => {

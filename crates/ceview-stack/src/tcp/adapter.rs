@@ -127,6 +127,21 @@ impl SocketAdapter {
         Some(self.tuple.build_packet(&TcpRepr { control: TcpControl::Rst, ..segment }))
     }
 
+    /// Repeats the last acknowledgement. It also covers a FIN whose acknowledgement is still delayed.
+    pub fn build_duplicate_acknowledgement(&self) -> Option<Vec<u8>> {
+        let mut ack = self.last_sent_ack?;
+        if self.has_received_fin() {
+            ack.number = self.get_receive_position();
+        }
+        let seq_number = self.recovery.get_unacknowledged_range()?.end;
+        Some(self.tuple.build_packet(&ack.to_segment(seq_number)))
+    }
+
+    /// Returns whether data has arrived out of order, and waits for a segment before it.
+    pub fn has_receive_gap(&self) -> bool {
+        self.highest_received_end > self.get_receive_position()
+    }
+
     fn build_acknowledgement(&self, seq_number: TcpSeqNumber) -> Option<Vec<u8>> {
         Some(self.tuple.build_packet(&self.last_sent_ack?.to_segment(seq_number)))
     }

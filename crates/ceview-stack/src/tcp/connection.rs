@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use super::adapter::SocketAdapter;
 use super::engine::Engine;
 use super::segment::Tuple;
+use super::stop_notice::StopNotice;
 use crate::SocketError;
 use crate::ip::{Outbox, register_waker, wake_task};
 
@@ -29,6 +30,18 @@ const FIN_TIMEOUT: Duration = Duration::from_secs(60);
 const MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(1);
 /// Long enough for the delayed acknowledgement of a FIN, and far below smoltcp's 10 s TIME-WAIT.
 const FINAL_ACK_DELAY: Duration = Duration::from_secs(1);
+/// Every TCP accepts segments of this length, so a shorter one is not a full one.
+const MIN_FULL_SEGMENT_LENGTH: usize = 536;
+
+/// What the peer's segments show about the stream that it sends.
+#[derive(Clone, Copy, Debug)]
+pub struct InboundState {
+    /// The peer's latest notice, or `None` if it supports none.
+    pub notice: Option<StopNotice>,
+    pub data_received_at: Option<Instant>,
+    /// The latest data filled its segment, or earlier data is missing. The sender probably has more.
+    pub is_backlogged: bool,
+}
 
 /// Who will read from the connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +77,14 @@ pub(super) struct Connection {
     /// serves only the handshake. Its keepalive has a byte that can replace a lost one.
     received_at: Instant,
     keepalive_at: Instant,
+    /// This end's SYN has [`StopNotice::Supported`].
+    pub supports_notices: bool,
+    pending_notice: Option<Vec<u8>>,
+    peer_notice: Option<StopNotice>,
+    notice_waker: Option<Waker>,
+    data_received_at: Option<Instant>,
+    full_segment_length: usize,
+    is_last_segment_full: bool,
 }
 
 impl Connection {
@@ -91,6 +112,13 @@ impl Connection {
             time_wait_started_at: now,
             received_at: now,
             keepalive_at: now + KEEPALIVE_INTERVAL,
+            supports_notices: false,
+            pending_notice: None,
+            peer_notice: None,
+            notice_waker: None,
+            data_received_at: None,
+            full_segment_length: MIN_FULL_SEGMENT_LENGTH,
+            is_last_segment_full: false,
         })
     }
 
@@ -112,20 +140,30 @@ impl Connection {
         self.adapter.get_socket().state()
     }
 
-    /// Processes `segment`, which was parsed from `packet`.
+    /// Processes `segment`, which was parsed from `packet`. Returns how many bytes it has added to the
+    /// inbound stream or acknowledged of the outbound one.
     pub fn handle_segment(
         &mut self,
         packet: &[u8],
         segment: &TcpRepr,
         outbox: &mut Outbox,
         now: Instant,
-    ) {
+    ) -> usize {
         let previous_state = self.get_state();
+        let previous_queue_lengths = self.get_queue_lengths();
         if previous_state != State::TimeWait {
             self.time_wait_started_at = now;
         }
         if self.adapter.handle_segment(packet, segment, outbox, now) {
             (self.received_at, self.keepalive_at) = (now, now + KEEPALIVE_INTERVAL);
+            self.record_notice(packet, segment);
+        }
+        let queue_lengths = self.get_queue_lengths();
+        let received_length = queue_lengths.0.saturating_sub(previous_queue_lengths.0);
+        if received_length > 0 {
+            self.data_received_at = Some(now);
+            self.full_segment_length = self.full_segment_length.max(segment.payload.len());
+            self.is_last_segment_full = segment.payload.len() == self.full_segment_length;
         }
         let is_reset = segment.control == TcpControl::Rst;
         // Any other segment ends LAST-ACK only by acknowledging the FIN.
@@ -135,6 +173,52 @@ impl Connection {
         if self.is_acknowledged() {
             self.acknowledgement_wakers.drain(..).for_each(Waker::wake);
         }
+        received_length + previous_queue_lengths.1.saturating_sub(queue_lengths.1)
+    }
+
+    /// Returns the number of unread and of unacknowledged bytes. A failure changes neither.
+    pub fn get_queue_lengths(&self) -> (usize, usize) {
+        let socket = self.adapter.get_socket();
+        (socket.recv_queue(), socket.send_queue())
+    }
+
+    fn record_notice(&mut self, packet: &[u8], segment: &TcpRepr) {
+        let notice = StopNotice::read_from(packet);
+        let is_expected = match segment.control {
+            TcpControl::Syn => notice == Some(StopNotice::Supported),
+            _ => self.peer_notice.is_some(),
+        };
+        if self.supports_notices && is_expected && notice > self.peer_notice {
+            self.peer_notice = notice;
+            wake_task(&mut self.notice_waker);
+        }
+    }
+
+    pub fn send_notice(&mut self, notice: StopNotice) {
+        if self.peer_notice.is_some()
+            && self.is_established
+            && self.get_state() != State::Closed
+            && let Some(mut packet) = self.adapter.build_duplicate_acknowledgement()
+        {
+            notice.write_to(&mut packet);
+            self.pending_notice = Some(packet);
+        }
+    }
+
+    pub fn poll_notice(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if self.peer_notice >= Some(StopNotice::Stopping) {
+            return Poll::Ready(());
+        }
+        self.notice_waker = Some(context.waker().clone());
+        Poll::Pending
+    }
+
+    pub fn get_inbound_state(&self) -> InboundState {
+        InboundState {
+            notice: self.peer_notice,
+            data_received_at: self.data_received_at,
+            is_backlogged: self.is_last_segment_full || self.adapter.has_receive_gap(),
+        }
     }
 
     /// Appends packets to `output`. Returns `false` if it stopped because of `max_count`.
@@ -143,8 +227,13 @@ impl Connection {
         self.release_idle_memory(now);
         let previous_state = self.get_state();
         self.handle_silence(output, now);
+        output.extend(self.pending_notice.take());
+        let first_index = output.len();
         if !self.is_suspended(now) {
             self.adapter.transmit(output, max_count, now);
+        }
+        if self.supports_notices && !self.is_established {
+            output[first_index..].iter_mut().for_each(|it| StopNotice::Supported.write_to(it));
         }
         self.handle_transition(previous_state, false);
         output.len() < max_count

@@ -11,7 +11,10 @@ mod engine;
 mod recovery;
 mod segment;
 mod sockets;
+mod stop_notice;
 mod table;
 
+pub use connection::InboundState;
 pub use sockets::{TcpListener, TcpStream};
+pub use stop_notice::StopNotice;
 pub(crate) use table::TcpTable;

@@ -10,8 +10,9 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop;
 
-use super::connection::{Connection, Owner};
+use super::connection::{Connection, InboundState, Owner};
 use super::segment::Tuple;
+use super::stop_notice::StopNotice;
 use super::table::ConnectionId;
 use crate::driver::is_unicast;
 use crate::{SocketError, Stack};
@@ -39,10 +40,20 @@ impl Stack {
         Ok(stream)
     }
 
-    /// Opens no new connection. A peer's SYN gets no answer, so its retransmission can reach the node's
+    /// Tells the peers of later connections that the owner of each stream answers a [`StopNotice`].
+    pub fn enable_stop_notices(&self) {
+        self.lock().tcp.supports_notices = true;
+    }
+
+    /// Returns how many bytes all connections have received or have had acknowledged.
+    pub fn get_transferred_length(&self) -> u64 {
+        self.lock().tcp.transferred_length
+    }
+
+    /// Accepts no new connection. A peer's SYN gets no answer, so its retransmission can reach the node's
     /// next process. [`Self::reset_connections`] repeats the resets of the aborts from now on.
     pub fn stop_accepting(&self) {
-        self.lock().tcp.is_closed = true;
+        self.lock().tcp.is_stopping = true;
     }
 
     /// Resets every connection, opens no new one, and returns once the driver has taken the resets. Peers
@@ -161,6 +172,25 @@ impl TcpStream {
     /// Returns whether the peer's whole stream has arrived. It stays readable after an error.
     pub fn has_received_fin(&self) -> bool {
         self.stack.lock().tcp.get_connection(self.id).has_received_fin
+    }
+
+    /// Returns how many written bytes the peer has not acknowledged, also after an error.
+    pub fn get_unacknowledged_length(&self) -> usize {
+        self.stack.lock().tcp.get_connection(self.id).get_queue_lengths().1
+    }
+
+    pub fn get_inbound_state(&self) -> InboundState {
+        self.stack.lock().tcp.get_connection(self.id).get_inbound_state()
+    }
+
+    /// Sends `notice` once, if both ends support notices. The caller repeats it, because it can be lost.
+    pub fn send_stop_notice(&self, notice: StopNotice) {
+        self.update_connection(|connection| connection.send_notice(notice));
+    }
+
+    /// Waits until the peer has announced a stop. One task at a time can wait.
+    pub async fn wait_for_stop_notice(&self) {
+        poll_fn(|context| self.stack.lock().tcp.get_connection(self.id).poll_notice(context)).await
     }
 
     /// Sends the buffered data without a FIN, also after a shutdown, and makes a drop reset the

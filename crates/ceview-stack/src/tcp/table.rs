@@ -60,9 +60,14 @@ pub(crate) struct TcpTable {
     scheduled: VecDeque<ConnectionId>,
     timers: BTreeSet<(Instant, ConnectionId)>,
     /// The node is stopping, and would never reset a connection that opened now.
-    pub(super) is_closed: bool,
-    /// The resets of the connections that were aborted since `is_closed`.
+    is_closed: bool,
+    /// The node is about to stop, and accepts no connection.
+    pub(super) is_stopping: bool,
+    /// The resets of the connections that were aborted since `is_stopping`.
     stop_resets: Vec<Vec<u8>>,
+    pub(super) supports_notices: bool,
+    /// The bytes that all connections have received, and those that their peers have acknowledged.
+    pub(super) transferred_length: u64,
 }
 
 impl TcpTable {
@@ -80,7 +85,7 @@ impl TcpTable {
         let id = match id {
             Some(id) => id,
             // The SYN's retransmission can reach the restarted node.
-            None if is_open_request && self.is_closed => return,
+            None if is_open_request && self.is_stopping => return,
             None if is_open_request && self.listeners.contains_key(&tuple.local.port()) => {
                 // Over a limit the SYN is dropped, so that the peer retries.
                 let Some(id) = self.open_passively(tuple, outbox.mtu, now) else { return };
@@ -94,7 +99,8 @@ impl TcpTable {
             }
         };
         let connection = &mut self.entries[id].connection;
-        connection.handle_segment(packet.as_ref(), &segment, outbox, now);
+        self.transferred_length +=
+            connection.handle_segment(packet.as_ref(), &segment, outbox, now) as u64;
         if connection.owner == Owner::Listener {
             let listener = self.listeners.get(&tuple.local.port());
             connection.is_deferred = listener.is_some_and(|listener| listener.is_deferred);
@@ -118,7 +124,7 @@ impl TcpTable {
 
     /// Keeps the reset that the abort of connection `id` is about to send, if the node is stopping.
     pub(super) fn keep_reset(&mut self, id: ConnectionId) {
-        if self.is_closed {
+        if self.is_stopping {
             self.stop_resets.extend(self.entries[id].connection.build_reset());
         }
     }
@@ -131,7 +137,7 @@ impl TcpTable {
 
     /// Resets every connection, and opens no new ones.
     pub fn fail_all(&mut self, error: &SocketError) {
-        self.is_closed = true;
+        (self.is_stopping, self.is_closed) = (true, true);
         for (id, entry) in &mut self.entries {
             entry.connection.abort(error.clone());
             if !std::mem::replace(&mut entry.is_scheduled, true) {
@@ -249,7 +255,8 @@ impl TcpTable {
             }
         };
         let engine = Engine::new(*tuple.local.ip(), mtu, capacity, now)?;
-        let connection = Connection::new(tuple, owner, engine, now)?;
+        let mut connection = Connection::new(tuple, owner, engine, now)?;
+        connection.supports_notices = self.supports_notices;
         let holds_port = owner == Owner::Stream;
         let entry = Entry { connection, holds_port, is_scheduled: false, timer: None };
         let id = self.entries.insert(Box::new(entry));

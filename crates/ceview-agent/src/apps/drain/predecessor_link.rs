@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::Duration;
 
 use ceview_model::{TCP, UDP};
 use ceview_stack::Stack;
@@ -11,18 +10,17 @@ use foldhash::HashSet;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use super::{Claim, InboundMessage, OutboundMessage, build_batch, receive_known_message};
+use crate::apps::splice::STALL_TIMEOUT;
 use crate::reload::Channel;
 use crate::{NodeHandle, PacketBatch, PortEvent};
 
 /// Packets are dropped while this many batches wait for the predecessor. Other messages never are.
 const MAX_QUEUED_BATCH_COUNT: usize = 256;
 const MAX_FRAGMENTED_COUNT: usize = 64;
-/// Covers the 6.5 s that the predecessor can need to end its connections.
-const STOP_TIMEOUT: Duration = Duration::from_secs(7);
 
 type QueuedMessage = (InboundMessage, Option<tokio::sync::OwnedSemaphorePermit>);
 
@@ -32,6 +30,8 @@ pub(in crate::apps) struct PredecessorLink {
     messages: mpsc::UnboundedSender<QueuedMessage>,
     batch_permits: std::sync::Arc<tokio::sync::Semaphore>,
     table: Mutex<ClaimTable>,
+    /// A running predecessor sends its claims twice a second.
+    has_received_message: Notify,
     pub is_closed: CancellationToken,
 }
 
@@ -104,6 +104,7 @@ impl PredecessorLink {
                 claims: claims.into_iter().collect(),
                 ..Default::default()
             }),
+            has_received_message: Notify::new(),
             is_closed: CancellationToken::new(),
         }
     }
@@ -148,10 +149,17 @@ impl PredecessorLink {
         let _ = self.messages.send((message, None));
     }
 
-    /// Returns once the predecessor has sent its last resets.
+    /// Returns once the predecessor has sent its last resets, or has stopped sending anything.
     pub async fn end_connections(&self) {
         self.queue_message(InboundMessage::Stop);
-        let _ = tokio::time::timeout(STOP_TIMEOUT, self.is_closed.cancelled()).await;
+        let wait_for_silence = async {
+            while tokio::time::timeout(STALL_TIMEOUT, self.has_received_message.notified())
+                .await
+                .is_ok()
+            {}
+            tracing::warn!("the previous process does not respond, so its streams may be lost");
+        };
+        self.is_closed.run_until_cancelled(wait_for_silence).await;
     }
 
     /// Returns when the predecessor has closed the link. Only the first call does anything.
@@ -190,6 +198,7 @@ impl PredecessorLink {
                     Some(Ok(answer)) = lookups.next() => self.queue_message(answer),
                 }
             };
+            self.has_received_message.notify_one();
             match message {
                 None => return,
                 Some(OutboundMessage::Packets(packets)) => {

@@ -16,7 +16,7 @@ use tokio::sync::SetOnce;
 
 use super::reset_on_close;
 
-const CHUNK_SIZE: usize = 64 << 10;
+pub(super) const CHUNK_SIZE: usize = 64 << 10;
 /// The local end can be on another machine. Like a mesh connection, it fails after 10 min of silence.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(120))
@@ -144,6 +144,28 @@ impl LocalStream {
         error
     }
 
+    pub fn has_sent_fin(&self) -> bool {
+        self.has_sent_fin.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the kernel has the end of the stream, which can be behind unread data.
+    pub fn has_received_fin(&self) -> bool {
+        poll_socket(&self.stream, libc::POLLRDHUP).unwrap_or(false)
+    }
+
+    /// Asks the kernel, because the runtime's knowledge can be older.
+    pub fn is_readable(&self) -> bool {
+        poll_socket(&self.stream, libc::POLLIN).unwrap_or(false)
+    }
+
+    pub fn get_unread_length(&self) -> usize {
+        rustix::io::ioctl_fionread(&self.stream).map_or(0, |length| length as usize)
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        self.stream.peer_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback())
+    }
+
     /// A FIN counts as data. The result stays the same after a failure.
     fn has_unacknowledged_data(&self) -> bool {
         let (descriptor, mut byte_count): (_, libc::c_int) = (self.stream.as_raw_fd(), 0);
@@ -156,15 +178,9 @@ impl LocalStream {
     async fn wait_until_sent(&self) -> io::Result<()> {
         SockRef::from(&self.stream).set_tcp_notsent_lowat(1)?;
         // A poll that finds the socket unwritable also requests the kernel's next notification.
-        let check_writable = || {
-            let fd = self.stream.as_raw_fd();
-            let mut request = libc::pollfd { fd, events: libc::POLLOUT, revents: 0 };
-            // SAFETY: the descriptor is open, and `request` is one valid entry.
-            match unsafe { libc::poll(&raw mut request, 1, 0) } {
-                0 => Err(ErrorKind::WouldBlock.into()),
-                1.. => Ok(()),
-                _ => Err(io::Error::last_os_error()),
-            }
+        let check_writable = || match poll_socket(&self.stream, libc::POLLOUT)? {
+            true => Ok(()),
+            false => Err(ErrorKind::WouldBlock.into()),
         };
         self.stream.async_io(Interest::WRITABLE, check_writable).await
     }
@@ -181,6 +197,16 @@ impl LocalStream {
         }
         let error = self.stream.take_error().unwrap_or_else(Some);
         self.record_error(error.unwrap_or_else(|| ErrorKind::ConnectionReset.into()))
+    }
+}
+
+/// Returns whether `socket` has one of `events` or has failed, without waiting.
+fn poll_socket(socket: &TcpStream, events: libc::c_short) -> io::Result<bool> {
+    let mut request = libc::pollfd { fd: socket.as_raw_fd(), events, revents: 0 };
+    // SAFETY: the descriptor is open, and `request` is one valid entry.
+    match unsafe { libc::poll(&raw mut request, 1, 0) } {
+        count @ 0.. => Ok(count > 0),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

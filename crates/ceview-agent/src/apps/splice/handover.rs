@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsRawFd, FromRawFd, RawFd};
+use std::os::unix::fs::FileTypeExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::AtomicBool;
@@ -56,7 +57,9 @@ impl UndeliveredStream {
         let local = LocalStream::from_parts(self.socket, fin)?;
         let (mut output, has_lost_input) = (Backlog::from(bytes), AtomicBool::new(has_lost_input));
         let deliver = deliver_output(&local, &mut output, true, &has_lost_input);
-        let _ = tokio::time::timeout(DELIVERY_TIMEOUT, deliver).await;
+        if tokio::time::timeout(DELIVERY_TIMEOUT, deliver).await.is_err() {
+            tracing::warn!(timeout = ?DELIVERY_TIMEOUT, "a local reader has not taken its stream");
+        }
         local.reset();
         Ok(())
     }
@@ -95,7 +98,11 @@ fn spawn_delivery(streams: &[UndeliveredStream]) -> io::Result<Child> {
     // This path also works after an upgrade has replaced the file.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("ceview").arg(DELIVERY_COMMAND).env_clear().current_dir("/");
-    command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    command.stdin(Stdio::piped()).stdout(Stdio::null());
+    // A supervisor can wait for the end of a pipe.
+    if std::fs::metadata("/proc/self/fd/2").is_ok_and(|it| it.file_type().is_fifo()) {
+        command.stderr(Stdio::null());
+    }
     // The process is part of a stop that has begun, so a supervisor's SIGTERM has to leave it running.
     let ignore_termination = || {
         // SAFETY: ignoring a signal installs no handler.

@@ -1,150 +1,127 @@
-//! Ends the spliced connections of a stopping agent without a silent loss.
-//!
-//! Each direction of a connection is in one of two states. If its writer has finished, nothing can
-//! tell that writer about a loss, so the stream is delivered. Otherwise a reset reaches the writer. The
-//! agent finds out which by reading ahead, because the FIN can be behind full buffers.
+//! Coordinates the stop of a node's spliced connections. It lasts as long as their data moves.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::io;
+use std::net::SocketAddrV4;
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use ceview_stack::Stack;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::endpoint::{Endpoint, LocalStream};
 use super::handover::UndeliveredStream;
-use super::{Backlog, MeshStream, deliver_output};
 use crate::log_limit::log_limited;
 
-/// How long a stop waits for a stream whose writer could not be told of its loss.
-const COMPLETE_STREAM_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long it waits for a stream whose writer gets a reset in any case.
-const INCOMPLETE_STREAM_TIMEOUT: Duration = Duration::from_millis(250);
-/// A writer that sends nothing for this long has no data and no FIN in its buffers.
-const LOCAL_IDLE_TIMEOUT: Duration = Duration::from_millis(20);
-const MESH_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
-/// For a stream from the mesh that waited for its reader, whose writer a reset still reaches.
-const MESH_READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(1);
-/// A local reader that takes longer gets its stream from another process.
-const LOCAL_DELIVERY_TIMEOUT: Duration = Duration::from_millis(100);
-/// Exceeds all buffers on a stream's way, so the writer of a longer one has not finished.
-const MAX_READ_AHEAD_LENGTH: usize = 24 << 20;
-const MAX_TOTAL_READ_AHEAD_LENGTH: usize = 128 << 20;
+/// A stop gives up once no connection has moved a byte for this long.
+pub(in crate::apps) const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Intervals are counted, so that a pause of this process is no stall.
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the memory for streams that turn out to be endless. The other streams wait for their turn.
+const MAX_CONCURRENT_LONG_READS: usize = 16;
 
 /// What the connections of one node share about its stop.
-#[derive(Default)]
 pub(in crate::apps) struct StopState {
     pub is_stopping: CancellationToken,
-    /// Has a token for each spliced connection.
+    /// The stop waits no longer for any peer.
+    pub is_stalled: CancellationToken,
+    /// The mesh has ended, and another process takes the streams that local readers have not.
+    pub(super) is_exiting: CancellationToken,
+    /// Has a token for each local listener, until it has accepted its last connection.
+    pub listeners: TaskTracker,
+    /// Has a token for each connection that needs the mesh.
     pub connections: TaskTracker,
+    /// Has a token for each spliced connection, until its local end has closed.
+    pub deliveries: TaskTracker,
     /// Has a token for each accepted local connection, also before it is spliced.
     pub clients: TaskTracker,
-    read_ahead_length: AtomicUsize,
-    undelivered: Mutex<Vec<UndeliveredStream>>,
+    pub(super) long_read_permits: Semaphore,
+    /// The bytes that were read ahead from local writers, which counts as progress.
+    pub(super) input_length: AtomicU64,
+    /// The memory that holds what was read ahead from the mesh.
+    pub(super) output_length: AtomicUsize,
+    pub(super) undelivered: Mutex<Vec<UndeliveredStream>>,
+    lost_stream_count: AtomicUsize,
+}
+
+impl Default for StopState {
+    fn default() -> Self {
+        Self {
+            is_stopping: CancellationToken::new(),
+            is_stalled: CancellationToken::new(),
+            is_exiting: CancellationToken::new(),
+            listeners: TaskTracker::new(),
+            connections: TaskTracker::new(),
+            deliveries: TaskTracker::new(),
+            clients: TaskTracker::new(),
+            long_read_permits: Semaphore::new(MAX_CONCURRENT_LONG_READS),
+            input_length: AtomicU64::new(0),
+            output_length: AtomicUsize::new(0),
+            undelivered: Mutex::default(),
+            lost_stream_count: AtomicUsize::new(0),
+        }
+    }
 }
 
 impl StopState {
-    /// Closes the listeners, and returns once no spliced connection needs the mesh.
-    pub async fn finish_connections(&self) {
+    /// Closes the listeners, and returns once no connection needs the mesh.
+    pub async fn finish_connections(&self, stack: &Stack) {
         self.is_stopping.cancel();
-        self.connections.close();
-        self.connections.wait().await;
+        let mut finish = pin!(async {
+            for tracker in [&self.listeners, &self.connections] {
+                tracker.close();
+                tracker.wait().await;
+            }
+        });
+        let get_progress =
+            || stack.get_transferred_length() + self.input_length.load(Ordering::Relaxed);
+        let (mut progress, mut stall_duration) = (get_progress(), Duration::ZERO);
+        while timeout(PROGRESS_POLL_INTERVAL, &mut finish).await.is_err() {
+            stall_duration += PROGRESS_POLL_INTERVAL;
+            if std::mem::replace(&mut progress, get_progress()) != progress {
+                stall_duration = Duration::ZERO;
+            } else if stall_duration >= STALL_TIMEOUT {
+                self.is_stalled.cancel();
+            }
+        }
     }
 
-    /// Returns the complete streams that their local readers have yet to take.
-    pub fn take_undelivered_streams(&self) -> Vec<UndeliveredStream> {
+    /// Ends the local connections, and returns the complete streams that their readers have yet to take.
+    pub async fn take_undelivered_streams(&self) -> Vec<UndeliveredStream> {
+        self.is_exiting.cancel();
+        self.deliveries.close();
+        self.deliveries.wait().await;
+        let stream_count = self.lost_stream_count.load(Ordering::Relaxed);
+        if stream_count > 0 {
+            tracing::warn!(stream_count, "the stop has discarded data of streams");
+        }
         std::mem::take(&mut self.undelivered.lock())
     }
 
-    /// Keeps a finished connection until its peer has the whole stream, because a stop does not wait
-    /// for a dropped one.
-    pub(super) async fn wait_for_delivery(self: Arc<Self>, mesh: MeshStream) {
-        if self.is_stopping.run_until_cancelled(mesh.stream.wait_until_delivered()).await.is_none()
-            && timeout(COMPLETE_STREAM_TIMEOUT, mesh.stream.wait_until_delivered()).await.is_err()
-        {
-            let peer = mesh.stream.peer_addr();
-            log_limited!(warn, %peer, "the peer has not taken a complete stream before the stop");
-            mesh.stream.abort();
-        }
+    /// Runs `future`, and fails if the stop gives up first.
+    pub async fn run_until_stalled<T>(
+        &self,
+        future: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let result = self.is_stalled.run_until_cancelled(future).await;
+        result.unwrap_or_else(|| {
+            Err(io::Error::new(io::ErrorKind::TimedOut, "the agent stops, and no data moves"))
+        })
     }
 
-    /// Ends one connection. `input` is what the agent has read from `local` and not written to `mesh`,
-    /// and `output` the reverse.
-    pub(super) async fn finish_connection(
-        &self,
-        local: LocalStream,
-        mesh: MeshStream,
-        [mut input, mut output]: [Backlog; 2],
-        has_read_input: &AtomicBool,
-    ) {
-        let read_input = self.read_ahead(&local, &mut input, LOCAL_IDLE_TIMEOUT);
-        let is_input_complete = timeout(INCOMPLETE_STREAM_TIMEOUT, read_input).await == Ok(true);
-        has_read_input.fetch_or(!input.is_empty(), Ordering::Relaxed);
-        let (input_timeout, output_timeout) = match is_input_complete {
-            true => (COMPLETE_STREAM_TIMEOUT, COMPLETE_STREAM_TIMEOUT),
-            false if output.is_empty() => (INCOMPLETE_STREAM_TIMEOUT, Duration::ZERO),
-            false => (INCOMPLETE_STREAM_TIMEOUT, MESH_READ_AHEAD_TIMEOUT),
-        };
-        let send_input = async {
-            input.write_to(&mesh.stream).await?;
-            if is_input_complete {
-                mesh.stream.shut_down().await?;
-            }
-            mesh.stream.wait_until_acknowledged().await
-        };
-        let read_output = self.read_ahead(&mesh.stream, &mut output, MESH_IDLE_TIMEOUT);
-        let (send_result, _) =
-            tokio::join!(timeout(input_timeout, send_input), timeout(output_timeout, read_output));
-
-        // From here on the stack acknowledges nothing.
-        mesh.stream.abort();
-        let is_output_complete = mesh.stream.has_received_fin();
-        while let Ok(chunk) = mesh.stream.read_chunk().await
-            && !chunk.is_empty()
-        {
-            output.append(&chunk);
+    /// Logs a loss that the stream's writer may not learn of, because it may have closed.
+    pub fn report_loss(&self, peer: impl std::fmt::Display, reason: impl std::fmt::Display) {
+        if self.is_stopping.is_cancelled() {
+            self.lost_stream_count.fetch_add(1, Ordering::Relaxed);
         }
-        if send_result.is_err() || !input.is_empty() {
-            // A reset then takes the place of the FIN.
-            let is_reported = local.withhold_fin();
-            if is_input_complete && !is_reported {
-                let peer = mesh.stream.peer_addr();
-                log_limited!(warn, %peer, "the peer has not taken a complete stream before the stop");
-            }
-        } else if is_input_complete && matches!(send_result, Ok(Ok(()))) {
-            has_read_input.store(false, Ordering::Relaxed);
-        }
-        drop((mesh, input));
-
-        let deliver = deliver_output(&local, &mut output, is_output_complete, has_read_input);
-        if timeout(LOCAL_DELIVERY_TIMEOUT, deliver).await.is_ok() || !is_output_complete {
-            return local.reset();
-        }
-        match UndeliveredStream::new(local, output, has_read_input.load(Ordering::Relaxed)) {
-            Ok(stream) => self.undelivered.lock().push(stream),
-            Err(error) => log_limited!(warn, %error, "cannot keep a stream for its reader"),
-        }
+        log_limited!(warn, %peer, %reason, "the end of a stream is lost");
     }
 
-    /// Appends what `source` has to `backlog`, and returns whether its stream has ended with a FIN.
-    async fn read_ahead(
-        &self,
-        source: &impl Endpoint,
-        backlog: &mut Backlog,
-        idle_timeout: Duration,
-    ) -> bool {
-        while let Ok(Ok(chunk)) = timeout(idle_timeout, source.read_chunk()).await {
-            if chunk.is_empty() {
-                return true;
-            }
-            backlog.append(&chunk);
-            let total_length = self.read_ahead_length.fetch_add(chunk.len(), Ordering::Relaxed);
-            if backlog.len() > MAX_READ_AHEAD_LENGTH || total_length > MAX_TOTAL_READ_AHEAD_LENGTH {
-                break;
-            }
-        }
-        false
+    /// Like [`Self::report_loss`], for a stream to `peer` whose writer has finished.
+    pub(super) fn report_failed_delivery(&self, peer: SocketAddrV4, error: &io::Error) {
+        self.report_loss(peer, format_args!("the peer has not taken a complete stream: {error}"));
     }
 }
