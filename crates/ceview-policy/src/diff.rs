@@ -36,6 +36,33 @@ pub struct FlowChange {
     pub pair_count: u64,
 }
 
+impl FlowDiff {
+    /// Adds the diff of the same change in another state. An entry that both have gets the services of
+    /// both, and the larger counts.
+    pub fn merge_alternative(&mut self, other: Self) {
+        self.is_incomplete |= other.is_incomplete;
+        let get_key =
+            |it: &FlowChange| (it.source.clone(), it.destination.clone(), it.is_same_site);
+        for (changes, others) in
+            [(&mut self.opened, other.opened), (&mut self.closed, other.closed)]
+        {
+            let indexes = HashMap::from_iter(changes.iter().map(get_key).zip(0..));
+            for other in others {
+                let Some(&index) = indexes.get(&get_key(&other)) else {
+                    changes.push(other);
+                    continue;
+                };
+                let change: &mut FlowChange = &mut changes[index];
+                change.services = merge_services([&change.services[..], &other.services].concat());
+                change.source_count = change.source_count.max(other.source_count);
+                change.destination_count = change.destination_count.max(other.destination_count);
+                change.pair_count = change.pair_count.max(other.pair_count);
+            }
+            changes.sort_by_key(|change| std::cmp::Reverse(change.pair_count));
+        }
+    }
+}
+
 /// Compares what `old` and `new` allow. The same index denotes the same node in both subject lists.
 pub fn diff_flows(old: (&RuleSet, &[Subject<'_>]), new: (&RuleSet, &[Subject<'_>])) -> FlowDiff {
     let mut diff = FlowDiff::default();

@@ -239,6 +239,14 @@ impl Policy {
         })
     }
 
+    /// Iterates over the services for which a test expects `verdict`.
+    pub fn iter_tested_services(
+        &self,
+        verdict: Verdict,
+    ) -> impl Iterator<Item = ceview_model::Service> {
+        self.iter_assertions(verdict).flat_map(Assertion::list_services)
+    }
+
     /// Runs the `tests` that expect `verdict` on `rules`, which need not be the policy's own.
     pub fn run_tests_on(
         &self,

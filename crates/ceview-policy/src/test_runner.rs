@@ -9,10 +9,11 @@ use ceview_model::{Identity, Rule, RuleSet, Selector, Service, Subject};
 use foldhash::{HashMap, HashSet};
 use ipnet::Ipv4Net;
 use rangemap::RangeInclusiveSet;
+use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
-use crate::coverage::{BlockIndex, Coverage, Pairs};
+use crate::coverage::{BlockIndex, Coverage, Pairs, SourceGroup};
 use crate::error::{Diagnostic, Diagnostics, PolicyError};
 use crate::node_sets::{Bounded, NodeSets, NodeSetsBuilder, WorkLimitExceeded, select_members};
 use crate::sites::{PairScope, SiteMap, deduplicate_sites};
@@ -50,7 +51,7 @@ impl Assertion {
         self.protocols.iter().any(|&protocol| service.contains(protocol, self.port))
     }
 
-    fn list_services(&self) -> SmallVec<[Service; 2]> {
+    pub fn list_services(&self) -> SmallVec<[Service; 2]> {
         let to_service =
             |&protocol| Service { protocol, first_port: self.port, last_port: self.port };
         self.protocols.iter().map(to_service).collect()
@@ -63,15 +64,18 @@ pub struct TestedNodes<'a> {
     pub subjects: &'a [Subject<'a>],
     /// The mesh's address range. `None` infers it from `subjects`.
     pub range: Option<Ipv4Net>,
-    /// Tests only the pairs of which this one of `subjects` is an end.
-    pub required_end: Option<Subject<'a>>,
+    /// Unless this is empty, tests only the pairs of which one of these `subjects` is an end.
+    pub required_ends: &'a [Subject<'a>],
+    /// If this is set, an `accept` fails only for the pairs that these rules allow.
+    pub previous_rules: Option<&'a RuleSet>,
     /// Formats a rule that fails a `deny` between these nodes.
     pub describe_rule: &'a dyn Fn(&Rule) -> String,
 }
 
 impl<'a> TestedNodes<'a> {
     pub fn new(subjects: &'a [Subject<'a>], range: Option<Ipv4Net>) -> Self {
-        Self { subjects, range, required_end: None, describe_rule: &Rule::to_string }
+        let describe_rule = &Rule::to_string;
+        Self { subjects, range, required_ends: &[], previous_rules: None, describe_rule }
     }
 }
 
@@ -175,19 +179,29 @@ pub fn report_failures_at<'a>(
     diagnostics: &mut Diagnostics,
 ) -> Bounded<()> {
     let selectors = assertions.iter().flat_map(|item| [&item.source, &item.destination]);
-    let rule_ends = rules.as_slice().iter().flat_map(|rule| [&rule.source, &rule.destination]);
-    let uses_sites = assertions.iter().any(Assertion::uses_sites)
-        || rules.as_slice().iter().any(Rule::uses_sites);
+    let previous_rules = nodes.previous_rules.map_or(&[][..], RuleSet::as_slice);
+    let all_rules = rules.as_slice().iter().chain(previous_rules);
+    let rule_ends = all_rules.clone().flat_map(|rule| [&rule.source, &rule.destination]);
+    let uses_sites =
+        assertions.iter().any(Assertion::uses_sites) || all_rules.clone().any(Rule::uses_sites);
     let free_address = LazyCell::new(find_address);
-    // `required_end` gets index 0.
-    let subjects = nodes.required_end.iter().chain(nodes.subjects).map(|&subject| {
+    // `required_ends` get the first indexes.
+    let subjects = nodes.required_ends.iter().chain(nodes.subjects).map(|&subject| {
         // An import allocates the address of an inventory row that has none.
         let has_address = !subject.address.is_unspecified();
         if has_address { subject } else { Subject { address: *free_address, ..subject } }
     });
-    let mut subjects =
-        deduplicate_subjects(selectors.clone().chain(rule_ends.clone()), subjects, uses_sites);
-    if uses_sites {
+    let deduplicate = |count| {
+        let selectors = selectors.clone().chain(rule_ends.clone());
+        deduplicate_subjects(selectors, subjects.clone().take(count), uses_sites)
+    };
+    let required_count = match nodes.required_ends.len() {
+        count @ ..=1 => count as u32,
+        count => deduplicate(count).len() as u32,
+    };
+    let mut subjects = deduplicate(usize::MAX);
+    // This keeps only the first subject for certain.
+    if uses_sites && required_count <= 1 {
         subjects = deduplicate_sites(&selectors.clone().chain(rule_ends).collect(), subjects);
     }
     let members = select_members(selectors, &subjects);
@@ -222,24 +236,34 @@ pub fn report_failures_at<'a>(
         placeholders.iter().map(|(identity, address)| Subject { identity, address: *address }),
     );
 
-    let required_end = nodes.required_end.map(|_| builder.intern(&[0]));
+    let required_ids = (required_count > 0).then(|| {
+        HashMap::from_iter(ids.iter().map(|(&key, &id)| {
+            let required = builder.get(id).iter().take_while(|&node| node < required_count);
+            (key, builder.intern(&Vec::from_iter(required)))
+        }))
+    });
     let blocks = builder.evaluate(&Vec::from_iter(rules.as_slice()), &subjects)?;
+    let previous_blocks = (nodes.previous_rules)
+        .map(|_| builder.evaluate(&Vec::from_iter(previous_rules), &subjects))
+        .transpose()?;
     let sites = SiteMap::new(if uses_sites { &subjects } else { &[] });
     let sets = builder.build(subjects.len(), [&sites; 2]);
     let index = BlockIndex::new(&sets, blocks.into_iter().map(|(_, block)| block));
+    let previous_index = previous_blocks
+        .map(|blocks| BlockIndex::new(&sets, blocks.into_iter().map(|(_, block)| block)));
     // A destination in the text yields an assertion for each user of a group, and one error.
     for entry in assertions.chunk_by(|first, second| first.offset == second.offset) {
         if diagnostics.is_stopped() {
             break;
         }
         let cases = entry.iter().flat_map(|assertion| {
-            let source = ids[&to_key(&assertion.source, &assertion.destination)];
-            let destination = ids[&to_key(&assertion.destination, &assertion.source)];
-            let cases = match required_end {
-                None => [Some((source, destination)), None],
-                Some(end) => [
-                    sets.get(source).contains(0).then_some((end, destination)),
-                    sets.get(destination).contains(0).then_some((source, end)),
+            let source = to_key(&assertion.source, &assertion.destination);
+            let destination = to_key(&assertion.destination, &assertion.source);
+            let cases = match &required_ids {
+                None => [Some((ids[&source], ids[&destination])), None],
+                Some(required) => [
+                    Some((required[&source], ids[&destination])),
+                    Some((ids[&source], required[&destination])),
                 ],
             };
             cases.into_iter().flatten().map(move |ends| (assertion, ends))
@@ -252,13 +276,16 @@ pub fn report_failures_at<'a>(
                 scope: assertion.scope,
                 sites: &sites,
             };
-            if assertion.is_allowed && required_end.is_none() && lacks_shared_site(&sets, pairs) {
+            let has_all_pairs = required_ids.is_none() && previous_index.is_none();
+            if assertion.is_allowed && has_all_pairs && lacks_shared_site(&sets, pairs) {
                 diagnostics.add_error(describe_missing_sites(assertion));
                 break;
             }
-            if let Some((source, destination)) =
-                find_counterexample(&sets, &index, assertion, pairs)?
-            {
+            let counterexample = match previous_index.as_ref().filter(|_| assertion.is_allowed) {
+                Some(previous) => find_closed_pair(&sets, [previous, &index], assertion, pairs)?,
+                None => find_counterexample(&sets, &index, assertion, pairs)?,
+            };
+            if let Some((source, destination)) = counterexample {
                 let pair = [source, destination].map(|node| subjects[node as usize]);
                 diagnostics.add_error(describe_failure(
                     assertion,
@@ -402,17 +429,60 @@ fn find_counterexample(
     }
     let coverage = Coverage::new(sets, pairs, blocks, sites)?;
     for group in &coverage.groups {
-        let destinations = coverage.list_destinations(group)?;
-        let mut denied = destinations.clone();
-        for &protocol in &assertion.protocols {
-            denied &= coverage.find_denied(group, protocol, assertion.port)?;
-        }
-        let unexpected = if assertion.is_allowed { denied } else { destinations - denied };
+        let denied = find_denied_destinations(&coverage, group, assertion)?;
+        let unexpected =
+            if assertion.is_allowed { denied } else { coverage.list_destinations(group)? - denied };
         if let Some(destination) = unexpected.min() {
             return Ok(Some((group.representatives[0], destination)));
         }
     }
     Ok(None)
+}
+
+/// Returns a pair for which the first of `indexes` allows a protocol of `assertion`, and the second none.
+fn find_closed_pair(
+    sets: &NodeSets,
+    indexes: [&BlockIndex<'_>; 2],
+    assertion: &Assertion,
+    pairs @ Pairs { source, destination, sites, .. }: Pairs<'_>,
+) -> Bounded<Option<(u32, u32)>> {
+    let [previous, coverage] = indexes.map(|index| {
+        let blocks = index.find_overlapping(source, destination, &assertion.list_services())?;
+        Coverage::new(sets, pairs, blocks, sites)
+    });
+    let (previous, coverage) = (previous?, coverage?);
+    let mut previous_groups = HashMap::default();
+    for group in &previous.groups {
+        previous_groups.extend(group.representatives.iter().map(|&node| (node, group)));
+    }
+    for group in &coverage.groups {
+        let denied = find_denied_destinations(&coverage, group, assertion)?;
+        let mut visited = HashSet::default();
+        for &node in group.representatives.iter().take_while(|_| !denied.is_empty()) {
+            let previous_group = previous_groups[&node];
+            if !visited.insert(previous_group.representatives[0]) {
+                continue;
+            }
+            let excused = find_denied_destinations(&previous, previous_group, assertion)?;
+            if let Some(destination) = (&denied - excused).min() {
+                return Ok(Some((node, destination)));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the destinations on which `group` may use no protocol of `assertion`.
+fn find_denied_destinations(
+    coverage: &Coverage<'_>,
+    group: &SourceGroup,
+    assertion: &Assertion,
+) -> Bounded<RoaringBitmap> {
+    let mut denied = coverage.list_destinations(group)?;
+    for &protocol in &assertion.protocols {
+        denied &= coverage.find_denied(group, protocol, assertion.port)?;
+    }
+    Ok(denied)
 }
 
 fn describe_failure(

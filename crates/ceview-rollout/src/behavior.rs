@@ -72,6 +72,10 @@ pub enum Behavior {
     EphemeralNodes,
     /// The policy history keeps the version before the one in force, and the texts of every version (R22).
     RetainedVersions,
+    /// A request can depend on the saved rules, tags and access grants of all parts.
+    RuleBases,
+    /// A retag belongs to the parts of each open retag of the same node (R9).
+    RepeatedRetags,
 }
 
 impl FormatVersion {

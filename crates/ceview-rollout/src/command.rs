@@ -230,6 +230,9 @@ pub struct Request {
     /// Set by `Mesh::prepare_request` for a rename, which was checked against that policy's tests.
     #[serde(with = "ceview_model::encoding::added")]
     pub policy_basis: Option<PolicyBasis>,
+    /// The state on which a guard or a scope was checked. The request is refused on any other.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub rule_basis: Option<RuleBasis>,
 }
 
 impl Request {
@@ -243,6 +246,7 @@ impl Request {
             expected_event_sequence: None,
             token_hash: None,
             policy_basis: None,
+            rule_basis: None,
         }
     }
 }
@@ -414,6 +418,15 @@ pub struct PartBasis {
     pub(crate) main_id: Option<ChangeId>,
     /// Set if a test depends on the rules of a part that is neither `main` nor the request's.
     pub(crate) parts_revision: Option<u64>,
+}
+
+/// Identifies the saved rules, tags and access grants of all parts. The start of a queued change keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleBasis {
+    /// The newest rule change, or start or end of an access grant.
+    pub(crate) newest_id: ChangeId,
+    /// The sum of the parts' saved revisions, which an abort or a renumber increases.
+    pub(crate) revision: u64,
 }
 
 /// The state of the policy store on which a request was prepared.

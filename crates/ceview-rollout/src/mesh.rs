@@ -66,7 +66,7 @@ pub use self::controller_hosts::HostAddresses;
 pub use self::enrollment::validate_tag_count;
 pub use self::format::{DecodeError, FormatVersion};
 pub(crate) use self::lost_history::SkipOffset;
-pub use self::parts::PartSummary;
+pub use self::parts::{PartSummary, RuleTransition, build_overlap_test};
 pub use self::policy_cache::PolicyCacheKey;
 pub use self::policy_history::PolicySnapshot;
 pub use self::relays::{Relay, RelayAction};

@@ -31,6 +31,11 @@ impl Refusal {
         Self { kind: RefusalKind::NotFound, ..Self::invalid(message) }
     }
 
+    /// The refusal of a request that may pass if it is prepared again.
+    pub fn from_changed_state() -> Self {
+        Self::conflict("the state has changed since the request was validated")
+    }
+
     pub fn conflict(message: impl Into<String>) -> Self {
         Self { kind: RefusalKind::Conflict, ..Self::invalid(message) }
     }

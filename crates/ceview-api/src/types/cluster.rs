@@ -27,7 +27,7 @@ pub struct Overview {
     pub policy_id: u64,
     /// The rules of `policy_id`.
     pub rule_count: u64,
-    /// The rules of the newest rule change that has started.
+    /// The rules in force in all parts.
     pub in_force_rule_count: Option<u64>,
     /// The policy version in force, which can be a renumber. Null if the history has none.
     pub in_force_version_id: Option<u64>,

@@ -19,7 +19,7 @@ use super::extract::{Path, Query};
 use super::paging::{Order, build_page, resolve_limit};
 use super::progress::describe_progress;
 use super::reader::Reader;
-use super::submission::Submission;
+use super::submission::{Proposal, Submission};
 
 const DEFAULT_WAIT_MS: u64 = 30_000;
 
@@ -106,7 +106,13 @@ async fn wait_for_change(
 #[utoipa::path(post, path = "/v1/changes/{id}/abort", tag = "changes", params(("id" = u64, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
 async fn abort_change(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
-    submission.submit_bodiless(Action::Abort(id)).await
+    submission.ensure_no_body()?;
+    let actor = submission.get_writer().name;
+    let prepare = move |mesh: &Mesh| {
+        let warnings = Vec::from_iter(mesh.check_inherited_edits(id, &actor)?);
+        Ok(Proposal { action: Action::Abort(id), warnings })
+    };
+    submission.submit(prepare).await
 }
 
 /// Start a queued rule change and those before it, although flows that they deny can still pass

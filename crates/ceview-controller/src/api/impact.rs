@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_api::{EndedConnections, Impact, NodeNames, NodePair, NodeState};
-use ceview_model::{
-    ChangeId, NodeId, Rule, RuleSet, Selector, Service, ServiceUse, subtract_services,
-};
+use ceview_model::{ChangeId, NodeId, Rule, RuleSet, Selector, Service, ServiceUse};
 use ceview_rollout::{
-    Action, FormerPeerings, Mesh, Node, PolicyStep, Refusal, is_rule_supported, lacks_countdown,
-    list_granted_services, list_supported_services,
+    Action, FormerPeerings, Mesh, Node, PolicyStep, Refusal, RuleTransition, build_overlap_test,
+    is_rule_supported, lacks_countdown,
 };
 use foldhash::HashMap;
 use roaring::RoaringBitmap;
@@ -28,6 +26,35 @@ const MAX_GROUP_COUNT: usize = 1000;
 const DEFAULT_EXAMPLE_COUNT: usize = 5;
 const MAX_NAME_COUNT: usize = 100;
 
+/// The flows that a survey has asked for.
+struct SurveyedFlows {
+    removed: RuleSet,
+    retagged: RoaringBitmap,
+    /// The rules select other nodes after the next retag.
+    retag_id: Option<ChangeId>,
+}
+
+impl SurveyedFlows {
+    fn new(mesh: &Mesh, steps: &[PolicyStep]) -> Self {
+        let retagged = steps.iter().flat_map(|step| step.retags.iter());
+        Self {
+            removed: steps.iter().flat_map(|step| &step.rules.removed).cloned().collect(),
+            retagged: retagged.map(|(node_id, _)| node_id.0).collect(),
+            retag_id: mesh.find_newest_started_retag(),
+        }
+    }
+
+    fn contains(&self, other: &Self) -> bool {
+        self.retag_id == other.retag_id
+            && self.retagged.is_superset(&other.retagged)
+            && self.removed.diff(&other.removed).added.is_empty()
+    }
+}
+
+/// The last survey for one request, which is evaluated again each time that the request is prepared.
+#[derive(Default)]
+pub struct SurveyCache(tokio::sync::Mutex<Option<(SurveyedFlows, Arc<Survey>)>>);
+
 /// Asks the nodes which of their flows `action` would end. `mesh` has prepared it. Returns `None` unless it
 /// is a rule change, a step of a staged one, or the revocation of an access grant.
 ///
@@ -38,31 +65,30 @@ pub async fn measure_impact(
     mesh: Mesh,
     action: Action,
     max_examples: Option<usize>,
+    cache: &SurveyCache,
 ) -> Result<Option<Impact>, ApiError> {
+    if matches!(action, Action::GrantAccess(_)) {
+        return Ok(None);
+    }
     let plan = tokio::task::spawn_blocking(move || -> Result<_, Refusal> {
-        // The rules of the access grants that remain after `action`.
-        let mut granted = mesh.get_granted_rules().clone();
-        let (mesh, steps) = match (&action, mesh.list_stage_steps(&action)) {
-            (_, Some((part, steps))) => (mesh.select_part(part)?.into_owned(), steps),
-            (Action::ApplyPolicy(change), None) => (mesh.clone(), mesh.list_pending_steps(change)?),
-            (Action::RevokeAccess(_), None) => {
-                let rules = Arc::new(mesh.compute_access_delta(&action).unwrap_or_default());
-                granted.apply_delta(&rules);
-                let step =
-                    PolicyStep { queued_id: None, rules, retags: [].into(), destinations: None };
-                (mesh, vec![step])
-            }
-            (_, None) => return Ok(None),
-        };
-        let scope = build_scope(&mesh, &steps);
-        Ok(Some((mesh, steps, granted, scope)))
+        let Some(transition) = mesh.plan_transition(&action)? else { return Ok(None) };
+        let flows = SurveyedFlows::new(&mesh, &transition.steps);
+        let scope = Scope::new(&mesh, flows.removed.as_slice(), flows.retagged.clone(), PERIOD);
+        Ok(Some((mesh, transition, flows, scope)))
     });
-    let Some((mesh, steps, granted, scope)) = plan.await?? else { return Ok(None) };
-    let collect = |request| api.replica.collect_usage(request);
-    let survey = Survey::run(&mesh, &scope, Purpose::Impact, collect).await;
+    let Some((mesh, transition, flows, scope)) = plan.await?? else { return Ok(None) };
+    let mut cache = cache.0.lock().await;
+    let survey = match &*cache {
+        Some((surveyed, survey)) if surveyed.contains(&flows) => survey.clone(),
+        _ => {
+            let collect = |request| api.replica.collect_usage(request);
+            let survey = Survey::run(&mesh, &scope, Purpose::Impact, collect).await;
+            cache.insert((flows, Arc::new(survey))).1.clone()
+        }
+    };
     let max_examples = max_examples.unwrap_or(DEFAULT_EXAMPLE_COUNT);
     Ok(tokio::task::spawn_blocking(move || {
-        Some(build_impact(&mesh, (&steps, &granted), &scope, &survey, max_examples))
+        Some(build_impact(&mesh, &transition, &scope, &survey, max_examples))
     })
     .await?)
 }
@@ -91,39 +117,18 @@ pub fn check_impact(impact: &Impact, max_count: u64) -> Result<(), Refusal> {
         .with_help("a dry run without the limit lists the connections and the nodes"))
 }
 
-fn build_scope(mesh: &Mesh, steps: &[PolicyStep]) -> Scope {
-    let removed = RuleSet::from_iter(steps.iter().flat_map(|step| &step.rules.removed).cloned());
-    let retagged = steps.iter().flat_map(|step| step.retags.iter()).map(|(node_id, _)| node_id.0);
-    Scope::new(mesh, removed.as_slice(), retagged.collect(), PERIOD)
-}
-
-/// The steps of an action, and the rules of the access grants that remain after it.
-type Transition<'a> = (&'a [PolicyStep], &'a RuleSet);
-
-/// A source and a destination, and services that the policy in force allows between them.
-type Access<'a> = ([&'a Node; 2], Vec<Service>);
-
-/// Returns a function that says whether a service shares a port with one of `rules`.
-fn build_overlap_test<'a>(rules: impl Iterator<Item = &'a Rule>) -> impl Fn(&Service) -> bool {
-    let services = subtract_services(rules.map(|rule| rule.service).collect(), Vec::new());
-    move |service| {
-        let start = (service.protocol, service.first_port);
-        let next = services.get(services.partition_point(|it| (it.protocol, it.last_port) < start));
-        next.is_some_and(|it| (it.protocol, it.first_port) <= (service.protocol, service.last_port))
-    }
-}
-
 /// Returns a number for each node ID. Whether `steps` deny a flow of two nodes depends only on these,
 /// and on whether they share a site.
 fn classify_nodes(mesh: &Mesh, steps: &[PolicyStep]) -> Vec<u32> {
     let retagged = || steps.iter().flat_map(|step| step.retags.iter().map(|(node_id, _)| *node_id));
-    let is_removed = build_overlap_test(steps.iter().flat_map(|step| &step.rules.removed));
+    let removed = steps.iter().flat_map(|step| &step.rules.removed);
+    let is_removed = build_overlap_test(removed.map(|rule| rule.service));
     let has_retags = retagged().next().is_some();
     let added = steps.iter().flat_map(|step| &step.rules.added);
-    let rules = mesh.get_rules_in_force().as_slice().iter().chain(added);
-    let rules = rules.chain(mesh.get_granted_rules().as_slice());
+    let rules = mesh.iter_saved_rules().chain(added).chain(mesh.get_granted_rules().as_slice());
     let rules = rules.filter(|rule| has_retags || is_removed(&rule.service));
-    let mut classes = mesh.partition_nodes(rules, retagged());
+    let mut classes =
+        mesh.partition_nodes(rules, retagged().chain(mesh.list_queued_identities().into_keys()));
     if let Some(destinations) = steps.last().and_then(|step| step.destinations.as_ref()) {
         let nodes = classes.iter_mut().zip(0..);
         nodes.for_each(|(class, index)| {
@@ -147,43 +152,12 @@ impl PairCounts {
     }
 }
 
-/// Returns for each of `accesses` the first of `steps` that denies a part of it.
-pub(super) fn find_denials<'a>(
-    mesh: &Mesh,
-    (steps, granted): Transition<'a>,
-    accesses: &[Access<'_>],
-) -> Vec<Option<&'a PolicyStep>> {
-    let (mut rules, mut identities) = (mesh.build_unstaged_rules(), BTreeMap::new());
-    let mut denials = vec![None; accesses.len()];
-    for step in steps.iter().take_while(|_| !accesses.is_empty()) {
-        Arc::make_mut(&mut rules).apply_delta(&step.rules);
-        identities.extend(step.retags.iter().cloned());
-        let retagged = RoaringBitmap::from_iter(step.retags.iter().map(|(node_id, _)| node_id.0));
-        let is_removed = build_overlap_test(step.rules.removed.iter());
-        for ((ends, services), denial) in accesses.iter().zip(&mut denials) {
-            if denial.is_none()
-                && step.destinations.as_ref().is_none_or(|it| it.contains(ends[1].id().0))
-                && (services.iter().any(&is_removed)
-                    || ends.iter().any(|end| retagged.contains(end.id().0)))
-            {
-                let subjects = ends.map(|end| end.to_subject(&identities));
-                let mut allowed = list_supported_services(&rules, *ends, subjects);
-                allowed.extend(list_granted_services(granted, *ends, subjects));
-                allowed.extend(mesh.list_staged_services(ends[0], ends[1]));
-                *denial =
-                    (!subtract_services(services.clone(), allowed).is_empty()).then_some(step);
-            }
-        }
-    }
-    denials
-}
-
 /// Counts the pairs that may have been peers within [`PERIOD`], that lose a service to `steps`, and of
 /// which neither end has a whole report. The peerings of a replaced node are unknown, so its
 /// replacement counts as a peer of every node. So does any node after an upgrade or a restore.
 fn count_unknown_pairs(
     mesh: &Mesh,
-    transition @ (steps, _): Transition<'_>,
+    transition @ RuleTransition { steps, .. }: &RuleTransition,
     scope: &Scope,
     survey: &Survey,
 ) -> PairCounts {
@@ -221,8 +195,7 @@ fn count_unknown_pairs(
     });
     let max_count = if is_complete { usize::MAX } else { MAX_CANDIDATE_PAIR_COUNT };
     let added = steps.iter().flat_map(|step| &step.rules.added);
-    let compares_sites =
-        mesh.get_rules_in_force().as_slice().iter().chain(added).any(|it| it.is_same_site);
+    let compares_sites = mesh.iter_saved_rules().chain(added).any(|it| it.is_same_site);
     let mut groups = HashMap::<_, (_, PairCounts)>::default();
     pairs.take(max_count).for_each(|pair| {
         let (ids, classes) = (pair.map(|it| it.0), pair.map(|(_, (class, ..))| class));
@@ -241,7 +214,7 @@ fn count_unknown_pairs(
         let ends = ids.map(|node_id| get_known_node(mesh, node_id));
         (ends, mesh.list_accepted_services(ends[0], ends[1]))
     }));
-    let denied = groups.values().zip(find_denials(mesh, transition, &accesses));
+    let denied = groups.values().zip(transition.find_denials(mesh, &accesses));
     let counts = denied.filter_map(|((_, counts), denial)| denial.map(|_| *counts));
     counts.fold(PairCounts::default(), PairCounts::add_counts)
 }
@@ -268,7 +241,7 @@ fn may_deny_unknown_peer(steps: &[PolicyStep], ends: [Option<&Node>; 2], key: Fl
 
 fn build_impact(
     mesh: &Mesh,
-    transition @ (steps, _): Transition<'_>,
+    transition @ RuleTransition { steps, .. }: &RuleTransition,
     scope: &Scope,
     survey: &Survey,
     max_examples: usize,
@@ -288,7 +261,7 @@ fn build_impact(
         (!is_refused).then(|| ((ends, vec![service]), (ends, key, usage)))
     });
     let (accesses, flows): (Vec<_>, Vec<_>) = flows.unzip();
-    let denied = flows.into_iter().zip(find_denials(mesh, transition, &accesses));
+    let denied = flows.into_iter().zip(transition.find_denials(mesh, &accesses));
     let rules_with_grants = mesh.get_rules_with_grants();
     let mut flows_by_rule = BTreeMap::<_, Vec<_>>::new();
     for ((ends, key, usage), denial) in denied {

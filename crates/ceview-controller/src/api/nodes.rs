@@ -9,7 +9,7 @@ use ceview_api::{
     NodeState, Outcome, Page, PageQuery, QueuedIdentity, ReadQuery, RenameRequest, WriteQuery,
 };
 use ceview_model::{Identity, Keys, NodeId};
-use ceview_rollout::{self as rollout, Action, Mesh, Refusal, Reservation};
+use ceview_rollout::{self as rollout, Action, Mesh, Reservation};
 use roaring::RoaringBitmap;
 use semver::{Prerelease, Version, VersionReq};
 use smol_str::SmolStr;
@@ -23,7 +23,6 @@ use super::exports::compute_export_digest;
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page, encode_page, resolve_limit};
 use super::paths::{SessionCounts, find_controller, get_node_error, get_proxy_id};
-use super::policy_queries::parse_saved_policy;
 use super::progress::get_known_node;
 use super::reader::Reader;
 use super::submission::{BulkSubmission, Submission};
@@ -257,28 +256,10 @@ async fn rename_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonR
     let new_name =
         SmolStr::from(submission.parse_body::<RenameRequest>()?.new_name.to_ascii_lowercase());
     let prepare = move |mesh: &Mesh| {
-        check_tests_after_rename(mesh, mesh.find_node(&name)?, &new_name)?;
+        mesh.check_tests_after_rename(&name, &new_name)?;
         Ok(Action::RenameNode { name: name.clone(), new_name: new_name.clone() }.into())
     };
     submission.submit(prepare).await
-}
-
-/// A test of the old name would refuse every later policy, and one of `new_name` has not run on `node`.
-fn check_tests_after_rename(
-    mesh: &Mesh,
-    node: &rollout::Node,
-    new_name: &SmolStr,
-) -> Result<(), Refusal> {
-    let policy = parse_saved_policy(&mesh.get_saved_policy().1.text)?;
-    // The state machine refuses a name that is taken, with a better message.
-    let free_name = Some(new_name).filter(|name| mesh.find_node(name).is_err());
-    match [node.name()].into_iter().chain(free_name).find(|name| policy.has_node_name(name)) {
-        Some(name) => Err(Refusal::conflict(format!(
-            "the policy would fail after the rename: a rule or test names {name}"
-        ))
-        .with_help("select the node by tag or address until it is renamed")),
-        None => Ok(()),
-    }
 }
 
 /// Revoke a node permanently. It keeps its name and address

@@ -315,18 +315,19 @@ fn check_tests_after_retag(
     let Some(policy) = mesh.parse_saved_policy().ok().filter(is_tested) else {
         return Ok(false);
     };
-    let run_tests = |retags, required_end| -> Result<_, Refusal> {
+    let retagged = [Subject { identity, ..previous }];
+    let run_tests = |retags, required_ends| -> Result<_, Refusal> {
         let identities = mesh.list_future_identities(retags)?;
         let (subjects, range) = (&mesh.list_subjects(&identities), mesh.get_range());
         Ok(mesh.run_policy_tests(
             &policy,
-            TestedNodes { required_end, ..TestedNodes::new(subjects, range) },
+            TestedNodes { required_ends, ..TestedNodes::new(subjects, range) },
         ))
     };
     let retags = std::slice::from_ref(identity);
-    let mut result = run_tests(retags, None)?;
-    if result.is_err() && run_tests(&[], None)?.is_err() {
-        result = run_tests(retags, Some(Subject { identity, ..previous }))?;
+    let mut result = run_tests(retags, &[])?;
+    if result.is_err() && run_tests(&[], &[])?.is_err() {
+        result = run_tests(retags, &retagged)?;
     }
     result.map(|()| true).map_err(|error| {
         Refusal::invalid(format!("the policy's tests would fail: {error}"))

@@ -3,9 +3,9 @@
 use ceview_api::{
     ExplainQuery, Explanation, FlowChange, FlowDiff, NodeState, ReadQuery, RuleLocation,
 };
-use ceview_model::{Identity, RuleSet, Selector, Service, Subject};
+use ceview_model::{Identity, Selector, Service, Subject};
 use ceview_policy::{self as policy, Policy, RuleMatch};
-use ceview_rollout::{Mesh, Node, Refusal, find_end_without_sites};
+use ceview_rollout::{Mesh, Node, Refusal, find_end_without_sites, format_examples};
 use utoipa_axum::routes;
 
 use super::access::{explain_access, explain_ended_access};
@@ -32,8 +32,7 @@ pub fn iter_unrevoked_nodes(mesh: &Mesh) -> impl Iterator<Item = &Node> {
     mesh.iter_nodes().filter(|node| get_node_state(mesh, node) != NodeState::Revoked)
 }
 
-pub fn diff_flows(old: (&RuleSet, &[Subject<'_>]), new: (&RuleSet, &[Subject<'_>])) -> FlowDiff {
-    let diff = policy::diff_flows(old, new);
+pub fn to_flow_diff(diff: &policy::FlowDiff) -> FlowDiff {
     let describe = |changes: &[policy::FlowChange]| {
         changes.iter().take(MAX_FLOW_CHANGE_COUNT).map(to_flow_change).collect()
     };
@@ -69,9 +68,47 @@ async fn explain_flow(
     reader.scan_to_json(move |mesh| build_explanation(mesh, &query)).await
 }
 
-/// Resolves `name` as a rule does: an entry of `hosts` hides a node of the same name.
-fn resolve_end<'a>(mesh: &'a Mesh, policy: &Policy, name: &str) -> Result<&'a Node, Refusal> {
-    let Some(selectors) = policy.find_host(name) else { return resolve_node(mesh, name) };
+/// Resolves `name` as a rule of `main` does, for which an entry of `hosts` hides a node of the same name, and
+/// otherwise by the `hosts` of the other parts. Adds to `notes` the parts in which it means something else.
+fn resolve_end<'a>(
+    mesh: &'a Mesh,
+    main: &Policy,
+    name: &str,
+    notes: &mut Vec<String>,
+) -> Result<&'a Node, Refusal> {
+    let (bare_name, mut hosts) = (name.to_ascii_lowercase().replace("host:", ""), Vec::new());
+    for part in mesh.iter_parts().skip(1) {
+        if part.current.text.to_ascii_lowercase().contains(bare_name.trim())
+            && let Some(selectors) = parse_saved_policy(&part.current.text)?.find_host(name)
+        {
+            hosts.push((part.name, selectors.to_vec()));
+        }
+    }
+    let node = match (main.find_host(name), resolve_node(mesh, name), hosts.first()) {
+        (Some(selectors), ..) => resolve_host(mesh, name, selectors)?,
+        (None, Err(_), Some((part, selectors))) => {
+            notes.push(format!("{name} is a host of part {part}"));
+            resolve_host(mesh, name, selectors)?
+        }
+        (None, node, _) => node?,
+    };
+    for (part, selectors) in &hosts {
+        if !resolve_host(mesh, name, selectors).is_ok_and(|it| it.id() == node.id()) {
+            let addresses = format_examples(selectors.iter(), ", ");
+            notes.push(format!(
+                "this answer is for the node {}, but in part {part} the host {name} is {addresses}",
+                node.name()
+            ));
+        }
+    }
+    Ok(node)
+}
+
+fn resolve_host<'a>(
+    mesh: &'a Mesh,
+    name: &str,
+    selectors: &[Selector],
+) -> Result<&'a Node, Refusal> {
     match selectors {
         [Selector::Network(network)] if network.prefix_len() == 32 => {
             let address = network.addr();
@@ -91,8 +128,9 @@ fn resolve_end<'a>(mesh: &'a Mesh, policy: &Policy, name: &str) -> Result<&'a No
 pub fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, Refusal> {
     let (protocol, port) = policy::parse_probe(&query.service).map_err(Refusal::invalid)?;
     let policy = parse_saved_policy(&mesh.get_current_policy().text)?;
-    let source = resolve_end(mesh, &policy, &query.source)?;
-    let destination = resolve_end(mesh, &policy, &query.destination)?;
+    let mut host_notes = Vec::new();
+    let source = resolve_end(mesh, &policy, &query.source, &mut host_notes)?;
+    let destination = resolve_end(mesh, &policy, &query.destination, &mut host_notes)?;
     let [from, to] = [source, destination].map(|node| node.record.as_subject());
     // An agent without sites enforces the rules as if neither node had a site.
     let end_without_sites = find_end_without_sites([source, destination]);
@@ -154,7 +192,7 @@ pub fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanatio
     let states = [source, destination].map(|node| (node.name(), get_node_state(mesh, node)));
     let absent = states.into_iter().filter(|&(_, state)| state != NodeState::Live);
     let notes = absent.map(|(name, state)| format!("{name} is {state}"));
-    let notes = notes.chain(stage_notes).chain(release_note);
+    let notes = host_notes.into_iter().chain(notes).chain(stage_notes).chain(release_note);
     let notes = notes.chain(list_flow_notes(mesh, [source, destination], protocol, port));
     let (grants, access_notes) = explain_access(mesh, [source, destination], protocol, port);
     rules.retain(|_| is_allowed || grants.is_empty());

@@ -5,7 +5,7 @@ use ceview_api::{
     ReadQuery,
 };
 use ceview_model::ChangeId;
-use ceview_policy::diff_texts;
+use ceview_policy::{diff_flows, diff_texts};
 use ceview_rollout::{ChangeKind, Mesh, PolicySnapshot, Refusal, VersionEntry, VersionState};
 use utoipa_axum::routes;
 
@@ -14,7 +14,7 @@ use super::convert::{to_change, to_change_kind};
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page};
 use super::parts::select_part;
-use super::policy_queries::{diff_flows, iter_unrevoked_nodes, parse_saved_policy};
+use super::policy_queries::{iter_unrevoked_nodes, parse_saved_policy, to_flow_diff};
 use super::reader::Reader;
 
 pub fn build_routes() -> Routes {
@@ -99,6 +99,7 @@ fn build_diff(mesh: &Mesh, query: DiffQuery) -> Result<PolicyDiff, Refusal> {
     let new = mesh.get_policy_after(to)?;
     let (from, old) = match (query.from, mesh.find_policy_version(to)) {
         (None, Ok(entry)) => {
+            let entry = mesh.find_oldest_skipped(entry).unwrap_or(entry);
             let from = find_version_before(mesh, entry.position);
             // An abort replaces the text of its renumber, which is not listed as a version.
             let listed = (entry.version.kind == ChangeKind::Renumber)
@@ -117,7 +118,11 @@ fn build_diff(mesh: &Mesh, query: DiffQuery) -> Result<PolicyDiff, Refusal> {
     let [old_subjects, new_subjects] = [&old, &new].map(|snapshot| {
         Vec::from_iter(iter_unrevoked_nodes(mesh).map(|node| snapshot.get_subject(node)))
     });
-    let flows = diff_flows((&*compile(&old)?, &old_subjects), (&*compile(&new)?, &new_subjects));
+    let mut flows =
+        diff_flows((&*compile(&old)?, &old_subjects), (&*compile(&new)?, &new_subjects));
+    flows.is_incomplete |=
+        [&old, &new].iter().any(|it| it.lacks_plan && ceview_policy::may_have_literals(&it.text));
+    let flows = to_flow_diff(&flows);
     Ok(PolicyDiff { from: from.0, to: to.0, text_diff: diff_texts(&old.text, &new.text), flows })
 }
 

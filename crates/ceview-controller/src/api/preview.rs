@@ -1,22 +1,22 @@
 //! Dry runs. The action is applied to a copy of the state, so the preview, and any refusal, come
 //! from the code that would run it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
 use ceview_api::{AddressMap, AddressMove, Collision, FlowChange, FlowDiff, NodeState, Preview};
 use ceview_model::{Addresses, ChangeId, NodeId};
 use ceview_policy::diff_texts;
 use ceview_rollout::{
-    Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, OpenFlow, PendingResponse,
-    PolicyRequest, Progress, Refusal, Reply, Request, ResponseKind, Stamp,
+    Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, OpenFlow, PartSummary,
+    PendingResponse, Progress, Refusal, Reply, Request, ResponseKind, Stamp,
 };
 
 use super::context::get_unix_ms;
 use super::convert::{describe_address_plan, get_node_state, to_change_kind};
 use super::old_addresses::list_old_address_uses;
 use super::paging::resolve_limit;
-use super::policy_queries::{diff_flows, iter_unrevoked_nodes};
+use super::policy_queries::{iter_unrevoked_nodes, to_flow_diff};
 use super::progress::{
     describe_flows, describe_hold, describe_restore_holds, describe_stragglers, get_known_node,
     list_awaited_nodes,
@@ -25,17 +25,17 @@ use super::progress::{
 /// Previews `request`, which `before` has prepared.
 pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refusal> {
     let Action::ApplyPolicy(change) = &request.action else {
-        let flows = diff_access_flows(before, &request.action);
+        let flows = diff_requested_flows(before, &request.action)?;
         return Ok(Preview { flows, ..simulate_request(before, request)? });
     };
     let ended = end_staged_change(before)?;
     let before = ended.as_ref().unwrap_or(before);
-    let compare = || diff_requested_flows(before, change);
+    let compare = || diff_requested_flows(before, &request.action);
     let (flows, preview) = run_in_parallel(compare, || simulate_request(before, request.clone()));
     let is_unchanged = before.find_identical_change(change, &request.actor).is_some();
     let holds_queue = before.check_queue_hold(&request.action).is_some();
     let retag_count = change.retags.len() as u64;
-    Ok(Preview { flows: Some(flows?), retag_count, is_unchanged, holds_queue, ..preview? })
+    Ok(Preview { flows: flows?, retag_count, is_unchanged, holds_queue, ..preview? })
 }
 
 /// Returns `mesh` with only the new version of the selected part's staged change in force, if it has one. A
@@ -51,31 +51,30 @@ fn end_staged_change(mesh: &Mesh) -> Result<Option<Mesh>, Refusal> {
     Ok(Some(copy.select_part(mesh.get_selected_part())?.into_owned()))
 }
 
-/// Compares the newest saved policy and tags with those that the prepared `change` leaves.
-fn diff_requested_flows(mesh: &Mesh, change: &PolicyRequest) -> Result<FlowDiff, Refusal> {
-    let identities =
-        [mesh.list_future_identities(&[])?, mesh.list_future_identities(&change.retags)?];
-    let [old_subjects, new_subjects] = identities.each_ref().map(|identities| {
-        Vec::from_iter(iter_unrevoked_nodes(mesh).map(|node| node.to_subject(identities)))
+/// Returns the flows that the prepared `action` opens or closes in some state of the other parts' queues,
+/// if it is a rule change, or starts or ends an access grant.
+fn diff_requested_flows(mesh: &Mesh, action: &Action) -> Result<Option<FlowDiff>, Refusal> {
+    let is_compared =
+        matches!(action, Action::ApplyPolicy(_) | Action::GrantAccess(_) | Action::RevokeAccess(_));
+    let transition = is_compared.then(|| mesh.plan_transition(action)).transpose()?;
+    let Some(transition) = transition.flatten() else { return Ok(None) };
+    let nodes = Vec::from_iter(iter_unrevoked_nodes(mesh));
+    let is_incomplete = !transition.has_every_state();
+    let mut diff = ceview_policy::FlowDiff { is_incomplete, ..Default::default() };
+    transition.compare_last_step(|versions @ [(old_rules, _), (new_rules, _)]| {
+        let [old, new] = versions.map(|(_, identities)| {
+            Vec::from_iter(nodes.iter().map(|node| node.to_subject(identities)))
+        });
+        diff.merge_alternative(ceview_policy::diff_flows((old_rules, &old), (new_rules, &new)));
     });
-    let old_rules = &mesh.build_saved_rules();
-    Ok(diff_flows((old_rules, &old_subjects), (&mesh.build_rules_after(change), &new_subjects)))
-}
-
-/// Returns the flows that open or close if `action` starts or ends an access grant.
-fn diff_access_flows(mesh: &Mesh, action: &Action) -> Option<FlowDiff> {
-    let (delta, rules) = (mesh.compute_access_delta(action)?, mesh.get_rules_with_grants());
-    let subjects = Vec::from_iter(iter_unrevoked_nodes(mesh).map(|node| node.record.as_subject()));
-    Some(diff_flows((&rules, &subjects), (&rules.with_delta(&delta), &subjects)))
+    Ok(Some(to_flow_diff(&diff)))
 }
 
 /// Refuses the prepared `action` if it opens flows for more than `max_count` pairs of nodes.
 pub fn check_opened_pairs(mesh: &Mesh, action: &Action, max_count: u64) -> Result<(), Refusal> {
-    let FlowDiff { opened, opened_pair_count, is_incomplete, .. } = match action {
-        Action::ApplyPolicy(change) => diff_requested_flows(mesh, change)?,
-        _ => diff_access_flows(mesh, action)
-            .ok_or_else(|| Refusal::invalid("max_opened applies only to rule changes"))?,
-    };
+    let FlowDiff { opened, opened_pair_count, is_incomplete, .. } =
+        diff_requested_flows(mesh, action)?
+            .ok_or_else(|| Refusal::invalid("max_opened applies only to rule changes"))?;
     let message = match opened.first() {
         Some(FlowChange { source, destination, .. }) if opened_pair_count > max_count => format!(
             "the change would open flows for pairs of nodes: {opened_pair_count} exceed the limit of {max_count}, most of them from {source} to {destination}"
@@ -104,9 +103,7 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
     let mut events = after.iter_events_after(before.last_event_sequence());
     preview.description = events.next().map_or("change nothing".into(), |it| it.message.clone());
     drop(events);
-    let old_text = &before.get_saved_policy().1.text;
-    let new_text = after.select_part(before.get_selected_part())?.get_saved_policy().1.text.clone();
-    preview.text_diff = (*old_text != new_text).then(|| diff_texts(old_text, &new_text));
+    preview.text_diff = diff_saved_texts(before, &after);
     preview.released_changes = list_released_changes(before, &after);
     let Some(id) = change_id else { return Ok(preview) };
 
@@ -167,6 +164,19 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
         open_flow_count,
         ..preview
     })
+}
+
+/// Joins the diffs of all parts whose saved text changes. Each but that of the selected part has a header.
+fn diff_saved_texts(before: &Mesh, after: &Mesh) -> Option<String> {
+    let new_texts = BTreeMap::from_iter(after.iter_parts().map(|it| (it.name, &it.saved.text)));
+    let diffs = before.iter_parts().filter_map(|PartSummary { name, saved, .. }| {
+        let diff = diff_texts(&saved.text, new_texts.get(name).filter(|it| ***it != saved.text)?);
+        Some(match name == before.get_selected_part() {
+            true => diff,
+            false => format!("--- part {name}\n+++ part {name}\n{diff}"),
+        })
+    });
+    diffs.reduce(|joined, diff| joined + &diff)
 }
 
 fn list_released_changes(before: &Mesh, after: &Mesh) -> Vec<u64> {

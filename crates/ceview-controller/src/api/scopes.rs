@@ -21,7 +21,7 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<Vec<WriteSco
         TokenScope::Replace { .. } => Some(vec![Enroll, Nodes]),
         TokenScope::Operator { .. } => None,
     };
-    Some(match action {
+    let mut scopes = match action {
         Action::ApplyPolicy(request) if request.retags.is_empty() => {
             vec![PolicyPart(request.part.clone())]
         }
@@ -80,7 +80,9 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<Vec<WriteSco
             list_for_token(mesh.iter_tokens().find(|it| it.0.to_id() == *id)?.1)?
         }
         _ => return None,
-    })
+    };
+    scopes.extend(mesh.list_scopes_of_released_changes(action));
+    Some(scopes)
 }
 
 /// Returns whether `scopes` include `required`. The scope `policy` covers every part.

@@ -17,7 +17,8 @@ use ceview_api::{
 };
 use ceview_model::ChangeId;
 use ceview_rollout::{
-    Action, Command, Mesh, PartName, PolicyBasis, Refusal, RefusalKind, Reply, Request, Settings,
+    Action, Command, Mesh, PartName, PolicyBasis, Refusal, RefusalKind, Reply, Request, RuleBasis,
+    Settings,
 };
 use futures::future::OptionFuture;
 use serde::de::DeserializeOwned;
@@ -31,7 +32,7 @@ use super::controller_hosts::wait_for_hosts;
 use super::convert::to_change;
 use super::error::ApiError;
 use super::extract::Query;
-use super::impact::{check_impact, measure_impact};
+use super::impact::{SurveyCache, check_impact, measure_impact};
 use super::preview::{check_opened_pairs, preview_request};
 use super::reader::Reader;
 use super::scan_permits::ScanKind;
@@ -65,6 +66,7 @@ pub struct Writer {
 struct Basis {
     policy: PolicyBasis,
     revision: u64,
+    rules: RuleBasis,
     settings: Settings,
 }
 
@@ -73,6 +75,7 @@ impl Basis {
         Self {
             policy: mesh.get_policy_basis(),
             revision: mesh.get_policy_revision(),
+            rules: mesh.get_rule_basis(),
             settings: mesh.settings().clone(),
         }
     }
@@ -102,8 +105,13 @@ impl Committed {
 
 /// Orders one controller's writes that would outdate each other, so that each takes one log entry,
 /// and puts them behind the starved writes of other controllers.
-async fn lock_policy<'a>(api: &'a Api, request: &Request) -> Option<Box<dyn Send + 'a>> {
+async fn lock_policy<'a>(
+    api: &'a Api,
+    request: &Request,
+    reads_all_parts: bool,
+) -> Option<Box<dyn Send + 'a>> {
     let guard: Box<dyn Send> = match &request.action {
+        Action::ApplyPolicy(_) if reads_all_parts => Box::new(api.policy_lock.write().await),
         Action::ApplyPolicy(change) if change.edit.is_none() && change.if_match.is_none() => {
             Box::new(api.policy_lock.read().await)
         }
@@ -133,6 +141,7 @@ pub struct Submission<const MAX_BYTES: usize = MAX_BODY_BYTES> {
     /// Every other edit outdates it, so it is prepared only once it has the policy lock.
     is_prepared_in_turn: bool,
     stages: RequestStages,
+    survey: SurveyCache,
 }
 
 impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
@@ -171,6 +180,7 @@ impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
             stages,
             is_revocation: false,
             is_prepared_in_turn: false,
+            survey: SurveyCache::default(),
         })
     }
 }
@@ -263,13 +273,15 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             max_opened.map(|count| check_opened_pairs(mesh, &request.action, count)).transpose()?;
             Ok((request, warnings))
         };
-        let mut prepare: Arc<Prepare> = Arc::new(prepare);
+        let prepare: Arc<Prepare> = Arc::new(prepare);
         if self.query.dry_run {
             return self.build_preview(prepare).await.map(Json);
         }
-        if let Some(refusal) = self.check_ended_connections(&prepare).await? {
-            // An earlier attempt may have been saved, so the refusal takes the usual path.
-            prepare = Arc::new(move |_| Err(refusal.clone()));
+        // The survey is slow, so it is made before the policy lock is taken. `commit` has the verdict.
+        if self.query.max_ended.is_some()
+            && let (Ok((request, _)), reader) = self.prepare_copy(prepare.clone()).await?
+        {
+            self.check_ended_connections(reader.mesh.clone(), request.action).await?;
         }
         let Committed { change_id, warnings } = self.commit(prepare).await.map_err(|error| {
             let outcome = self.api.read_state().get_request_outcome(key);
@@ -305,7 +317,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         if matches!(action, Action::ApplyPolicy(_)) {
             warnings.extend(mesh.ensure_no_staged_change().err().map(|refusal| refusal.message));
         }
-        let impact = measure_impact(&self.api, mesh, action, self.query.max_examples);
+        let impact = measure_impact(&self.api, mesh, action, self.query.max_examples, &self.survey);
         let preview = reader.scan(move |mesh| preview_request(mesh, request));
         let (impact, preview) = tokio::join!(impact, preview);
         let preview = Preview { impact: impact?, ..preview? };
@@ -318,25 +330,37 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
     /// Returns the refusal of a rule change that ends more connections than its `max_ended`.
     async fn check_ended_connections(
         &self,
-        prepare: &Arc<Prepare>,
+        mesh: Mesh,
+        action: Action,
     ) -> Result<Option<Refusal>, ApiError> {
-        let Some(max_count) = self.query.max_ended else { return Ok(None) };
-        let (result, reader) = self.prepare_copy(prepare.clone()).await?;
-        let action = match result {
-            // Its `prepare` checks the limit.
-            Ok((Request { action: Action::ApproveRetire(_), .. }, _)) => return Ok(None),
-            Ok((request, _)) => request.action,
-            Err(refusal) => return Ok(Some(refusal)),
-        };
+        // The `prepare` of `ApproveRetire` checks the limit.
+        let max_count =
+            self.query.max_ended.filter(|_| !matches!(action, Action::ApproveRetire(_)));
+        let Some(max_count) = max_count else { return Ok(None) };
         // The state machine refuses a step that has no impact to measure, unless an earlier attempt was saved.
         let is_rule_step = matches!(action, Action::Advance { id, .. } | Action::Revert { id, .. }
-            if reader.mesh.is_rule_change(id));
-        match measure_impact(&self.api, reader.mesh.clone(), action, None).await? {
+            if mesh.is_rule_change(id));
+        match measure_impact(&self.api, mesh, action, None, &self.survey).await? {
             Some(impact) => Ok(check_impact(&impact, max_count).err()),
             None if is_rule_step => Ok(None),
             None => Err(ApiError::invalid(
                 "max_ended applies only to rule changes, their steps and approve-retire",
             )),
+        }
+    }
+
+    /// Returns whether a check of `action` has read rules, tags or queues that the state machine does not
+    /// compare by itself.
+    fn reads_all_parts(&self, action: &Action) -> bool {
+        let has_limit = self.query.max_ended.or(self.query.max_opened).is_some();
+        match action {
+            Action::ApplyPolicy(change) => {
+                has_limit || change.is_overlapping && self.caller.require_admin().is_err()
+            }
+            Action::RenameNode { .. } => true,
+            Action::Abort(id) => self.api.read_state().is_rule_change(*id),
+            Action::ApproveRetire(_) => false,
+            _ => has_limit,
         }
     }
 
@@ -355,7 +379,9 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         let is_linearized = turn.is_some() && linearize.is_finished();
         let mut prepared = self.run_prepare(&prepare).await?;
         let _guard = match &prepared.result {
-            Ok((request, _)) if turn.is_none() => lock_policy(&self.api, request).await,
+            Ok((request, _)) if turn.is_none() => {
+                lock_policy(&self.api, request, self.reads_all_parts(&request.action)).await
+            }
             _ => None,
         };
         if !is_linearized && let Some(saved) = self.commit_rule_change_early(&prepared).await? {
@@ -381,17 +407,25 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             };
             self.caller.authorize_action(&self.api, &request.action)?;
             let request = match prepared.identical_id {
-                Some(id) => {
-                    Request::new(self.idempotency_key, &request.actor, Action::RepeatChange(id))
+                Some(id) => Some(Request::new(
+                    self.idempotency_key,
+                    &request.actor,
+                    Action::RepeatChange(id),
+                )),
+                None if self.reads_all_parts(&request.action) => {
+                    self.api.read_state().bind_to_basis(request, prepared.basis.rules)
                 }
-                None => request,
+                None => Some(request),
             };
-            let refusal = match self.propose(request).await? {
-                Ok(change_id) => return Ok(Committed::new(change_id, warnings)),
-                Err(refusal) => refusal,
-            };
-            let is_outdated = refusal.kind == RefusalKind::Conflict
-                && Basis::from_mesh(&self.api.read_state()) != prepared.basis;
+            let refusal =
+                match OptionFuture::from(request.map(|it| self.propose(it))).await.transpose()? {
+                    Some(Ok(change_id)) => return Ok(Committed::new(change_id, warnings)),
+                    Some(Err(refusal)) => refusal,
+                    None => Refusal::from_changed_state(),
+                };
+            let is_outdated = refusal == Refusal::from_changed_state()
+                || refusal.kind == RefusalKind::Conflict
+                    && Basis::from_mesh(&self.api.read_state()) != prepared.basis;
             if !is_outdated || attempt_count == MAX_ATTEMPT_COUNT {
                 break refusal;
             }
@@ -443,6 +477,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         let permit =
             (!self.is_revocation).then(|| self.api.prepare_permits.clone().acquire_owned());
         let permit = OptionFuture::from(permit).await;
+        let measured_part = self.query.max_ended.map(|_| self.part.clone());
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
             let mesh = state.clone_mesh();
@@ -454,9 +489,19 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
                 }
                 _ => None,
             };
-            Prepared { event_sequence, basis, result, identical_id }
+            let measured =
+                measured_part.and_then(|it| Some(mesh.select_part(&it).ok()?.into_owned()));
+            (Prepared { event_sequence, basis, result, identical_id }, measured)
         });
-        Ok(task.await.inspect(|_| self.stages.record_stage(Stage::Parsed))?)
+        let (mut prepared, measured) = task.await?;
+        self.stages.record_stage(Stage::Parsed);
+        if let (Ok((request, _)), Some(mesh)) = (&prepared.result, measured)
+            && let Some(refusal) =
+                self.check_ended_connections(mesh, request.action.clone()).await?
+        {
+            prepared.result = Err(refusal);
+        }
+        Ok(prepared)
     }
 
     async fn propose(

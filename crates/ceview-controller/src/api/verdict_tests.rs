@@ -100,14 +100,12 @@ fn neither_a_grant_nor_a_site_rule_covers_a_removal_for_an_agent_of_0_4_0() {
             grant_access(&mut mesh);
         }
         let request = mesh.prepare_request(Request::new(0, "test", plan_policy(&mesh, kept)));
-        let Action::ApplyPolicy(removal) = request.unwrap().action else { unreachable!() };
-        let steps = mesh.list_pending_steps(&removal).unwrap();
+        let transition = mesh.plan_transition(&request.unwrap().action).unwrap().unwrap();
         let accesses = [["client", "new"], ["client", "old"], ["old", "new"]].map(|names| {
             let services = Mesh::parse_grant_services(&["22".into()]).unwrap();
             (names.map(|name| mesh.find_node(name).unwrap()), services)
         });
-        let denials =
-            super::impact::find_denials(&mesh, (&steps, mesh.get_granted_rules()), &accesses);
+        let denials = transition.find_denials(&mesh, &accesses);
         assert_eq!(Vec::from_iter(denials.iter().map(Option::is_some)), [false, true, true]);
     }
 }
@@ -122,4 +120,78 @@ fn a_grant_expires_while_a_restore_keeps_its_change_open() {
     let change = mesh.get_change(record.end.as_ref().unwrap().change_id).unwrap();
     assert!(change.state < ChangeState::Complete, "{change:?}");
     assert_eq!(super::access::get_state(&mesh, record), AccessState::Expired);
+}
+
+/// Returns a mesh whose part `fleet` lets every node reach the address of `new` as the host `host_name`.
+fn create_mesh_with_host(host_name: &str) -> Mesh {
+    let (mut mesh, name) = (create_mesh(&[]), PartName::parse("fleet").unwrap());
+    let destinations = mesh.parse_destinations(&["10.10.0.0/16".into()]).unwrap();
+    submit_action(&mut mesh, Action::CreatePart { name: name.clone(), destinations });
+    let address = mesh.find_node("new").unwrap().record.addresses.target();
+    let text = format!(
+        r#"{{"hosts": {{"{host_name}": "{address}"}},
+             "grants": [{{"src": ["*"], "dst": ["{host_name}"], "ip": ["tcp:22"]}}]}}"#
+    );
+    let selected = mesh.select_part(&name).unwrap();
+    let action = Action::ApplyPolicy(selected.plan_policy(&text, Vec::new()).unwrap().0);
+    let request = selected.prepare_request(Request::new(u128::MAX, "test", action)).unwrap();
+    apply_command(&mut mesh, Command::Operate(request.into()));
+    mesh
+}
+
+#[test]
+fn an_explanation_resolves_or_names_the_host_of_a_part() {
+    for (name, expected_node, expected_note) in
+        [("db", "new", "db is a host of part fleet"), ("old", "old", "in part fleet the host old")]
+    {
+        let query = ExplainQuery {
+            source: "client".into(),
+            destination: name.into(),
+            service: "22".into(),
+        };
+        let mesh = create_mesh_with_host(name);
+        let explanation = super::policy_queries::build_explanation(&mesh, &query).unwrap();
+        assert_eq!(explanation.destination, expected_node);
+        assert!(explanation.notes[0].contains(expected_note), "{:?}", explanation.notes);
+    }
+}
+
+#[tokio::test]
+async fn the_dry_run_of_a_renumber_has_the_rewritten_literals_of_a_part() {
+    let mesh = create_mesh_with_host("db");
+    let action = Action::Renumber(RenumberRequest {
+        range: "10.20.0.0/16".parse().unwrap(),
+        explicit_addresses: [].into(),
+        is_retire_manual: true,
+        deadline: None,
+        is_staged: false,
+    });
+    let request = mesh.prepare_request(Request::new(0, "test", action)).unwrap();
+    let diff = super::preview::preview_request(&mesh, request).unwrap().text_diff.unwrap();
+    assert!(diff.starts_with("--- part fleet") && diff.contains("10.20."), "{diff}");
+}
+
+#[test]
+fn the_limit_of_opened_pairs_counts_the_tags_in_force_and_the_queued_ones() {
+    for (tag, expected_count) in [("tag:node", 6), ("tag:spare", 2), ("tag:other", 0)] {
+        let (mut mesh, name) = (create_mesh(&[]), PartName::parse("fleet").unwrap());
+        let destinations = vec![ceview_model::Selector::Any];
+        submit_action(&mut mesh, Action::CreatePart { name: name.clone(), destinations });
+        // A restore holds every queue.
+        submit_action(&mut mesh, Action::StartRecoveryEpoch);
+        let identity = &mesh.find_node("client").unwrap().record.identity;
+        let retag =
+            ceview_model::Identity { tags: vec!["tag:spare".into()], ..(**identity).clone() };
+        let retag = PolicyRequest { retags: vec![retag], ..PolicyRequest::default() };
+        let id = submit_action(&mut mesh, Action::ApplyPolicy(retag)).unwrap();
+        assert_eq!(mesh.get_change(id).unwrap().state, ChangeState::Queued);
+
+        let mesh = mesh.select_part(&name).unwrap();
+        let grant = format!(r#"{{"src": ["{tag}"], "dst": ["*"], "ip": ["tcp:22"]}}"#);
+        let request = mesh.prepare_request(Request::new(0, "test", plan_policy(&mesh, &[&grant])));
+        let action = request.unwrap().action;
+        let is_within =
+            |count: &u64| super::preview::check_opened_pairs(&mesh, &action, *count).is_ok();
+        assert_eq!((0..10).find(is_within), Some(expected_count), "{tag}");
+    }
 }

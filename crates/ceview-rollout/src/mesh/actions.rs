@@ -40,8 +40,10 @@ impl Mesh {
         }
         let first_id = self.changes.get_next_id();
         let previous_sequence = self.events.last_sequence();
-        if request.expected_event_sequence.is_some_and(|expected| expected != previous_sequence) {
-            return Err(Refusal::conflict("the state has changed since the request was validated"));
+        if request.expected_event_sequence.is_some_and(|expected| expected != previous_sequence)
+            || self.has_other_rule_basis(request)
+        {
+            return Err(Refusal::from_changed_state());
         }
         let outcome = self.apply_action(request, observer);
         if let Some(message) = &request.message {

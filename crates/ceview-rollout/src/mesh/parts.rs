@@ -5,8 +5,10 @@
 
 mod main_tests;
 mod named_nodes;
+mod queue_states;
 mod retag_tests;
 mod rule_sets;
+mod transition;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -14,6 +16,9 @@ use std::sync::Arc;
 use ceview_model::{ChangeId, Selector};
 use ceview_policy::Policy;
 
+pub use self::queue_states::build_overlap_test;
+use self::queue_states::{QueueState, QueueStates};
+pub use self::transition::RuleTransition;
 use crate::invariant::ensure;
 use crate::parts::{RuleUnion, check_destinations, translate_destinations, validate_part};
 use crate::policy_store::PolicyStore;
@@ -26,6 +31,7 @@ pub struct PartSummary<'a> {
     pub name: &'a PartName,
     pub destinations: &'a [Selector],
     pub current: &'a CompiledPolicy,
+    pub saved: &'a CompiledPolicy,
     /// The newest saved rule change, or `ChangeId(0)`.
     pub saved_id: ChangeId,
     pub queued_count: usize,
@@ -58,6 +64,7 @@ impl Mesh {
                 name,
                 destinations,
                 current: store.current(),
+                saved: store.get_saved().1,
                 saved_id: store.get_saved().0,
                 queued_count: store.queue().len() - usize::from(self.stages.get(name).is_some()),
             }

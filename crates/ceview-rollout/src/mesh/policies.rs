@@ -9,12 +9,25 @@ use ipnet::Ipv4Net;
 
 use super::enrollment::normalize_identity;
 use crate::membership::Subjects;
+use crate::policy_store::PolicyStore;
 use crate::{
-    Behavior, ChangeState, CompiledPolicy, Mesh, PolicyRequest, PolicyStep, Refusal, TextEdit,
+    Behavior, ChangeState, CompiledPolicy, Mesh, PartName, PolicyRequest, PolicyStep, Refusal,
+    TextEdit,
 };
 
 fn to_invalid(error: PolicyErrors) -> Refusal {
     Refusal::invalid(error.to_string())
+}
+
+/// Iterates over the version of `store` that is in force and the queued ones, with their part and change.
+pub(super) fn parse_saved_policies(
+    store: &PolicyStore,
+) -> impl Iterator<Item = (&PartName, ChangeId, Arc<Policy>)> {
+    store.iter_saved_texts().filter_map(|(id, text)| {
+        let policy =
+            store.compiler.parse(&text).or_else(|_| Policy::parse_saved(&text).map(Arc::new));
+        Some((store.part(), id, policy.ok()?))
+    })
 }
 
 impl Mesh {
@@ -63,6 +76,12 @@ impl Mesh {
     pub fn is_queued_retag(&self, id: ChangeId) -> bool {
         let mut queue = self.get_main_store().queue().iter();
         queue.any(|queued| queued.id == id && queued.rules.is_none() && !queued.retags.is_empty())
+    }
+
+    /// Returns the newest retained change that has put other tags in force.
+    pub fn find_newest_started_retag(&self) -> Option<ChangeId> {
+        let mut versions = self.get_main_store().iter_versions().map(|entry| entry.version);
+        versions.find(|it| !it.retags.is_empty() && !it.is_aborted).map(|version| version.id)
     }
 
     /// Returns the new identity of each node that a queued change retags.
@@ -129,7 +148,11 @@ impl Mesh {
             self.common.members[*node_id].record.identity == *identity
         };
         let retags = self.resolve_retags(&request.retags).ok()?;
-        (keeps_policy && retags.iter().all(keeps_identity)).then_some(id)
+        // A wait for `id` has to cover each retag of these nodes that another part holds.
+        let covered = self.rule_changes.find_open(newest).map_or(&[][..], |it| &it.parts);
+        let covers_retags = (self.list_open_retags(&retags).iter())
+            .all(|open| open.parts.iter().all(|part| covered.contains(part)));
+        (keeps_policy && covers_retags && retags.iter().all(keeps_identity)).then_some(id)
     }
 
     /// Lists every node as rules see it, with `identities` in place of the current ones.
@@ -153,7 +176,9 @@ impl Mesh {
 
     /// Returns the newest saved text with `edit` merged into it (R23).
     pub fn merge_policy_edit(&self, edit: &TextEdit) -> Result<String, Refusal> {
-        self.policies.merge_edit(edit)
+        let text = self.policies.merge_edit(edit)?;
+        self.check_merged_literals(edit, &text)?;
+        Ok(text)
     }
 
     /// Returns the newest saved policy, which is parsed only as far as it has changed.
@@ -211,6 +236,7 @@ impl Mesh {
                 "a change to the nodes did not renew subject_version"
             );
         }
+        self.check_earlier_tags(&policy)?;
         let if_match = policy.needs_subjects().then_some(self.get_saved_policy().0);
         let mut warnings = policy.warnings();
         if self.get_range().is_some() {

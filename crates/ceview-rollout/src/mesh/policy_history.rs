@@ -26,6 +26,8 @@ pub struct PolicySnapshot<'a> {
     identities: BTreeMap<NodeId, &'a Arc<Identity>>,
     /// The renumbers since, oldest first.
     plans: Vec<&'a AddressPlan>,
+    /// The history of `main` has forgotten one of them, so the nodes' addresses are unknown.
+    pub lacks_plan: bool,
 }
 
 impl<'a> PolicySnapshot<'a> {
@@ -85,6 +87,16 @@ impl Mesh {
     /// Returns what the version of `entry` replaced, or would have replaced.
     pub fn get_policy_before(&self, entry: VersionEntry<'_>) -> PolicySnapshot<'_> {
         self.build_policy_snapshot(entry.position, Some(entry.version.previous_text))
+    }
+
+    /// Returns the oldest version that the start of `entry` skipped. No node had the skipped ones, so `entry`
+    /// replaced what preceded them.
+    pub fn find_oldest_skipped(&self, entry: VersionEntry<'_>) -> Option<VersionEntry<'_>> {
+        if entry.state == VersionState::Aborted || entry.version.is_skipped {
+            return None;
+        }
+        let earlier = self.iter_policy_versions().skip_while(|it| it.position >= entry.position);
+        earlier.take_while(|it| it.version.is_skipped).last()
     }
 
     /// Iterates over the rule changes after `id` that were not aborted, newest first.
@@ -176,14 +188,8 @@ impl Mesh {
         if entry.state == VersionState::Aborted {
             return Err("it was aborted, and never in force".into());
         }
-        let has_lost_plan = |it: &&PolicyVersion| {
-            it.kind == ChangeKind::Renumber
-                && !it.is_irreversible
-                && self.get_main_store().find_plan(it).is_none()
-        };
         if ceview_policy::may_have_literals(text)
-            && let Some(renumber) =
-                self.policies.iter_started_from(entry.position + 1).find(has_lost_plan)
+            && let Some(renumber) = self.find_lost_plan(entry.position + 1)
         {
             return Err(format!(
                 "the addresses that change {} replaced are not retained",
@@ -216,6 +222,7 @@ impl Mesh {
             let next_node_id = successor.next_node_id.max(version.next_node_id);
             self.check_later_nodes(literals.clone(), next_node_id)?;
         }
+        let former_names = std::cell::LazyCell::new(|| self.list_names_at(version.id));
         literals.try_for_each(|literal| match literal {
             Selector::Node(name)
                 if let Ok(node) = self.find_node(name)
@@ -223,8 +230,35 @@ impl Mesh {
             {
                 Err(describe_new_owner(literal, node))
             }
+            Selector::Node(name)
+                if !self.get_selected_part().is_main()
+                    && let Ok(node) = self.find_node(name) =>
+            {
+                let names = former_names.as_ref().ok_or_else(|| {
+                    format!("the history of main no longer shows which node was named {name}")
+                })?;
+                match names.get(&self.get_main_store().get_first_node_id(node.id())) {
+                    Some(&former) if former != name => Err(describe_new_owner(literal, node)),
+                    _ => Ok(()),
+                }
+            }
             _ => Ok(()),
         })
+    }
+
+    /// Returns, by first node ID, the name that each node which was retagged or renamed since change `id`
+    /// had then. Only the history of `main` has them, so the result is `None` if that is too short.
+    fn list_names_at(&self, id: ChangeId) -> Option<BTreeMap<NodeId, &smol_str::SmolStr>> {
+        let (main, mut names) = (self.get_main_store(), BTreeMap::new());
+        let entries = main.iter_versions().filter(|it| it.state != VersionState::Aborted);
+        // A rename starts at once, and only if no change of `main` is queued.
+        for version in entries.map(|it| it.version).filter(|it| it.kind == ChangeKind::Policy) {
+            if version.id < id {
+                return Some(names);
+            }
+            names.extend(version.retags.iter().map(|it| (it.first_node_id, &it.previous.name)));
+        }
+        main.has_whole_history().then_some(names)
     }
 
     /// Fails if one of `literals` selects a node from `next_node_id` on, other than a replacement.
@@ -249,8 +283,17 @@ impl Mesh {
         Ok(())
     }
 
+    fn find_lost_plan(&self, position: u64) -> Option<&PolicyVersion> {
+        self.policies.iter_started_from(position).find(|it| {
+            it.kind == ChangeKind::Renumber
+                && !it.is_irreversible
+                && self.get_main_store().find_plan(it).is_none()
+        })
+    }
+
     fn build_policy_snapshot(&self, position: u64, text: Option<TextId>) -> PolicySnapshot<'_> {
         PolicySnapshot {
+            lacks_plan: self.find_lost_plan(position).is_some(),
             text: text.map_or_else(
                 || self.get_selected_part().build_initial_text(),
                 |id| self.policies.texts().build_text(id),

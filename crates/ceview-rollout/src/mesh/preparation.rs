@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{Identity, NodeId, Rule, RuleDelta, RuleSet, Selector, Subject};
+use ceview_model::{ChangeId, Identity, NodeId, Rule, RuleDelta, RuleSet, Selector, Subject};
 use ceview_policy::{Policy, PolicyErrors, TextPatch};
 use foldhash::{HashMap, HashSet};
 use ipnet::Ipv4Net;
@@ -12,8 +12,8 @@ use ipnet::Ipv4Net;
 use crate::policy_store::PolicyStore;
 use crate::rule_change::list_holders;
 use crate::{
-    Action, AddressPlan, Mesh, PartName, PolicyBasis, PolicyEdit, PolicyRequest, PolicyTranslation,
-    Refusal, Request,
+    Action, AddressPlan, Behavior, ChangeKind, Mesh, PartName, PolicyBasis, PolicyEdit,
+    PolicyRequest, PolicyTranslation, Refusal, Request, RuleBasis,
 };
 
 const MAX_MESSAGE_BYTES: usize = 1000;
@@ -61,6 +61,32 @@ impl Mesh {
         }
     }
 
+    pub fn get_rule_basis(&self) -> RuleBasis {
+        let mut changes = self.iter_changes().rev();
+        let newest = changes.find(|it| matches!(it.kind, ChangeKind::Policy | ChangeKind::Access));
+        RuleBasis {
+            newest_id: newest.map_or(ChangeId(0), |change| change.id),
+            revision: self.iter_stores().map(PolicyStore::get_saved_revision).sum(),
+        }
+    }
+
+    /// Returns `request` such that it commits only on `basis`, or `None` if this state has another.
+    pub fn bind_to_basis(&self, request: Request, basis: RuleBasis) -> Option<Request> {
+        (basis == self.get_rule_basis()).then(|| {
+            match self.common.version.supports(Behavior::RuleBases) {
+                true => Request { rule_basis: Some(basis), ..request },
+                // Each change of the basis logs an event, and so do many other entries.
+                false => {
+                    Request { expected_event_sequence: Some(self.last_event_sequence()), ..request }
+                }
+            }
+        })
+    }
+
+    pub(super) fn has_other_rule_basis(&self, request: &Request) -> bool {
+        request.rule_basis.is_some_and(|basis| basis != self.get_rule_basis())
+    }
+
     /// Returns what a prepared translation depends on. Unlike the basis, a start changes it.
     pub fn get_policy_revision(&self) -> u64 {
         self.policies.revision()
@@ -69,6 +95,7 @@ impl Mesh {
     /// Returns whether the policy has changed since `request` was prepared on it.
     pub fn is_outdated(&self, request: &Request) -> bool {
         match (&request.action, &request.translation) {
+            _ if self.has_other_rule_basis(request) => true,
             (Action::ApplyPolicy(change), _) => {
                 self.check_part_exists(&change.part).is_ok()
                     && change.basis.is_some_and(|basis| {
@@ -284,11 +311,7 @@ impl PolicyTranslation {
     }
 }
 
-fn describe_untranslatable(
-    part: &PartName,
-    id: ceview_model::ChangeId,
-    errors: PolicyErrors,
-) -> Refusal {
+fn describe_untranslatable(part: &PartName, id: ChangeId, errors: PolicyErrors) -> Refusal {
     let suffix = if part.is_main() { String::new() } else { format!(" in part {part}") };
     Refusal::conflict(format!("cannot translate the policy of change {id}{suffix}: {errors}"))
         .with_help("name those nodes by tag, or remove the literal, and try again")

@@ -6,9 +6,29 @@ use ceview_model::{ChangeId, Identity, Selector};
 use smol_str::SmolStr;
 
 use super::enrollment::normalize_identity;
+use super::policies::parse_saved_policies;
 use crate::{Mesh, PolicyRequest, Refusal, Request};
 
 impl Mesh {
+    /// A test of `name` would refuse every later policy of its part, and one of `new_name` has not run on
+    /// that node.
+    pub fn check_tests_after_rename(&self, name: &str, new_name: &str) -> Result<(), Refusal> {
+        // The state machine refuses a name that is taken, with a better message.
+        let free_name = Some(new_name).filter(|name| self.find_node(name).is_err());
+        let names = [Some(self.find_node(name)?.name().as_str()), free_name];
+        for (part, _, policy) in self.iter_stores().flat_map(parse_saved_policies) {
+            if let Some(name) = names.iter().flatten().find(|name| policy.has_node_name(name)) {
+                let subject =
+                    if part.is_main() { "the policy".into() } else { format!("part {part}") };
+                return Err(Refusal::conflict(format!(
+                    "{subject} would fail after the rename: a rule or test names {name}"
+                ))
+                .with_help("select the node by tag or address until it is renamed"));
+            }
+        }
+        Ok(())
+    }
+
     /// Saves a rule change that starts in this entry, so that no other node can take `new_name`
     /// first. It may overlap earlier ones, because no rule selects the node by either name.
     pub(super) fn rename_node(

@@ -7,11 +7,12 @@ use ceview_model::{ChangeId, Generation, Identity, NodeId, Rule};
 
 use crate::events::{format_examples, format_quantity};
 use crate::membership::Membership;
+use crate::parts::PartSet;
 use crate::policy_store::QueuedRuleChange;
 use crate::rule_change::{QueueContext, RuleStart, StageEffect};
 use crate::{
-    ChangeKind, ChangeState, ClusterTime, Gate, Mesh, Observer, PartName, PolicyBasis,
-    PolicyRequest, PolicyVersion, Refusal, Request, Skip,
+    Action, ChangeKind, ChangeState, ClusterTime, Gate, Mesh, Observer, PartName, PolicyBasis,
+    PolicyRequest, PolicyVersion, Refusal, Request, Skip, WriteScope,
 };
 
 const MAX_QUEUE_LENGTH: usize = 512;
@@ -166,6 +167,63 @@ impl Mesh {
         }))
     }
 
+    /// Lists the scopes of the queued changes that `action` starts although removed flows can pass.
+    pub fn list_scopes_of_released_changes(&self, action: &Action) -> Vec<WriteScope> {
+        let (part, last_id) = match action {
+            Action::ApplyPolicy(request) if request.is_overlapping => (&request.part, None),
+            &Action::StartChange(id) if let Ok(change) = self.get_change(id) => {
+                (&change.part, Some(id))
+            }
+            _ => return Vec::new(),
+        };
+        let queue = self.check_part_exists(part).map(|()| self.get_store(part).queue());
+        let queue = queue.iter().flat_map(|queue| queue.iter());
+        let released = Vec::from_iter(queue.filter(|it| last_id.is_none_or(|id| it.id <= id)));
+        let has_rules = released.iter().any(|queued| queued.rules.is_some());
+        let has_retags = released.iter().any(|queued| !queued.retags.is_empty());
+        let policy = has_rules.then(|| WriteScope::PolicyPart(part.clone()));
+        policy.into_iter().chain(has_retags.then_some(WriteScope::Nodes)).collect()
+    }
+
+    /// Refuses the abort of the queued change `id` by `actor` if another operator's later change keeps one
+    /// of its edits, which the abort would then not prevent. Returns a warning if only `actor`'s do.
+    pub fn check_inherited_edits(
+        &self,
+        id: ChangeId,
+        actor: &str,
+    ) -> Result<Option<String>, Refusal> {
+        let Ok(change) = self.get_change(id) else { return Ok(None) };
+        let Ok(()) = self.check_part_exists(&change.part) else { return Ok(None) };
+        let store = self.get_store(&change.part);
+        let mut queue = store.queue().iter().skip_while(|queued| queued.id != id);
+        let Some(delta) = queue.next().and_then(|queued| queued.rules.as_deref()) else {
+            return Ok(None);
+        };
+        let (mut edits, mut heirs) =
+            (BTreeSet::from_iter(delta.added.iter().chain(&delta.removed)), Vec::new());
+        for queued in queue {
+            let Some(later) = queued.rules.as_deref() else { continue };
+            later.added.iter().chain(&later.removed).for_each(|rule| _ = edits.remove(rule));
+            let Some(&rule) = edits.first() else { break };
+            heirs.push((&queued.version, rule));
+        }
+        let describe = |&(version, rule): &(&Arc<PolicyVersion>, &Rule)| {
+            let edit = if delta.added.binary_search(rule).is_ok() { "addition" } else { "removal" };
+            format!(
+                "the queued change {} by {} builds on change {id}, and keeps its {edit} of {rule}",
+                version.id, version.actor
+            )
+        };
+        match heirs.iter().find(|(version, _)| version.actor != actor) {
+            None => Ok(heirs.first().map(describe)),
+            Some(heir) => Err(Refusal::conflict(describe(heir)).with_help(format!(
+                "first abort the later changes, newest first, starting with `ceview change abort {}`; \
+                 then submit them again",
+                store.get_saved().0
+            ))),
+        }
+    }
+
     /// Returns whether no replica may send `node_id` a generation before its return is committed.
     pub(super) fn has_admission_barrier(&self, node_id: NodeId) -> bool {
         !Gate::AdmissionBarrier
@@ -293,7 +351,11 @@ impl Mesh {
         }
         let previous_rules = self.get_rules_in_force().clone();
         let previous_own_rules = self.policies.current().rules.clone();
-        let parts = self.list_parts_of(self.get_selected_part(), &self.policies.queue()[count - 1]);
+        let queued = &self.policies.queue()[count - 1];
+        let parts = self.list_parts_of(self.get_selected_part(), queued);
+        let inherited = self.list_open_retags(&queued.retags).into_iter();
+        let inherited = inherited.flat_map(|change| change.parts.iter());
+        let parts = PartSet::from_iter(parts.iter().chain(inherited).cloned());
         let stores = parts.iter().filter(|_| parts.len() > 1).map(|part| self.get_store(part));
         let previous_part_rules = stores.map(|store| store.current().rules.clone()).collect();
         let started = self.policies.start_oldest(count, &self.common);

@@ -53,6 +53,30 @@ impl PolicyStore {
         merged.map(Into::into).map_err(|it| self.describe_conflict(&it, &base, next_position))
     }
 
+    /// Lists the renumbers and their aborts, newest first, for which the base of `edit` is the same whether
+    /// it was read before or after them.
+    pub fn list_unordered_renumbers(&self, edit: &TextEdit) -> Vec<&PolicyVersion> {
+        let base = self.iter_versions().find(|it| it.version.id == edit.base_id);
+        let mut renumbers = Vec::new();
+        let positions =
+            (self.first_position..self.first_position + self.history.len() as u64).rev();
+        for (version, position) in self.history.iter().rev().zip(positions) {
+            let is_after_start = base.is_none_or(|it| position > it.position);
+            match version.kind {
+                ChangeKind::Policy if version.id < edit.base_id && !version.is_aborted => break,
+                // The checksum tells the texts before and after it apart.
+                ChangeKind::Renumber if is_after_start && version.edits_text() => break,
+                ChangeKind::Renumber => {
+                    let is_after_saving = version.id > edit.base_id
+                        || base.is_none_or(|it| version.saved_unix_ms > it.version.saved_unix_ms);
+                    renumbers.extend((is_after_start || is_after_saving).then_some(&**version));
+                }
+                _ => {}
+            }
+        }
+        renumbers
+    }
+
     /// Returns the text of the base of `edit`, and the position of the first version after it.
     fn find_base(&self, edit: &TextEdit) -> Result<(Arc<str>, u64), Refusal> {
         let TextEdit { base_id, base_crc32, .. } = *edit;

@@ -133,3 +133,32 @@ fn a_base_that_was_queued_during_a_renumber_is_still_found() {
     let expected = base.1.replace("tcp:1", "tcp:3").replace("10.10.0.0", "100.64.0.0");
     assert_eq!(*read_policy(&fleet).1, expected);
 }
+
+#[test]
+fn an_edit_adds_no_address_whose_owner_has_changed_while_the_base_stayed_the_same() {
+    for is_queued in [false, true] {
+        let mut fleet =
+            if is_queued { crate::policy_store::build_blocked_site() } else { Fleet::new_site() };
+        let id = fleet.apply_grants(&[("*", "tag:db", "tcp:1")]);
+        assert_eq!(fleet.get_state(id) == ChangeState::Queued, is_queued);
+        ["db-1", "payroll-1"].iter().for_each(|name| _ = fleet.enroll(name).unwrap());
+        let (base, address) = (read_policy(&fleet), fleet.get_record("db-1").addresses.target());
+        for (name, target) in [("db-1", "10.10.2.5".parse().unwrap()), ("payroll-1", address)] {
+            let id = fleet.submit(Action::Renumber(RenumberRequest {
+                range: "10.10.0.0/16".parse().unwrap(),
+                explicit_addresses: [(name.into(), target)].into(),
+                is_retire_manual: false,
+                is_staged: false,
+                deadline: None,
+            }));
+            fleet.run_for(std::time::Duration::from_secs(60));
+            assert_eq!(fleet.get_state(id), ChangeState::Complete);
+        }
+        assert_eq!(read_policy(&fleet), base);
+        for literal in [address.to_string(), "10.10.2.0/24".into()] {
+            let message = submit_edit(&mut fleet, &base, "tag:db", &literal).unwrap_err();
+            assert!(message.contains("selected other nodes before change"), "{message}");
+        }
+        submit_edit(&mut fleet, &base, "tag:db", "10.10.2.5").unwrap();
+    }
+}

@@ -1,5 +1,7 @@
 //! The policy is a union of parts, each with its own queue and history (R9).
 
+mod queue_states;
+
 use std::time::Duration;
 
 use ceview_model::{ChangeId, Identity};

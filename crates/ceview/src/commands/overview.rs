@@ -21,9 +21,14 @@ fn render(overview: &Overview) -> String {
         |count, remark| (count > 0).then(|| format!("{} {remark}", format_quantity(count, "node")));
     let retired = Vec::from_iter(overview.retired_ranges.iter().map(super::range::render_summary));
     let in_force = overview.in_force_rule_count.filter(|&count| count != overview.rule_count);
-    let queue_note = in_force.map_or(String::new(), |count| {
-        format!(", which is queued; {} in force", format_count(count))
-    });
+    let is_queued = (overview.open_changes.iter())
+        .any(|it| it.id == overview.policy_id && it.state == ceview_api::ChangeState::Queued);
+    let queue_note = match (is_queued, in_force.map(format_count)) {
+        (true, Some(count)) => format!(", which is queued; {count} in force"),
+        (true, None) => ", which is queued".into(),
+        (false, Some(count)) => format!("; {count} in force in all parts"),
+        (false, None) => String::new(),
+    };
     let fields = format_fields([
         ("range", Some(format_list(overview.range))),
         (

@@ -333,3 +333,24 @@ fn a_use_by_a_removed_node_limits_the_observed_time_after_a_renumber() {
     let [used, unused] = [0, 2].map(|index| rules[index]["observed_ms"].as_u64().unwrap());
     assert!(used + 1000 < unused, "rules={rules}");
 }
+
+#[test]
+fn limit_holds_for_the_state_on_which_a_concurrent_merge_commits() {
+    let site = Site::start(1, ["", ""]);
+    let (cluster, grants) = (&site.cluster, [GRANTS[0], ("*", "tag:server", "tcp:443")]);
+    for _ in 0..5 {
+        let base_id = cluster.apply_grants(&grants, "--force")["id"].clone();
+        let results = std::thread::scope(|scope| {
+            let threads = [0, 1].map(|index| {
+                cluster.write_file(&format!("{index}.hujson"), render_policy(&[grants[index]]));
+                let line =
+                    format!("policy apply {index}.hujson --merge --base {base_id} --max-ended 0");
+                let mut command = cluster.build_command(&line);
+                scope.spawn(move || command.output().unwrap().status.success())
+            });
+            threads.map(|thread| thread.join().unwrap())
+        });
+        assert_ne!(results, [true, true]);
+        exchange_echo(&site.streams[0]).unwrap();
+    }
+}

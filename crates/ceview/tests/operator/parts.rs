@@ -222,3 +222,31 @@ fn the_recovery_command_of_an_edit_names_its_part() {
     cluster.run_expecting_success(line.split_once('`').unwrap().0);
     assert_contains(&cluster.run_expecting_success("policy get --part site"), &["tcp:23"]);
 }
+
+#[test]
+fn overlap_and_abort_respect_the_queued_changes_of_other_operators() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.run_expecting_success("policy part create data --dst tag:db");
+    cluster.apply_grants(&[SQL], "--part data --wait complete");
+    cluster.apply_grants(&[SSH], "--wait complete");
+    assert!(!cluster.run_expecting_success("overview").contains("queued"));
+    for scope in ["policy", "nodes"] {
+        cluster.run_expecting_success(&format!(
+            "token create --operator {scope} --scope {scope} --write-config {scope}.toml"
+        ));
+    }
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+    cluster.apply_grants(&[], "");
+    let queued = cluster.apply_grants(&[SQL], "--wait saved")["id"].clone();
+    assert_contains(&cluster.run_expecting_success("overview"), &["which is queued"]);
+    let grants = [SQL, ("tag:a", "tag:b", "tcp:1")];
+    cluster.apply_grants(&grants, "--config policy.toml --force --wait saved");
+    cluster.refuse(&format!("change abort {queued}"), 1, "keeps its addition of tag:app");
+
+    let retag = "node tag scanner spare --config nodes.toml --wait saved";
+    cluster.refuse(&format!("{retag} --overlap"), 1, "lacks the scope policy");
+    cluster.run_expecting_success(retag);
+    cluster.write_file("empty.hujson", render_policy(&[]));
+    let line = "policy apply empty.hujson --config policy.toml --force --overlap";
+    cluster.refuse(line, 1, "lacks the scope nodes");
+}

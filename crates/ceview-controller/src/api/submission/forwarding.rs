@@ -103,6 +103,7 @@ async fn submit_forwarded_edit(api: Api, bytes: &[u8]) -> EditResult {
         is_revocation: false,
         is_prepared_in_turn: false,
         stages,
+        survey: Default::default(),
     };
     submit_edit(submission, request).await.map(|Json(outcome)| outcome)
 }

@@ -156,8 +156,8 @@ impl Mesh {
         })
     }
 
-    /// Returns what `action` changes in [`Self::get_rules_with_grants`], if it starts or ends a grant.
-    pub fn compute_access_delta(&self, action: &Action) -> Option<RuleDelta> {
+    /// Returns what `action` changes in [`Self::get_granted_rules`], if it starts or ends a grant.
+    pub(in crate::mesh) fn compute_access_delta(&self, action: &Action) -> Option<RuleDelta> {
         let (added, removed_id) = match action {
             Action::GrantAccess(request) => (Some(self.build_grant(request)), None),
             Action::RevokeAccess(id) => (None, Some(*id)),
@@ -166,9 +166,7 @@ impl Mesh {
         let kept =
             self.iter_active_grants().map(|it| &*it.grant).filter(|it| Some(it.id) != removed_id);
         let rules = kept.chain(&added).flat_map(AccessGrant::iter_rules).collect();
-        let mut delta = self.get_granted_rules().diff(&rules);
-        delta.removed.retain(|it| self.get_rules_in_force().as_slice().binary_search(it).is_err());
-        Some(delta)
+        Some(self.get_granted_rules().diff(&rules))
     }
 
     /// Refuses `policy`, a version of the selected part, if that is `main` and an active grant fails one of

@@ -1,19 +1,19 @@
 //! Makes the `tests` of `main` hold for the union of all parts, in whichever order their queues start.
 //!
 //! A `deny` test holds for a union exactly if it holds for each rule, so it runs on every rule that is in
-//! force or queued. An `accept` test runs on the rules that no queued change of another part removes.
+//! force or queued. An `accept` test runs on each combination of the saved versions.
 //!
 //! Starts and aborts can leave `main` at any prefix of its queue, so an edit of another part is tested
 //! with the text and the tags of each prefix.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, RuleDelta, RuleSet};
+use ceview_model::{ChangeId, RuleDelta};
 use ceview_policy::{Compiler, Policy, PolicyErrors, TestedNodes, Verdict};
 
-use crate::{Mesh, PartBasis, PolicyRequest, Refusal};
+use super::build_overlap_test;
+use crate::{Mesh, PartBasis, PartName, PolicyRequest, Refusal};
 
 impl Mesh {
     /// Runs the tests of `policy`, which is a version of the selected part. Those of `main` also see the
@@ -35,27 +35,18 @@ impl Mesh {
             Verdict::Deny,
             TestedNodes { describe_rule: &describe_rule, ..nodes },
         )?;
-        policy.run_tests_on(&self.build_certain_rules(policy.rules()), Verdict::Accept, nodes)
+        let is_tested = build_overlap_test(policy.iter_tested_services(Verdict::Accept));
+        let states =
+            self.list_queue_states(&[&PartName::MAIN], &|it| is_tested(&it.service), &|_| false);
+        let (_, own_rules) = policy.share_parts();
+        states.try_for_each(|state| {
+            policy.run_tests_on(&states.build_union(&state, &own_rules), Verdict::Accept, nodes)
+        })
     }
 
     /// Returns whether `policy`, a version of the selected part, has tests that bind other parts.
     pub(in crate::mesh) fn tests_other_parts(&self, policy: &Policy) -> bool {
         self.parts.union.is_some() && self.get_selected_part().is_main() && policy.has_tests()
-    }
-
-    /// Returns `rules` of the selected part, and those that another part has in each saved version.
-    fn build_certain_rules(&self, rules: &RuleSet) -> RuleSet {
-        let mut certain = rules.as_slice().to_vec();
-        for store in self.iter_stores().skip(1) {
-            let mut rules = Cow::Borrowed(&*store.current().rules);
-            for RuleDelta { removed, .. } in store.iter_queued_deltas() {
-                rules
-                    .to_mut()
-                    .apply_delta(&RuleDelta { removed: removed.clone(), added: Vec::new() });
-            }
-            certain.extend_from_slice(rules.as_slice());
-        }
-        certain.into()
     }
 
     /// Refuses the prepared `request` of the selected part if it makes a test of `main` fail. Returns
@@ -126,18 +117,26 @@ impl Mesh {
         Ok(basis)
     }
 
-    /// A test that fails without `delta` too, such as for a node that enrolled later, refuses nothing.
+    /// Runs the `accept` tests of `policy`, a version of `main`, on the pairs that `delta` of the selected
+    /// part closes. A pair that fails without it, such as one with a later node, refuses nothing.
     fn check_accept_tests(
         &self,
         policy: &Policy,
         delta: &RuleDelta,
         nodes: TestedNodes<'_>,
     ) -> Result<(), PolicyErrors> {
-        let saved = self.get_saved_policy().1;
-        let run_tests =
-            |rules| policy.run_tests_on(&self.build_certain_rules(rules), Verdict::Accept, nodes);
-        let edited = saved.apply_edit(Arc::default(), delta);
-        keep_new_failures(run_tests(&edited.rules), || run_tests(&saved.rules))
+        let saved = self.get_saved_policy().1.rules.as_slice();
+        let previous = Arc::new([saved, policy.rules().as_slice()].concat().into());
+        let edited = self.get_saved_policy().1.rules.with_delta(delta);
+        let edited = Arc::new([edited.as_slice(), policy.rules().as_slice()].concat().into());
+        let is_tested = build_overlap_test(policy.iter_tested_services(Verdict::Accept));
+        let own_parts = [&PartName::MAIN, self.get_selected_part()];
+        let states = self.list_queue_states(&own_parts, &|it| is_tested(&it.service), &|_| false);
+        states.try_for_each(|state| {
+            let [previous, edited] = [&previous, &edited].map(|it| states.build_union(&state, it));
+            let nodes = TestedNodes { previous_rules: Some(&previous), ..nodes };
+            policy.run_tests_on(&edited, Verdict::Accept, nodes)
+        })
     }
 
     /// Returns the policy in force of `main` and then its newest saved one. Only these two are cached.
@@ -166,20 +165,6 @@ impl Mesh {
             && basis.main_id.is_none_or(|id| id == main.get_saved().0)
             && basis.parts_revision.is_none_or(|it| it == self.parts.revision)
     }
-}
-
-/// Removes from `result` the tests that also fail in `run_before`.
-pub(super) fn keep_new_failures(
-    result: Result<(), PolicyErrors>,
-    run_before: impl FnOnce() -> Result<(), PolicyErrors>,
-) -> Result<(), PolicyErrors> {
-    let Err(mut errors) = result else { return Ok(()) };
-    if let Err(earlier) = run_before().map_err(|it| it.errors)
-        && !errors.is_truncated
-    {
-        errors.errors.retain(|error| earlier.iter().all(|it| it.location != error.location));
-    }
-    if errors.errors.is_empty() { Ok(()) } else { Err(errors) }
 }
 
 fn parse_main_text(text: &str) -> Result<Arc<Policy>, Refusal> {

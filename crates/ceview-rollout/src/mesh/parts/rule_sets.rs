@@ -1,6 +1,7 @@
 //! The rules that the nodes hold, now and after the changes of one part.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ceview_model::{Identity, NodeId, Rule, RuleDelta, RuleSet, Selector, Subject};
@@ -8,7 +9,8 @@ use foldhash::HashSet;
 
 use crate::parts::{PartSet, RuleUnion};
 use crate::policy_store::{PolicyStore, QueuedRuleChange};
-use crate::{Gate, Mesh, PartName};
+use crate::rule_change::RuleChange;
+use crate::{Behavior, Gate, Mesh, PartName};
 
 impl Mesh {
     /// Returns the union of the rules in force of all parts, with both versions of a staged one (R38).
@@ -39,11 +41,6 @@ impl Mesh {
         Some(union)
     }
 
-    /// Returns the rules in force on which the changes of the selected part build, whatever the stages do.
-    pub fn build_unstaged_rules(&self) -> Arc<RuleSet> {
-        self.build_union_with(&self.policies.current().rules)
-    }
-
     /// Iterates over the rules that are in force or that a queued change adds, in any part.
     pub fn iter_saved_rules(&self) -> impl Iterator<Item = &Rule> {
         self.iter_stores().flat_map(PolicyStore::iter_saved_rules)
@@ -63,13 +60,15 @@ impl Mesh {
         union.rules().clone()
     }
 
-    /// Returns `delta` of the selected part, without the removal of rules that another part has in force.
+    /// Returns `delta` of the selected part, without the removal of rules that another part has in each of
+    /// its saved versions.
     pub(in crate::mesh) fn to_union_delta(&self, delta: &Arc<RuleDelta>) -> Arc<RuleDelta> {
-        let Some(union) = self.build_unstaged_union() else { return delta.clone() };
-        let current = self.policies.current().rules.as_slice();
-        let is_lost = |rule: &&Rule| {
-            union.count_owners(rule) == u32::from(current.binary_search(rule).is_ok())
-        };
+        if self.parts.by_name.is_empty() || delta.removed.is_empty() {
+            return delta.clone();
+        }
+        let is_removed = |rule: &Rule| delta.removed.binary_search(rule).is_ok();
+        let states = self.list_queue_states(&[self.get_selected_part()], &is_removed, &|_| false);
+        let is_lost = |rule: &&Rule| states.common_rules.as_slice().binary_search(rule).is_err();
         let removed = delta.removed.iter().filter(is_lost).cloned().collect();
         Arc::new(RuleDelta { removed, added: delta.added.clone() })
     }
@@ -81,6 +80,34 @@ impl Mesh {
         queued: &QueuedRuleChange,
     ) -> PartSet {
         self.list_retagged_parts(&queued.retags).chain([name]).cloned().collect()
+    }
+
+    /// Lists the started changes that retag a node of `retags`, and that a part other than `main` can hold.
+    /// The later changes of `main` do not wait for those by themselves.
+    pub(in crate::mesh) fn list_open_retags(
+        &self,
+        retags: &[(NodeId, Arc<Identity>)],
+    ) -> Vec<&RuleChange> {
+        if retags.is_empty() || !self.common.version.supports(Behavior::RepeatedRetags) {
+            return Vec::new();
+        }
+        let open = self.rule_changes.iter().filter(|change| change.parts.len() > 1);
+        let mut open = BTreeMap::from_iter(open.map(|change| (change.id, change)));
+        let Some(&oldest_id) = open.keys().next() else { return Vec::new() };
+        let main = self.get_main_store();
+        let nodes = HashSet::from_iter(retags.iter().map(|it| main.get_first_node_id(it.0)));
+        // A change that the history has forgotten may have retagged any node.
+        for version in main.iter_versions().map(|entry| entry.version) {
+            if open.contains_key(&version.id)
+                && !version.retags.iter().any(|it| nodes.contains(&it.first_node_id))
+            {
+                open.remove(&version.id);
+            }
+            if version.id == oldest_id {
+                break;
+            }
+        }
+        open.into_values().collect()
     }
 
     /// Iterates over the parts, other than `main`, of which a rule in force selects a node either

@@ -8,7 +8,7 @@ use ceview_policy::{LiteralUse, list_literal_uses};
 use ipnet::Ipv4Net;
 
 use super::iter_selectors;
-use crate::{AddressPlan, CompiledPolicy, Mesh, Node, Refusal, format_examples};
+use crate::{AddressPlan, CompiledPolicy, Mesh, Node, Refusal, TextEdit, format_examples};
 
 /// A new policy is compared with this many of the newest renumbers that rewrote a literal.
 const MAX_FOLLOWED_PLAN_COUNT: usize = 64;
@@ -33,6 +33,46 @@ impl Mesh {
         let rewrite = find_undone_in_rules(&plans, &saved.rules, &policy.rules)
             .or_else(|| find_undone_in_text(&plans, &saved.text, &policy.text));
         rewrite.map_or(Ok(()), |(old, new, id)| Err(self.describe_rewritten_literal(old, new, id)))
+    }
+
+    /// Refuses `text`, the result of `edit`, if it adds a literal that has selected other nodes at some time
+    /// at which the base of `edit` can have been read.
+    pub(in crate::mesh) fn check_merged_literals(
+        &self,
+        edit: &TextEdit,
+        text: &str,
+    ) -> Result<(), Refusal> {
+        let mut renumbers = self.policies.list_unordered_renumbers(edit);
+        // An abort restores what its renumber moved, and the literals of an open one are translated.
+        renumbers.dedup_by_key(|version| version.id);
+        let open = self.renumber.as_ref().filter(|it| it.get_unretired_plan().is_some());
+        renumbers.retain(|version| open.is_none_or(|it| it.id() != version.id));
+        if renumbers.is_empty() {
+            return Ok(());
+        }
+        let Ok(policy) = self.policies.compiler.parse(&text.into()) else { return Ok(()) };
+        let added = list_networks(&self.get_saved_policy().1.rules.diff(policy.rules()).added);
+        for version in renumbers {
+            let plan = self.get_main_store().find_plan(version);
+            // The address to which a node has moved can only have been meant for that node.
+            let is_kept = |network: Ipv4Net, plan: &AddressPlan| match plan.is_within_range()
+                && network.prefix_len() < 32
+            {
+                true => plan.translate_exactly(network) == Ok(network),
+                false => plan.translate(network) == Ok(network),
+            };
+            if let Some(&network) =
+                added.iter().find(|&&it| !plan.is_some_and(|plan| is_kept(it, plan)))
+            {
+                return Err(Refusal::conflict(format!(
+                    "the edit adds {}, which selected other nodes before change {} renumbered them, and its base can be from before that",
+                    Selector::Network(network),
+                    version.id
+                ))
+                .with_help("select the nodes by name or tag, or check the address and apply the whole file without --merge"));
+            }
+        }
+        Ok(())
     }
 
     /// Refuses `policy` if it was written for `addresses`, by node name, under which one of its

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use ceview_model::{ChangeId, NodeId, RuleDelta, Service};
 use roaring::RoaringBitmap;
 
-use crate::mesh::agent_support::{
-    is_rule_supported, list_granted_services, list_supported_services,
-};
+use crate::mesh::agent_support::{is_rule_supported, list_granted_services};
 use crate::node_map::{collect_sorted, iter_ids};
 use crate::stages::{Stage, select_destinations};
 use crate::{
@@ -166,19 +164,6 @@ impl Mesh {
             false
         });
         services
-    }
-
-    /// Lists the services between two nodes that the stages of the other parts add to
-    /// [`Self::build_unstaged_rules`].
-    pub fn list_staged_services(&self, source: &Node, destination: &Node) -> Vec<Service> {
-        let [from, to] = [source, destination].map(|node| node.record.as_subject());
-        let others = self.stages.iter().filter(|(part, _)| *part != self.get_selected_part());
-        let policies = others.map(|it| self.get_policy_of_destination(it.0, destination.id()).0);
-        policies
-            .flat_map(|policy| {
-                list_supported_services(&policy.rules, [source, destination], [from, to])
-            })
-            .collect()
     }
 
     /// Returns the part of the staged rule change that `action` advances, reverts or aborts, and what the
