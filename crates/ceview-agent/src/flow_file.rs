@@ -133,7 +133,7 @@ fn write_file(path: &Path, write: FlowWrite) -> io::Result<()> {
         FlowWrite::Replace(bytes) => {
             let temporary_path = path.with_extension("flows-new");
             let mut file = options.write(true).create(true).truncate(true).open(&temporary_path)?;
-            ceview_proto::inherit_file_owner(&file, path).ok();
+            crate::data_file::inherit_owner(&file, path);
             (file.write_all(&bytes).and_then(|()| fs::rename(&temporary_path, path)))
                 .inspect_err(|_| drop(fs::remove_file(&temporary_path)))
         }

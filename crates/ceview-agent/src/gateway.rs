@@ -156,7 +156,11 @@ impl GatewayResources {
             None => (
                 router_address.map(open_lan).transpose()?,
                 wireguard_endpoint.as_ref().map(bind_endpoint).transpose()?,
-                Host::open(&directory)?,
+                {
+                    // `Host::open` reports a failure.
+                    let _ = crate::data_file::create_subdirectory(&directory);
+                    Host::open(&directory)?
+                },
                 None,
             ),
         };

@@ -351,7 +351,14 @@ impl Host {
 fn lock_directory(directory: &Path) -> Result<[File; 2], TryLockError> {
     create_private_directory(directory).map_err(TryLockError::Error)?;
     let path = directory.join(LOCK_FILE_NAME);
-    let file = File::options().append(true).create(true).mode(0o600).open(&path);
+    // Only a new file gets another owner, because an existing name can be a link.
+    let file = File::options().append(true).create_new(true).mode(0o600).open(&path);
+    let file = file.inspect(|file| crate::data_file::inherit_owner(file, &path)).or_else(|error| {
+        File::options().append(true).open(&path).map_err(|open_error| match error.kind() {
+            std::io::ErrorKind::AlreadyExists => open_error,
+            _ => error,
+        })
+    });
     // A lock needs no write access, so a node also starts on a read-only file system.
     let file = file.or_else(|error| File::open(&path).map_err(|_| TryLockError::Error(error)))?;
     file.try_lock()?;

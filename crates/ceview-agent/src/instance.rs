@@ -57,7 +57,7 @@ fn compute_instance_id_under(
             &boot_id.unwrap_or_else(|| rand::random::<u128>().to_string()),
         )));
     };
-    if let Err(error) = ceview_proto::write_secret_file(&path, id.to_string().as_bytes()) {
+    if let Err(error) = crate::data_file::write_data_file(&path, id.to_string().as_bytes()) {
         tracing::debug!(%error, ?path, "cannot record the instance ID");
     }
     Ok(InstanceId(id))

@@ -9,6 +9,7 @@ mod clock;
 mod command;
 mod config;
 mod control;
+mod data_file;
 mod descriptors;
 pub mod doctor;
 mod enrollment;

@@ -60,7 +60,9 @@ impl RestartBackoff {
         (self.refusals.count, self.refusals.refused_at) =
             (self.refusals.count.saturating_add(1), now);
         let result = serde_json::to_vec(&self.refusals).map_err(std::io::Error::from);
-        if let Err(error) = result.and_then(|bytes| std::fs::write(&self.path, bytes)) {
+        if let Err(error) =
+            result.and_then(|bytes| crate::data_file::write_data_file(&self.path, &bytes))
+        {
             tracing::warn!(%error, path = %self.path.display(), "cannot record the refusal");
         }
     }

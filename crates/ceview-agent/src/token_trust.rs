@@ -4,13 +4,14 @@
 //! The token that enrolled a node often stays in its configuration, and must not undo `retire-ca`.
 //! So only the first start with a token uses its anchors.
 
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use ceview_model::control::ClusterInfo;
-use ceview_proto::{EnrollmentToken, inherit_file_owner, replace_secret_file, write_secret_file};
+use ceview_proto::EnrollmentToken;
 
 use crate::Host;
+use crate::data_file::write_data_file;
 
 /// Has one line with a hash for each token that an agent has started with.
 const FILE_NAME: &str = "seen-tokens";
@@ -25,7 +26,7 @@ pub(crate) async fn trust_new_token(host: &Host, token: Option<&str>) -> anyhow:
     let seen_lines = match std::fs::read_to_string(&path) {
         // Releases before 0.4.0 recorded no token, so this start cannot tell whether `token` is new.
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            return Ok(write_secret_file(&path, line.as_bytes())?);
+            return Ok(write_data_file(&path, line.as_bytes())?);
         }
         result => result?,
     };
@@ -42,10 +43,7 @@ pub(crate) async fn trust_new_token(host: &Host, token: Option<&str>) -> anyhow:
             host.import_disk(&name, image).await?;
         }
     }
-    Ok(replace_secret_file(&path, |file| {
-        inherit_file_owner(file, &path).ok();
-        file.write_all((seen_lines + &line).as_bytes())
-    })?)
+    Ok(write_data_file(&path, (seen_lines + &line).as_bytes())?)
 }
 
 /// Returns `None` if `cluster` has an anchor of `token`.

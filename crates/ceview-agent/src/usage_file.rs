@@ -199,7 +199,7 @@ fn write_file(path: &Path, stored: &StoredUsage) -> io::Result<()> {
         let mut options = File::options();
         options.mode(0o600).custom_flags(libc::O_NOFOLLOW).write(true).create(true).truncate(true);
         let mut file = options.open(&temporary_path)?;
-        ceview_proto::inherit_file_owner(&file, path).ok();
+        crate::data_file::inherit_owner(&file, path);
         file.write_all(&Encoding::V2.encode(stored))?;
         file.sync_data()?;
         fs::rename(&temporary_path, path)?;

@@ -61,6 +61,23 @@ fn an_agent_of_root_takes_no_file_from_the_service() {
 
 #[test]
 #[ignore = "needs root"]
+fn the_first_run_as_root_gives_each_file_to_the_owner_of_the_directory() {
+    let cluster = support::Cluster::start(1);
+    let directory = cluster.get_path("dock");
+    std::fs::create_dir(&directory).unwrap();
+    chown(&directory, Some(SERVICE_UID), Some(SERVICE_UID)).unwrap();
+    let mut agent = cluster.start_agent("dock", &[]);
+    support::send_signal(agent.get_pid(), rustix::process::Signal::TERM);
+    assert!(agent.wait_for_exit().success());
+    assert!(directory.join(ceview_agent::STORE_FILE_NAME).exists());
+    for path in directory.read_dir().unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_file())
+    {
+        assert_eq!(path.metadata().unwrap().uid(), SERVICE_UID, "path={path:?}");
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
 fn an_agent_of_root_replaces_its_store_without_cap_chown() {
     let cluster = support::Cluster::start(1);
     cluster.start_agent("dock", &[]).kill();

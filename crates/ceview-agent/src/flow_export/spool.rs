@@ -67,7 +67,7 @@ impl Spool {
 
     /// Creates the marker of this process, and turns those of crashed ones into segments.
     pub fn start_run(&self, encoder: &mut RecordEncoder) -> io::Result<RunMarker> {
-        ceview_proto::create_private_directory(&self.directory)?;
+        crate::data_file::create_subdirectory(&self.directory)?;
         for path in self.list_files(MARKER_EXTENSION)? {
             if File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
                 std::fs::rename(&path, path.with_extension(SEGMENT_EXTENSION))?;
@@ -85,7 +85,7 @@ impl Spool {
     }
 
     pub fn compute_free_size(&self) -> io::Result<u64> {
-        ceview_proto::create_private_directory(&self.directory)?;
+        crate::data_file::create_subdirectory(&self.directory)?;
         let segments = self.list_files(SEGMENT_EXTENSION)?;
         let sizes = segments.iter().flat_map(std::fs::metadata).map(|it| it.len());
         let used_size: u64 = sizes.map(|size| size.next_multiple_of(BLOCK_SIZE)).sum();
@@ -130,6 +130,7 @@ impl Spool {
         let path = partial_path.with_extension(extension);
         let mut file =
             File::options().write(true).create_new(true).mode(0o600).open(&partial_path)?;
+        crate::data_file::inherit_owner(&file, &path);
         let result = (file.lock())
             .and_then(|()| file.write_all(contents))
             .and_then(|()| file.sync_data())

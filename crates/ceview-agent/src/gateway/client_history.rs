@@ -64,7 +64,8 @@ impl<T: Clone + PartialEq + Serialize + DeserializeOwned> StoredMap<T> {
         self.stored_values.clone_from(&self.values);
         let (path, bytes) = (self.path.clone(), serde_json::to_vec(&self.values));
         self.write_task = Some(tokio::task::spawn_blocking(move || {
-            if let Err(error) = ceview_proto::write_secret_file(&path, &bytes.unwrap_or_default()) {
+            if let Err(error) = crate::data_file::write_data_file(&path, &bytes.unwrap_or_default())
+            {
                 log_limited!(warn, ?path, %error, "cannot store the state of the WireGuard clients");
             }
         }));

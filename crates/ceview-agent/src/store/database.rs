@@ -350,8 +350,7 @@ fn replace_file(
     let _ = std::fs::remove_file(&new_path);
     let result = create(&new_path).and_then(|()| {
         let file = File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(&new_path)?;
-        // Root may lack CAP_CHOWN, and must still erase retired keys.
-        ceview_proto::inherit_file_owner(&file, path).ok();
+        crate::data_file::inherit_owner(&file, path);
         Ok(std::fs::rename(&new_path, path)?)
     });
     result.inspect_err(|_| drop(std::fs::remove_file(&new_path)))

@@ -176,7 +176,7 @@ impl Supervisor {
 
     async fn write_handover_file(&self) -> Option<()> {
         let path = self.get_path(HANDOVER_FILE_NAME);
-        let write = move || ceview_proto::write_secret_file(&path, &[]);
+        let write = move || crate::data_file::write_data_file(&path, &[]);
         let result = tokio::task::spawn_blocking(write).await.ok()?;
         result.inspect_err(|error| log_limited!(warn, %error, "cannot record a handover")).ok()
     }
