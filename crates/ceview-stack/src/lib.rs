@@ -20,6 +20,6 @@ mod udp;
 pub use driver::Driver;
 pub use error::SocketError;
 pub use flow::Flow;
-pub use stack::Stack;
+pub use stack::{PortRestriction, Stack};
 pub use tcp::{InboundState, StopNotice, TcpListener, TcpStream};
 pub use udp::{Datagram, UdpFlow, UdpSocket};

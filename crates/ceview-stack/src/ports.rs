@@ -11,6 +11,8 @@ pub(crate) struct PortAllocator {
     previous_port: Option<u16>,
     /// Not handed out, although they can be bound.
     pub reserved_ports: foldhash::HashSet<u16>,
+    /// If present, the only ports that are handed out.
+    pub allowed_ports: Option<foldhash::HashSet<u16>>,
 }
 
 impl PortAllocator {
@@ -26,7 +28,11 @@ impl PortAllocator {
         let previous = self.previous_port.unwrap_or_else(|| rand::random_range(EPHEMERAL_PORTS));
         let later_ports = (previous..=*EPHEMERAL_PORTS.end()).skip(1);
         let earlier_ports = *EPHEMERAL_PORTS.start()..=previous;
-        let is_free = |port: &u16| !is_used(*port) && !self.reserved_ports.contains(port);
+        let is_free = |port: &u16| {
+            self.allowed_ports.as_ref().is_none_or(|allowed| allowed.contains(port))
+                && !is_used(*port)
+                && !self.reserved_ports.contains(port)
+        };
         self.previous_port = later_ports.chain(earlier_ports).find(is_free);
         self.previous_port.ok_or_else(|| {
             let message = format!("every ephemeral port in {EPHEMERAL_PORTS:?} is in use");

@@ -21,6 +21,17 @@ pub struct Stack {
     state: Arc<Mutex<State>>,
 }
 
+/// See [`Stack::restrict_ports`].
+#[must_use]
+pub struct PortRestriction(Stack);
+
+impl Drop for PortRestriction {
+    fn drop(&mut self) {
+        let state = &mut *self.0.lock();
+        (state.tcp.ports.allowed_ports, state.udp.ports.allowed_ports) = (None, None);
+    }
+}
+
 pub(crate) struct State {
     pub address: Option<Ipv4Addr>,
     pub local_addresses: Vec<Ipv4Addr>,
@@ -70,6 +81,21 @@ impl Stack {
         let state = &mut *self.lock();
         state.tcp.ports.reserved_ports = ports.into_iter().collect();
         state.udp.ports.reserved_ports.clone_from(&state.tcp.ports.reserved_ports);
+    }
+
+    /// Limits new sockets to at most `count` ports, which another stack on the same link can then reserve.
+    /// The limit lasts until the result is dropped.
+    pub fn restrict_ports(&self, count: usize) -> PortRestriction {
+        let state = &mut *self.lock();
+        let ports = (0..count).map_while(|_| state.tcp.select_port(0).ok()).collect();
+        state.tcp.ports.allowed_ports = Some(ports);
+        state.udp.ports.allowed_ports.clone_from(&state.tcp.ports.allowed_ports);
+        PortRestriction(self.clone())
+    }
+
+    /// Lists the ports to which [`Self::restrict_ports`] limits new sockets.
+    pub fn list_allowed_ports(&self) -> Vec<u16> {
+        self.lock().tcp.ports.allowed_ports.iter().flatten().copied().collect()
     }
 
     /// Lists the local and the remote end of each TCP connection that has not closed.

@@ -171,3 +171,17 @@ async fn connected_socket_resolves_its_peer_whenever_it_opens_a_flow() {
     network.link.lock().drivers[0].handle_refusal(flow, error, true);
     assert_eq!(move_and_send(6, 0).await, 6);
 }
+
+#[tokio::test]
+async fn stacks_on_one_link_select_no_common_port_while_one_is_restricted() {
+    let [(old, _old_driver), (new, _new_driver)] = [(); 2].map(|()| ceview_stack::Stack::new(MTU));
+    let restriction = old.restrict_ports(3);
+    new.set_reserved_ports(old.list_allowed_ports());
+    let old_sockets = Vec::from_iter(std::iter::from_fn(|| old.bind_udp(0).ok()));
+    assert_eq!(old_sockets.len(), 3);
+    for socket in (0..=u16::MAX).map(|_| new.bind_udp(0).unwrap()) {
+        assert!(old_sockets.iter().all(|it| it.local_port() != socket.local_port()));
+    }
+    drop(restriction);
+    old.bind_udp(0).unwrap();
+}

@@ -30,6 +30,11 @@ const CLAIM_INTERVAL: Duration = Duration::from_millis(500);
 const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// Bounds the wait for a successor that takes no more packets.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// The ports that a replaced process keeps for later flows, such as new targets of a SOCKS5 association.
+/// It adds one for each client, which may not have connected yet.
+const SPARE_PORT_COUNT_RANGE: (usize, usize) = (256, 4096);
+/// The protocol of a claim that only keeps the successor off its port.
+const SPARE_PROTOCOL: u8 = 0;
 
 /// The inbound packets that belong to an earlier process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -78,6 +83,11 @@ pub(crate) struct SuccessorLink {
     pub(super) channel: Channel,
     /// The flows that the process had at the handover.
     pub flow_count: usize,
+    _spare_ports: ceview_stack::PortRestriction,
+}
+
+fn count_flows(claims: &[Claim]) -> usize {
+    claims.iter().filter(|claim| claim.protocol != SPARE_PROTOCOL).count()
 }
 
 type PendingReplies<T> = Mutex<HashMap<u64, oneshot::Sender<T>>>;
@@ -106,8 +116,22 @@ fn build_batch(packets: Vec<Vec<u8>>) -> PacketBatch {
 }
 
 impl Apps {
-    /// Lists the flows of this process and of its predecessors.
-    pub(super) fn list_claims(&self) -> Vec<Claim> {
+    /// Returns the link over `channel`, and the first claims for the successor. While the link exists,
+    /// new flows of this process use only ports that those claims reserve.
+    pub(super) fn open_successor_link(
+        &self,
+        sockets: &super::Sockets,
+        channel: Channel,
+    ) -> (SuccessorLink, Vec<Claim>) {
+        let (min_count, max_count) = SPARE_PORT_COUNT_RANGE;
+        let spare_count = max_count.min(min_count + sockets.stop.clients.len());
+        let _spare_ports = sockets.stack().restrict_ports(spare_count);
+        let claims = self.list_claims();
+        (SuccessorLink { channel, flow_count: count_flows(&claims), _spare_ports }, claims)
+    }
+
+    /// Lists the flows and the spare ports of this process and of its predecessors.
+    fn list_claims(&self) -> Vec<Claim> {
         let Some(sockets) = &self.sockets else { return Vec::new() };
         let to_claim = |protocol, (local, remote): (SocketAddrV4, _)| Claim {
             protocol,
@@ -126,6 +150,9 @@ impl Apps {
                 false => claims.push(Claim { protocol: UDP, local_port, ends: None }),
             }
         }
+        let to_spare_claim =
+            |local_port| Claim { protocol: SPARE_PROTOCOL, local_port, ends: None };
+        claims.extend(sockets.stack().list_allowed_ports().into_iter().map(to_spare_claim));
         claims.extend(sockets.predecessor.iter().flat_map(|it| it.list_claims()));
         claims
     }
@@ -203,7 +230,7 @@ impl Apps {
                 biased;
                 _ = interval.tick() => {
                     let claims = self.list_claims();
-                    if claims.is_empty() && self.sockets.as_ref().is_none_or(|it| it.is_unused()) {
+                    if count_flows(&claims) == 0 && self.sockets.as_ref().is_none_or(|it| it.is_unused()) {
                         is_ending.cancel();
                     }
                     OutboundMessage::Claims(claims)

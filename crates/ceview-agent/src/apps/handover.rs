@@ -49,9 +49,10 @@ impl Apps {
         files: &mut Descriptors,
     ) -> io::Result<(AppsSnapshot, Option<SuccessorLink>)> {
         let (mut stack, mut link) = (None, None);
-        if self.sockets.is_some() {
-            let ((channel, remote_end), claims) = (Channel::create_pair()?, self.list_claims());
-            link = Some(SuccessorLink { channel, flow_count: claims.len() });
+        if let Some(sockets) = &self.sockets {
+            let (channel, remote_end) = Channel::create_pair()?;
+            let (own_end, claims) = self.open_successor_link(sockets, channel);
+            link = Some(own_end);
             stack = Some((files.add_file(remote_end)?, claims));
         }
         let interface = self.interface.as_ref().map(|it| it.export_snapshot(files)).transpose()?;

@@ -206,7 +206,7 @@ impl TcpTable {
         }
     }
 
-    fn select_port(&mut self, port: u16) -> io::Result<u16> {
+    pub fn select_port(&mut self, port: u16) -> io::Result<u16> {
         let is_used = |port| self.used_ports.contains(&port) || self.listeners.contains_key(&port);
         self.ports.select_port(port, is_used)
     }
