@@ -94,6 +94,20 @@ impl Directory for Server {
     /// A search domain makes each short name of a LAN host a lookup in the mesh. So once one has timed
     /// out, the next ones wait only for a round trip, until a controller has answered again.
     async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
+        // The agent's own lookup of a controller can arrive here, and must not wait for that controller.
+        let host_prefix = format!("{name}:");
+        let read_limit = move |node: &Node| {
+            let mut controllers = node.client().cluster().controllers.iter();
+            let is_controller =
+                controllers.any(|it| it.to_ascii_lowercase().starts_with(&host_prefix));
+            let is_served = node.client().is_established();
+            (is_controller && !is_served).then(|| node.get_new_owner_timeout())
+        };
+        if let Some(limit) = self.node.read_node(read_limit).await.flatten() {
+            let result =
+                tokio::time::timeout(limit, self.node.resolve(PeerTarget::Name(name))).await;
+            return result.ok().and_then(Result::ok).ok_or(ResponseCode::NXDomain);
+        }
         let timed_out_at = *self.timed_out_at.lock();
         let mut limit = None;
         if let Some(time) = timed_out_at {

@@ -134,3 +134,25 @@ fn a_new_peer_address_and_the_source_address_of_the_leader_are_excluded() {
     cluster.run_ok(&[["controller", "join", &data_option], options].concat());
     ["10.10.2.1/32", "10.10.2.2/32"].iter().for_each(|it| wait_until_excluded(&cluster, it));
 }
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn an_agent_that_is_the_only_nameserver_resolves_a_controller_with_a_single_label() {
+    let mut testbed = crate::tun_support::Testbed::start_with_options(&["--node-address=one:7100"]);
+    let public_ip: std::net::Ipv4Addr = crate::PUBLIC_IP.parse().unwrap();
+    crate::exclusions::start_dns_server("192.0.2.53", public_ip.octets());
+    let (namespace, token) = (testbed.add_machine(), testbed.cluster.create_token("node"));
+    namespace.run(|| {
+        crate::exclusions::bind_etc_files(
+            &testbed,
+            "nameserver 127.0.0.1\nsearch ceview.internal\n",
+            "",
+        );
+        let options =
+            ["--token", &token, "--dns=127.0.0.1:53", "--dns-upstream=192.0.2.53:53", "--tun"];
+        let mut agent = testbed.cluster.spawn_agent("dock", &options);
+        agent.wait_until_forwarding();
+        agent.restart();
+        agent.wait_until_forwarding();
+    });
+}
