@@ -120,6 +120,12 @@ impl Drop for Store {
     }
 }
 
+/// Reads every node in `directory` from a copy of the file, so it needs no lock and writes nothing.
+pub fn read_nodes(directory: &Path) -> anyhow::Result<Vec<StoredNode>> {
+    let database = Database::open_in_memory(&directory.join(FILE_NAME))?;
+    database.list_names()?.iter().map(|name| database.load_node(name)).collect()
+}
+
 pub fn flatten_reply<T>(
     reply: Result<Result<T, SmolStr>, oneshot::error::RecvError>,
 ) -> Result<T, SmolStr> {

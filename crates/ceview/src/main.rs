@@ -51,6 +51,12 @@ enum Command {
         #[arg(default_value = ceview_agent::apps::DEFAULT_INTERFACE_NAME)]
         name: String,
     },
+    /// Make the mesh's ranges unreachable from a boot until `agent --tun` starts
+    CloseRanges {
+        /// The agent's data directory
+        #[arg(long = "data-dir", env = "CEVIEW_DATA_DIR", value_name = "DIR")]
+        data_directory: std::path::PathBuf,
+    },
     /// Finish the streams that a stopping agent passes on
     #[command(hide = true, name = ceview_agent::apps::DELIVERY_COMMAND)]
     DeliverStreams,
@@ -81,6 +87,9 @@ fn main() -> ExitCode {
         Command::Reload(arguments) => commands::reload::run(arguments, &options),
         Command::WaitForAgent => ceview_agent::wait_for_agent(),
         Command::RemoveTun { name } => ceview_agent::apps::remove_interface(&name),
+        Command::CloseRanges { data_directory } => {
+            ceview_agent::apps::close_ranges(&data_directory)
+        }
         Command::DeliverStreams => ceview_agent::apps::deliver_inherited_streams(),
         Command::Completions(arguments) => commands::completions::run(arguments),
     };

@@ -22,8 +22,10 @@ fn package_has_valid_units_and_completions() {
     run_program(Command::new("dpkg-deb").args(["--extract", package.trim()]).arg(&root));
 
     let binary = root.join("usr/bin/ceview");
-    for name in ["ceview-agent.service", "ceview-controller.service", "ceview-relay.service"] {
-        let unit = fs::read_to_string(root.join("lib/systemd/system").join(name)).unwrap();
+    for name in
+        ["close-ranges", "agent", "controller", "relay"].map(|it| format!("ceview-{it}.service"))
+    {
+        let unit = fs::read_to_string(root.join("lib/systemd/system").join(&name)).unwrap();
         let unit_path = directory.path().join(name);
         fs::write(&unit_path, unit.replace("/usr/bin/ceview", binary.to_str().unwrap())).unwrap();
         run_program(

@@ -38,7 +38,7 @@ pub use splice::{DELIVERY_COMMAND, deliver_inherited_streams};
 pub(crate) use splice::{UndeliveredStream, hand_over_streams};
 pub use target::{DOMAIN, parse_target};
 use tokio::task::JoinSet;
-pub use tun::{DEFAULT_INTERFACE_NAME, remove_interface};
+pub use tun::{DEFAULT_INTERFACE_NAME, close_ranges, remove_interface};
 
 use self::arguments::{Expose, Forward, Transport};
 use self::credentials::Credentials;
@@ -65,7 +65,7 @@ pub struct Apps {
 
 /// Binds every listener that `arguments` names. It does not wait for the node to enroll.
 pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<Apps> {
-    Apps::start(node, arguments, None).await
+    Apps::start(node, arguments, None, None).await
 }
 
 impl Apps {
@@ -73,6 +73,7 @@ impl Apps {
     pub(crate) async fn start(
         node: &NodeHandle,
         arguments: &AppArgs,
+        boot_record: Option<tun::BootRecord>,
         inherited: Option<InheritedApps>,
     ) -> anyhow::Result<Self> {
         let InheritedApps { listeners, interface: inherited_interface, predecessor } =
@@ -85,11 +86,18 @@ impl Apps {
             permits.collect::<Result<_, _>>().context("cannot bind the listeners")?;
         if let Some(name) = &arguments.tun {
             let legacy_name = arguments.legacy_interface.as_deref();
-            let (handle, task) =
-                tun::start_interface(node.clone(), name, legacy_name, inherited_interface).await?;
+            let (handle, task) = tun::start_interface(
+                node.clone(),
+                name,
+                legacy_name,
+                boot_record,
+                inherited_interface,
+            )
+            .await?;
             tasks.spawn(task);
             interface = Some(handle);
         } else {
+            boot_record.inspect(|record| record.set_name(None));
             let sockets = sockets.insert(Sockets::open_after(node, predecessor).await);
             start_proxies(sockets, arguments, &listeners, &mut tasks)?;
             for expose in &arguments.expose {

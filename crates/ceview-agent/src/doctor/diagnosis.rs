@@ -158,6 +158,12 @@ fn check_addresses(measurements: &Measurements) -> Outcome {
     let Some(collisions) = &measurements.collisions else {
         return Outcome::skipped("the node has no kernel interface");
     };
+    if let Some(error) = &collisions.setup_error {
+        return Outcome::failed(
+            format!("the kernel interface passes nothing: {error}"),
+            "give the kernel what the error names, or run the agent without --tun",
+        );
+    }
     match (&collisions.error, &collisions.captured[..], collisions.shared_addresses.first()) {
         (Some(error), ..) => {
             Outcome::failed(error.as_str(), "`ip address` and `ip route` show the other network")
@@ -392,6 +398,9 @@ fn check_firewall(measurements: &Measurements) -> Outcome {
     const INPUT_REMEDY: &str =
         "accept that interface in the input chain, unless the chain lists the allowed flows";
     match measurements.firewall {
+        _ if measurements.collisions.as_ref().is_some_and(|it| it.setup_error.is_some()) => {
+            Outcome::skipped("the kernel interface is not configured")
+        }
         None => Outcome::skipped("no kernel interface forwards the mesh's range"),
         Some(FirewallResult::Passed) => Outcome::ok("a flow passes through the kernel interface"),
         // A list of allowed destinations has the same result, and passes their traffic.

@@ -5,7 +5,7 @@ use futures::future::try_join_all;
 use tokio::runtime::Handle;
 
 use super::AgentOptions;
-use crate::apps::tun::former_interface;
+use crate::apps::tun::{BootRecord, former_interface};
 use crate::apps::{self, AppArgs, Apps, InheritedApps};
 use crate::enrollment::{TokenFile, load_cluster_versions, select_stored_nodes};
 use crate::gateway::{Gateway, GatewayResources, InheritedGateway};
@@ -63,7 +63,7 @@ impl Agent {
                 versions,
             ));
         }
-        let apps = start_apps(&nodes, &options.apps, None).await?;
+        let apps = start_apps(&nodes, &options, None).await?;
         match nodes.as_slice() {
             [node] if options.apps.tun.is_some() => {
                 drop(tokio::spawn(notify_when_bindable(node.clone())))
@@ -95,7 +95,7 @@ impl Agent {
         );
         let gateway = open_gateway(&options, gateway)?;
         let nodes = start_nodes(&mut options, &host).await?;
-        let apps = start_apps(&nodes, &options.apps, apps).await?;
+        let apps = start_apps(&nodes, &options, apps).await?;
 
         predecessor.commit().await?;
         *waiter = Some(link);
@@ -139,11 +139,13 @@ async fn start_nodes(options: &mut AgentOptions, host: &Host) -> anyhow::Result<
 
 async fn start_apps(
     nodes: &[NodeHandle],
-    arguments: &AppArgs,
+    options: &AgentOptions,
     inherited: Option<InheritedApps>,
 ) -> anyhow::Result<Option<Apps>> {
     let [node] = nodes else { return Ok(None) };
-    let apps = Apps::start(node, arguments, inherited).await?;
+    let apps =
+        Apps::start(node, &options.apps, Some(BootRecord::new(&options.data_directory)), inherited)
+            .await?;
     node.set_listeners_bound().await;
     Ok(Some(apps))
 }

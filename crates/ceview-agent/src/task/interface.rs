@@ -3,13 +3,15 @@
 //! While the kernel is behind a change that matters to it, the node withholds its acknowledgements
 //! and the addresses that have no route yet. Its packets keep flowing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::task::Poll;
 
 use ceview_model::control::PeerTarget;
-use ceview_model::{Dependency, FlowSummary, InterfaceReport, NodeView, ViewChange};
+use ceview_model::{
+    Dependency, FlowSummary, InterfaceReport, NodeId, NodeRecord, NodeView, ViewChange,
+};
 use ceview_node::{ClientEvent, Node, Now, Refusal};
 use ceview_tunnel::OldFlowScan;
 use ipnet::Ipv4Net;
@@ -38,6 +40,8 @@ pub(crate) struct InterfaceState {
     /// they stay routed until a controller has sent the ranges.
     inherited_ranges: BTreeSet<Ipv4Net>,
     old_flows: Vec<FlowSummary>,
+    /// The last records of the removed peers of `old_flows`.
+    removed_peers: BTreeMap<NodeId, NodeRecord>,
     /// The next `old_flows`, which a periodic refresh collects in several turns.
     scan: Option<OldFlowScan>,
     /// Packets on these addresses are dropped until the kernel has aborted their sockets.
@@ -56,6 +60,7 @@ impl InterfaceState {
     /// The node follows the state of an adoption in `view` before the kernel does.
     pub fn get_collisions(&self, view: Option<&NodeView>) -> Collisions {
         let mut collisions = self.kernel.collisions.clone();
+        collisions.setup_error = self.error.clone().filter(|_| self.kernel.sequence == 0);
         if let Some((link, view)) = collisions.legacy_link.as_mut().zip(view) {
             link.state = view.local.legacy;
         }
@@ -91,6 +96,7 @@ impl InterfaceState {
 
     /// A node that was cut off can learn from a new peer's record that an address has moved.
     fn end_ambiguous_flows(&mut self, node: &mut Node, now: Now) {
+        self.forget_replaced_peers(node);
         let flows = node.remove_ambiguous_flows(&mut self.old_flows, now.instant);
         if !flows.is_empty() {
             tracing::warn!(?flows, "aborting flows whose address has a new owner");
@@ -99,12 +105,30 @@ impl InterfaceState {
         }
     }
 
+    /// A replacement has the name and the addresses of its node, so it is no new owner of them. The
+    /// sockets that use one stay open, and their next packets start a flow with the replacement.
+    fn forget_replaced_peers(&mut self, node: &Node) {
+        self.removed_peers.retain(|&id, _| self.old_flows.iter().any(|flow| flow.peer == id));
+        let Some((plane, view)) = node.data_plane().zip(node.client().view()) else { return };
+        let is_replaced = |flow: &FlowSummary| {
+            let owner = plane.find_peer(flow.remote).and_then(|id| view.get_record(id));
+            self.removed_peers.get(&flow.peer).zip(owner).is_some_and(|(removed, owner)| {
+                removed.identity.name == owner.identity.name
+                    && view.local.addresses.contains(flow.local)
+            })
+        };
+        self.old_flows.retain(|flow| !is_replaced(flow));
+    }
+
     fn handle_view_change(&mut self, node: &mut Node, change: &ViewChange, now: Now) {
         let Some(view) = node.client().view() else { return };
         let previous_local = change.previous_records.get(&view.local.id).and_then(Option::as_ref);
         let mut is_kernel_behind = previous_local.is_some_and(|it| it.legacy != view.local.legacy);
         let mut has_step = false;
         for (&id, previous) in &change.previous_records {
+            if let Some(removed) = previous.as_ref().filter(|_| view.get_record(id).is_none()) {
+                self.removed_peers.insert(id, removed.clone());
+            }
             let previous = previous.as_ref().map(|record| record.addresses);
             let current = view.get_record(id).map(|record| record.addresses);
             let Some(addresses) = current.filter(|&it| previous != Some(it)) else { continue };

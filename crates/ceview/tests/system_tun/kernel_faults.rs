@@ -117,6 +117,43 @@ fn a_udp_listener_holds_a_renumber_on_a_kernel_without_udp_diag() {
     crate::support::wait_until(list_uses, |uses| uses.contains("5140"));
 }
 
+#[test]
+#[ignore = "needs root, iproute2 and cc"]
+fn a_node_carries_traffic_and_finds_listeners_on_a_kernel_without_inet_diag() {
+    let (testbed, mut client, _server) = start_pair();
+    let source = MISSING_UDP_DIAG_SOURCE.replace("request->sdiag_protocol == 17", "1");
+    restart_with_library(&testbed, &mut client, &source);
+    wait_for_echo(&client.namespace, "10.10.0.2:7");
+    let _listener = client.namespace.run(|| std::net::TcpListener::bind("10.10.0.1:5140")).unwrap();
+    let id = testbed.run_json("renumber 100.64.0.0/10 --wait running")["id"].take();
+    let list_uses = || testbed.run_json(&format!("change old-addresses {id}")).to_string();
+    crate::support::wait_until(list_uses, |uses| uses.contains("5140"));
+}
+
+const FAILING_ADDRESS_SOURCE: &str = r#"
+#include <errno.h>
+#include <linux/rtnetlink.h>
+#include <sys/socket.h>
+ssize_t send(int descriptor, const void *bytes, size_t length, int flags) {
+    const struct nlmsghdr *header = bytes;
+    if (length >= sizeof *header && header->nlmsg_len == length && header->nlmsg_type == RTM_NEWADDR)
+        return errno = EOPNOTSUPP, -1;
+    return sendto(descriptor, bytes, length, flags, 0, 0);
+}"#;
+
+#[test]
+#[ignore = "needs root, iproute2 and cc"]
+fn doctor_fails_for_an_interface_that_was_never_configured() {
+    let (testbed, mut client, _server) = start_pair();
+    client.agent.kill();
+    client.run_script(concat!(env!("CARGO_BIN_EXE_ceview"), " remove-tun"));
+    restart_with_library(&testbed, &mut client, FAILING_ADDRESS_SOURCE);
+    client.agent.wait_for_status(|status| status["error"].is_string());
+    let (status, text) = crate::exclusions::run_doctor(&testbed, &client);
+    assert!(status == Some(1) && text.contains("the kernel interface passes nothing"), "{text}");
+    assert!(!text.contains("firewall drops"), "{text}");
+}
+
 const FAILING_BIND_SOURCE: &str = r#"
 #include <errno.h>
 #include <sys/socket.h>

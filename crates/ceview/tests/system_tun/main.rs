@@ -3,6 +3,7 @@
 mod adoption;
 #[path = "../app_support/mod.rs"]
 mod app_support;
+mod boot;
 mod carriers;
 mod clients;
 mod containers;

@@ -130,3 +130,34 @@ fn a_reboot_with_a_full_disk_opens_no_range_that_a_program_has_used() {
         }
     }
 }
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_connected_udp_socket_reaches_the_replacement_of_its_peer_during_a_renumber() {
+    use std::net::UdpSocket;
+    let (mut testbed, client, mut server) = crate::start_pair();
+    let bind_service = |namespace: &crate::Namespace| {
+        let service = namespace.run(|| UdpSocket::bind("0.0.0.0:514")).unwrap();
+        service.set_read_timeout(Some(std::time::Duration::from_millis(100))).unwrap();
+        service
+    };
+    let sender = client.namespace.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+    sender.connect("10.10.0.2:514").unwrap();
+    let wait_for_delivery = |service: &UdpSocket| {
+        let send_probe = || sender.send(b"probe").and_then(|_| service.recv(&mut [0; 16]));
+        crate::wait_until(send_probe, Result::is_ok).unwrap();
+    };
+    let service = bind_service(&server.namespace);
+    wait_for_delivery(&service);
+    testbed.run_json("renumber 100.64.0.0/10 --manual-retire --wait enforced");
+    wait_for_delivery(&service);
+
+    let token = testbed.run_json("token create --replace server")["token"].take();
+    server.agent.kill();
+    std::fs::remove_dir_all(&server.agent.data_directory).unwrap();
+    let namespace = testbed.add_machine();
+    let options = ["--listen", "0.0.0.0:0", "--token", token.as_str().unwrap(), "--tun"];
+    let replacement = namespace.run(|| testbed.cluster.spawn_agent("server", &options));
+    replacement.wait_until_forwarding();
+    wait_for_delivery(&bind_service(&namespace));
+}

@@ -27,9 +27,9 @@ const BOOT_SCRIPT: &str = r#"
     mount -t cgroup2 none /sys/fs/cgroup
     mount --bind -o ro /proc/sys /proc/sys
     mkdir /run/units
-    for name in sysinit basic; do printf '[Unit]\nDefaultDependencies=no\n' > /run/units/$name.target; done
+    for name in sysinit basic network-pre; do printf '[Unit]\nDefaultDependencies=no\n' > /run/units/$name.target; done
     dpkg --install /mnt/*.deb
-    ln -s /lib/systemd/system/ceview-agent.service /run/units
+    ln -s /lib/systemd/system/ceview-*.service /run/units
     mkdir /run/units/ceview-agent.service.d
     printf '[Service]\nStandardOutput=append:/mnt/agent.log\n' > /run/units/ceview-agent.service.d/log.conf
     export container=other SYSTEMD_UNIT_PATH=/run/units
@@ -162,4 +162,16 @@ fn package_upgrade_reloads_the_unit_and_keeps_its_connections() {
     assert_eq!(systemd.get_property("Result"), "success");
     assert!(!systemd.try_script("pgrep ceview").status.success());
     assert!(testbed.cluster.get_node("client")["lease_expires_unix_ms"].is_null());
+
+    // The kernel as after a reboot, and an agent that does not start.
+    systemd.run_script(
+        "ceview remove-tun; systemctl stop ceview-close-ranges
+         echo CEVIEW_AGENT_OPTIONS=--unknown > /etc/ceview/agent.env
+         systemctl start ceview-agent || systemctl stop ceview-agent",
+    );
+    let order = systemd.run_script("systemctl show --property Before ceview-close-ranges");
+    assert!(order.contains("network-pre.target"), "{order}");
+    let result =
+        machine.run(|| std::net::UdpSocket::bind("0.0.0.0:0")?.connect((server.get_address(), 7)));
+    assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::HostUnreachable);
 }

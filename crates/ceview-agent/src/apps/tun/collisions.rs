@@ -21,6 +21,8 @@ pub struct Collisions {
     pub captured: Vec<Dependency>,
     /// Describes a collision that makes a peer, an uplink or another tunnel unusable.
     pub error: Option<SmolStr>,
+    /// Why no update of the kernel has succeeded yet, so that the interface passes nothing.
+    pub setup_error: Option<SmolStr>,
     /// The interface of an old mesh, which has the node's address on purpose.
     pub legacy_link: Option<super::LegacyLinkStatus>,
 }

@@ -10,6 +10,7 @@ use ceview_tunnel::HostConnections;
 use ipnet::Ipv4Net;
 use tokio_util::sync::CancellationToken;
 
+use super::boot::BootRecord;
 use super::bypass::get_dns_port;
 use super::collisions::{Collisions, describe_collision};
 use super::conntrack::{
@@ -26,13 +27,13 @@ use super::plan::{AddressSpace, Configuration};
 use super::resolvers::list_resolvers;
 use super::routing::{Routing, RoutingState, get_table};
 use super::rules::set_rules;
-use super::sockets::{abort_connections, list_bindings, list_open_connections};
+use super::sockets::{Connection, abort_connections, list_bindings, list_open_connections};
 use super::sysctl::is_forwarding_from;
 use super::update::{KernelSnapshot, NodeSnapshot};
 use super::version_5::list_local_exceptions;
 use crate::log_limit::log_limited;
 
-/// Another interface has the node's address, and would lose its network to the mesh's routes.
+/// Another interface uses an address of the mesh, and would lose its network to the mesh's routes.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct AddressInUse(smol_str::SmolStr);
@@ -60,6 +61,8 @@ pub struct Interface {
     legacy_link: Option<Arc<LegacyLink>>,
     /// That of the last snapshot.
     legacy_state: Option<LegacyState>,
+    /// Absent in a program that embeds the node.
+    boot_record: Option<BootRecord>,
 }
 
 /// What the machine has when an update starts.
@@ -77,6 +80,7 @@ impl Interface {
         wireguard_port: u16,
         is_probed: CancellationToken,
         legacy_link: Option<Arc<LegacyLink>>,
+        boot_record: Option<BootRecord>,
     ) -> Self {
         Self {
             name: name.into(),
@@ -95,6 +99,7 @@ impl Interface {
             is_released: false,
             legacy_link,
             legacy_state: None,
+            boot_record,
         }
     }
 
@@ -102,7 +107,7 @@ impl Interface {
     pub fn read_earlier_run(&mut self) -> anyhow::Result<BTreeSet<Ipv4Net>> {
         self.inherited_addresses = list_masqueraded_connections()
             .chain(list_published_connections())
-            // The first update reports a failure of sock_diag.
+            // The first update reports a failure to list sockets.
             .chain(list_open_connections().unwrap_or_default())
             .map(|it| *it.local.ip())
             .collect();
@@ -147,6 +152,12 @@ impl Interface {
             legacy_link,
             ..Collisions::find_all(&node, &expected, dependencies, &links.uplink_addresses)
         };
+        self.check_first_start(&machine, &expected, &collisions)?;
+        if let Some(record) = &self.boot_record {
+            // Until a node filters an old mesh, a reboot returns its programs to that mesh.
+            let uses_old_mesh = self.legacy_link.is_some() && self.is_observing();
+            record.set_name((!uses_old_mesh).then_some(&self.name));
+        }
         let addresses = &installed.addresses | &expected.addresses;
         // At the first start on an old mesh, programs already send to the range, and the firewall would
         // fail their calls until the routes exist. The address is exposed no more than before the start.
@@ -163,11 +174,11 @@ impl Interface {
         abort_lost_connections(installed, &expected);
         let deleted = installed.addresses.difference(&expected.addresses).copied();
         self.deleted_addresses.extend(deleted.filter(|&it| !is_underlay_address(dependencies, it)));
-        let bindings = list_bindings().context("cannot list sockets with sock_diag")?;
+        let bindings = list_bindings().context("cannot list sockets")?;
         let mut inherited_connections = (!self.has_listed_connections)
             .then(|| list_host_connections(&expected.addresses))
             .transpose()
-            .context("cannot list the connections with sock_diag")?;
+            .context("cannot list the connections")?;
         if self.legacy_link.is_some() && installed.addresses.is_empty() {
             // These connections are older than any agent on this machine, so nothing has a record.
             let listeners = BTreeSet::from_iter(
@@ -226,6 +237,49 @@ impl Interface {
         Ok(Some(LegacyLinkStatus { name: name.clone(), state, has_address }))
     }
 
+    /// Fails if the first routes on this machine would end a session from another network, such as that
+    /// of the administrator who has started the agent and could then not repair it.
+    fn check_first_start(
+        &self,
+        Machine { installed, dependencies, .. }: &Machine,
+        expected: &Configuration,
+        collisions: &Collisions,
+    ) -> anyhow::Result<()> {
+        let has_run = |record: &BootRecord| !matches!(record.read_name(), Ok(None));
+        if self.has_applied_snapshot
+            || !installed.fallbacks.is_empty()
+            || self.boot_record.as_ref().is_some_and(has_run)
+        {
+            return Ok(());
+        }
+        let bindings = list_bindings().context("cannot list sockets")?;
+        let is_served = |port| {
+            port != self.wireguard_port
+                && bindings.iter().any(|it| it.listener == Listener { protocol: TCP, port })
+        };
+        let mut connections = list_open_connections().context("cannot list sockets")?.into_iter();
+        let Some(Connection { local, remote }) = connections.find(|it| {
+            is_served(it.local.port())
+                && is_underlay_address(dependencies, *it.local.ip())
+                && !is_underlay_address(dependencies, *it.remote.ip())
+                && expected.is_routed(*it.remote.ip())
+        }) else {
+            return Ok(());
+        };
+        let mut captured = collisions.captured.iter().map(|it| it.network);
+        let network = captured.find(|it| it.contains(remote.ip())).unwrap_or((*remote.ip()).into());
+        let message = format!(
+            "--tun would end the connection from {remote} to {local}, because network={network} is in \
+             the mesh's range; run `ceview range exclude {network}`, or close that connection to give \
+             the network up"
+        );
+        Err(AddressInUse(message.into()).into())
+    }
+
+    fn is_observing(&self) -> bool {
+        matches!(self.legacy_state, Some(LegacyState::Absent | LegacyState::Observing))
+    }
+
     /// Returns the name of the interface of an old mesh, until that is retired.
     fn get_transit_name(&self) -> Option<&str> {
         let link = self.legacy_link.as_ref();
@@ -270,7 +324,7 @@ impl Interface {
         }
         self.local_flows
             .update_flows(&node.local, installed, &expected.addresses, dependencies)
-            .context("cannot list sockets with sock_diag")?;
+            .context("cannot list sockets")?;
         let held = self.local_flows.flows.iter().map(|flow| flow.local);
         expected.addresses.extend(held.filter(|&address| !is_peer(address)));
         Ok(expected)
@@ -333,10 +387,7 @@ impl Interface {
             addresses,
             collisions,
             transit_name: self.get_transit_name(),
-            is_observing: matches!(
-                self.legacy_state,
-                Some(LegacyState::Absent | LegacyState::Observing)
-            ),
+            is_observing: self.is_observing(),
         };
         let ruleset = firewall.build_ruleset(plan.list_boundaries());
         self.table.install_ruleset(ruleset).context("cannot install the nftables rules")?;

@@ -3,6 +3,7 @@
 //! The interface outlives the agent, with its addresses, routes and firewall rules. Services can
 //! therefore bind its address at any time, and overlay packets never take another route (R27).
 
+mod boot;
 pub(crate) mod bypass;
 mod collisions;
 mod conntrack;
@@ -24,9 +25,9 @@ mod probes;
 mod resolvers;
 mod routing;
 mod rules;
+mod socket_table;
 mod sockets;
 mod sysctl;
-mod udp_table;
 mod update;
 mod version_5;
 
@@ -39,6 +40,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tun_rs::DeviceBuilder;
 
+pub(crate) use self::boot::BootRecord;
+pub use self::boot::close_ranges;
 pub(crate) use self::collisions::Collisions;
 use self::device::Device;
 pub(crate) use self::handover::{InheritedInterface, InterfaceHandle, InterfaceSnapshot};
@@ -59,6 +62,7 @@ pub(super) async fn start_interface(
     node: NodeHandle,
     name: &str,
     legacy_name: Option<&str>,
+    boot_record: Option<BootRecord>,
     inherited: Option<InheritedInterface>,
 ) -> anyhow::Result<(InterfaceHandle, impl Future<Output = ()> + use<>)> {
     let is_inherited = inherited.is_some();
@@ -77,8 +81,14 @@ pub(super) async fn start_interface(
         (Arc::new(device), legacy_link.map(Arc::new), CancellationToken::new());
     let routing = routing::Routing::new(name, device.index);
     let port = node.listen_address().port();
-    let mut interface =
-        Interface::new(name, device.index, port, is_probed.clone(), legacy_link.clone());
+    let mut interface = Interface::new(
+        name,
+        device.index,
+        port,
+        is_probed.clone(),
+        legacy_link.clone(),
+        boot_record,
+    );
     let inherited_ranges = match is_inherited {
         true => interface.continue_predecessor(!addresses.is_empty()),
         false => interface.read_earlier_run(),

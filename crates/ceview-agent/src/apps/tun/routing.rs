@@ -212,7 +212,10 @@ impl Routing {
         missing_routes.retain(|&(network, target)| installed.routes.get(network) != Some(target));
         // An exception has to exist before the route that it is an exception to.
         missing_routes.sort_by_key(|(network, _)| std::cmp::Reverse(network.prefix_len()));
-        if !missing_routes.is_empty() || !expected.addresses.is_subset(&installed.addresses) {
+        let has_additions =
+            !missing_routes.is_empty() || !expected.addresses.is_subset(&installed.addresses);
+        // A configuration without addresses needs no interface.
+        if has_additions && !expected.addresses.is_empty() {
             self.set_link_up()?;
             expected.addresses.iter().try_for_each(|&address| self.add_address(address))?;
         }

@@ -1,4 +1,4 @@
-//! Lists and aborts the sockets of the machine's programs, through `sock_diag`.
+//! Lists and aborts the sockets of the machine's programs, through `sock_diag`. Listing also works without it.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -100,10 +100,9 @@ fn list_sockets(protocol: u8, states: StateFlags) -> io::Result<Vec<(InetRequest
         let request =
             InetRequest { family, protocol, extensions, states: states.clone(), socket_id };
         let messages = dump_objects(NETLINK_SOCK_DIAG, Message::InetRequest(request.clone()));
-        if protocol == UDP
-            && messages.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
-        {
-            let ids = super::udp_table::read_udp_table(family, &states)?.into_iter();
+        if messages.is_err() {
+            let ids =
+                super::socket_table::read_socket_table(protocol, family, &states)?.into_iter();
             sockets
                 .extend(ids.map(|socket_id| (InetRequest { socket_id, ..request.clone() }, false)));
             continue;

@@ -1,18 +1,21 @@
-//! Lists the UDP sockets from `/proc`, for a kernel without `CONFIG_INET_UDP_DIAG`.
+//! Lists sockets from `/proc`, for a kernel without `CONFIG_INET_DIAG` or `CONFIG_INET_UDP_DIAG`.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use ceview_model::TCP;
 use netlink_packet_sock_diag::constants::AF_INET;
 use netlink_packet_sock_diag::inet::{SocketId, StateFlags};
 
-/// Lists the sockets of `family` that have one of `states`.
-pub fn read_udp_table(family: u8, states: &StateFlags) -> io::Result<Vec<SocketId>> {
-    let text = match std::fs::read_to_string(if family == AF_INET {
-        "/proc/net/udp"
-    } else {
-        "/proc/net/udp6"
-    }) {
+/// Lists the sockets of `protocol` and `family` that have one of `states`.
+pub fn read_socket_table(
+    protocol: u8,
+    family: u8,
+    states: &StateFlags,
+) -> io::Result<Vec<SocketId>> {
+    let name = if protocol == TCP { "tcp" } else { "udp" };
+    let suffix = if family == AF_INET { "" } else { "6" };
+    let text = match std::fs::read_to_string(format!("/proc/net/{name}{suffix}")) {
         Err(error) if family != AF_INET && error.kind() == io::ErrorKind::NotFound => String::new(),
         result => result?,
     };
@@ -62,7 +65,8 @@ mod tests {
             let socket = UdpSocket::bind(address).unwrap();
             let local = socket.local_addr().unwrap();
             let find_remote = |states| {
-                let ids = read_udp_table(family, &states).unwrap().into_iter();
+                let ids =
+                    read_socket_table(ceview_model::UDP, family, &states).unwrap().into_iter();
                 let mut ids = ids.filter(|id| local == (id.source_address, id.source_port).into());
                 ids.next().map(|id| (id.destination_address, id.destination_port))
             };

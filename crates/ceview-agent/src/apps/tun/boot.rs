@@ -1,0 +1,86 @@
+//! Closes the mesh's ranges between a boot and the agent's start, when the kernel has no routes yet (R27).
+//!
+//! The ranges come from the node's store, which has each one before a program can use it. A file in
+//! the data directory records that `--tun` has routed them, and under which interface name.
+
+use std::io::ErrorKind;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use ceview_model::Addresses;
+use ceview_node::StoredNode;
+
+use super::plan::{AddressSpace, Configuration, Target};
+use super::routing::{Routing, get_table};
+use super::rules::set_rules;
+use crate::data_file::write_data_file;
+use crate::log_limit::log_limited;
+
+const FILE_NAME: &str = "tun-interface";
+
+/// The file that makes [`close_ranges`] act on a data directory.
+pub(crate) struct BootRecord {
+    path: PathBuf,
+}
+
+impl BootRecord {
+    pub fn new(data_directory: &Path) -> Self {
+        Self { path: data_directory.join(FILE_NAME) }
+    }
+
+    pub fn read_name(&self) -> std::io::Result<Option<String>> {
+        match std::fs::read_to_string(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Deletes the record if `interface_name` is `None`. A node also runs on a disk that takes no writes.
+    pub fn set_name(&self, interface_name: Option<&str>) {
+        let result = match interface_name {
+            _ if self.read_name().is_ok_and(|it| it.as_deref() == interface_name) => Ok(()),
+            Some(name) => write_data_file(&self.path, name.as_bytes()),
+            None => std::fs::remove_file(&self.path),
+        };
+        if let Err(error) = result {
+            log_limited!(warn, path = ?self.path, %error, "cannot record whether a boot closes the mesh's ranges");
+        }
+    }
+}
+
+/// Makes the ranges of the node in `data_directory` unreachable, if its last run had `--tun`. It leaves
+/// the routes of an agent alone, and an agent that starts later takes these over.
+pub fn close_ranges(data_directory: &Path) -> anyhow::Result<()> {
+    let record = BootRecord::new(data_directory);
+    let name = record.read_name().with_context(|| format!("cannot read {:?}", record.path))?;
+    let Some(name) = name else { return Ok(()) };
+    let routing = Routing::new(&name, 0);
+    let installed = routing.read_state().context("cannot read routes")?.installed;
+    if !installed.fallbacks.is_empty() {
+        return Ok(());
+    }
+    let nodes = crate::store::read_nodes(data_directory)
+        .with_context(|| format!("cannot read the node in {data_directory:?}"))?;
+    let mut expected = Configuration::default();
+    for Configuration { routes, fallbacks, .. } in nodes.into_iter().map(plan_stored_node) {
+        expected
+            .routes
+            .extend(routes.into_iter().filter(|&(_, target)| target == Target::Underlay));
+        expected.fallbacks.extend(fallbacks);
+    }
+    routing
+        .apply_difference(&installed, &expected)
+        .and_then(|()| set_rules(get_table(&name), &[], None))
+        .context("cannot close the mesh's ranges, which needs CAP_NET_ADMIN")
+}
+
+fn plan_stored_node(mut node: StoredNode) -> Configuration {
+    // A part of the log still names most peers, and the ranges are in the header.
+    let _ = node.replay_log();
+    let peers = node.checkpoint.iter().flat_map(|it| it.view.peers.values());
+    let exclusions = &node.header.exclusions.unwrap_or_default().prefixes;
+    let space = AddressSpace { ranges: &node.header.ranges, unstored_ranges: &[], exclusions };
+    let peer_addresses = peers.flat_map(|peer| peer.record.addresses.iter());
+    Configuration::plan(Addresses::Single(Ipv4Addr::UNSPECIFIED), space, peer_addresses, &[])
+}

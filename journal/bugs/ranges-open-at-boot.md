@@ -1,0 +1,31 @@
+# `--tun` closed no range between a boot and the agent's start
+
+**Found by** a model's review of the documents, where it was an assumption.
+
+**Symptom.** After a reboot, a program that started before the agent sent packets for mesh addresses to the default gateway, in clear text.
+
+**Cause.** The routes live only in the kernel, and the agent starts after the network.
+
+**Fix.** `ceview close-ranges` installs the agent's own fallback routes, exclusions and routing rules from a copy of the store, which has each range before a
+program can use it. Both packages have a unit that runs it before `network-pre.target`. The agent's unit wants that unit, so it needs no enabling.
+
+The file `tun-interface` says that `--tun` has routed the ranges. Reading the agent's options instead would have closed them on a machine whose first start
+was refused, or that only observes an old mesh. Starting the whole agent before the network would have stopped it after the network, without releasing its lease.
+
+**Cost.** One more file, and one short process before the network starts. A machine whose agent cannot start has no route to the ranges, as after a stop.
+
+**What remains.** Nothing is closed in an initramfs, without the package's unit, or if the disk refused the file. The boot installs no nftables rules. No test
+boots a machine: one runs the units under a real systemd after `remove-tun`.
+
+**Tests.** `only_exclusions_are_reachable_before_the_agent_starts`, `a_node_that_has_left_tun_closes_no_range`, and the end of
+`package_upgrade_reloads_the_unit_and_keeps_its_connections`.
+
+## The first start cut off the administrator
+
+**Found by** a model tester. The first start with `--tun` ended an SSH session from a LAN in the range, and the routes outlasted the agent.
+
+**Fix.** A start without routes and without `tun-interface` is refused while a host that would be routed into the tunnel has a TCP connection to a local
+service. Refusing every collision would stop trucks from enrolling on a carrier's subnet. So a LAN without such a connection is still lost until it is
+excluded, and a supervisor's retry succeeds once the session has closed.
+
+**Test.** `the_first_start_ends_no_session_from_a_network_in_the_range`.
