@@ -215,8 +215,16 @@ impl GatewayResources {
         let config = watch::Sender::new(device_config);
         let (snapshot, devices) = inherited.map(|it| (it.supervisor, it.devices)).unzip();
         let (inherited_devices, devices) = watch::channel(devices.unwrap_or_default());
-        let context =
-            DeviceContext { host, router, clients, dns_upstreams, config, inherited_devices };
+        let epoch = watch::Sender::default();
+        let context = DeviceContext {
+            host,
+            router,
+            clients,
+            dns_upstreams,
+            config,
+            epoch,
+            inherited_devices,
+        };
         let mut supervisor =
             Supervisor::new(node, context, election, uplink, channel_key, endpoint);
         snapshot.into_iter().for_each(|it| supervisor.import_snapshot(it));

@@ -23,6 +23,8 @@ const PORT_QUEUE_LENGTH: usize = 256;
 pub struct NodeState {
     /// `None` until the node has a view.
     pub node_id: Option<NodeId>,
+    /// The recovery epoch of the view. A restore can give `node_id` to another node.
+    pub epoch: Option<u64>,
     /// Published before the first inbound packet to a new address.
     pub addresses: Option<Addresses>,
     pub forwarding: Result<(), StopReason>,
@@ -181,6 +183,22 @@ impl NodeHandle {
     /// Waits until the node has a view, and returns its addresses.
     pub async fn wait_until_enrolled(&self) -> Result<Addresses, AgentError> {
         self.wait_for_state(|state| state.addresses).await
+    }
+
+    /// Waits until the node's view belongs to the recovery epoch in `epoch`, which can change meanwhile.
+    pub(crate) async fn wait_for_epoch(
+        &self,
+        mut epoch: watch::Receiver<u64>,
+    ) -> Result<(), AgentError> {
+        loop {
+            let expected = Some(*epoch.borrow_and_update());
+            let has_epoch = |state: &NodeState| (state.epoch == expected).then_some(());
+            tokio::select! {
+                biased;
+                Ok(()) = epoch.changed() => {}
+                result = self.wait_for_state(has_epoch) => return result,
+            }
+        }
     }
 
     pub async fn wait_until_forwarding(&self) -> Result<(), AgentError> {

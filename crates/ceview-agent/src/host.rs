@@ -194,6 +194,7 @@ impl Host {
         let local = client.view().map(|view| &view.local);
         let (state_sender, state) = watch::channel(NodeState {
             node_id: local.map(|local| local.id),
+            epoch: client.view().map(|view| view.head.epoch),
             addresses: local.map(|local| local.addresses),
             forwarding: match origin {
                 NodeSource::Disk(_) => Err(StopReason::NoLease),

@@ -370,14 +370,17 @@ impl NodeTask {
         let local = client.view().map(|view| &view.local);
         let addresses = local.map(|local| local.addresses);
         let forwarding = client.check_forwarding(now.boot_ms);
-        if (addresses, forwarding) == (self.published.addresses, self.published.forwarding) {
+        let (epoch, published) = (client.view().map(|view| view.head.epoch), &self.published);
+        if (epoch, addresses, forwarding)
+            == (published.epoch, published.addresses, published.forwarding)
+        {
             return;
         }
         if forwarding != self.published.forwarding {
             self.notify_observer(NodeEvent::Forwarding(forwarding));
         }
-        self.published =
-            NodeState { node_id: local.map(|local| local.id), addresses, forwarding, exit: None };
+        let node_id = local.map(|local| local.id);
+        self.published = NodeState { node_id, epoch, addresses, forwarding, exit: None };
         self.state.send_replace(self.published.clone());
         self.answer_lookups(now);
     }

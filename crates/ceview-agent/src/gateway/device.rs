@@ -14,7 +14,7 @@ use hickory_proto::op::ResponseCode;
 use ipnet::Ipv4Net;
 use parking_lot::Mutex;
 use smol_str::SmolStr;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use super::clients::Client;
 use super::lan::TIME_TO_LIVE;
@@ -77,14 +77,22 @@ impl Device {
     }
 
     /// Sends what the node's filter has passed to the device. Returns when the node has stopped.
-    pub(super) async fn forward_inbound_packets(&self, inherited_flows: Option<InheritedFlows>) {
+    ///
+    /// The node forwards only once its view has the `assignment_epoch`. In another epoch, its ID can
+    /// belong to another device.
+    pub(super) async fn forward_inbound_packets(
+        &self,
+        assignment_epoch: watch::Receiver<u64>,
+        inherited_flows: Option<InheritedFlows>,
+    ) {
         let mut port = self.node.open_packet_port().await;
+        if self.node.wait_for_epoch(assignment_epoch).await.is_err() {
+            return;
+        }
         if matches!(self.last_hop, LastHop::Client(..)) {
             self.restore_aliases().await;
         }
-        if let Some((flows, exported_at)) = inherited_flows
-            && self.node.wait_until_enrolled().await.is_ok()
-        {
+        if let Some((flows, exported_at)) = inherited_flows {
             self.node.import_udp_flows(flows, exported_at).await;
         }
         self.node.set_listeners_bound().await;
@@ -108,7 +116,6 @@ impl Device {
 
     /// The client may still use the aliases that an earlier gateway gave its peers.
     async fn restore_aliases(&self) -> Option<()> {
-        self.node.wait_until_enrolled().await.ok()?;
         let list_addresses = |node: &Node| {
             let peers = node.client().view()?.peers.values();
             Some(Vec::from_iter(peers.flat_map(|peer| peer.record.addresses.iter())))

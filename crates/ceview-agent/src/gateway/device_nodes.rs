@@ -54,6 +54,8 @@ pub(super) struct DeviceContext {
     pub dns_upstreams: Arc<[SocketAddr]>,
     /// The settings of each node, with the gateway's current enrollment token.
     pub config: watch::Sender<NodeConfig>,
+    /// The recovery epoch of the assignment that the running nodes' links come from.
+    pub epoch: watch::Sender<u64>,
     /// The predecessor's devices that this process has not started.
     pub inherited_devices: watch::Sender<BTreeMap<NodeId, DeviceSnapshot>>,
 }
@@ -274,9 +276,10 @@ impl DeviceRunner {
         if is_control_paused && !*self.is_paused.borrow() {
             node.set_control_paused(false).await;
         }
+        let (epoch, flows) = (self.context.epoch.subscribe(), self.inherited_flows.clone());
         let mode = tokio::select! {
             mode = stop => Some(mode.unwrap_or(StopMode::Suspend)),
-            () = device.forward_inbound_packets(self.inherited_flows.clone()) => None,
+            () = device.forward_inbound_packets(epoch, flows) => None,
         };
         // A new device may already have the address of a removed one.
         if let (LastHop::Lan(neighbor), Some(router)) = (&device.last_hop, router)

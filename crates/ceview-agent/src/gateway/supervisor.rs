@@ -133,7 +133,8 @@ impl Supervisor {
             let assignment = node.get_gateway_assignment().filter(|_| node.is_forwarding());
             let is_connected = node.has_responsive_controller(Instant::now());
             let relays = Vec::from_iter(node.iter_controller_addresses());
-            (assignment.cloned(), node.client().cluster().clone(), is_connected, relays)
+            let assignment = node.get_assignment_epoch().zip(assignment.cloned());
+            (assignment, node.client().cluster().clone(), is_connected, relays)
         };
         let Some((assignment, cluster, is_connected, relays)) =
             self.node.read_node(read_state).await
@@ -154,10 +155,15 @@ impl Supervisor {
             context.config.send_modify(|config| config.token = Some(token.to_string().into()));
             self.cluster = Some(cluster);
         }
-        if assignment.as_ref().map(|it| it.revision)
-            != self.assignment.as_ref().map(|it| it.revision)
+        let known_epoch = *context.epoch.borrow();
+        if assignment.as_ref().map(|(epoch, it)| (*epoch, it.revision))
+            != self.assignment.as_ref().map(|it| (known_epoch, it.revision))
         {
-            self.set_assignment(assignment).await;
+            if let Some((epoch, assignment)) = assignment.as_ref().filter(|it| it.0 != known_epoch)
+            {
+                self.start_epoch(*epoch, assignment).await;
+            }
+            self.set_assignment(assignment.map(|it| it.1)).await;
         }
         self.follow_election().await;
         self.store_confirmed_keys();

@@ -169,7 +169,7 @@ impl Node {
                 self.proxy_offer = Some(offer.clone());
             }
             ControllerMessage::GatewayAssignment(assignment) => {
-                self.gateway.iter_mut().for_each(|it| it.assignment = Some(assignment.clone()))
+                self.set_gateway_assignment(assignment.clone())
             }
             ControllerMessage::QueryUsage(query) => {
                 if let Some(data_plane) = &mut self.data_plane {

@@ -13,7 +13,8 @@ pub(super) struct GatewayState {
     /// The open connection has carried `report`.
     #[serde(skip)]
     pub is_sent: bool,
-    pub assignment: Option<Arc<GatewayAssignment>>,
+    /// With the recovery epoch of the controller that sent it.
+    assignment: Option<(u64, Arc<GatewayAssignment>)>,
 }
 
 impl Node {
@@ -29,12 +30,29 @@ impl Node {
     }
 
     pub fn get_gateway_assignment(&self) -> Option<&Arc<GatewayAssignment>> {
-        self.gateway.as_ref()?.assignment.as_ref()
+        Some(&self.gateway.as_ref()?.assignment.as_ref()?.1)
+    }
+
+    /// Returns the recovery epoch to which the node IDs and the terms of the assignment belong.
+    pub fn get_assignment_epoch(&self) -> Option<u64> {
+        Some(self.gateway.as_ref()?.assignment.as_ref()?.0)
+    }
+
+    pub(super) fn set_gateway_assignment(&mut self, assignment: Arc<GatewayAssignment>) {
+        let view = self.client.view().filter(|_| self.client.is_established());
+        let Some((gateway, view)) = self.gateway.as_mut().zip(view) else { return };
+        let previous = gateway.assignment.replace((view.head.epoch, assignment));
+        gateway.is_sent &= previous.is_none_or(|(epoch, _)| epoch == view.head.epoch);
     }
 
     pub(super) fn poll_gateway_report(&mut self) -> Option<NodeMessage> {
         let gateway = self.gateway.as_mut().filter(|it| !it.is_sent)?;
         gateway.is_sent = self.client.is_established();
-        gateway.is_sent.then(|| NodeMessage::Gateway(Box::new(gateway.report.clone())))
+        let mut report = gateway.is_sent.then(|| Box::new(gateway.report.clone()))?;
+        // A restored cluster can have the same revision, and would not send its assignment.
+        if self.get_assignment_epoch() != self.client.view().map(|view| view.head.epoch) {
+            report.status.revision = 0;
+        }
+        Some(NodeMessage::Gateway(report))
     }
 }

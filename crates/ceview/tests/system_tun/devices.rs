@@ -76,7 +76,7 @@ impl Site {
     }
 
     /// Adds a host with echo servers on TCP and UDP port 7, and routes for both ranges of the tests.
-    fn add_device_host(&self, address: &str) -> Namespace {
+    pub fn add_device_host(&self, address: &str) -> Namespace {
         let host = self.add_host(address);
         let script = format!(
             "ip route add 10.10.0.0/16 via {ROUTER_ADDRESS}; ip route add 100.64.0.0/10 via {ROUTER_ADDRESS}"

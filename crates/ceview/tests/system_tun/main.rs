@@ -24,6 +24,7 @@ mod outages;
 mod reload;
 #[path = "../reload_support/mod.rs"]
 mod reload_support;
+mod restores;
 mod retired_ranges;
 #[path = "../support/mod.rs"]
 mod support;

@@ -61,8 +61,20 @@ impl Host {
     }
 }
 
+/// Runs `ceview controller` with the `setup` arguments, and starts the controller that it creates.
+fn start_controller(cluster: &Cluster, setup: &[&str]) -> Process {
+    let data_option = format!("--data-dir={}", cluster.get_path("controller").display());
+    cluster.run_ok(&[&["controller"], setup, &[&data_option, "--host", PUBLIC_IP]].concat());
+    let log = File::create(cluster.get_path("controller.log")).unwrap();
+    let mut command =
+        cluster.build_command(&["controller", "run", &data_option, "--node-threads=2"]);
+    let controller = Process(command.stderr(log).spawn().unwrap());
+    cluster.run_ok(&["controller", "status", "--wait"]);
+    controller
+}
+
 pub struct Testbed {
-    _controller: Process,
+    controller: Option<Process>,
     pub cluster: Cluster,
     host_count: u8,
 }
@@ -82,21 +94,24 @@ impl Testbed {
         let directory = tempfile::tempdir().unwrap();
         let config = directory.path().join("config.toml");
         let cluster = Cluster::attach(directory, &config);
-        let data_option = format!("--data-dir={}", cluster.get_path("controller").display());
-        cluster.run_ok(
-            &[
-                &["controller", "init", &data_option, "--range=10.10.0.0/16", "--host", PUBLIC_IP],
-                options,
-            ]
-            .concat(),
-        );
-        let log = File::create(cluster.get_path("controller.log")).unwrap();
-        let mut command =
-            cluster.build_command(&["controller", "run", &data_option, "--node-threads=2"]);
-        let _controller = Process(command.stderr(log).spawn().unwrap());
-        cluster.run_ok(&["controller", "status", "--wait"]);
+        let setup = [&["init", "--range=10.10.0.0/16"], options].concat();
+        let controller = Some(start_controller(&cluster, &setup));
         cluster.apply_policy(ALLOW_ALL, "complete");
-        Self { _controller, cluster, host_count: 0 }
+        Self { controller, cluster, host_count: 0 }
+    }
+
+    pub fn take_backup(&self) {
+        self.run_json(&format!("controller backup {}", self.cluster.get_path("backup").display()));
+    }
+
+    /// Replaces the controller with one that is restored from [`Self::take_backup`].
+    pub fn restore_backup(&mut self) {
+        self.controller = None;
+        std::fs::remove_dir_all(self.cluster.get_path("controller")).unwrap();
+        std::fs::remove_file(self.cluster.get_config_path()).unwrap();
+        let backup = self.cluster.get_path("backup");
+        let setup = ["restore", backup.to_str().unwrap(), "--accept-loss"];
+        self.controller = Some(start_controller(&self.cluster, &setup));
     }
 
     /// Starts a node on the subnet `203.0.N.0/24`, where N counts from 1.

@@ -78,7 +78,28 @@ impl GroupState {
     }
 }
 
+/// Lists the LAN address or the keys by which `assignment` identifies the host of each device.
+fn list_links(assignment: &GatewayAssignment) -> BTreeSet<(NodeId, DeviceLink)> {
+    let devices = assignment.groups.iter().flat_map(|group| &group.devices).copied();
+    let clients = assignment.groups.iter().flat_map(|group| &group.clients);
+    let keys = clients
+        .flat_map(|(id, configs)| configs.iter().map(|it| (*id, DeviceLink::Wireguard(it.key))));
+    devices.chain(keys).collect()
+}
+
 impl Supervisor {
+    /// Precedes the first `assignment` of a recovery epoch. A restored cluster reuses the IDs of the
+    /// devices that it has lost, so this discards each node whose ID has another host in `assignment`.
+    pub(super) async fn start_epoch(&mut self, epoch: u64, assignment: &GatewayAssignment) {
+        let previous_links = self.assignment.as_deref().map(list_links).unwrap_or_default();
+        let links = list_links(assignment);
+        let kept = BTreeSet::from_iter(previous_links.intersection(&links).map(|it| it.0));
+        let lost = &BTreeSet::from_iter(previous_links.iter().map(|it| it.0)) - &kept;
+        self.nodes.erase_nodes(|id| lost.contains(&id).then_some(StopMode::Discard)).await;
+        self.client_history.paths.values.retain(|id, _| !lost.contains(id));
+        self.nodes.context.epoch.send_replace(epoch);
+    }
+
     pub(super) async fn set_assignment(&mut self, assignment: Option<Arc<GatewayAssignment>>) {
         self.store_confirmed_keys();
         let gateway_id = self.node.get_state().node_id;
