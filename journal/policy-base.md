@@ -38,10 +38,29 @@ between: a file taken from a pipe at that time brings it back. So each version s
 `policy get | jq ... | policy apply -` needs `--if-match` to remove or alter what another operator has added since the caller's last apply.
 Additions need nothing.
 
+## The second design: a base has a source
+
+Model testers then found seven more cases, each of which asked for another exception. Their common cause was that one ID stood for three
+different claims: a caller's statement, a record of what a path once held, and the caller's last apply.
+
+| option | result |
+|---|---|
+| Refuse every undoing edit without `--if-match` | Rejected unbuilt. It breaks the documented read, edit and apply, and stops a pipeline for good after an admin's edit |
+| Bind the record to the file's inode or an extended attribute | Rejected unbuilt. Editors replace inodes as git does, and `cp` keeps them |
+| Send the source of the base, and let the contents contradict an unstated one | Chosen |
+
+One walk over the history, newest first, attributes each element that the submission adds or removes to the last change that touched it.
+The table in `docs/policy.md` decides what that means. This replaced the tracking of own edits and three separate rules for retags.
+A removed grant that comes back altered is found by comparing flows, for the changes after the base.
+
+The source travels in a header, because controllers of 0.5.0 refuse an unknown query parameter. The differences between consecutive texts
+are cached, so the walk before the base parses each version once on each controller.
+
 ## What remains
 
-A file that `policy get` wrote, and that is then overwritten with older contents, equals a deliberate edit. The operator's own last apply
-is the base of a file without a recorded one, because a fresh pipeline runner has nothing else.
+Nothing tells a deliberate removal of an older grant from stale contents that lack it, unless they equal an older version. Such an apply is
+accepted, with a warning that names the change. Stale contents under a newer unstated base that also alter the removed grant are not
+noticed. Two stateless jobs that share a token have no base to compare, so `run-pipeline` asks git which commit is the newest.
 
 ## Adapted test
 

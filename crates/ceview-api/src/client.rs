@@ -600,6 +600,7 @@ impl Client {
             path_and_query,
             body: Bytes::new(),
             idempotency_key: None,
+            base_record: None,
             hold_time,
         }
     }
@@ -625,8 +626,16 @@ impl Client {
         let hold_time = hold_time + Duration::from_millis(body.len() as u64 / UPLOAD_BYTES_PER_MS);
         let (method, body) = (Method::POST, body.into());
         let body_received_at = Arc::default();
-        let call =
-            Call { method, path_and_query, body, idempotency_key, hold_time, body_received_at };
+        let base_record = self.write_query.base_record;
+        let call = Call {
+            method,
+            path_and_query,
+            body,
+            idempotency_key,
+            base_record,
+            hold_time,
+            body_received_at,
+        };
         self.send(&call).await
     }
 

@@ -37,6 +37,9 @@ pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// Asks the controller to commit a refusal, so that a delayed earlier attempt cannot take effect.
 pub const FINAL_ATTEMPT_HEADER: &str = "ceview-final-attempt";
 
+/// Has [`WriteQuery::base_record`]. Earlier releases ignore a header, and refuse an unknown parameter.
+pub const BASE_RECORD_HEADER: &str = "ceview-base-record";
+
 /// On a 504 that answers a final attempt: the status with which this attempt was refused. The refusal
 /// is not committed, so an earlier attempt can still take effect.
 pub const ATTEMPT_REFUSAL_HEADER: &str = "ceview-attempt-refusal";

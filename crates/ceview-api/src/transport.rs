@@ -33,6 +33,7 @@ pub(crate) struct Call {
     pub body: Bytes,
     /// Set for the calls that can change something.
     pub idempotency_key: Option<u128>,
+    pub base_record: Option<crate::BaseRecord>,
     /// How much longer than usual the response may take, because of a long poll or an upload.
     pub hold_time: Duration,
     /// When an attempt last received a part of a successful response.
@@ -135,6 +136,9 @@ impl Transport {
             .header(CONTENT_TYPE, "application/json");
         if let Some(key) = call.idempotency_key {
             builder = builder.header(IDEMPOTENCY_KEY_HEADER, format!("{key:032x}"));
+        }
+        if let Some(record) = call.base_record {
+            builder = builder.header(crate::BASE_RECORD_HEADER, record.as_str());
         }
         let membership = self.membership.lock().clone();
         if let Some(membership) = &membership {

@@ -65,16 +65,40 @@ impl Elements {
         self.0.iter().any(|element| crate::may_have_literals(element))
     }
 
-    /// Returns whether these elements include all that an edit from `before` to `after` adds, and
-    /// none that it removes.
-    pub fn contains_edit(&self, before: &Self, after: &Self) -> bool {
-        after.0.difference(&before.0).all(|it| self.0.contains(it))
-            && !self.has_addition(after, before)
+    /// Returns whether any of these elements is not a comment.
+    pub fn has_statement(&self) -> bool {
+        self.0.iter().any(|element| !element.starts_with("//"))
     }
 
-    /// Returns whether an edit from `before` to `after` adds one of these elements.
-    pub fn has_addition(&self, before: &Self, after: &Self) -> bool {
-        self.0.iter().any(|it| after.0.contains(it) && !before.0.contains(it))
+    /// Removes and returns the elements that `other` has too.
+    pub fn take_common(&mut self, other: &Self) -> Self {
+        Self(other.0.iter().filter_map(|element| self.0.take(element)).collect())
+    }
+
+    pub fn intersects(&self, other: &Self) -> bool {
+        !self.0.is_disjoint(&other.0)
+    }
+}
+
+/// What an edit of a text adds and removes.
+#[derive(Debug)]
+pub struct ElementDelta {
+    pub added: Elements,
+    pub removed: Elements,
+}
+
+impl ElementDelta {
+    pub fn compute(before: &Elements, after: &Elements) -> Self {
+        Self { added: after.subtract(before), removed: before.subtract(after) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.added.is_empty() && self.removed.is_empty()
+    }
+
+    /// An addition only adds rules, except in an IP set with `remove`.
+    pub fn may_remove_rules(&self) -> bool {
+        self.removed.has_statement() || self.added.0.iter().any(|it| it.starts_with("ordered "))
     }
 }
 

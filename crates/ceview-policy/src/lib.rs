@@ -30,7 +30,7 @@ mod unified_diff;
 
 pub use address::{LiteralUse, list_literal_uses, may_have_literals};
 pub use diff::{FlowChange, FlowDiff, diff_flows};
-pub use elements::Elements;
+pub use elements::{ElementDelta, Elements};
 pub use error::{Location, PolicyError, PolicyErrors};
 pub use inventory::{
     Inventory, InventoryRow, read_address_map, read_inventory, write_address_map, write_inventory,

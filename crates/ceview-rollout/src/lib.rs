@@ -66,9 +66,10 @@ pub use generations::Publication;
 pub use invariant::InvariantError;
 pub use membership::{CutOffReason, Lease, Node, NodeState};
 pub use mesh::{
-    Admission, AdmissionRequest, DecodeError, FormatVersion, HostAddresses, Mesh, PartSummary,
-    PolicyCacheKey, PolicySnapshot, Relay, RelayAction, RuleTransition, Site, SiteState,
-    StageSummary, build_overlap_test, lacks_countdown, validate_tag_count,
+    Admission, AdmissionRequest, BaseSource, DecodeError, FormatVersion, HostAddresses, Mesh,
+    PartSummary, PolicyCacheKey, PolicySnapshot, Relay, RelayAction, RuleTransition, Site,
+    SiteState, StageSummary, TextBase, UnseenChanges, build_overlap_test, lacks_countdown,
+    validate_tag_count,
 };
 pub use node_set::NodeSet;
 pub use observer::{Notice, Observer};

@@ -68,7 +68,7 @@ pub use self::format::{DecodeError, FormatVersion};
 pub(crate) use self::lost_history::SkipOffset;
 pub use self::parts::{PartSummary, RuleTransition, build_overlap_test};
 pub use self::policy_cache::PolicyCacheKey;
-pub use self::policy_history::PolicySnapshot;
+pub use self::policy_history::{BaseSource, PolicySnapshot, TextBase, UnseenChanges};
 pub use self::relays::{Relay, RelayAction};
 pub use self::sites::{Site, SiteState};
 pub use self::stages::StageSummary;

@@ -48,6 +48,7 @@ async fn respond(behavior: Behavior) -> Result<Bytes, Failure> {
 
 fn build_call(is_write: bool) -> Call {
     Call {
+        base_record: None,
         method: Method::POST,
         path_and_query: String::new(),
         body: Bytes::new(),

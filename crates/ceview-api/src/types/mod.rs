@@ -116,6 +116,29 @@ pub struct ReadQuery {
     pub stale: bool,
 }
 
+/// How a client learned the base of a file, whose contents may have been replaced since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BaseRecord {
+    /// The cluster's text was written into the file.
+    Read,
+    /// The file has only been applied.
+    Applied,
+}
+
+impl BaseRecord {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Applied => "applied",
+        }
+    }
+
+    pub fn parse(text: &[u8]) -> Option<Self> {
+        [Self::Read, Self::Applied].into_iter().find(|it| it.as_str().as_bytes() == text)
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -126,10 +149,13 @@ pub struct WriteQuery {
     /// The reason, in up to 1,000 bytes. It is kept with the change and in the audit log.
     pub message: Option<String>,
     /// The `id` of the policy of which the submitted text is an edit. Unless `force` or `if_match` is
-    /// set, a text is refused if it undoes what another operator has changed since that policy.
-    /// The default is the caller's own last policy.
+    /// set, a text is refused if it undoes what has changed since that policy. The default is the last
+    /// whole text that the caller submitted.
     pub last_read: Option<u64>,
-    /// Undo the changes that other operators have made to the policy since `last_read`.
+    /// Set if `last_read`, or the `base_id` of an edit, is only what a file held at some time.
+    #[serde(skip)]
+    pub base_record: Option<BaseRecord>,
+    /// Undo the changes to the policy since `last_read`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
     /// Refuse a rule change that ends more connections than this: the `open_count` plus the

@@ -132,8 +132,18 @@ impl Caller {
             None => "is not an admin token".into(),
         };
         let message = format!("token {} of {} {problem}", self.token_hash.to_id(), self.name);
-        Err(ApiError::new(ProblemCode::Forbidden, message)
-            .with_help("use an admin token; any token can read and make dry runs"))
+        let is_for_part = matches!(required, Some([WriteScope::PolicyPart(_)]));
+        let parts = scopes.iter().filter(|_| is_for_part).filter_map(|scope| match scope {
+            WriteScope::PolicyPart(part) => Some(format!("--part {part}")),
+            _ => None,
+        });
+        let help = match Vec::from_iter(parts).join(" or ") {
+            options if options.is_empty() => {
+                "use an admin token; any token can read and make dry runs".into()
+            }
+            options => format!("this token can change the policy only with {options}"),
+        };
+        Err(ApiError::new(ProblemCode::Forbidden, message).with_help(help))
     }
 }
 

@@ -54,6 +54,7 @@ mod survey;
 mod tokens;
 mod trace;
 mod transitions;
+mod unseen_changes;
 mod upgrade;
 #[cfg(test)]
 mod verdict_tests;

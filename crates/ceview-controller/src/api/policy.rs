@@ -7,7 +7,7 @@ use ceview_api::{
     RuleChangeOptions, TagRequest, WriteQuery,
 };
 use ceview_model::{ChangeId, Identity, Selector, Subject};
-use ceview_policy::{Policy, TestedNodes, diff_texts};
+use ceview_policy::{Policy, TestedNodes};
 use ceview_rollout::{self as rollout, Action, Mesh, Refusal, TextEdit, format_examples};
 use utoipa_axum::routes;
 
@@ -16,10 +16,7 @@ use super::convert::{merge_identity, qualify_tag};
 use super::exports::check_export_digests;
 use super::extract::Path;
 use super::submission::{BulkSubmission, Proposal, Submission, Writer};
-
-const MAX_LISTED_COUNT: usize = 5;
-const MAX_DIFF_LINE_COUNT: usize = 60;
-const MAX_DIFF_LINE_BYTES: usize = 300;
+use super::unseen_changes::check_unseen_changes;
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -171,12 +168,11 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
         warnings.push("literals were translated to the addresses of the open renumber; `ceview policy get` prints the saved text".into());
     }
     let is_change = policy.text != mesh.get_saved_policy().1.text || !request.retags.is_empty();
-    if is_change && !writer.is_merging && !writer.query.force && options.if_match.is_none() {
-        match describe_unseen_changes(mesh, writer, &policy.text, &request.retags) {
-            Some(refusal) if writer.query.dry_run => warnings.push(refusal.message),
-            Some(refusal) => return Err(refusal),
-            None => {}
+    if is_change && !writer.query.force && options.if_match.is_none() {
+        if !writer.is_merging {
+            mesh.check_undeclared_part(&policy, writer.query.part.is_some())?;
         }
+        warnings.extend(check_unseen_changes(mesh, writer, &policy, inventory, &request.retags)?);
     }
     let addresses = inventory.iter().filter_map(|row| Some((row.name.as_str(), row.address?)));
     for (result, is_forced) in [
@@ -193,35 +189,6 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
     }
     request.policy = Some(policy);
     Ok(Proposal { action: Action::ApplyPolicy(request), warnings })
-}
-
-fn describe_unseen_changes(
-    mesh: &Mesh,
-    writer: &Writer,
-    text: &str,
-    retags: &[Identity],
-) -> Option<Refusal> {
-    let last_read_id = writer.query.last_read.map(ChangeId);
-    let unseen = mesh.find_unseen_changes(&writer.name, last_read_id, text, retags)?;
-    let (newest_id, saved) = mesh.get_saved_policy();
-    let diff = unseen.previous_text.map(|it| diff_texts(&it, &saved.text)).unwrap_or_default();
-    let mut message =
-        "another operator has changed the policy, and this would undo that:".to_owned();
-    for description in unseen.descriptions.iter().take(MAX_LISTED_COUNT) {
-        message.extend(["\n  ", description]);
-    }
-    if unseen.descriptions.len() > MAX_LISTED_COUNT {
-        message += &format!("\n  and {} earlier", unseen.descriptions.len() - MAX_LISTED_COUNT);
-    }
-    let mut help = format!(
-        "merge it into your file, or edit the result of `ceview policy get{} > FILE`; to undo it on purpose, give --if-match {newest_id} or --force",
-        mesh.get_selected_part().format_option()
-    );
-    for (index, line) in diff.lines().take(MAX_DIFF_LINE_COUNT + 1).enumerate() {
-        let line = if index == MAX_DIFF_LINE_COUNT { "..." } else { line };
-        help.extend(["\n", &line[..line.floor_char_boundary(MAX_DIFF_LINE_BYTES)]]);
-    }
-    Some(Refusal::conflict(message).with_help(help))
 }
 
 fn describe_restored_tags(retags: &[Identity]) -> Option<String> {

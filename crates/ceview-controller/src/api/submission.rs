@@ -59,6 +59,7 @@ pub struct Writer {
     pub query: WriteQuery,
     /// The text is the result of a merge, so it undoes no change that the writer has not seen.
     pub is_merging: bool,
+    pub is_read_only: bool,
 }
 
 /// The parts of the state that an action can be conditional on.
@@ -152,7 +153,9 @@ impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
         stages.record_stage(Stage::Received);
         let (mut parts, body) = request.into_parts();
         let caller = Caller::from_request_parts(&mut parts, api).await?;
-        let Query::<WriteQuery>(query) = Query::from_request_parts(&mut parts, api).await?;
+        let Query::<WriteQuery>(mut query) = Query::from_request_parts(&mut parts, api).await?;
+        let base_record = parts.headers.get(ceview_api::BASE_RECORD_HEADER);
+        query.base_record = base_record.and_then(|it| ceview_api::BaseRecord::parse(it.as_bytes()));
         let is_final_attempt = parts.headers.contains_key(FINAL_ATTEMPT_HEADER);
         // The body is read first, because a client that is still sending misses the refusal.
         let request = axum::extract::Request::from_parts(parts.clone(), body);
@@ -209,7 +212,9 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
     }
 
     pub fn get_writer(&self) -> Writer {
-        Writer { name: self.caller.name.to_string(), query: self.query.clone(), is_merging: false }
+        let (name, is_read_only) =
+            (self.caller.name.to_string(), self.caller.require_writer().is_err());
+        Writer { name, query: self.query.clone(), is_merging: false, is_read_only }
     }
 
     pub fn parse_body<T: DeserializeOwned>(&self) -> Result<T, ApiError> {

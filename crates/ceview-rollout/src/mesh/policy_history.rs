@@ -1,8 +1,11 @@
 //! Reads earlier versions of the policy, and plans a rollback to one (R22).
 
 mod node_history;
+mod reopened_flows;
 mod rewritten_literals;
+mod undeclared_part;
 mod undone_edits;
+mod undone_retags;
 mod unseen_changes;
 
 use std::collections::BTreeMap;
@@ -12,6 +15,7 @@ use ceview_model::{ChangeId, Identity, NodeId, Rule, Selector, Subject};
 use ceview_policy::{Policy, PolicyErrors};
 use foldhash::HashSet;
 
+pub use self::unseen_changes::{BaseSource, TextBase, UnseenChanges};
 use crate::policy_store::TextId;
 use crate::{
     AddressPlan, Change, ChangeKind, Mesh, Node, PolicyRequest, PolicyVersion, Refusal,
@@ -97,17 +101,6 @@ impl Mesh {
         }
         let earlier = self.iter_policy_versions().skip_while(|it| it.position >= entry.position);
         earlier.take_while(|it| it.version.is_skipped).last()
-    }
-
-    /// Iterates over the rule changes after `id` that were not aborted, newest first.
-    pub(super) fn iter_rule_changes_after(
-        &self,
-        id: ChangeId,
-    ) -> impl Iterator<Item = VersionEntry<'_>> {
-        let entries = self.policies.iter_versions();
-        entries
-            .filter(|it| it.version.kind == ChangeKind::Policy && it.state != VersionState::Aborted)
-            .take_while(move |entry| entry.version.id > id)
     }
 
     /// Returns the rule change that restores the verdicts of version `id` between the same nodes,

@@ -1,8 +1,9 @@
 //! Every retained policy text: the newest one whole, and each other as a patch of its successor.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
 
-use ceview_policy::TextPatch;
+use ceview_policy::{ElementDelta, TextPatch};
 use serde::{Deserialize, Serialize};
 
 /// The position of a text in the [`TextLog`].
@@ -16,11 +17,22 @@ pub(crate) struct TextLog {
     /// Oldest first. Each turns the next text into its own.
     patches: imbl::Vector<Arc<TextPatch>>,
     patch_bytes: usize,
+    /// By the IDs of the two texts. For the preparation of requests. `apply` never uses it.
+    #[serde(skip)]
+    deltas: Arc<Mutex<BTreeMap<[TextId; 2], CachedDelta>>>,
+}
+
+#[derive(Debug)]
+struct CachedDelta {
+    /// The patch before the later text. Clones of a log that have diverged differ in it.
+    patch: Arc<TextPatch>,
+    delta: Arc<ElementDelta>,
 }
 
 impl TextLog {
     pub fn new(text: Arc<str>) -> Self {
-        Self { newest: text, oldest_id: TextId(0), patches: imbl::Vector::new(), patch_bytes: 0 }
+        let (patches, deltas) = Default::default();
+        Self { newest: text, oldest_id: TextId(0), patches, patch_bytes: 0, deltas }
     }
 
     pub fn newest(&self) -> &Arc<str> {
@@ -59,6 +71,26 @@ impl TextLog {
             [] => self.newest.clone(),
             patches => TextPatch::apply_all(&self.newest, patches).into(),
         }
+    }
+
+    /// Returns the cached difference between the distinct, retained texts `ids`, or else that of `compute`.
+    pub fn get_or_compute_delta(
+        &self,
+        ids: [TextId; 2],
+        compute: impl FnOnce() -> ElementDelta,
+    ) -> Arc<ElementDelta> {
+        let patch = &self.patches[(ids[0].max(ids[1]).0 - self.oldest_id.0 - 1) as usize];
+        let lock_deltas = || self.deltas.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(cached) = lock_deltas().get(&ids).filter(|it| Arc::ptr_eq(&it.patch, patch)) {
+            return cached.delta.clone();
+        }
+        let delta = Arc::new(compute());
+        let mut deltas = lock_deltas();
+        while let Some(oldest) = deltas.first_entry().filter(|it| it.key()[0] < self.oldest_id) {
+            oldest.remove();
+        }
+        deltas.insert(ids, CachedDelta { patch: patch.clone(), delta: delta.clone() });
+        delta
     }
 
     /// Iterates over the IDs from `last` back to `first`.

@@ -12,6 +12,7 @@ use ceview_model::*;
 use ceview_rollout::*;
 
 use crate::fleet::{Fleet, REPLICA};
+use crate::unseen_changes::list_conflicts;
 
 const LEASE: Duration = Duration::from_secs(30);
 const SETTLE_TIME: Duration = Duration::from_secs(5);
@@ -385,9 +386,7 @@ fn no_restore_reuses_the_id_of_a_lost_change() {
         assert!(id > lost_id, "id={id} lost_id={lost_id}");
         fleet.mesh.check_if_match(Some(lost_id)).unwrap_err();
         let lost_text = &backup.get_saved_policy().1.text;
-        let unseen =
-            fleet.mesh.find_unseen_changes("other", Some(lost_id), lost_text, &[]).unwrap();
-        assert_eq!(unseen.descriptions.len(), 1);
+        assert_eq!(list_conflicts(&fleet, "other", lost_id, lost_text).len(), 1);
         lost_id = id;
     }
 }

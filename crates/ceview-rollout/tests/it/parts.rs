@@ -490,7 +490,8 @@ fn skip_large_changes(fleet: &mut Fleet) -> ChangeId {
 /// Builds both texts of each listed version of `site`, and returns the versions' IDs.
 fn read_site_versions(fleet: &Fleet) -> Vec<ChangeId> {
     let mesh = fleet.mesh.select_part(&parse_part("site")).unwrap();
-    mesh.find_unseen_changes("other", Some(ChangeId(1)), "{}", &[]);
+    let base = TextBase { id: Some(ChangeId(1)), source: BaseSource::Read };
+    mesh.find_unseen_changes("other", base, &mesh.compile_policy("{}", &[]).unwrap());
     let read_version = |entry: VersionEntry<'_>| {
         mesh.get_policy_before(entry);
         let text = mesh.get_policy_after(entry.version.id).unwrap().text;

@@ -7,6 +7,7 @@ use ceview_rollout::*;
 
 use crate::fleet::Fleet;
 use crate::policy_store::{build_blocked_site, make_retag};
+use crate::unseen_changes::list_conflicts;
 
 const ONLY_HTTPS: &[(&str, &str, &str)] = &[("tag:scanner", "tag:server", "tcp:443")];
 
@@ -107,9 +108,9 @@ fn exported_tags_do_not_undo_the_queued_retag_of_another_operator() {
     assert_eq!(fleet.get_state(id), ChangeState::Queued);
 
     let text = fleet.mesh.get_saved_policy().1.text.clone();
-    assert!(fleet.mesh.find_unseen_changes("ada", Some(id), &text, &[]).is_none());
-    let unseen = fleet.mesh.find_unseen_changes("ada", Some(id), &text, &[exported]);
-    assert!(unseen.is_some_and(|it| it.descriptions[0].contains("scanner-2")));
+    assert!(list_conflicts(&fleet, "ada", id, &text).is_empty());
+    let unseen = fleet.mesh.find_undone_retags("ada", &[exported]).unwrap();
+    assert!(unseen.conflicts[0].contains("scanner-2"));
 }
 
 #[test]
@@ -117,14 +118,12 @@ fn exported_tags_do_not_revive_the_retag_that_another_operator_aborted() {
     let mut fleet = build_blocked_site();
     let id = queue_change(&mut fleet, "tags");
     fleet.submit(Action::Abort(id));
-    let read_id = Some(fleet.mesh.get_saved_policy().0);
-    let text = fleet.mesh.get_saved_policy().1.text.clone();
     for (tags, is_refused) in
         [(&["spare"][..], true), (&["north", "spare"], true), (&["north"], false)]
     {
         let unseen =
-            fleet.mesh.find_unseen_changes("ada", read_id, &text, &[make_retag("scanner-2", tags)]);
-        assert_eq!(unseen.is_some(), is_refused, "tags={tags:?}");
+            fleet.mesh.find_undone_retags("ada", &[make_retag("scanner-2", tags)]).unwrap();
+        assert_eq!(!unseen.conflicts.is_empty(), is_refused, "tags={tags:?}");
     }
 }
 
@@ -155,6 +154,6 @@ fn a_read_in_a_lost_epoch_has_seen_no_change_of_an_earlier_epoch() {
     let retag_id = queue_change(&mut fleet, "tags");
     let lost_id = ChangeId(retag_id.0 - 1);
     assert!(unseen_id < lost_id);
-    assert!(fleet.mesh.find_unseen_changes("ada", Some(lost_id), "{}", &[]).is_some());
-    assert!(fleet.mesh.find_unseen_changes("ada", Some(unseen_id), "{}", &[]).is_none());
+    assert!(!list_conflicts(&fleet, "ada", lost_id, "{}").is_empty());
+    assert!(list_conflicts(&fleet, "ada", unseen_id, "{}").is_empty());
 }

@@ -1,4 +1,4 @@
-//! A file must not undo another operator's edit that its own operator has altered since.
+//! A file must not undo a change that its submitter may not have seen.
 
 use ceview_model::ChangeId;
 use ceview_rollout::*;
@@ -16,6 +16,16 @@ fn apply_text(fleet: &mut Fleet, actor: &str, text: &str) -> ChangeId {
     operate_as(fleet, actor, Action::ApplyPolicy(request))
 }
 
+fn find_unseen(fleet: &Fleet, actor: &str, base: TextBase, text: &str) -> UnseenChanges {
+    fleet.mesh.find_unseen_changes(actor, base, &fleet.mesh.compile_policy(text, &[]).unwrap())
+}
+
+/// Lists the conflicts of `text` with the stated base `base_id`.
+pub fn list_conflicts(fleet: &Fleet, actor: &str, base_id: ChangeId, text: &str) -> Vec<String> {
+    let base = TextBase { id: Some(base_id), source: BaseSource::Stated };
+    find_unseen(fleet, actor, base, text).conflicts
+}
+
 /// Renders a grant for each word of `grants`, whose digits are its ports.
 fn render_grants(grants: &str) -> String {
     let to_grant = |ports: &str| {
@@ -26,15 +36,14 @@ fn render_grants(grants: &str) -> String {
 }
 
 /// Saves `base`, `foreign` as another operator, and then `own`. Returns whether `submitted`, an
-/// edit of `base`, is refused because of `foreign`.
+/// edit of `base`, is refused.
 fn is_refused(base: &str, foreign: &str, own: &[String], submitted: &str) -> bool {
     let mut fleet = Fleet::new_site();
     let base_id = apply_text(&mut fleet, "bo", base);
-    let foreign_id = apply_text(&mut fleet, "ada", foreign);
+    apply_text(&mut fleet, "ada", foreign);
     own.iter().for_each(|text| _ = apply_text(&mut fleet, "bo", text));
-    let unseen = fleet.mesh.find_unseen_changes("bo", Some(base_id), submitted, &[]);
-    let prefix = format!("change {foreign_id} by ada");
-    unseen.inspect(|it| assert!(it.descriptions[0].starts_with(&prefix))).is_some()
+    let base = TextBase { id: Some(base_id), source: BaseSource::Submitted };
+    !find_unseen(&fleet, "bo", base, submitted).conflicts.is_empty()
 }
 
 #[test]
@@ -45,9 +54,9 @@ fn own_later_edit_hides_no_grant_of_another_operator() {
         ("1 2", &["1 23", "1 234"], "1", true),
         ("1 2", &["1 2 23", "1 23"], "1", true),
         ("1 2", &["1", "1 23"], "1", true),
-        // These keep the newest form of the other operator's grant, or undo only an own edit.
+        ("1 2", &["1 2 3"], "1 2 9", true),
+        // These undo nothing.
         ("1 2", &["1 23"], "1 23 9", false),
-        ("1 2", &["1 2 3"], "1 2 9", false),
         ("1 2", &["1"], "1 9", false),
     ] {
         let own_texts = Vec::from_iter(own.iter().map(|it| render_grants(it)));
@@ -75,6 +84,86 @@ fn own_later_edit_hides_no_abort_by_another_operator() {
     let base_id = apply_text(&mut fleet, "bo", &render_grants("1"));
     operate_as(&mut fleet, "ada", Action::Abort(base_id));
     apply_text(&mut fleet, "bo", &render_grants("1 23"));
-    let unseen = fleet.mesh.find_unseen_changes("bo", Some(base_id), &render_grants("1"), &[]);
-    assert!(unseen.is_some_and(|it| it.descriptions[0].contains("aborted by ada")));
+    let base = TextBase { id: Some(base_id), source: BaseSource::Submitted };
+    assert!(!find_unseen(&fleet, "bo", base, &render_grants("1")).conflicts.is_empty());
+}
+
+#[test]
+fn altered_form_of_a_removed_grant_is_a_conflict() {
+    let render = |grants: &[[&str; 3]]| {
+        let grants = grants.iter().map(|[source, destination, service]| {
+            format!(r#"{{"src": ["{source}"], "dst": ["{destination}"], "ip": ["{service}"]}}"#)
+        });
+        format!(r#"{{"grants": [{}]}}"#, Vec::from_iter(grants).join(","))
+    };
+    let base = render(&[["tag:scanner", "tag:server", "tcp:22"]]);
+    for (grant, expected) in [
+        (["tag:scanner", "tag:server", "tcp:20-30"], true),
+        (["*", "tag:server", "tcp:22"], true),
+        (["scanner-1", "server-1", "*"], true),
+        (["tag:scanner", "tag:server", "tcp:23"], false),
+        (["tag:scanner", "tag:server", "udp:22"], false),
+        (["tag:server", "tag:scanner", "tcp:22"], false),
+    ] {
+        let actual = is_refused(&base, &render(&[]), &[], &render(&[grant]));
+        assert_eq!(actual, expected, "grant={grant:?}");
+    }
+}
+
+#[test]
+fn own_later_change_is_a_conflict_unless_the_base_was_submitted() {
+    let mut fleet = Fleet::new_site();
+    let id = Some(apply_text(&mut fleet, "ci", &render_grants("1 2")));
+    apply_text(&mut fleet, "ci", &render_grants("1"));
+    for (source, conflict_count) in
+        [(BaseSource::Stated, 1), (BaseSource::Read, 1), (BaseSource::Submitted, 0)]
+    {
+        let unseen = find_unseen(&fleet, "ci", TextBase { id, source }, &render_grants("1 2 3"));
+        assert_eq!([unseen.conflicts.len(), unseen.reversals.len()], [conflict_count, 0]);
+    }
+}
+
+#[test]
+fn only_a_stated_base_shows_that_undoing_an_earlier_change_is_deliberate() {
+    let mut fleet = Fleet::new_site();
+    apply_text(&mut fleet, "bo", &render_grants("1 2"));
+    apply_text(&mut fleet, "ada", &render_grants("1"));
+    apply_text(&mut fleet, "ada", &render_grants("1 3"));
+    let id = Some(apply_text(&mut fleet, "bo", &render_grants("1 3 4")));
+    // The numbers of conflicts and reversals for a stated, a read and a submitted base.
+    for (grants, expected) in [
+        ("1 2 3 4 5", [[0, 0], [1, 0], [1, 0]]),
+        ("1", [[0, 0], [1, 0], [0, 1]]),
+        ("1 4", [[0, 0], [0, 1], [0, 1]]),
+        ("1 3 5", [[0, 0], [0, 0], [0, 0]]),
+    ] {
+        let actual = [BaseSource::Stated, BaseSource::Read, BaseSource::Submitted].map(|source| {
+            let unseen = find_unseen(&fleet, "bo", TextBase { id, source }, &render_grants(grants));
+            [unseen.conflicts.len(), unseen.reversals.len()]
+        });
+        assert_eq!(actual, expected, "grants={grants}");
+    }
+}
+
+#[test]
+fn row_of_unknown_age_undoes_no_retag_by_another_operator() {
+    let mut fleet = Fleet::new_site();
+    let original = (*fleet.get_record("scanner-1").identity).clone();
+    let with_tags = |tags: &[&str]| {
+        let tags = tags.iter().map(|tag| format!("tag:{tag}").into()).collect();
+        ceview_model::Identity { tags, ..original.clone() }
+    };
+    for (actor, tags) in [("ada", &["former"][..]), ("bo", &["former", "north"])] {
+        let request = PolicyRequest { retags: vec![with_tags(tags)], ..PolicyRequest::default() };
+        operate_as(&mut fleet, actor, Action::ApplyPolicy(request));
+    }
+    for (tags, expected) in [
+        (&["former", "north", "scanner"][..], [1, 0]),
+        (&["north"], [1, 0]),
+        (&["former"], [0, 1]),
+        (&["former", "north", "spare"], [0, 0]),
+    ] {
+        let unseen = fleet.mesh.find_undone_retags("bo", &[with_tags(tags)]).unwrap();
+        assert_eq!([unseen.conflicts.len(), unseen.reversals.len()], expected, "tags={tags:?}");
+    }
 }

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use ceview_api::{
-    DiffQuery, ExplainQuery, Explanation, FlowDiff, KnownPolicy, Operation, PolicyRequest,
-    PolicyState, PolicyVersion, RollbackRequest, WriteQuery,
+    BaseRecord, DiffQuery, ExplainQuery, Explanation, FlowDiff, KnownPolicy, Operation,
+    PolicyRequest, PolicyState, PolicyVersion, RollbackRequest, WriteQuery,
 };
 use ceview_policy::Policy;
 use serde_json::json;
@@ -243,7 +243,8 @@ fn print_policy(options: &GlobalOptions, id: Option<u64>) -> anyhow::Result<()> 
         let cache = cache.map(|it| it.with_part(change.and_then(|change| change.part.as_deref())));
         // Only the file that receives the text gets it as its base.
         let output_file = Path::new("/dev/stdout");
-        let is_saved = cache.is_some_and(|it| it.save(client, output_file, policy.id).is_ok());
+        let is_saved = cache
+            .is_some_and(|it| it.save(client, output_file, policy.id, BaseRecord::Read).is_ok());
         if !is_saved && id.is_none() {
             let id = policy.id;
             note(&format!(
@@ -273,8 +274,9 @@ fn preview_text(
 ) -> anyhow::Result<ceview_api::Preview> {
     let operation = Operation::ApplyPolicy(PolicyRequest { text, ..PolicyRequest::default() });
     options.run_with_client(async |client| {
-        let last_read = PolicyCache::load(options, client).and_then(|it| it.find_base_id(file));
-        let query = WriteQuery { last_read, ..WriteQuery::default() };
+        let (last_read, base_record) =
+            PolicyCache::load(options, client).and_then(|it| it.find_base(file)).unzip();
+        let query = WriteQuery { last_read, base_record, ..WriteQuery::default() };
         fetch_preview(&client.clone().with_write_query(query), &operation).await
     })
 }

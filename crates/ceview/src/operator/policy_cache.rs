@@ -2,15 +2,16 @@
 //!
 //! A file's base is the version that `policy get` wrote into it, or that `policy apply` last saved
 //! from it. A file has one base, which belongs to one part. Without the cache, `policy apply` sends
-//! the whole text, and its base is the operator's last apply.
+//! the whole text, and its base is the operator's last apply. Nothing here notices that a file's
+//! contents were replaced, so the cluster is told that the base is only a [`BaseRecord`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Read;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use ceview_api::{Client, Config, KnownPolicy};
+use ceview_api::{BaseRecord, Client, Config, KnownPolicy};
 use serde::{Deserialize, Serialize};
 
 use crate::options::GlobalOptions;
@@ -32,6 +33,9 @@ struct CacheFile {
     /// The part of each entry of `base_ids`. An absent entry means `main`.
     #[serde(default)]
     base_parts: BTreeMap<String, String>,
+    /// The keys of `base_ids` whose files have received a text from the cluster.
+    #[serde(default)]
+    read_paths: BTreeSet<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,13 +96,26 @@ impl PolicyCache {
         self.content.base_ids.get(&key).copied().filter(|_| part == self.part)
     }
 
+    /// Returns the base of `file` in the command's part, and how it was recorded.
+    pub fn find_base(&self, file: &Path) -> Option<(u64, BaseRecord)> {
+        let is_read = self.content.read_paths.contains(&to_cache_key(file)?);
+        let record = if is_read { BaseRecord::Read } else { BaseRecord::Applied };
+        Some((self.find_base_id(file)?, record))
+    }
+
     pub fn find_text(&self, id: u64) -> Option<&str> {
         let text = self.content.texts.get(&self.part)?;
         (text.id == id).then_some(&text.policy.text)
     }
 
     /// Stores the text that `client` knows, and that `file` holds the policy of change `base_id`.
-    pub fn save(self, client: &Client, file: &Path, base_id: u64) -> std::io::Result<()> {
+    pub fn save(
+        self,
+        client: &Client,
+        file: &Path,
+        base_id: u64,
+        record: BaseRecord,
+    ) -> std::io::Result<()> {
         let mut open_options = File::options();
         open_options.read(true).write(true).create(true).truncate(false).mode(0o600);
         let cache_file = open_options.open(self.path)?;
@@ -107,7 +124,9 @@ impl PolicyCache {
         let mut content = CacheFile::read_from(Some(&cache_file), self.content.token_hash);
         content.base_ids.retain(|path, _| Path::new(path).is_file());
         content.base_parts.retain(|path, _| content.base_ids.contains_key(path));
+        content.read_paths.retain(|path| content.base_ids.contains_key(path));
         if let Some(key) = to_cache_key(file) {
+            content.read_paths.extend((record == BaseRecord::Read).then(|| key.clone()));
             content.base_ids.insert(key.clone(), base_id);
             content.base_parts.insert(key, self.part.clone());
         }

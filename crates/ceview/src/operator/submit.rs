@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use ceview_api::{
-    Change, Client, ClientError, Operation, Outcome, Preview, RuleChangeOptions, WriteQuery,
+    BaseRecord, Change, Client, ClientError, Operation, Outcome, Preview, RuleChangeOptions,
+    WriteQuery,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -39,6 +40,9 @@ pub struct SubmitArguments {
     /// The file that the submitted policy text is from.
     #[arg(skip)]
     pub policy_file: Option<PathBuf>,
+    /// `--base` overrides the recorded base of `policy_file`.
+    #[arg(skip)]
+    pub is_base_stated: bool,
     /// The file that receives the result of a merge.
     #[arg(skip)]
     pub merged_file: Option<MergedFile>,
@@ -169,7 +173,8 @@ pub fn submit_change(
             arguments.guards;
         let file = arguments.policy_file.as_deref();
         let cache = file.and_then(|_| PolicyCache::load(options, client)).zip(file);
-        let last_read = cache.as_ref().and_then(|(cache, file)| cache.find_base_id(file));
+        let base = cache.as_ref().and_then(|(cache, file)| cache.find_base(file));
+        let (last_read, base_record) = base.filter(|_| !arguments.is_base_stated).unzip();
         let message = arguments.message;
         let query = WriteQuery {
             message,
@@ -177,6 +182,7 @@ pub fn submit_change(
             max_ended,
             max_opened,
             last_read,
+            base_record,
             ..WriteQuery::default()
         };
         let client = &client.clone().with_write_query(query);
@@ -189,10 +195,15 @@ pub fn submit_change(
         let outcome = report_warnings(client.submit(operation).await?);
         let (is_unchanged, change) = (outcome.is_unchanged, get_change(outcome)?);
         // The cluster also counts this change as the operator's base, so the write may fail.
-        if !matches!(operation, Operation::EditPolicy(_))
-            || update_merged_file(client, arguments.merged_file.as_ref(), change.id).await
-        {
-            let _ = cache.map(|(cache, file)| cache.save(client, file, change.id));
+        let record = match operation {
+            Operation::EditPolicy(_) => {
+                let merged_file = arguments.merged_file.as_ref();
+                update_merged_file(client, merged_file, change.id).await.then_some(BaseRecord::Read)
+            }
+            _ => Some(BaseRecord::Applied),
+        };
+        if let Some(((cache, file), record)) = cache.zip(record) {
+            let _ = cache.save(client, file, change.id, record);
         }
         if is_unchanged {
             let (milestone, timeout) = (arguments.wait, arguments.wait_timeout);

@@ -291,3 +291,46 @@ fn diff_with_exit_code_tells_a_difference_from_a_failure() {
     cluster.run_expecting_success("node tag server other");
     assert_eq!(get_status("--exit-code"), 4, "a retag closes flows");
 }
+
+#[test]
+fn older_contents_in_a_downloaded_file_restore_no_removed_grant() {
+    let cluster = Cluster::start(3);
+    let other = add_operator(&cluster, "ada");
+    let [kept, removed, new] = ["tcp:1", "tcp:2", "tcp:3"].map(|service| ("*", "*", service));
+    cluster.apply_grants(&[kept, removed], "");
+    download_policy(&cluster, &other);
+    cluster.apply_grants(&[kept], &other);
+    download_policy(&cluster, "");
+    cluster.write_file("policy.hujson", render_policy(&[kept, removed, new]));
+    for option in ["", "--merge"] {
+        cluster.refuse(&format!("policy apply policy.hujson {option}"), 1, "change 2 by ada");
+    }
+    cluster.run_expecting_success("policy apply policy.hujson --merge --base 2");
+}
+
+#[test]
+fn only_writer_needs_no_force_whichever_directory_it_uses() {
+    let cluster = Cluster::start(1);
+    for port in 1..=4 {
+        let file = format!("checkout-{}.hujson", port % 2);
+        cluster.write_file(&file, render_policy(&[("*", "*", &format!("tcp:{port}"))]));
+        let output = cluster.run(&format!("policy apply {file}"));
+        assert!(output.status == 0 && !output.stderr.contains("warning"), "{}", output.stderr);
+    }
+}
+
+#[test]
+fn undeclared_file_of_a_part_does_not_replace_main() {
+    let cluster = Cluster::start(1);
+    cluster.apply_grants(&[("tag:admin", "tag:db", "tcp:22")], "");
+    cluster.run_expecting_success("policy part create fleet --dst tag:telemetry");
+    cluster.run_expecting_success(
+        "token create --operator ci --scope policy:fleet --write-config ci.toml",
+    );
+    cluster.write_file("fleet.hujson", render_policy(&[("tag:truck", "tag:telemetry", "tcp:1")]));
+    for option in ["", "--config ci.toml"] {
+        cluster.refuse(&format!("policy apply fleet.hujson {option}"), 1, "--part fleet");
+    }
+    cluster.run_expecting_success("policy apply fleet.hujson --part fleet --config ci.toml");
+    cluster.refuse("policy apply fleet.hujson --part main", 1, "may belong to part fleet");
+}

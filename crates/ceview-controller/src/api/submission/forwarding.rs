@@ -5,7 +5,7 @@
 
 use axum::Json;
 use bytes::Bytes;
-use ceview_api::{Outcome, PolicyEditRequest, ProblemCode, Stage, WriteQuery};
+use ceview_api::{BaseRecord, Outcome, PolicyEditRequest, ProblemCode, Stage, WriteQuery};
 use ceview_rollout::{Behavior, PartName, TokenHash};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -27,6 +27,8 @@ struct EditMessage {
     is_final_attempt: bool,
     query: WriteQuery,
     request: PolicyEditRequest,
+    /// That of `query`, which does not serialize it.
+    base_record: Option<BaseRecord>,
 }
 
 type EditResult = Result<Outcome, ApiError>;
@@ -49,6 +51,7 @@ impl BulkSubmission {
                 is_final_attempt: self.is_final_attempt,
                 query: self.query.clone(),
                 request: request.clone(),
+                base_record: self.query.base_record,
             })
         };
         let answer = self.api.replica.forward_edit(encode_edit).await;
@@ -89,7 +92,7 @@ async fn submit_forwarded_edit(api: Api, bytes: &[u8]) -> EditResult {
     stages.record_stage(Stage::Received);
     // The sender then submits the edit itself.
     let to_unavailable = |cause| ApiError::new(ProblemCode::Unavailable, cause);
-    let EditMessage { token_hash, idempotency_key, is_final_attempt, query, request } =
+    let EditMessage { token_hash, idempotency_key, is_final_attempt, query, request, base_record } =
         serde_json::from_slice(bytes).map_err(|error| to_unavailable(error.to_string()))?;
     let caller = Caller::authenticate(&api.read_state(), token_hash);
     let submission = BulkSubmission {
@@ -98,7 +101,7 @@ async fn submit_forwarded_edit(api: Api, bytes: &[u8]) -> EditResult {
         idempotency_key,
         is_final_attempt,
         part: query.part.as_deref().map(PartName::parse).transpose()?.unwrap_or_default(),
-        query,
+        query: WriteQuery { base_record, ..query },
         body: RequestBody::default(),
         is_revocation: false,
         is_prepared_in_turn: false,

@@ -1,175 +1,286 @@
-//! Finds the changes by other operators that a submitted policy would undo.
+//! Finds the changes that a submitted policy text would undo, and decides whether its base shows that
+//! the submitter has seen them (`journal/policy-base.md`).
+//!
+//! Undoing a change after the base is a conflict. Undoing an earlier one is deliberate only if the base
+//! is stated. Any other base may belong to contents that have been replaced, so the text must not
+//! contradict it.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Identity};
+use ceview_model::ChangeId;
+use ceview_policy::ElementDelta;
 
-use super::undone_edits::Submission;
-use crate::mesh::enrollment::normalize_identity;
-use crate::{ChangeKind, EventKind, Mesh, PolicyVersion, VersionEntry, VersionState};
+use super::reopened_flows::OpenedRules;
+use super::undone_edits::{TextIds, TextReader};
+use crate::{ChangeKind, CompiledPolicy, EventKind, Mesh, VersionEntry, VersionState};
 
+/// Bounds the time for which one submission parses the texts since its base.
+const MAX_PARSED_BYTES: usize = 16 << 20;
+/// The same for the texts before an unstated base. Their differences are cached.
+const MAX_EARLIER_BYTES: usize = 64 << 20;
+const MAX_EARLIER_COUNT: usize = MAX_PARSED_BYTES / TEXT_OVERHEAD_BYTES;
+/// The cost of building a text, however short it is.
+const TEXT_OVERHEAD_BYTES: usize = 8 << 10;
+/// The cost of compiling a rule.
+const RULE_BYTES: usize = 16;
+/// Comparing this many pairs of rules costs as much as parsing one byte.
+const RULE_PAIRS_PER_BYTE: usize = 4;
+
+/// The version of which a submitted text is an edit.
+#[derive(Clone, Copy, Debug)]
+pub struct TextBase {
+    /// `None` stands for the last whole text that the actor submitted.
+    pub id: Option<ChangeId>,
+    pub source: BaseSource,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BaseSource {
+    /// The submitter names it.
+    Stated,
+    /// It was once written into the file that has the text.
+    Read,
+    /// The actor submitted it. Its texts have another origin, such as a repository, which can also
+    /// have what the actor submitted later.
+    Submitted,
+}
+
+/// Each list has one line for each change, newest first.
+#[derive(Debug, Default)]
 pub struct UnseenChanges {
-    /// One line for each, newest first. Never empty.
-    pub descriptions: Vec<String>,
-    /// The text that they changed, if the history has it.
+    /// The undone changes that the submitter may not know.
+    pub conflicts: Vec<String>,
+    /// The undone changes that the submitter presumably knows, although no stated base shows that.
+    pub reversals: Vec<String>,
+    /// The text before the oldest of `conflicts`, if the history has it.
     pub previous_text: Option<Arc<str>>,
 }
 
+/// A rule change that edits the text, or the abort of one, which is the opposite edit.
+#[derive(Clone, Copy)]
+struct Edit<'a> {
+    entry: VersionEntry<'a>,
+    text_ids: TextIds,
+    /// A renumber has followed, so its elements with addresses no longer equal the saved ones.
+    is_rewritten: bool,
+}
+
+impl Edit<'_> {
+    fn count_bytes(&self) -> usize {
+        self.entry.version.byte_count as usize + TEXT_OVERHEAD_BYTES
+    }
+}
+
+struct Comparison<'a> {
+    mesh: &'a Mesh,
+    actor: &'a str,
+    policy: &'a CompiledPolicy,
+    reader: TextReader<'a>,
+    /// What `policy` changes in the saved text, except what is attributed to an edit already.
+    pending: ElementDelta,
+    conflicts: Vec<Edit<'a>>,
+    reversals: Vec<Edit<'a>>,
+}
+
+impl<'a> Comparison<'a> {
+    /// An operator aborts a change in order to submit it again.
+    fn is_own_abort(&self, edit: &Edit<'_>) -> bool {
+        edit.entry.version.is_aborted && self.mesh.find_author(edit.entry) == Some(self.actor)
+    }
+
+    fn is_undone(&self, edit: &Edit<'_>, delta: &ElementDelta) -> bool {
+        let ElementDelta { added, removed } = &self.pending;
+        (added.intersects(&delta.removed) || removed.intersects(&delta.added))
+            && !self.is_own_abort(edit)
+    }
+
+    /// Compares the edits after the base. Returns `false` if they are too many.
+    fn compare_later_edits(&mut self, edits: &[Edit<'a>]) -> bool {
+        let ElementDelta { added, removed } = &self.pending;
+        let edits_literals = added.may_have_literals() || removed.may_have_literals();
+        let opened = OpenedRules::new(self.mesh, &self.policy.rules);
+        let (mut cost_bytes, mut removals, mut closed) = (0, Vec::new(), Vec::new());
+        for edit in edits {
+            if cost_bytes > MAX_PARSED_BYTES {
+                return false;
+            }
+            cost_bytes += edit.count_bytes();
+            let delta = self.reader.get_delta(edit.text_ids);
+            if self.is_undone(edit, &delta) || edit.is_rewritten && edits_literals {
+                self.conflicts.push(*edit);
+            } else if opened.count_rules() > 0
+                && delta.may_remove_rules()
+                && !self.is_own_abort(edit)
+            {
+                let [before, after] = self.reader.compile_rules(edit.text_ids);
+                let rules = opened.list_closed_rules(&before, &after);
+                cost_bytes += RULE_BYTES * before.as_slice().len();
+                cost_bytes += rules.len() * opened.count_rules() / RULE_PAIRS_PER_BYTE;
+                if cost_bytes > MAX_PARSED_BYTES && !rules.is_empty() {
+                    return false;
+                }
+                removals.push(*edit);
+                closed.push(rules);
+            }
+        }
+        let removals = removals.into_iter().zip(opened.find_reopened(&closed));
+        self.conflicts
+            .extend(removals.filter_map(|(edit, is_reopened)| is_reopened.then_some(edit)));
+        true
+    }
+
+    /// Compares the edits that an unstated base has. What another operator removed can only come from
+    /// older contents or from a deliberate edit, and nothing tells the two apart.
+    fn compare_earlier_edits(&mut self, edits: &[Edit<'a>], source: BaseSource) {
+        let (texts, text) = (self.mesh.policies.texts(), &self.policy.text);
+        let is_older_text = std::cell::LazyCell::new(|| {
+            let same_length = edits.iter().map(|it| it.entry.version);
+            let mut same_length = same_length.filter(|it| it.byte_count == text.len() as u64);
+            same_length.any(|version| texts.build_text(version.text) == *text)
+        });
+        for edit in edits {
+            if self.pending.is_empty() {
+                break;
+            }
+            let delta = self.reader.get_delta(edit.text_ids);
+            if !self.is_undone(edit, &delta) {
+                continue;
+            }
+            // Only the last edit of an element counts.
+            let restored = self.pending.added.take_common(&delta.removed);
+            self.pending.removed.take_common(&delta.added);
+            // The audit log may no longer name who aborted a change.
+            if self.mesh.find_author(edit.entry).is_none_or(|author| author == self.actor) {
+                self.reversals.extend(Some(*edit).filter(|it| {
+                    it.entry.version.is_aborted || !it.entry.version.is_text_from_actor
+                }));
+            } else if restored.has_statement() || source == BaseSource::Read && *is_older_text {
+                self.conflicts.push(*edit);
+            } else {
+                self.reversals.push(*edit);
+            }
+        }
+    }
+}
+
 impl Mesh {
-    /// Finds the changes and aborts by other operators that `text` and `retags` from `actor` would
-    /// undo. `text` is an edit of the result of change `last_read_id`, or else of the actor's last text.
+    /// Finds the changes and aborts that `policy` from `actor` would undo.
     pub fn find_unseen_changes(
         &self,
         actor: &str,
-        last_read_id: Option<ChangeId>,
-        text: &str,
-        retags: &[Identity],
-    ) -> Option<UnseenChanges> {
-        let submission = &mut Submission::new(self, text);
-        self.find_changes_since_read(actor, last_read_id, submission, retags).or_else(|| {
-            // An unknown ID after a known one is from a lost history, which may lack earlier changes too.
-            let read_id = last_read_id?;
-            let known_ids = self.policies.iter_versions().map(|it| it.version.id);
-            let known_ids = known_ids.chain([self.get_saved_policy().0]);
-            let is_lost = known_ids.filter(|&id| id <= read_id).max()? != read_id;
-            is_lost.then(|| self.find_changes_since_read(actor, None, submission, retags))?
-        })
+        base: TextBase,
+        policy: &CompiledPolicy,
+    ) -> UnseenChanges {
+        let (base_id, source) = self.resolve_base(actor, base);
+        let [later, earlier] = self.list_edits_to_compare(actor, base_id, source);
+        let mut unseen = UnseenChanges::default();
+        if !(later.is_empty() && earlier.is_empty()) {
+            let reader = TextReader::new(self);
+            let pending = reader.compute_submitted_delta(policy);
+            let (conflicts, reversals) = Default::default();
+            let mut comparison =
+                Comparison { mesh: self, actor, policy, reader, pending, conflicts, reversals };
+            let is_compared =
+                comparison.pending.is_empty() || comparison.compare_later_edits(&later);
+            if is_compared && comparison.conflicts.is_empty() {
+                comparison.compare_earlier_edits(&earlier, source);
+            }
+            let Comparison { mut conflicts, reversals, .. } = comparison;
+            conflicts.sort_by_key(|edit| std::cmp::Reverse(edit.entry.position));
+            let texts = self.policies.texts();
+            unseen.previous_text = conflicts.last().map(|edit| texts.build_text(edit.text_ids[0]));
+            [unseen.conflicts, unseen.reversals] = [conflicts, reversals]
+                .map(|edits| edits.iter().map(|it| self.describe_version(it.entry)).collect());
+            if !is_compared {
+                unseen
+                    .conflicts
+                    .push("possibly earlier changes, which are too many to compare".into());
+            }
+        }
+        if !self.has_every_version_after(base_id) {
+            unseen.conflicts.push("possibly changes that the history no longer has".into());
+        }
+        unseen
     }
 
-    fn find_changes_since_read(
+    /// Returns the edits that the submitter cannot have seen, and those that only an unstated base
+    /// has. Both lists are newest first.
+    fn list_edits_to_compare(
         &self,
         actor: &str,
-        last_read_id: Option<ChangeId>,
-        submission: &mut Submission<'_>,
-        retags: &[Identity],
-    ) -> Option<UnseenChanges> {
-        let nodes = retags.iter().filter_map(|identity| self.find_node(&identity.name).ok());
-        let first_node_ids: BTreeSet<_> =
-            nodes.map(|node| self.policies.get_first_node_id(node.id())).collect();
-        let has_common_retag = |version: &PolicyVersion| {
-            self.policies.iter_retagged(version).any(|it| first_node_ids.contains(&it))
-        };
-        let seen_id = self.find_last_seen_change(actor, last_read_id);
-        let (mut descriptions, mut previous_text) = (Vec::new(), None);
-        // A renumber rewrites elements, which then no longer equal those of an earlier edit.
-        let mut is_rewritten = false;
-        submission.forget_own_edits();
-        let mut unchecked_end = u64::MAX;
-        for VersionEntry { version, position, .. } in self.iter_rule_changes_after(seen_id) {
-            let later_count = std::mem::replace(&mut unchecked_end, position) - position;
-            let mut later = self.policies.iter_started_from(position).take(later_count as usize);
-            is_rewritten |=
-                later.any(|it| it.kind == ChangeKind::Renumber) && submission.edits_literals();
-            let (before_id, after_id) = (version.previous_text, version.text);
-            if version.actor == actor {
-                submission.add_own_edit(before_id, after_id);
-            } else if has_common_retag(version)
-                || is_rewritten && version.edits_text()
-                || submission.undoes_edit(before_id, after_id)
-            {
-                descriptions.push(describe_version(version, "by", &version.actor));
-                previous_text = Some(version.previous_text);
+        base_id: ChangeId,
+        source: BaseSource,
+    ) -> [Vec<Edit<'_>>; 2] {
+        let aborted_base =
+            self.find_policy_version(base_id).ok().filter(|it| it.version.is_aborted);
+        let (mut later, mut earlier) = (Vec::new(), Vec::new());
+        let (mut is_rewritten, mut unchecked_end) = (false, u64::MAX);
+        for entry @ VersionEntry { version, position, .. } in self.policies.iter_versions() {
+            // The iterator omits the renumbers that kept the text.
+            let count = (std::mem::replace(&mut unchecked_end, position) - position) as usize;
+            is_rewritten = is_rewritten
+                || version.id > base_id
+                    && (self.policies.iter_started_from(position).take(count))
+                        .any(|it| it.kind == ChangeKind::Renumber);
+            if version.kind != ChangeKind::Policy || !version.edits_text() {
+                continue;
+            }
+            let mut text_ids = [version.previous_text, version.text];
+            if version.is_aborted {
+                text_ids.reverse();
+            }
+            let edit = Edit { entry, text_ids, is_rewritten: is_rewritten && !version.is_aborted };
+            // An aborted base was built on the changes that were aborted after it.
+            let is_in_aborted_base =
+                version.is_aborted && aborted_base.is_some_and(|base| position >= base.position);
+            if version.id > base_id || is_in_aborted_base {
+                later.push(edit);
+            } else if source != BaseSource::Stated {
+                earlier.push(edit);
             }
         }
-        // Reading the policy shows no queued retag, and an earlier export has the tags in force.
-        let restored_ids = BTreeSet::from_iter(retags.iter().filter_map(|identity| {
-            let node = self.find_node(&identity.name).ok()?;
-            (normalize_identity(identity).ok()?.tags == node.record.identity.tags)
-                .then(|| node.id())
-        }));
-        for queued in self.policies.queue().iter().rev() {
-            if queued.id <= seen_id
-                && queued.version.actor != actor
-                && queued.retags.iter().any(|(node_id, _)| restored_ids.contains(node_id))
-            {
-                let change = describe_version(&queued.version, "by", &queued.version.actor);
-                descriptions.push(format!("{change}, which is queued; a new export has it"));
-            }
-        }
-        // The text may have parts of any version that was queued since its base, or that the base
-        // built on.
-        let is_aborted = |entry: &VersionEntry<'_>| entry.state == VersionState::Aborted;
-        let aborted_base = self.find_policy_version(seen_id).ok().filter(is_aborted);
-        for VersionEntry { version, position, .. } in
-            self.policies.iter_versions().filter(is_aborted)
+        // The only writer since its last submission can have all of its own edits.
+        if source == BaseSource::Submitted
+            && later.iter().all(|edit| self.find_author(edit.entry) == Some(actor))
         {
-            let is_in_base =
-                version.id <= seen_id && aborted_base.is_some_and(|base| position >= base.position);
-            if (is_in_base || version.id > seen_id)
-                && let aborter = self.find_last_actor(version.id)
-                && aborter != Some(actor)
-                && (is_in_base && has_common_retag(version)
-                    || submission.undoes_edit(version.text, version.previous_text))
-            {
-                let aborter = aborter.unwrap_or("an operator");
-                descriptions.push(describe_version(version, "aborted by", aborter));
-                previous_text = Some(aborted_base.map_or(version, |base| base.version).text);
-            }
+            earlier.splice(..0, std::mem::take(&mut later));
         }
-        for description in self.describe_revived_retags(actor, retags) {
-            if !descriptions.contains(&description) {
-                descriptions.push(description);
-            }
-        }
-        if submission.is_budget_exhausted() {
-            descriptions.push("possibly earlier changes, which are too many to compare".into());
-        }
-        if !self.has_every_version_after(seen_id) {
-            descriptions.push("possibly changes that the history no longer has".into());
-        }
-        (!descriptions.is_empty()).then(|| UnseenChanges {
-            descriptions,
-            previous_text: previous_text.map(|id| self.policies.texts().build_text(id)),
-        })
+        earlier.truncate(MAX_EARLIER_COUNT);
+        let mut total_bytes = 0;
+        earlier.retain(|edit| {
+            total_bytes += edit.count_bytes();
+            total_bytes <= MAX_EARLIER_BYTES
+        });
+        let is_own_text = |Edit { entry, .. }: &Edit<'_>| {
+            let version = entry.version;
+            version.actor == actor && version.is_text_from_actor && !version.is_aborted
+        };
+        earlier.truncate(earlier.iter().rposition(|it| !is_own_text(it)).map_or(0, |it| it + 1));
+        [later, earlier]
     }
 
-    /// Describes each change that another operator has aborted, if it is the last retag of a node
-    /// and `retags` repeat it. An export from before the abort has it, whatever `actor` read since.
-    fn describe_revived_retags(&self, actor: &str, retags: &[Identity]) -> Vec<String> {
-        let mut identities = BTreeMap::from_iter(retags.iter().filter_map(|identity| {
-            let first_node_id =
-                self.policies.get_first_node_id(self.find_node(&identity.name).ok()?.id());
-            Some((first_node_id, normalize_identity(identity).ok()?))
-        }));
-        let mut descriptions = Vec::new();
-        for VersionEntry { state, version, .. } in self.policies.iter_versions() {
-            if identities.is_empty() {
-                break;
-            }
-            let mut is_repeated = false;
-            for retag in version.retags.iter() {
-                let Some(identity) = identities.remove(&retag.first_node_id) else { continue };
-                let mut added =
-                    retag.identity.tags.iter().filter(|tag| !retag.previous.tags.contains(tag));
-                is_repeated |=
-                    identity == *retag.identity || added.any(|tag| identity.tags.contains(tag));
-            }
-            if is_repeated
-                && state == VersionState::Aborted
-                && let aborter = self.find_last_actor(version.id)
-                && aborter != Some(actor)
-            {
-                let aborter = aborter.unwrap_or("an operator");
-                descriptions.push(describe_version(version, "aborted by", aborter));
-            }
+    fn resolve_base(
+        &self,
+        actor: &str,
+        TextBase { id, source }: TextBase,
+    ) -> (ChangeId, BaseSource) {
+        let Some(id) = id else { return (self.find_last_submitted(actor), BaseSource::Submitted) };
+        // An unknown ID after a known one is from a lost history, which may lack earlier changes too.
+        let known_ids = self.policies.iter_versions().map(|it| it.version.id);
+        let known_ids = known_ids.chain([self.get_saved_policy().0]);
+        match known_ids.filter(|&known_id| known_id <= id).max() {
+            Some(known_id) if known_id != id => (id.min(self.find_last_submitted(actor)), source),
+            _ => (id, source),
         }
-        descriptions
     }
 
-    fn find_last_seen_change(&self, actor: &str, last_read_id: Option<ChangeId>) -> ChangeId {
-        // An unknown ID after the newest was read before a restore.
-        let last_read_id = last_read_id
-            .filter(|&id| id <= self.get_saved_policy().0 || self.find_policy_version(id).is_ok());
-        if let Some(id) = last_read_id {
-            return id;
-        }
+    /// Returns the last version whose whole text `actor` submitted, except one that it aborted.
+    fn find_last_submitted(&self, actor: &str) -> ChangeId {
         let own =
-            self.policies.iter_versions().filter(|VersionEntry { state, version, .. }| {
+            self.policies.iter_versions().filter(|&entry @ VersionEntry { version, .. }| {
                 version.actor == actor
                     && version.is_text_from_actor
-                    && (*state != VersionState::Aborted
-                        || self.find_last_actor(version.id) != Some(actor))
+                    && !(version.is_aborted && self.find_author(entry) == Some(actor))
             });
         let mut last_id = ChangeId::default();
         for VersionEntry { state, version, .. } in own {
@@ -181,11 +292,23 @@ impl Mesh {
         last_id
     }
 
-    fn find_last_actor(&self, id: ChangeId) -> Option<&str> {
-        match &self.iter_audit().rfind(|event| event.change == Some(id))?.kind {
+    /// Returns who saved the version of `entry`, or who aborted it.
+    pub(super) fn find_author<'a>(&'a self, entry: VersionEntry<'a>) -> Option<&'a str> {
+        let version = entry.version;
+        if !version.is_aborted {
+            return Some(&version.actor);
+        }
+        match &self.iter_audit().rfind(|event| event.change == Some(version.id))?.kind {
             EventKind::Audit { actor } => Some(actor),
             _ => None,
         }
+    }
+
+    pub(super) fn describe_version(&self, entry: VersionEntry<'_>) -> String {
+        let (version, author) = (entry.version, self.find_author(entry).unwrap_or("an operator"));
+        let relation = if version.is_aborted { "aborted by" } else { "by" };
+        let reason = version.message.as_ref().map(|it| format!(" ({it:?})")).unwrap_or_default();
+        format!("change {} {relation} {author}: {}{reason}", version.id, version.description)
     }
 
     fn has_every_version_after(&self, id: ChangeId) -> bool {
@@ -197,9 +320,4 @@ impl Mesh {
                     && version.id <= id
             })
     }
-}
-
-fn describe_version(version: &PolicyVersion, relation: &str, actor: &str) -> String {
-    let reason = version.message.as_ref().map(|it| format!(" ({it:?})")).unwrap_or_default();
-    format!("change {} {relation} {actor}: {}{reason}", version.id, version.description)
 }

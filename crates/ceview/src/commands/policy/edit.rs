@@ -41,7 +41,7 @@ pub fn merge_file(
     })?;
     let mut arguments = change.into_submit(is_forced);
     arguments.merged_file = to_cache_key(&file).map(|_| MergedFile { path: file.clone(), text });
-    arguments.policy_file = Some(file);
+    (arguments.policy_file, arguments.is_base_stated) = (Some(file), base_id.is_some());
     submit_change(options, &Operation::EditPolicy(request), arguments)
 }
 

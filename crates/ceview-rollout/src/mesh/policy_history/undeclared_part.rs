@@ -1,0 +1,48 @@
+//! Keeps a text that does not name its part from replacing the rules of another part.
+
+use ceview_model::RuleSet;
+
+use crate::parts::check_destinations;
+use crate::{CompiledPolicy, Mesh, Refusal};
+
+impl Mesh {
+    /// Refuses a `policy` without `"part"` that removes rules of the selected part, and has more rules
+    /// of another part than of that one. Unless `is_part_stated`, a policy that keeps no rule is also
+    /// refused if it is valid for another part.
+    pub fn check_undeclared_part(
+        &self,
+        policy: &CompiledPolicy,
+        is_part_stated: bool,
+    ) -> Result<(), Refusal> {
+        let (selected, rules) = (self.get_selected_part(), policy.rules.as_slice());
+        let count_shared = |other: &RuleSet| {
+            other.as_slice().iter().filter(|rule| rules.binary_search(rule).is_ok()).count()
+        };
+        let mut others = self.iter_parts().filter(|part| part.name != selected).peekable();
+        if others.peek().is_none() || rules.is_empty() {
+            return Ok(());
+        }
+        let saved = &self.get_saved_policy().1.rules;
+        let kept_count = count_shared(saved);
+        let parsed = self.policies.compiler.parse(&policy.text);
+        if kept_count == saved.as_slice().len()
+            || parsed.is_ok_and(|it| it.get_declared_part().is_some())
+        {
+            return Ok(());
+        }
+        let candidates = others.filter_map(|part| {
+            let shared_count = count_shared(&self.get_store(part.name).get_saved().1.rules);
+            let is_candidate = (shared_count > kept_count || !is_part_stated && kept_count == 0)
+                && check_destinations(part.name, part.destinations, rules).is_ok();
+            is_candidate.then_some((shared_count, part.name))
+        });
+        let Some((_, other)) = candidates.max() else { return Ok(()) };
+        Err(Refusal::conflict(format!(
+            "the policy has no \"part\", may belong to part {other}, and would remove rules of part {selected}"
+        ))
+        .with_help(format!(
+            "give --part {other}; if it is meant for {selected}, add \"part\": \"{selected}\", to it, or give --if-match {}",
+            self.get_saved_policy().0
+        )))
+    }
+}
