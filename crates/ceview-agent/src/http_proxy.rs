@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use ceview_proto::{connect_any_address, interleave_families, is_no_route, resolve_or_use_cache};
 use futures::future::BoxFuture;
 use hyper::Uri;
@@ -64,6 +64,7 @@ impl HttpProxyPlatform {
     ) -> io::Result<Box<dyn ByteStream>> {
         let address = format_proxy_address(proxy);
         let connect = async {
+            check_scheme(proxy)?;
             let remotes =
                 resolve_or_use_cache(&address, self.direct.resolve_host(&address)).await?;
             let connect = |remote| self.direct.connect_tcp(source, remote, segment_size);
@@ -78,17 +79,44 @@ impl HttpProxyPlatform {
 
 /// No error repeats `proxy`, which can hold a password.
 fn build_matcher(proxy: &str, exceptions: &str) -> anyhow::Result<Matcher> {
+    let proxy = &*encode_credentials(proxy);
     let intercept =
         Matcher::builder().https(proxy).build_lossy().intercept(&Uri::from_static("https://a"));
-    let intercept = intercept.context(
-        "HTTPS_PROXY is not a URL such as http://proxy.example:3128; percent-encode a password",
-    )?;
-    let scheme = intercept.uri().scheme_str().unwrap_or_default();
+    // A URL without its host has the password in place of the port.
+    let has_valid_port =
+        |uri: &Uri| uri.port_u16().is_some() || uri.authority().map(|it| it.as_str()) == uri.host();
     ensure!(
-        scheme == "http",
-        "HTTPS_PROXY has the scheme {scheme}, and the agent supports only http"
+        intercept.is_some_and(|it| has_valid_port(it.uri())),
+        "HTTPS_PROXY is not a URL such as http://proxy.example:3128; percent-encode a password",
     );
-    Ok(Matcher::builder().https(proxy).no(exceptions).build_lossy())
+    let exceptions = exceptions.split(',').map(|entry| {
+        let entry = entry.trim();
+        entry.strip_prefix('*').filter(|it| it.starts_with('.')).unwrap_or(entry)
+    });
+    Ok(Matcher::builder().https(proxy).no(Vec::from_iter(exceptions).join(",")).build_lossy())
+}
+
+/// Percent-encodes the characters before the last `@` at which a URL parser would end the credentials.
+/// The URL of a proxy has no path, so they cannot be delimiters.
+fn encode_credentials(proxy: &str) -> String {
+    let Some((prefix, host)) = proxy.rsplit_once('@') else { return proxy.into() };
+    let scheme = prefix.split_once("://").filter(|(it, _)| it.chars().all(char::is_alphanumeric));
+    let (scheme, credentials) = scheme.unwrap_or(("http", prefix));
+    let mut encoded = credentials.to_owned();
+    for delimiter in ['#', '/', '?', '@'] {
+        encoded = encoded.replace(delimiter, &format!("%{:02X}", delimiter as u8));
+    }
+    format!("{scheme}://{encoded}@{host}")
+}
+
+/// Other programs share the variable, so another scheme fails only the connections that would use it.
+fn check_scheme(proxy: &Intercept) -> io::Result<()> {
+    match proxy.uri().scheme_str().unwrap_or_default() {
+        "http" => Ok(()),
+        scheme => Err(io::Error::other(format!(
+            "the scheme is {scheme}, and the agent supports only http; add the controllers to NO_PROXY to bypass it"
+        ))),
+    }
 }
 
 /// Returns the proxy for the `host:port` in `target`, or `None` for a direct connection.
@@ -204,12 +232,14 @@ mod tests {
     #[test]
     fn exceptions_and_loopback_targets_are_direct() {
         let matcher =
-            build_matcher("proxy.example:3128", " .inside.example, 192.0.2.0/24").unwrap();
+            build_matcher("proxy.example:3128", " .inside.example, *.lan.example, 192.0.2.0/24")
+                .unwrap();
         let test_cases = [
             ("one.example:7100", true),
             ("198.51.100.1:7100", true),
             ("[2001:db8::1]:7100", true),
             ("ONE.inside.example:7100", false),
+            ("one.lan.example:7100", false),
             ("192.0.2.9:7100", false),
             ("localhost:7100", false),
             ("127.0.0.9:7100", false),
@@ -223,11 +253,33 @@ mod tests {
 
     #[test]
     fn an_unusable_proxy_is_refused_without_its_password() {
-        for proxy in
-            ["socks5://a:secret@host:1080", "https://a:secret@host", "http://a:secret @host"]
-        {
+        for proxy in ["socks5://a:secret@host:1080", "https://a:secret@host"] {
+            let matcher = build_matcher(proxy, "inside.example").unwrap();
+            assert!(find_proxy(&matcher, "inside.example:7100").is_none());
+            let error =
+                check_scheme(&find_proxy(&matcher, "one.example:7100").unwrap()).unwrap_err();
+            assert!(!error.to_string().contains("secret"), "{error}");
+        }
+        for proxy in ["ftp://a:secret@host", "http://a:secret", "http://a:secret @host"] {
             let message = build_matcher(proxy, "").unwrap_err().to_string();
             assert!(message.starts_with("HTTPS_PROXY") && !message.contains("secret"), "{message}");
+        }
+    }
+
+    #[test]
+    fn a_delimiter_in_a_password_is_part_of_the_password() {
+        let describe = |proxy: &str| {
+            let proxy = find_proxy(&build_matcher(proxy, "").unwrap(), "one.example:7100").unwrap();
+            (format_proxy_address(&proxy), proxy.basic_auth().cloned())
+        };
+        for (raw, encoded) in
+            [("#", "%23"), ("/", "%2f"), ("?", "%3f"), ("@", "%40"), ("://", ":%2f%2f")]
+        {
+            let expected = describe(&format!("http://a:47{encoded}b@proxy.example:3128/"));
+            assert_eq!(expected.0, "proxy.example:3128");
+            for scheme in ["http://", ""] {
+                assert_eq!(describe(&format!("{scheme}a:47{raw}b@proxy.example:3128")), expected);
+            }
         }
     }
 }

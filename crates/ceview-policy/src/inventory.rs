@@ -90,7 +90,7 @@ pub fn read_inventory(text: &str) -> Result<Inventory, CsvError> {
                 address,
                 export_digest: (!digest.is_empty()).then(|| digest.into()),
                 // Without `via`, a LAN address is only a note about a machine that runs an agent.
-                device: (!via.is_empty() || !new_key.is_empty())
+                device: ([via, key, new_key] != [""; 3])
                     .then(|| parse_device(via, lan_address, [key, new_key]))
                     .transpose()?,
             });
@@ -158,7 +158,10 @@ fn parse_device(
         cell.parse::<WireguardKey>().map_err(|cause| format!("invalid {heading}: {cause}"))
     };
     let link = match (via, lan_address, key) {
-        ("", ..) => return Err("new_wireguard_key needs via and wireguard_key".into()),
+        ("", _, "") => return Err("new_wireguard_key needs via and wireguard_key".into()),
+        ("", ..) => {
+            return Err("wireguard_key needs via, which selects the client's gateways; if the column is only a note, give it another heading".into());
+        }
         (_, "", "") => {
             return Err(format!(
                 "via {} makes this row a device, which needs a lan_address or a wireguard_key",

@@ -106,7 +106,9 @@ fn is_capitalized(name: &str) -> bool {
 }
 
 fn select_cells<const N: usize>(record: &StringRecord, indexes: [Option<usize>; N]) -> [&str; N] {
-    indexes.map(|index| index.and_then(|index| record.get(index)).unwrap_or("").trim())
+    indexes.map(|index| {
+        unescape_formula(index.and_then(|index| record.get(index)).unwrap_or("").trim())
+    })
 }
 
 fn is_header(record: &StringRecord, columns: &[Column]) -> bool {
@@ -331,10 +333,14 @@ pub fn write_table<'a>(
     String::from_utf8(bytes).expect("the cells are UTF-8")
 }
 
+fn is_formula(cell: &str) -> bool {
+    cell.starts_with(['\t', '\r']) || cell.trim_start().starts_with(['=', '+', '-', '@'])
+}
+
+fn unescape_formula(cell: &str) -> &str {
+    cell.strip_prefix('\'').filter(|it| is_formula(it)).unwrap_or(cell)
+}
+
 fn escape_formula(cell: &str) -> Cow<'_, str> {
-    if cell.starts_with(['\t', '\r']) || cell.trim_start().starts_with(['=', '+', '-', '@']) {
-        Cow::Owned(format!("'{cell}"))
-    } else {
-        Cow::Borrowed(cell)
-    }
+    if is_formula(cell) { Cow::Owned(format!("'{cell}")) } else { Cow::Borrowed(cell) }
 }

@@ -192,3 +192,19 @@ fn a_title_that_is_a_valid_name_is_skipped_with_a_warning() {
         );
     }
 }
+
+#[test]
+fn exported_key_with_a_leading_plus_is_read_and_needs_via() {
+    let key = format!("+{}A=", "f".repeat(41));
+    let export = |via: &str| {
+        write_table(
+            ["name", "tags", "via", "wireguard_key"],
+            [["a", "x", via, &key].map(String::from)],
+        )
+    };
+    let device = read_inventory(&export("tag:gateway")).unwrap().rows.remove(0).device;
+    assert_eq!(device.unwrap().1, ceview_model::DeviceLink::Wireguard(key.parse().unwrap()));
+    assert!(
+        read_inventory(&export("")).unwrap_err().message.starts_with("wireguard_key needs via")
+    );
+}

@@ -3,6 +3,8 @@
 //! A dump has private and preshared keys, so no result, warning or error quotes any of its fields
 //! except an address.
 
+mod headscale;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
@@ -10,7 +12,8 @@ use std::net::Ipv4Addr;
 use anyhow::{Context, bail, ensure};
 use ceview_policy::write_table;
 use ipnet::{IpNet, Ipv4Net};
-use serde::Deserialize;
+
+use self::headscale::read_headscale_nodes;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum MeshFormat {
@@ -62,6 +65,21 @@ fn select_address(hosts: &[Ipv4Net], mesh_addresses: &BTreeSet<Ipv4Addr>) -> Opt
     })
 }
 
+/// Returns the `hosts`, by key, in the smallest networks that have a host of every peer.
+fn list_hosts_of_common_network(hosts: &[(&str, Ipv4Addr)]) -> BTreeSet<Ipv4Addr> {
+    let peer_count = BTreeSet::from_iter(hosts.iter().map(|it| it.0)).len();
+    let list_hosts = |prefix_length| {
+        let to_network = |host| Ipv4Net::new_assert(host, prefix_length).trunc();
+        let mut keys = BTreeMap::<_, BTreeSet<_>>::new();
+        hosts
+            .iter()
+            .for_each(|&(key, host)| _ = keys.entry(to_network(host)).or_default().insert(key));
+        let addresses = hosts.iter().map(|it| it.1);
+        BTreeSet::from_iter(addresses.filter(|&host| keys[&to_network(host)].len() == peer_count))
+    };
+    (0..=32).rev().map(list_hosts).find(|it| !it.is_empty()).unwrap_or_default()
+}
+
 /// A peer's address is one of its allowed IPv4 hosts. A dump has no names, so the address gives one.
 fn read_wireguard_dump(text: &str, warnings: &mut Vec<String>) -> anyhow::Result<Vec<Row>> {
     let (mut owners, mut addressed_keys) = (BTreeMap::new(), BTreeSet::new());
@@ -100,7 +118,13 @@ fn read_wireguard_dump(text: &str, warnings: &mut Vec<String>) -> anyhow::Result
         peers.push((key, number, hosts, subnets));
     }
     let single_hosts = peers.iter().filter(|(_, _, hosts, _)| hosts.len() == 1);
-    let mesh_addresses = BTreeSet::from_iter(single_hosts.map(|(_, _, hosts, _)| hosts[0].addr()));
+    let mut mesh_addresses =
+        BTreeSet::from_iter(single_hosts.map(|(_, _, hosts, _)| hosts[0].addr()));
+    if mesh_addresses.is_empty() {
+        let hosts =
+            peers.iter().flat_map(|(key, _, hosts, _)| hosts.iter().map(|it| (*key, it.addr())));
+        mesh_addresses = list_hosts_of_common_network(&Vec::from_iter(hosts));
+    }
     for (key, number, hosts, subnets) in peers {
         let Some(address) = select_address(&hosts, &mesh_addresses) else {
             other_keys.push((key, number, "this peer"));
@@ -137,66 +161,6 @@ fn read_wireguard_dump(text: &str, warnings: &mut Vec<String>) -> anyhow::Result
         [format!("wg-{}", address.replace('.', "-")), address, String::new(), String::new()]
     };
     Ok(owners.into_keys().map(to_row).collect())
-}
-
-/// Headscale's command line omits empty fields. Its HTTP API writes the names in camel case.
-#[derive(Deserialize)]
-struct HeadscaleNode {
-    #[serde(default)]
-    name: String,
-    #[serde(default, alias = "givenName")]
-    given_name: String,
-    #[serde(default, alias = "ipAddresses")]
-    ip_addresses: Vec<String>,
-    user: Option<HeadscaleUser>,
-    /// Later releases have this in place of the other two.
-    #[serde(default)]
-    tags: Vec<String>,
-    #[serde(default, alias = "forcedTags")]
-    forced_tags: Vec<String>,
-    #[serde(default, alias = "validTags")]
-    valid_tags: Vec<String>,
-}
-
-#[derive(Deserialize)]
-struct HeadscaleUser {
-    #[serde(default)]
-    name: String,
-    #[serde(default)]
-    email: String,
-}
-
-fn read_headscale_nodes(text: &str, warnings: &mut Vec<String>) -> anyhow::Result<Vec<Row>> {
-    #[derive(Deserialize)]
-    struct Response {
-        nodes: Vec<HeadscaleNode>,
-    }
-    let nodes = match text.trim_start().starts_with('{') {
-        true => serde_json::from_str(text).map(|response: Response| response.nodes),
-        false => serde_json::from_str(text).map(Option::unwrap_or_default),
-    };
-    // The parser's message can quote a value, which may be a pre-authentication key.
-    let nodes = nodes.map_err(|error| {
-        let (line, column) = (error.line(), error.column());
-        anyhow::anyhow!("line {line}, column {column}: expected the output of `headscale nodes list --output json`")
-    })?;
-    let to_row = |node: HeadscaleNode| {
-        let name = if node.given_name.is_empty() { node.name } else { node.given_name };
-        let Some(address) = node.ip_addresses.into_iter().find(|it| it.parse::<Ipv4Addr>().is_ok())
-        else {
-            warnings.push(format!("node {name:?} has no IPv4 address, and is left out"));
-            return None;
-        };
-        let tags = BTreeSet::from_iter([node.tags, node.forced_tags, node.valid_tags].concat());
-        let user = node.user.filter(|_| tags.is_empty()).map(|user| match user {
-            HeadscaleUser { email, .. } if !email.is_empty() => email,
-            // Headscale's policies write a user without a domain as `NAME@`.
-            HeadscaleUser { name, .. } if !name.is_empty() && !name.contains('@') => name + "@",
-            HeadscaleUser { name, .. } => name,
-        });
-        Some([name, address, Vec::from_iter(tags).join(" "), user.unwrap_or_default()])
-    };
-    Ok(nodes.into_iter().filter_map(to_row).collect())
 }
 
 #[cfg(test)]
@@ -286,7 +250,7 @@ mod tests {
              "user": {"name": "ops"}, "forced_tags": ["tag:db"], "valid_tags": ["tag:db", "tag:dc"],
              "invalid_tags": ["tag:admin"], "pre_auth_key": {"key": "secret"}},
             {"name": "laptop", "ip_addresses": ["100.64.0.2"], "user": {"name": "ops"}},
-            {"given_name": "desk", "ip_addresses": ["100.64.0.3"], "user": {"name": "x", "email": "x@example.com"}},
+            {"given_name": "desk", "ip_addresses": ["100.64.0.3"], "user": {"name": "x@example.com", "email": "x@example.com"}},
             {"given_name": "hub", "ip_addresses": ["100.64.0.4"], "tags": ["tag:hub"]},
             {"given_name": "v6", "ip_addresses": ["fd7a::5"]}
         ]"#;
@@ -304,5 +268,17 @@ mod tests {
         }
         let error = convert_to_inventory("null", MeshFormat::HeadscaleJson).unwrap_err();
         assert_eq!(error.to_string(), "the file has no machine with an IPv4 address");
+    }
+
+    #[test]
+    fn peers_that_all_have_two_hosts_get_those_of_their_common_network() {
+        let peers = [
+            ('a', "192.168.7.10/32,10.10.0.2/32"),
+            ('b', "192.168.7.11/32,10.10.0.9/32"),
+            ('c', "172.16.4.5/32,10.10.3.1/32"),
+        ];
+        let conversion = convert_to_inventory(&build_dump("", 'h', &peers), MeshFormat::WgDump);
+        let conversion = conversion.unwrap();
+        assert!(list_rows(&conversion).iter().all(|row| row.contains(",10.10.")), "{conversion:?}");
     }
 }
