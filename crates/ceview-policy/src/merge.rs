@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use foldhash::{HashMap, HashSet};
 
-use self::items::{Item, ItemWriter, split_items};
+use self::items::{Item, ItemWriter, split_items, strip_layout};
 use crate::Policy;
 use crate::names::normalize_name;
 use crate::token_diff::{Hunk, diff_tokens};
@@ -89,7 +89,11 @@ fn merge_values<'a>(
             return Ok(Some(format!("{open}{items}{close}").into()));
         }
     }
-    Err(MergeConflict { name, base })
+    let [base_key, edited_key, saved_key] = values.map(|value| value.map(strip_layout));
+    match select_changed([&base_key, &edited_key, &saved_key]) {
+        Some(key) => Ok(if *key == saved_key { saved } else { edited }.map(Cow::Borrowed)),
+        None => Err(MergeConflict { name, base }),
+    }
 }
 
 /// The items of one text, and how they differ from those of the base.
@@ -132,7 +136,7 @@ fn merge_items<'a>(texts: [&'a str; 3], level: Level, has_names: bool) -> Merged
     let is_property = |item: &Item<'_>| (has_names || level == Level::File) && !item.is_comment();
     let get_key = |item: &Item<'a>| match is_property(item) {
         true => normalize_name(item.get_name()),
-        false => item.body.into(),
+        false => strip_layout(item.body).into(),
     };
     let keys = [&base, &edited, &saved].map(|items| Vec::from_iter(items.iter().map(get_key)));
     let values = [&base, &edited, &saved].map(|items| {
@@ -146,7 +150,8 @@ fn merge_items<'a>(texts: [&'a str; 3], level: Level, has_names: bool) -> Merged
     };
     let [edited, saved] =
         [(&keys[1], edited), (&keys[2], saved)].map(|(it, items)| Side::new(&keys[0], it, items));
-    let saved_additions = HashSet::from_iter(saved.iter_inserted().map(|(_, item)| item.body));
+    let saved_additions =
+        HashSet::from_iter(saved.iter_inserted().map(|(_, item)| strip_layout(item.body)));
 
     let (mut writer, mut written_keys) = (ItemWriter::default(), HashSet::default());
     let mut write = |item: Item<'a>| -> Merged<'a, ()> {
@@ -165,7 +170,7 @@ fn merge_items<'a>(texts: [&'a str; 3], level: Level, has_names: bool) -> Merged
             while let Some((_, item)) = inserted.next_if(|it| it.0 == position) {
                 let is_repeated = side_index == 1
                     && !(is_property(&item) || item.is_comment())
-                    && saved_additions.contains(item.body);
+                    && saved_additions.contains(&strip_layout(item.body));
                 if !is_repeated {
                     write(item)?;
                 }
@@ -175,7 +180,9 @@ fn merge_items<'a>(texts: [&'a str; 3], level: Level, has_names: bool) -> Merged
         match [&edited, &saved].map(|side| Some(side.items[side.kept_indexes[position]? as usize]))
         {
             [Some(edited), Some(saved)] => {
-                write(if edited.head == item.head { saved } else { edited })?
+                let is_same =
+                    edited.head == item.head && (is_property(item) || edited.body == item.body);
+                write(if is_same { saved } else { edited })?
             }
             _ if is_property(item) => _ = merge_property(item)?,
             // Either side may have put an altered form of the item anywhere.
@@ -184,4 +191,25 @@ fn merge_items<'a>(texts: [&'a str; 3], level: Level, has_names: bool) -> Merged
         }
     }
     Ok(writer.finish(if edited_tail == base_tail { saved_tail } else { edited_tail }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn layout_conflicts_with_no_edit() {
+        let base = "{\"hosts\": {\"a\": [\n\"1\"]}, /* one\n two */ \"grants\": [\n{\"ip\": [\n\"80\"]},\n{\"ip\": [\n\"a b\"]},\n]}";
+        let saved = base.replace("a b", "a  b").replace("two", "three").replace('1', "2");
+        for layout in
+            [base.replace('\n', "\r\n"), base.replace("\"]", "\", ]").replace('\n', "\n\t")]
+        {
+            let edited = layout.replace("80", "443");
+            for [first, second] in [[&edited, &saved], [&saved, &edited]] {
+                let merged = merge_texts(base, first, second).unwrap();
+                assert_eq!(strip_layout(&merged), strip_layout(&saved.replace("80", "443")));
+            }
+            assert!(merge_texts(base, &layout.replace("a b", "ab"), &saved).is_err());
+        }
+    }
 }

@@ -44,6 +44,26 @@ pub fn split_items(text: &str, has_names: bool) -> (Vec<Item<'_>>, &str) {
     }
 }
 
+/// Returns `value` without its white space and trailing commas. A comment keeps its words.
+pub fn strip_layout(value: &str) -> String {
+    let (bytes, mut output, mut index) = (value.as_bytes(), String::with_capacity(value.len()), 0);
+    while let Some(character) = value[index..].chars().next() {
+        let end = match character {
+            '"' | '/' => skip_token(bytes, index),
+            _ => index + character.len_utf8(),
+        };
+        let token = &value[index..end];
+        match character {
+            '/' => token.split_whitespace().for_each(|word| output.extend([word, "\n"])),
+            ']' | '}' if output.ends_with(',') => output.replace_range(output.len() - 1.., token),
+            _ if character.is_whitespace() => {}
+            _ => output.push_str(token),
+        }
+        index = end;
+    }
+    output
+}
+
 /// Returns the end of the comment or the value that starts at `index`.
 fn skip_token(bytes: &[u8], mut index: usize) -> usize {
     let find = |start: usize, is_end: fn(&[u8]) -> bool| {

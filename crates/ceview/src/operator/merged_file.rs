@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use ceview_api::{Client, KnownPolicy};
+use ceview_api::Client;
 
 use crate::output::{note, warn};
 
@@ -14,23 +14,22 @@ pub struct MergedFile {
     pub text: String,
 }
 
-/// Returns whether `file` now holds the policy of change `id`.
-pub async fn update_merged_file(client: &Client, file: Option<&MergedFile>, id: u64) -> bool {
-    let Some(MergedFile { path, text }) = file else { return false };
+/// Writes the newest saved policy into `file`, and returns its ID. Unlike the text of the merge's own
+/// change, that one has the addresses of later renumbers.
+pub async fn update_merged_file(client: &Client, file: Option<&MergedFile>) -> Option<u64> {
+    let MergedFile { path, text } = file?;
     let update = async {
-        let saved = client.get_policy_version(id).await?.text;
+        let newest = client.get_policy().await?;
+        let (id, saved) = (newest.id, newest.text);
         if saved != *text {
             ensure!(std::fs::read_to_string(path)? == *text, "it has changed meanwhile");
             std::fs::write(path, &saved)?;
             note(&format!("{path:?} now has the other changes since its base too"));
         }
-        client.set_known_policy(KnownPolicy { text: saved.into() });
-        Ok(())
+        Ok(id)
     };
     let describe = |error: anyhow::Error| {
-        warn(&format!(
-            "cannot update {path:?}: {error:#}; `ceview policy get {id}` prints the result"
-        ));
+        warn(&format!("cannot update {path:?}: {error:#}; `ceview policy get` prints the result"));
     };
-    update.await.map_err(describe).is_ok()
+    update.await.map_err(describe).ok()
 }

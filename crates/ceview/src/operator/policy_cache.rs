@@ -36,6 +36,9 @@ struct CacheFile {
     /// The keys of `base_ids` whose files have received a text from the cluster.
     #[serde(default)]
     read_paths: BTreeSet<String>,
+    /// The checksum of each base's text. A renumber rewrites the text, and keeps its ID.
+    #[serde(default)]
+    base_checksums: BTreeMap<String, u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,6 +106,10 @@ impl PolicyCache {
         Some((self.find_base_id(file)?, record))
     }
 
+    pub fn find_base_checksum(&self, file: &Path) -> Option<u32> {
+        self.content.base_checksums.get(&to_cache_key(file)?).copied()
+    }
+
     pub fn find_text(&self, id: u64) -> Option<&str> {
         let text = self.content.texts.get(&self.part)?;
         (text.id == id).then_some(&text.policy.text)
@@ -125,12 +132,17 @@ impl PolicyCache {
         content.base_ids.retain(|path, _| Path::new(path).is_file());
         content.base_parts.retain(|path, _| content.base_ids.contains_key(path));
         content.read_paths.retain(|path| content.base_ids.contains_key(path));
+        content.base_checksums.retain(|path, _| content.base_ids.contains_key(path));
+        let policy = client.get_known_policy();
         if let Some(key) = to_cache_key(file) {
+            content
+                .base_checksums
+                .insert(key.clone(), ceview_policy::compute_checksum(&policy.text));
             content.read_paths.extend((record == BaseRecord::Read).then(|| key.clone()));
             content.base_ids.insert(key.clone(), base_id);
             content.base_parts.insert(key, self.part.clone());
         }
-        let text = CachedText { id: base_id, policy: client.get_known_policy() };
+        let text = CachedText { id: base_id, policy };
         content.texts.insert(self.part, text);
         let bytes = serde_json::to_vec(&content)?;
         // A partly written file is invalid JSON and counts as absent, so the write needs no fsync.

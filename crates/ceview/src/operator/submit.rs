@@ -195,15 +195,15 @@ pub fn submit_change(
         let outcome = report_warnings(client.submit(operation).await?);
         let (is_unchanged, change) = (outcome.is_unchanged, get_change(outcome)?);
         // The cluster also counts this change as the operator's base, so the write may fail.
-        let record = match operation {
+        let base = match operation {
             Operation::EditPolicy(_) => {
-                let merged_file = arguments.merged_file.as_ref();
-                update_merged_file(client, merged_file, change.id).await.then_some(BaseRecord::Read)
+                let id = update_merged_file(client, arguments.merged_file.as_ref()).await;
+                id.map(|id| (id, BaseRecord::Read))
             }
-            _ => Some(BaseRecord::Applied),
+            _ => Some((change.id, BaseRecord::Applied)),
         };
-        if let Some(((cache, file), record)) = cache.zip(record) {
-            let _ = cache.save(client, file, change.id, record);
+        if let Some(((cache, file), (id, record))) = cache.zip(base) {
+            let _ = cache.save(client, file, id, record);
         }
         if is_unchanged {
             let (milestone, timeout) = (arguments.wait, arguments.wait_timeout);

@@ -87,3 +87,23 @@ fn concurrent_edits_at_every_controller_are_each_saved_once_across_a_failover() 
     let versions = cluster.get_json("policy history");
     assert_eq!(versions.as_array().unwrap().len(), 1 + usize::from(WRITER_COUNT));
 }
+
+#[test]
+fn merge_uses_the_addresses_that_a_file_got_after_a_renumber() {
+    let cluster = Cluster::start_with_inventory();
+    let other = add_operator(&cluster, "ada");
+    cluster.run_expecting_success("settings set drain=0s");
+    cluster.apply_grants(&[("*", "10.10.1.5", "tcp:1")], "");
+    cluster.run_expecting_success("renumber --node server=10.10.1.77 --wait complete");
+    download_policy(&cluster, "");
+    let read_file = || fs::read_to_string(cluster.get_path("policy.hujson")).unwrap();
+    cluster.run_expecting_success("policy apply policy.hujson --merge");
+    assert_contains(&read_file(), &["10.10.1.77"]);
+
+    let literal = ("*", "10.10.1.77", "tcp:1");
+    cluster.write_file("other", render_policy(&[literal, ("*", "*", "tcp:2")]));
+    cluster.run_expecting_success(&format!("policy apply other --force {other}"));
+    cluster.run_expecting_success("policy get");
+    cluster.apply_grants(&[literal, ("*", "*", "tcp:3")], "--merge");
+    assert_contains(&read_file(), &["10.10.1.77", "tcp:2", "tcp:3"]);
+}
