@@ -76,6 +76,10 @@ pub enum Behavior {
     RuleBases,
     /// A retag belongs to the parts of each open retag of the same node (R9).
     RepeatedRetags,
+    /// An operator's base is its last whole text, also one that changed nothing, and never a merge (R22).
+    SubmittedTexts,
+    /// The outcome of an operator's request is kept for a day, however many requests follow (R1).
+    TimedOutcomes,
 }
 
 impl FormatVersion {

@@ -374,6 +374,18 @@ pub enum Action {
     Relay(crate::RelayAction),
     /// Keeps a rule change that `revert_after` would abort (R38).
     Confirm(ChangeId),
+    /// Like `RepeatChange`, for a request with the whole text, which makes that change its actor's base.
+    RepeatText(ChangeId),
+}
+
+impl Action {
+    /// Returns whether this only withdraws access, so that no load may delay or refuse it.
+    pub fn is_revocation(&self) -> bool {
+        matches!(
+            self,
+            Self::RevokeToken(_) | Self::RevokeAccess(_) | Self::Revoke(_) | Self::Remove(_)
+        )
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -408,6 +420,9 @@ pub struct PolicyRequest {
     pub part_basis: Option<PartBasis>,
     #[serde(with = "ceview_model::encoding::added")]
     pub staging: crate::Staging,
+    /// The text is the result of a merge, which the actor has not seen.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_merged: bool,
 }
 
 /// The state of the other parts against which the tests of `main` ran for a request.

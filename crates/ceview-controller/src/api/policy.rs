@@ -188,6 +188,8 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
         }
     }
     request.policy = Some(policy);
+    request.is_merged =
+        writer.is_merging && mesh.format_version().supports(rollout::Behavior::SubmittedTexts);
     Ok(Proposal { action: Action::ApplyPolicy(request), warnings })
 }
 

@@ -88,8 +88,8 @@ struct Prepared {
     event_sequence: u64,
     basis: Basis,
     result: Result<(Request, Vec<String>), Refusal>,
-    /// The saved rule change that the request would only repeat.
-    identical_id: Option<ChangeId>,
+    /// What replaces a request that would only repeat a saved rule change.
+    repetition: Option<Action>,
 }
 
 /// The result of a write that was not refused.
@@ -239,13 +239,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
 
     /// Submits an action that does not depend on the state.
     pub async fn submit_action(mut self, action: Action) -> JsonResult<Outcome> {
-        self.is_revocation = matches!(
-            action,
-            Action::RevokeToken(_)
-                | Action::RevokeAccess(_)
-                | Action::Revoke(_)
-                | Action::Remove(_)
-        );
+        self.is_revocation = action.is_revocation();
         self.submit(move |_| Ok(action.clone().into())).await
     }
 
@@ -411,12 +405,8 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
                 Err(refusal) => break refusal,
             };
             self.caller.authorize_action(&self.api, &request.action)?;
-            let request = match prepared.identical_id {
-                Some(id) => Some(Request::new(
-                    self.idempotency_key,
-                    &request.actor,
-                    Action::RepeatChange(id),
-                )),
+            let request = match prepared.repetition {
+                Some(action) => Some(Request::new(self.idempotency_key, &request.actor, action)),
                 None if self.reads_all_parts(&request.action) => {
                     self.api.read_state().bind_to_basis(request, prepared.basis.rules)
                 }
@@ -469,7 +459,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             self.caller.revalidate(&mesh).is_ok()
                 && mesh.last_event_sequence() == prepared.event_sequence
         };
-        if !(is_authorized && is_current) || prepared.identical_id.is_some() {
+        if !(is_authorized && is_current) || prepared.repetition.is_some() {
             return Ok(None);
         }
         let request =
@@ -488,15 +478,15 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             let mesh = state.clone_mesh();
             let (event_sequence, basis) = (mesh.last_event_sequence(), Basis::from_mesh(&mesh));
             let result = prepare(&mesh);
-            let identical_id = match &result {
-                Ok((Request { action: Action::ApplyPolicy(change), actor, .. }, _)) => {
-                    mesh.find_identical_change(change, actor)
-                }
+            let repetition = match &result {
+                Ok((Request { action: Action::ApplyPolicy(change), actor, .. }, _)) => mesh
+                    .find_identical_change(change, actor)
+                    .map(|id| mesh.build_repetition(change, id)),
                 _ => None,
             };
             let measured =
                 measured_part.and_then(|it| Some(mesh.select_part(&it).ok()?.into_owned()));
-            (Prepared { event_sequence, basis, result, identical_id }, measured)
+            (Prepared { event_sequence, basis, result, repetition }, measured)
         });
         let (mut prepared, measured) = task.await?;
         self.stages.record_stage(Stage::Parsed);

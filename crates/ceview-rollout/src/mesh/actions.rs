@@ -11,14 +11,15 @@ use crate::events::format_quantity;
 use crate::requests::Outcome;
 use crate::settings::{format_duration, validate_settings};
 use crate::{
-    Action, ChangeKind, EventKind, Mesh, Notice, Observer, Refusal, Request, Settings, TokenScope,
+    Action, Behavior, ChangeKind, EventKind, Mesh, Notice, Observer, Refusal, Request, Settings,
+    TokenScope,
 };
 
 impl Mesh {
     /// Returns the outcome of the request with `idempotency_key`, if it is final.
     /// A retry checks this before it validates, because its first attempt changed the state.
     pub fn get_request_outcome(&self, idempotency_key: u128) -> Option<Outcome> {
-        self.requests.get(idempotency_key).cloned()
+        self.requests.get(idempotency_key)
     }
 
     /// Returns whether the request with `idempotency_key` only repeated the change that it returned.
@@ -38,6 +39,11 @@ impl Mesh {
         if let Some(hash) = request.token_hash {
             self.authenticate(hash, self.common.clock.unix_ms())?;
         }
+        let is_timed =
+            request.token_hash.is_some() && self.common.version.supports(Behavior::TimedOutcomes);
+        if is_timed && !request.action.is_revocation() {
+            self.requests.check_capacity(&request.actor, self.now())?;
+        }
         let first_id = self.changes.get_next_id();
         let previous_sequence = self.events.last_sequence();
         if request.expected_event_sequence.is_some_and(|expected| expected != previous_sequence)
@@ -54,6 +60,9 @@ impl Mesh {
             return outcome;
         }
         self.requests.insert(key, outcome.clone());
+        if is_timed {
+            self.requests.insert_timed(key, &outcome, &request.actor, self.now());
+        }
         outcome
     }
 
@@ -145,6 +154,13 @@ impl Mesh {
             }
             Action::Refuse(refusal) => return Err(refusal.clone()),
             &Action::RepeatChange(id) => {
+                self.requests.mark_unchanged(request.idempotency_key);
+                return Ok(Some(id));
+            }
+            &Action::RepeatText(id) => {
+                let part = self.changes.find(id)?.part.clone();
+                self.check_part_exists(&part)?;
+                self.edit_part(&part, |mesh| mesh.policies.record_repeated_text(id, actor));
                 self.requests.mark_unchanged(request.idempotency_key);
                 return Ok(Some(id));
             }

@@ -11,8 +11,8 @@ use super::enrollment::normalize_identity;
 use crate::membership::Subjects;
 use crate::policy_store::PolicyStore;
 use crate::{
-    Behavior, ChangeState, CompiledPolicy, Mesh, PartName, PolicyRequest, PolicyStep, Refusal,
-    TextEdit,
+    Action, Behavior, ChangeState, CompiledPolicy, Mesh, PartName, PolicyRequest, PolicyStep,
+    Refusal, TextEdit,
 };
 
 fn to_invalid(error: PolicyErrors) -> Refusal {
@@ -153,6 +153,16 @@ impl Mesh {
         let covers_retags = (self.list_open_retags(&retags).iter())
             .all(|open| open.parts.iter().all(|part| covered.contains(part)));
         (keeps_policy && covers_retags && retags.iter().all(keeps_identity)).then_some(id)
+    }
+
+    /// Returns the action that replaces `request`, which only repeats the saved change `id`.
+    pub fn build_repetition(&self, request: &PolicyRequest, id: ChangeId) -> Action {
+        let has_text =
+            request.edit.is_some() && request.restored_id.is_none() && !request.is_merged;
+        match has_text && self.common.version.supports(Behavior::SubmittedTexts) {
+            true => Action::RepeatText(id),
+            false => Action::RepeatChange(id),
+        }
     }
 
     /// Lists every node as rules see it, with `identities` in place of the current ones.

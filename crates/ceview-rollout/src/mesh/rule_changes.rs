@@ -70,7 +70,9 @@ impl Mesh {
 
         let version = Arc::new(PolicyVersion {
             message: origin.message.clone(),
-            is_text_from_actor: rules.is_some() && request.restored_id.is_none(),
+            is_text_from_actor: rules.is_some()
+                && request.restored_id.is_none()
+                && !request.is_merged,
             ..PolicyVersion::new(id, ChangeKind::Policy, actor, &description, &self.common)
         });
         let (retags, is_overlapping) = (retags.into(), request.is_overlapping);

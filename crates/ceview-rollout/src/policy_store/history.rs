@@ -50,6 +50,9 @@ pub struct PolicyVersion {
     /// that change continues from its text.
     #[serde(with = "ceview_model::encoding::added")]
     pub is_skipped: bool,
+    /// The actors who submitted the whole saved text again while this was the newest rule change.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) repeating_actors: Vec<SmolStr>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,7 +106,14 @@ impl PolicyVersion {
             is_irreversible: false,
             is_text_from_actor: false,
             is_skipped: false,
+            repeating_actors: Vec::new(),
         }
+    }
+
+    /// Returns whether `actor` has sent the whole text of this version.
+    pub(crate) fn is_submitted_by(&self, actor: &str) -> bool {
+        self.actor == actor && self.is_text_from_actor
+            || self.repeating_actors.iter().any(|it| it == actor)
     }
 
     pub fn edits_text(&self) -> bool {
@@ -173,6 +183,21 @@ impl PolicyStore {
             .find(|it| it.id == version.id && it.description == version.description)?
             .plan
             .as_deref()
+    }
+
+    /// Records that `actor` has submitted the text of version `id`. A queued version is repeated only by
+    /// its own actor.
+    pub fn record_repeated_text(&mut self, id: ChangeId, actor: &SmolStr) {
+        let mut versions = self
+            .history
+            .iter()
+            .rev()
+            .take_while(|it| it.id >= id || it.is_aborted || it.kind != ChangeKind::Policy);
+        let Some(age) = versions.position(|it| it.id == id) else { return };
+        let index = self.history.len() - 1 - age;
+        if !self.history[index].is_submitted_by(actor) {
+            Arc::make_mut(&mut self.history[index]).repeating_actors.push(actor.clone());
+        }
     }
 
     /// Returns whether the history reaches back to the initial policy.

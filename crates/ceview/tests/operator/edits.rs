@@ -107,3 +107,22 @@ fn merge_uses_the_addresses_that_a_file_got_after_a_renumber() {
     cluster.apply_grants(&[literal, ("*", "*", "tcp:3")], "--merge");
     assert_contains(&read_file(), &["10.10.1.77", "tcp:2", "tcp:3"]);
 }
+
+#[test]
+fn only_a_whole_text_is_the_base_of_the_next_new_file() {
+    let cluster = Cluster::start(1);
+    let other = add_operator(&cluster, "ada");
+    let apply_ports = |file: &str, ports: &[u16], options: &str| {
+        cluster.write_file(file, render_ports(ports));
+        cluster.run(&format!("policy apply {file} {options}"))
+    };
+    assert_eq!(apply_ports("first", &[1], "").status, 0);
+    assert_eq!(apply_ports("foreign", &[1, 2], &other).status, 0);
+    assert_eq!(apply_ports("merged", &[1, 3], "--merge --base 1").status, 0);
+    let refusal = apply_ports("stale", &[1, 3, 4], "");
+    assert_eq!(refusal.status, 1);
+    assert_contains(&refusal.stderr, &["change 2 by ada"]);
+
+    assert_contains(&apply_ports("current", &[1, 2, 3], "").stdout, &["unchanged"]);
+    assert_eq!(apply_ports("next", &[1, 3], "").status, 0);
+}

@@ -278,8 +278,7 @@ impl Mesh {
     fn find_last_submitted(&self, actor: &str) -> ChangeId {
         let own =
             self.policies.iter_versions().filter(|&entry @ VersionEntry { version, .. }| {
-                version.actor == actor
-                    && version.is_text_from_actor
+                version.is_submitted_by(actor)
                     && !(version.is_aborted && self.find_author(entry) == Some(actor))
             });
         let mut last_id = ChangeId::default();
