@@ -102,22 +102,12 @@ impl Mesh {
         Ok(destinations.into_iter().collect())
     }
 
-    /// Fails unless `text` declares the selected part. A text without `"part"` belongs to `main`, so no
-    /// copy of one part's file can replace another part. [`Self::plan_policy`] reports an invalid `text`.
+    /// Fails if `text` declares another part than the selected one. [`Self::check_undeclared_part`]
+    /// covers a text without `"part"`, and [`Self::plan_policy`] reports an invalid one.
     pub fn check_declared_part(&self, text: &str) -> Result<(), Refusal> {
         let Ok(policy) = self.policies.compiler.parse(&text.into()) else { return Ok(()) };
         let selected = self.get_selected_part();
-        let Some(declared) = policy.get_declared_part() else {
-            if selected.is_main() {
-                return Ok(());
-            }
-            return Err(Refusal::invalid(format!(
-                "the policy has no \"part\", so it belongs to part main, not to part {selected}"
-            ))
-            .with_help(format!(
-                "if it is meant for {selected}, add \"part\": \"{selected}\", to it"
-            )));
-        };
+        let Some(declared) = policy.get_declared_part() else { return Ok(()) };
         self.common.version.require(Behavior::PolicyParts, "a policy with \"part\"")?;
         match PartName::parse(declared)? {
             declared if declared == *selected => Ok(()),

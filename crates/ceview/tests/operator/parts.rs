@@ -175,8 +175,7 @@ fn a_file_is_applied_only_to_the_part_that_it_declares() {
     let main_id = cluster.apply_grants(&[SSH], "")["id"].clone();
     cluster.apply_grants(&[SQL], "--part data");
     // The part `site` still has its initial text. Another configuration reads each file.
-    for (source, target) in [("data", "main"), ("site", "main"), ("data", "site"), ("main", "site")]
-    {
+    for (source, target) in [("data", "main"), ("site", "main"), ("data", "site")] {
         let options = format!("--part {source} --config data.toml");
         assert!(spawn_download(&cluster, &options, "copy").wait().unwrap().success());
         for options in ["", "--force", "--dry-run"] {
@@ -184,6 +183,8 @@ fn a_file_is_applied_only_to_the_part_that_it_declares() {
             cluster.refuse(&line, 1, &format!("belongs to part {source}, not to part {target}"));
         }
     }
+    cluster.write_file("copy", render_policy(&[SSH]));
+    cluster.refuse("policy apply copy --part data", 1, "may belong to part main");
     cluster.write_file("copy", render_part("DATA", &[]));
     cluster.refuse("policy apply copy", 1, "give --part data");
     cluster.refuse(&format!("policy apply copy --merge --base {main_id}"), 1, "give --part data");
