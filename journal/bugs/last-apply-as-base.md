@@ -3,14 +3,14 @@
 **Found by** model testers, on the release binary.
 
 **Symptom.** After `policy apply - --merge`, the next apply from standard input removed another operator's grant. A pipeline that had committed
-an admin's edit got `unchanged`, and could never alter those lines.
+an admin's edit got `unchanged`, and could never alter those lines. Neither could it alter a line whose edit an admin had staged and aborted.
 
 **Cause.** The base of a text without a record was the caller's last saved version with rules. A merge saves one that the caller never had,
 and a repeated text saves none.
 
 **Fix.** The base is the last whole text that the caller sent. A merge is marked in its request, and a repetition is recorded in its version.
-Both need state version 7.
+Both need state version 7. An aborted change that the base was not built on only conflicts with a text that revives it.
 
 **Cost.** One name in a version for each operator that repeats it.
 
-**Test.** `only_a_whole_text_is_the_base_of_the_next_new_file`.
+**Tests.** `only_a_whole_text_is_the_base_of_the_next_new_file` and `abort_by_another_operator_blocks_no_later_edit_of_the_same_grant`.

@@ -185,18 +185,18 @@ impl PolicyStore {
             .as_deref()
     }
 
-    /// Records that `actor` has submitted the text of version `id`. A queued version is repeated only by
-    /// its own actor.
+    /// Makes version `id` the last whose text `actor` has submitted, in place of any aborted later one.
+    /// A queued version is repeated only by its own actor.
     pub fn record_repeated_text(&mut self, id: ChangeId, actor: &SmolStr) {
-        let mut versions = self
-            .history
-            .iter()
-            .rev()
-            .take_while(|it| it.id >= id || it.is_aborted || it.kind != ChangeKind::Policy);
-        let Some(age) = versions.position(|it| it.id == id) else { return };
-        let index = self.history.len() - 1 - age;
-        if !self.history[index].is_submitted_by(actor) {
-            Arc::make_mut(&mut self.history[index]).repeating_actors.push(actor.clone());
+        for index in (0..self.history.len()).rev() {
+            let version = &self.history[index];
+            if version.id == id && !version.is_submitted_by(actor) {
+                Arc::make_mut(&mut self.history[index]).repeating_actors.push(actor.clone());
+            } else if version.id > id && version.is_aborted && version.actor == *actor {
+                Arc::make_mut(&mut self.history[index]).is_text_from_actor = false;
+            } else if version.id < id && version.kind == ChangeKind::Policy && !version.is_aborted {
+                break;
+            }
         }
     }
 

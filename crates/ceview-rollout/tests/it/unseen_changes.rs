@@ -167,3 +167,22 @@ fn row_of_unknown_age_undoes_no_retag_by_another_operator() {
         assert_eq!([unseen.conflicts.len(), unseen.reversals.len()], expected, "tags={tags:?}");
     }
 }
+
+#[test]
+fn abort_by_another_operator_blocks_no_later_edit_of_the_same_grant() {
+    for author in ["ada", "ci"] {
+        let mut fleet = Fleet::new_site();
+        fleet.take_offline("server-1");
+        fleet.take_offline("scanner-1");
+        let saved_id = apply_text(&mut fleet, "ci", &render_grants("1"));
+        let aborted_id = apply_text(&mut fleet, author, &render_grants("2"));
+        operate_as(&mut fleet, "ada", Action::Abort(aborted_id));
+        let has_conflict = |fleet: &Fleet, grants| {
+            let base = TextBase { id: None, source: BaseSource::Submitted };
+            !find_unseen(fleet, "ci", base, &render_grants(grants)).conflicts.is_empty()
+        };
+        assert_eq!(has_conflict(&fleet, "3"), author == "ci");
+        operate_as(&mut fleet, "ci", Action::RepeatText(saved_id));
+        assert_eq!(["2", "3"].map(|grants| has_conflict(&fleet, grants)), [true, false]);
+    }
+}

@@ -252,7 +252,7 @@ fn apply_does_not_bring_back_a_rule_that_another_operator_aborted() {
 fn apply_is_refused_if_the_history_has_forgotten_what_followed_the_last_read() {
     let cluster = Cluster::start(1);
     let other = add_operator(&cluster, "ada");
-    // Each retag of this inventory fills over half of the history.
+    // Each retag of this inventory fills over half of the history, which always keeps two versions.
     let write_inventory = |round: u32| {
         let tags = Vec::from_iter((round..round + 64).map(|it| format!("t{it}"))).join(" ");
         let rows = String::from_iter((0..6000).map(|index| format!("node-{index},{tags}\n")));
@@ -260,7 +260,7 @@ fn apply_is_refused_if_the_history_has_forgotten_what_followed_the_last_read() {
     };
     write_inventory(0);
     cluster.run_expecting_success("inventory import nodes.csv");
-    for round in 1..=2 {
+    for round in 1..=3 {
         write_inventory(round);
         cluster.apply_grants(&[("tag:a", "tag:b", "*")], &format!("{other} --inventory nodes.csv"));
     }

@@ -233,9 +233,10 @@ impl Mesh {
             // An aborted base was built on the changes that were aborted after it.
             let is_in_aborted_base =
                 version.is_aborted && aborted_base.is_some_and(|base| position >= base.position);
-            if version.id > base_id || is_in_aborted_base {
+            // Any other aborted change has left the text as it was, and only a copy can revive it.
+            if version.id > base_id && !version.is_aborted || is_in_aborted_base {
                 later.push(edit);
-            } else if source != BaseSource::Stated {
+            } else if version.id > base_id || source != BaseSource::Stated {
                 earlier.push(edit);
             }
         }
@@ -243,7 +244,8 @@ impl Mesh {
         if source == BaseSource::Submitted
             && later.iter().all(|edit| self.find_author(edit.entry) == Some(actor))
         {
-            earlier.splice(..0, std::mem::take(&mut later));
+            earlier.append(&mut later);
+            earlier.sort_by_key(|edit| std::cmp::Reverse(edit.entry.position));
         }
         earlier.truncate(MAX_EARLIER_COUNT);
         let mut total_bytes = 0;
