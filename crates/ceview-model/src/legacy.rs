@@ -70,7 +70,7 @@ pub struct LegacyReport {
     pub denied_flows: Vec<LegacyFlow>,
     /// The node has seen more such flows.
     pub is_truncated: bool,
-    /// The switched peers that still send on the old mesh, because the tunnel has no session.
+    /// The switched peers that need the old mesh, because their tunnel is not known to work.
     pub fallback_peers: Vec<NodeId>,
 }
 

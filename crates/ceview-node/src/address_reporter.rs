@@ -117,6 +117,15 @@ impl AddressReporter {
         }
     }
 
+    /// A report without a fallback permits the retirement of the old mesh, so it is replaced at once,
+    /// and before the acknowledgement of a switch (R35).
+    pub fn handle_new_fallback(&mut self, view: &NodeView, now: Instant) {
+        let legacy = self.report.as_ref().and_then(|it| it.interface.as_ref()?.legacy.as_ref());
+        if legacy.is_none_or(|it| it.fallback_peers.is_empty()) {
+            self.schedule_report(view, now);
+        }
+    }
+
     fn schedule_report(&mut self, view: &NodeView, now: Instant) {
         let jitter = FIRST_SCAN_DELAY * (view.local.id.0 % 100) / 100;
         let delay = FIRST_SCAN_DELAY + jitter + compute_fleet_delay(view);

@@ -153,9 +153,12 @@ impl Node {
     }
 
     pub(super) fn update_address_report(&mut self, now: Instant) {
-        if let (Some(data_plane), Some(view)) = (&self.data_plane, self.client.view())
+        if let (Some(data_plane), Some(view)) = (&mut self.data_plane, self.client.view())
             && !self.client.awaits_interface
         {
+            if data_plane.take_has_new_fallback() {
+                self.address_reporter.handle_new_fallback(view, now);
+            }
             let exclusions = self.client.get_exclusions().map(|it| &**it);
             self.address_reporter.report_former_interface(exclusions, now);
             self.address_reporter.set_unstored_range(self.client.has_unstored_range(), now);

@@ -183,7 +183,11 @@ impl DataPlane {
             .ok_or(DropReason::UnknownSession)?;
         path.check_sender(peer_id)?;
         let tunnel_context = &mut TunnelContext { node: context, shared: &mut self.shared, peer };
-        let result = match state.tunnel.receive_transport(tunnel_context, path, header, payload) {
+        let received = state.tunnel.receive_transport(tunnel_context, path, header, payload);
+        if let Some(legacy) = self.legacy.as_mut().filter(|_| received.is_ok()) {
+            legacy.fallbacks.record_tunnel_message(peer_id);
+        }
+        let result = match received {
             Ok(Plaintext::Packet(length)) => {
                 let expires_at = context.now + QUEUE_TIMEOUT;
                 self.deliver_packet(context, peer_id, length, expires_at)

@@ -4,10 +4,11 @@
 //! packet's source address, which therefore selects the peer.
 
 use std::net::Ipv4Addr;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use ceview_model::{LegacyFlow, LegacyReport, LegacyState, NodeId, NodeView, PairPath, TCP};
 
+use super::fallbacks::Fallbacks;
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{Direction, FilterContext};
 use crate::packet::Packet;
@@ -15,15 +16,11 @@ use crate::packet_queue::{PacketQueue, QUEUE_TIMEOUT};
 use crate::tunnel::{Tunnel, TunnelContext};
 use crate::{DropReason, HashMap};
 
-/// A peer counts as falling back for this long after its last packet on the old mesh.
-const FALLBACK_TIMEOUT: Duration = Duration::from_secs(60);
-
 #[derive(Default)]
 pub(super) struct LegacyPath {
     /// The inbound packets that wait for the record of their source.
     waiting: HashMap<Ipv4Addr, PacketQueue>,
-    /// When each switched peer last sent on the old mesh while its tunnel had no session.
-    fallbacks: HashMap<NodeId, Instant>,
+    pub fallbacks: Fallbacks,
 }
 
 /// Sends an IP packet on the path that the `local` state and that of the peer select. Returns false
@@ -99,9 +96,11 @@ impl DataPlane {
         }
         let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(&self.shared));
         if local.select_path(peer.record.legacy) == PairPath::TunnelWithFallback
-            && !state.tunnel.can_send(now)
+            && self.legacy.get_or_insert_default().fallbacks.record_legacy_packet(peer_id, now)
+            && state.tunnel.can_send(now)
         {
-            self.legacy.get_or_insert_default().fallbacks.insert(peer_id, now);
+            // The packet may only have been overtaken by those in the tunnel.
+            state.tunnel.request_answer(now);
         }
         self.redeliver_packet(context, peer_id, bytes, expires_at);
         self.poll_peer_if_needed(context, peer_id);
@@ -201,8 +200,7 @@ impl DataPlane {
 
     /// Returns `None` without an interface of an old mesh.
     pub fn build_legacy_report(&self, view: &NodeView, now: Instant) -> Option<LegacyReport> {
-        let (legacy, observed) =
-            self.legacy.as_ref().zip(self.flow_store.untracked.observed.as_ref())?;
+        let observed = self.flow_store.untracked.observed.as_ref()?;
         let is_denied = |flow: &&LegacyFlow| {
             let peer =
                 self.directory.find_by_address(flow.remote).and_then(|id| view.get_record(id));
@@ -217,21 +215,8 @@ impl DataPlane {
                     .any(|it| it.allows(source, destination, flow.protocol, flow.port))
             })
         };
-        let is_falling_back = |&(peer_id, &used_at): &(&NodeId, &Instant)| {
-            let peer = view.get_record(*peer_id).filter(|_| now < used_at + FALLBACK_TIMEOUT);
-            peer.is_some_and(|it| {
-                view.local.legacy.select_path(it.legacy) == PairPath::TunnelWithFallback
-            }) && !self.peers.get(peer_id).is_some_and(|state| state.tunnel.can_send(now))
-        };
-        let mut report = LegacyReport {
-            fallback_peers: legacy
-                .fallbacks
-                .iter()
-                .filter(is_falling_back)
-                .map(|it| *it.0)
-                .collect(),
-            ..LegacyReport::default()
-        };
+        let fallback_peers = self.list_fallback_peers(view, now);
+        let mut report = LegacyReport { fallback_peers, ..LegacyReport::default() };
         if view.local.legacy == LegacyState::Observing {
             report.denied_flows = observed.services.iter().filter(is_denied).copied().collect();
             report.is_truncated = observed.may_lack_services();

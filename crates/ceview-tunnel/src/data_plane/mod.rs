@@ -5,6 +5,7 @@ mod compromised;
 mod decryption;
 mod diagnostics;
 mod ended_flows;
+mod fallbacks;
 mod flow_log;
 pub(crate) mod flow_messages;
 mod handshakes;

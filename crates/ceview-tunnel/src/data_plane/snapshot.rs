@@ -108,6 +108,7 @@ impl DataPlane {
         let has_home = self.shared.relays.import(context, snapshot.relays, build_underlay);
         self.peers.reserve(snapshot.peers.len());
         snapshot.peers.into_iter().for_each(|peer| self.import_peer(context, peer, clock));
+        self.add_fallbacks(context.view, context.view.local.id, now);
         // The previous process may not have reset the idle connections that its last change revoked.
         self.revocation_sweep.schedule(now);
         self.poll_relays(context);

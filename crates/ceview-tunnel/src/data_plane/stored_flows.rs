@@ -39,6 +39,7 @@ impl DataPlane {
         if let Some(inherited) = &mut self.inherited {
             (inherited.records, inherited.epoch) = (records, context.view.head.epoch);
         }
+        self.add_fallbacks(context.view, context.view.local.id, context.now);
     }
 
     /// Makes the filter discard the TCP segments of unknown connections until

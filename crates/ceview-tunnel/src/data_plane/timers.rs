@@ -95,6 +95,7 @@ impl DataPlane {
             self.confirmations.poll_timeout(),
             self.revocation_sweep.due_at,
             self.refresh_sweep.due_at,
+            self.legacy.as_ref().and_then(|legacy| legacy.fallbacks.probes_at),
             self.usage_queries.as_ref().and_then(|queries| queries.due_at),
         ];
         timeouts.into_iter().flatten().min()
@@ -117,6 +118,7 @@ impl DataPlane {
         }
         self.reset_expired_suspensions(context);
         self.expire_legacy_packets(now);
+        self.probe_fallbacks(context);
         let Self { shared, peerings, .. } = self;
         let counters = &mut shared.counters;
         counters.count_drops(DropReason::UnknownKey, shared.handshakes.remove_expired(now));

@@ -112,6 +112,11 @@ impl DataPlane {
             self.shared.relays.handle_peer_change(view, edit.id);
             self.handle_peer_edit(context, edit);
         }
+        for edit in &edits {
+            if edit.previous.map(|it| it.legacy) != edit.current.map(|it| it.legacy) {
+                self.add_fallbacks(view, edit.id, now);
+            }
+        }
         // A restored cluster gives the IDs of lost nodes to others.
         if change.has_new_epoch {
             self.flow_store.request_snapshot();

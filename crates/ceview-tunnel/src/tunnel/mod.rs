@@ -182,6 +182,15 @@ impl Tunnel {
         is_sent
     }
 
+    /// Makes the peer send a message through the tunnel, after a handshake if there is no session.
+    pub fn request_answer(&mut self, now: Instant) {
+        self.record_activity(now);
+        if self.can_send(now) {
+            self.reachability.start_probe(now);
+        }
+        self.needs_poll = true;
+    }
+
     /// Sends `packet` on each of `paths`, in fragments if it exceeds `max_size`.
     fn send_copies(
         &mut self,

@@ -136,3 +136,38 @@ fn switched_pair_without_a_tunnel_uses_the_old_mesh_and_reports_it() {
     assert_eq!(transfer_packet(&mut network, 0, &request), Delivery::Tunnel);
     assert_eq!(build_report(&network, 1), LegacyReport::default());
 }
+
+#[test]
+fn pair_with_an_open_flow_is_reported_from_its_switch_until_its_tunnel_works() {
+    let mut network =
+        create_network(&[build_rule(0, 1, TCP, Some(22))], LegacyState::Observing, true);
+    open_connection(&mut network);
+    network.is_blocked = |_| true;
+    set_state(&mut network, BOTH, LegacyState::Filtering);
+    assert!(!network[1].data_plane.take_has_new_fallback());
+    set_state(&mut network, BOTH, LegacyState::Switched);
+    let list_fallbacks =
+        |network: &Network| [0, 1].map(|it| build_report(network, it).fallback_peers);
+    for _ in 0..2 {
+        assert!(BOTH.iter().all(|&index| network[index].data_plane.take_has_new_fallback()));
+        assert_eq!(list_fallbacks(&network), [[NodeId(1)], [NodeId(0)]]);
+        network.run_for(seconds(100));
+    }
+    network.is_blocked = |_| false;
+    network.run_for(seconds(10));
+    assert_eq!(list_fallbacks(&network), [[], []]);
+}
+
+#[test]
+fn packet_that_the_tunnel_has_overtaken_is_no_fallback() {
+    let mut network =
+        create_network(&[build_rule(0, 1, UDP, Some(22))], LegacyState::Switched, true);
+    let request = build_udp(get_client(), get_server(), b"request");
+    for expected in [Delivery::Legacy, Delivery::Tunnel] {
+        assert_eq!(transfer_packet(&mut network, 0, &request), expected);
+    }
+    assert!(is_accepted(&mut network, 1, &request));
+    network.run_for(seconds(3));
+    assert!(!network[1].data_plane.take_has_new_fallback());
+    assert_eq!(build_report(&network, 1), LegacyReport::default());
+}
