@@ -12,7 +12,7 @@ scrape_configs:
     tls_config:
       # The output of: ceview controller trust-anchor
       ca_file: /etc/prometheus/ceview-ca.pem
-      # Also verifies a controller that has joined since, or that runs release 0.4.0.
+      # Also verifies a controller that has joined since, or that runs a release before 0.6.0.
       server_name: controller.ceview.internal
     static_configs:
       - targets:

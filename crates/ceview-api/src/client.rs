@@ -459,12 +459,23 @@ impl Client {
 
     /// Returns `None` if every controller that answers runs release 0.4.0, which lacks the route.
     pub async fn get_upgrade_status(&self) -> Result<Option<UpgradeStatus>, ClientError> {
+        self.find_upgrade_status(0).await
+    }
+
+    /// Returns the status from a controller that supports `state_version`, if one answers.
+    pub async fn find_upgrade_status(
+        &self,
+        state_version: u32,
+    ) -> Result<Option<UpgradeStatus>, ClientError> {
         let call = &self.build_read_call("/v1/upgrade", &[], STATUS_DURATION);
-        match self.send(call).await {
-            Err(ClientError::Refused(problem)) if problem.code == ProblemCode::NotFound => {
-                Ok(self.find_response(call, |_| true).await)
-            }
-            body => parse_json(&body?).map(Some),
+        let is_supported = |it: &UpgradeStatus| it.latest_state_version >= state_version;
+        let status = match self.send(call).await {
+            Err(ClientError::Refused(problem)) if problem.code == ProblemCode::NotFound => None,
+            body => Some(parse_json(&body?)?).filter(is_supported),
+        };
+        match status {
+            None => Ok(self.find_response(call, is_supported).await),
+            status => Ok(status),
         }
     }
 

@@ -97,6 +97,8 @@ pub struct ClusterStatus {
     pub trust_anchors: Vec<String>,
     /// The version of the mesh state. Controllers of release 0.4.0 omit it.
     pub state_version: Option<u32>,
+    /// The latest version that the answering controller supports. Releases before 0.6.0 omit it.
+    pub latest_state_version: Option<u32>,
     pub warnings: Vec<String>,
 }
 

@@ -148,7 +148,7 @@ impl NewCluster {
         let description = describe_cluster(&new_cluster.cluster);
         new_cluster.apply_as("controller", Action::SetCluster(description), epoch_ms)?;
         new_cluster.apply_as(actor, Action::Audit(message), now_ms)?;
-        new_cluster.apply(Action::UpgradeToVersion6)?;
+        new_cluster.apply(Action::UPGRADE_TO_LATEST)?;
         new_cluster.apply_as("controller", Action::StartRecoveryEpoch, epoch_ms)?;
         Ok(new_cluster)
     }
@@ -343,14 +343,14 @@ mod tests {
 
     #[test]
     fn a_restore_refuses_a_peer_address_in_the_range_only_without_exclusions() {
-        for version in [ceview_rollout::FormatVersion::V5, ceview_rollout::FormatVersion::V6] {
+        for version in [ceview_rollout::FormatVersion::V5, ceview_rollout::FormatVersion::LATEST] {
             let mut saved = SavedState::decode(&create_backup()).unwrap();
             if version == ceview_rollout::FormatVersion::V5 {
                 saved.mesh = saved.mesh.to_previous_version(version);
             }
             let config = build_config(None, Some("10.10.1.2:7101"));
             let result = NewCluster::restore(config, saved, "ada", None);
-            assert_eq!(result.is_ok(), version == ceview_rollout::FormatVersion::V6);
+            assert_eq!(result.is_ok(), version == ceview_rollout::FormatVersion::LATEST);
             let error = result.err().map(|error| error.to_string());
             let expected = "no route to the peer address 10.10.1.2:7101";
             assert!(error.as_ref().is_none_or(|it| it.contains(expected)), "error={error:?}");

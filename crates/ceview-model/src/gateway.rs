@@ -55,8 +55,10 @@ pub struct ClientConfigs {
     pub next: Option<ClientConfig>,
     /// The keys that `next` has had since `current` came into use. None is valid, but a handshake that one
     /// had before its replacement has retired `current`.
+    #[serde(with = "crate::encoding::added")]
     pub replaced_keys: Vec<WireguardKey>,
     /// A standby has reported a handshake with this successor, so the active gateway has to retire `current`.
+    #[serde(with = "crate::encoding::added")]
     pub used_key: Option<WireguardKey>,
 }
 

@@ -35,27 +35,27 @@ pub enum Capability {
     Exclusions = 42,
     /// Since 0.5.0: an agent exchanges short records through a proxy, after a `ShortRecordCount`.
     ShortRecords = 43,
-    /// Since 0.5.0: an agent reaches its peers at dedicated relays. Its endpoints omit this while none
+    /// Since 0.6.0: an agent reaches its peers at dedicated relays. Its endpoints omit this while none
     /// of those answers it.
     DedicatedRelays = 44,
-    /// Since 0.5.0: an agent labels the flow of each relay frame, and acts on an empty delivery.
+    /// Since 0.6.0: an agent labels the flow of each relay frame, and acts on an empty delivery.
     RelayVersion3 = 45,
     /// Since 0.5.0: an agent presents its fencing token to peers and relays, and checks those of peers.
     FencingTokens = 46,
-    /// Since 0.5.0: stores the sites of nodes, and enforces the rules that refer to sites (R36).
+    /// Since 0.6.0: stores the sites of nodes, and enforces the rules that refer to sites (R36).
     Sites = 49,
 
-    /// Since 0.5.0: applies `Operation::EditAccess`, and ends each access grant by its own clock.
+    /// Since 0.6.0: applies `Operation::EditAccess`, and ends each access grant by its own clock.
     AccessGrants = 53,
     /// Since 0.5.0: reads `PeeringRefusal::NotEnrolled` and `PeeringRefusal::Revoked`.
     MembershipRefusals = 54,
     /// Since 0.5.0: tells a peer which end has opened one of their TCP connections.
     InitiatorQueries = 55,
-    /// Since 0.5.0: reads `Rejection::EphemeralEnded`.
+    /// Since 0.6.0: reads `Rejection::EphemeralEnded`.
     EphemeralEnds = 56,
     /// Since 0.5.0: applies `Operation::SetLegacyState`.
     LegacyStates = 59,
-    /// Since 0.5.0: an agent answers `QueryDiagnostics`.
+    /// Since 0.6.0: an agent answers `QueryDiagnostics`.
     Diagnostics = 61,
 }
 

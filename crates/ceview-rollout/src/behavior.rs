@@ -1,13 +1,13 @@
-//! Names each way in which state version 6 behaves differently from version 5.
+//! Names each way in which a state version behaves differently from the one before it.
 //!
-//! Controllers of two releases apply one log until an entry upgrades the state. So at version 5
-//! [`crate::Mesh::apply`] does exactly what release 0.4.0 does, down to the texts of events, and
-//! `tests/it/replay.rs` compares the two.
+//! Controllers of two releases apply one log until an entry upgrades the state. So
+//! [`crate::Mesh::apply`] does exactly what release 0.4.0 does at version 5, and what release 0.5.0
+//! does at version 6, down to the texts of events. `tests/it/replay.rs` compares them.
 
 use crate::{FormatVersion, Refusal};
 
-/// A behavior that starts with [`FormatVersion::LATEST`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The variants are in the order of their versions. A new one is last, and starts with [`FormatVersion::LATEST`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Behavior {
     /// The log has reports with sets of nodes, and acknowledgements in entries of their own (R5).
     ReportSets,
@@ -15,7 +15,7 @@ pub enum Behavior {
     CohortTimers,
     /// A generation for much of the fleet is in no backlog, and a timer compacts pending ones (R23).
     WideGenerations,
-    /// Log entries and the state may have fields and variants that release 0.4.0 lacks.
+    /// Log entries, the state and the controllers' messages may have what release 0.5.0 adds to 0.4.0.
     UnrestrictedLog,
     /// A kernel interface routes every address that no exclusion covers, so the nodes' reports only
     /// refuse a plan, or make an automatic address the last unused one.
@@ -38,12 +38,8 @@ pub enum Behavior {
     TrustedStops,
     /// A request that repeats the saved policy and tags records its outcome, and saves no change (R1).
     RepeatedChanges,
-    /// The audit entry of an import names the first nodes that it adds.
-    NamedImports,
     /// Nodes can share an old mesh, which an adoption replaces (R35).
     Adoptions,
-    /// Every controller passes diagnostic queries to its nodes, and a token can have the scope `diagnose`.
-    Diagnostics,
     /// Every controller can merge a policy edit that another one forwards (R23).
     ForwardedEdits,
     /// The start of a queued rule change outdates no edit that is being prepared (R23).
@@ -54,12 +50,18 @@ pub enum Behavior {
     PacedWaves,
     /// A pass over the peerings takes many entries, and a generation stores a new peer once (R23).
     SlicedPeeringPasses,
+    /// The policy is a union of parts, each with its own queue (R9).
+    PolicyParts,
+
+    // Version 7 starts here.
+    /// The audit entry of an import names the first nodes that it adds.
+    NamedImports,
+    /// Every controller passes diagnostic queries to its nodes, and a token can have the scope `diagnose`.
+    Diagnostics,
     /// The search for open flows takes many entries, and so does forgetting the closed ones (R23).
     SlicedSearches,
     /// The nodes that a sweep cuts off are divided among the following entries (R23).
     SlicedCutOffs,
-    /// The policy is a union of parts, each with its own queue (R9).
-    PolicyParts,
     /// A node can have a site, and rules can select or compare sites (R36).
     Sites,
     /// Operators can grant access for a time, which the nodes count down (R39).
@@ -80,12 +82,38 @@ pub enum Behavior {
     SubmittedTexts,
     /// The outcome of an operator's request is kept for a day, however many requests follow (R1).
     TimedOutcomes,
+    /// A policy names its part.
+    DeclaredParts,
+    /// The subnets that parts name leave half of the free addresses to new nodes.
+    WithheldAddresses,
+    /// A client's key that was replaced, cut off or revoked is never valid again.
+    RetiredClientKeys,
+    /// The revocation of a gateway waits until its WireGuard clients have new files (R8).
+    ExposedClients,
+    /// A gateway confirms the stop of a revoked device, and a confirmed stop ends a stored lease (R8).
+    DeviceStops,
+    /// The pairs of a large outage get their barriers in several entries, ahead of a change (R23).
+    SlicedBarriers,
+    /// A scan reads the confirmers of a key only once the first has confirmed, in shorter slices (R23).
+    LazyKeyScans,
+    /// A peering pass has shorter slices, and a renumber restarts it only for a literal (R23).
+    ShortPeeringSlices,
+    /// Waves slow down while a replica lags, and requests weigh more in a large cluster (R32).
+    LagAwareWaves,
+    /// The stored state omits the index of the keys, which a reader derives.
+    DerivedKeyIndex,
+}
+
+impl Behavior {
+    fn get_first_version(self) -> FormatVersion {
+        if self <= Self::PolicyParts { FormatVersion::V6 } else { FormatVersion::V7 }
+    }
 }
 
 impl FormatVersion {
     /// Returns whether a state of this version has `behavior`.
-    pub fn supports(self, _behavior: Behavior) -> bool {
-        self >= Self::V6
+    pub fn supports(self, behavior: Behavior) -> bool {
+        self >= behavior.get_first_version()
     }
 
     /// Returns how much work one entry does of what `behavior` divides: `limit`, or all of it.

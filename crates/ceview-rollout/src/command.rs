@@ -374,6 +374,9 @@ pub enum Action {
     Relay(crate::RelayAction),
     /// Keeps a rule change that `revert_after` would abort (R38).
     Confirm(ChangeId),
+    /// Makes a state of version 5 or 6 version 7. Every controller must support that version, because
+    /// release 0.5.0 stops at this entry.
+    UpgradeToVersion7,
     /// Like `RepeatChange`, for a request with the whole text, which makes that change its actor's base.
     RepeatText(ChangeId),
 }

@@ -18,7 +18,7 @@ use smol_str::SmolStr;
 use self::exposures::Exposures;
 use crate::invariant::ensure;
 use crate::membership::{Members, Membership};
-use crate::{Gate, InvariantError, StepProgress, TokenHash};
+use crate::{Behavior, FormatVersion, Gate, InvariantError, StepProgress, TokenHash};
 
 /// Makes the reserved node `name` a device.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,11 +98,14 @@ pub(crate) struct Devices {
     /// The owner of each key in [`Device::configs`] or [`Device::link`].
     pub client_keys: OrdMap<WireguardKey, NodeId>,
     pub client_rotations: OrdMap<ChangeId, ClientRotation>,
+    last_revision: u64,
+    #[serde(with = "ceview_model::encoding::added")]
     pub exposures: Exposures,
     /// The fingerprint of each client key that was replaced, cut off or revoked. None is valid again.
+    #[serde(with = "ceview_model::encoding::added")]
     retired_keys: OrdSet<u64>,
-    last_revision: u64,
     /// For each revoked or removed device, the gateways that may still run its node. No set is empty.
+    #[serde(with = "ceview_model::encoding::added")]
     pub stopping_gateways: OrdMap<NodeId, BTreeSet<NodeId>>,
 }
 
@@ -161,8 +164,10 @@ impl Devices {
         }
     }
 
-    pub fn retire_key(&mut self, key: WireguardKey) {
-        self.retired_keys.insert(get_fingerprint(key));
+    fn retire_key(&mut self, key: WireguardKey, version: FormatVersion) {
+        if version.supports(Behavior::RetiredClientKeys) {
+            self.retired_keys.insert(get_fingerprint(key));
+        }
     }
 
     pub fn is_key_retired(&self, key: WireguardKey) -> bool {
@@ -170,29 +175,31 @@ impl Devices {
     }
 
     /// Makes `config` the next file of the client `node_id`, and retires the key of the one that it replaces.
-    pub fn set_next_file(&mut self, node_id: NodeId, config: ClientConfig) {
+    pub fn set_next_file(&mut self, node_id: NodeId, config: ClientConfig, version: FormatVersion) {
         let configs = &mut self.devices[&node_id].configs;
         let Some(replaced) = configs.next.replace(config) else { return };
         match configs.current {
-            Some(_) => configs.replaced_keys.push(replaced.key),
-            None => _ = self.client_keys.remove(&replaced.key),
+            Some(_) if version.supports(Behavior::RetiredClientKeys) => {
+                configs.replaced_keys.push(replaced.key)
+            }
+            _ => _ = self.client_keys.remove(&replaced.key),
         }
-        self.retire_key(replaced.key);
+        self.retire_key(replaced.key, version);
     }
 
     /// Retires the current key of the client `node_id`, which then has only its next one.
-    pub fn retire_current_file(&mut self, node_id: NodeId) {
+    pub fn retire_current_file(&mut self, node_id: NodeId, version: FormatVersion) {
         let configs = &mut self.devices[&node_id].configs;
         let remaining = ClientConfigs { next: configs.next.take(), ..ClientConfigs::default() };
         let ClientConfigs { current, replaced_keys, .. } = std::mem::replace(configs, remaining);
         replaced_keys.iter().for_each(|key| _ = self.client_keys.remove(key));
-        current.inspect(|config| self.retire_key(config.key));
+        current.inspect(|config| self.retire_key(config.key, version));
     }
 
     /// Makes the next file of the client `node_id` its current one, and retires the key before it.
-    pub fn promote_next_file(&mut self, node_id: NodeId) {
+    pub fn promote_next_file(&mut self, node_id: NodeId, version: FormatVersion) {
         let Some(config) = self.devices[&node_id].configs.next.take() else { return };
-        self.retire_current_file(node_id);
+        self.retire_current_file(node_id, version);
         let device = &mut self.devices[&node_id];
         let previous = std::mem::replace(&mut device.link, DeviceLink::Wireguard(config.key));
         device.configs.current = Some(config);
@@ -207,10 +214,15 @@ impl Devices {
 
     /// Returns the `via` of `node_id` if it was a device. Unless `is_revoked`, its valid keys can be
     /// added again, which is how a client gets another `via`.
-    pub fn remove_device(&mut self, node_id: NodeId, is_revoked: bool) -> Option<SmolStr> {
+    pub fn remove_device(
+        &mut self,
+        node_id: NodeId,
+        is_revoked: bool,
+        version: FormatVersion,
+    ) -> Option<SmolStr> {
         let Device { via, link, configs, .. } = self.devices.remove(&node_id)?;
         if let DeviceLink::Wireguard(key) = link {
-            configs.iter().filter(|_| is_revoked).for_each(|it| self.retire_key(it.key));
+            configs.iter().filter(|_| is_revoked).for_each(|it| self.retire_key(it.key, version));
             self.client_keys.remove(&key);
             configs.iter_successors().for_each(|key| _ = self.client_keys.remove(&key));
             self.exposures.remove_client(node_id);
@@ -220,7 +232,9 @@ impl Devices {
             &self.groups[&via];
         let gateways = active_gateway.iter().chain(standby_gateways).chain(unconfirmed_gateways);
         let gateways = BTreeSet::from_iter(gateways.copied());
-        self.stopping_gateways.extend((!gateways.is_empty()).then_some((node_id, gateways)));
+        if !gateways.is_empty() && version.supports(Behavior::DeviceStops) {
+            self.stopping_gateways.insert(node_id, gateways);
+        }
         self.groups[&via].devices.remove(&link);
         if self.groups[&via].devices.is_empty() {
             self.groups.remove(&via);

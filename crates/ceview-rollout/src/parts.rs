@@ -63,6 +63,7 @@ impl Parts {
         name: &PartName,
         destinations: Arc<[Selector]>,
         address_version: u64,
+        is_declared: bool,
     ) -> Result<(), Refusal> {
         if self.by_name.contains_key(name) {
             return Err(Refusal::conflict(format!("a part named {name} exists"))
@@ -74,7 +75,8 @@ impl Parts {
             )));
         }
         self.revision += 1;
-        let store = PolicyStore::new_part(name.clone(), self.revision, address_version);
+        let store =
+            PolicyStore::new_part(name.clone(), self.revision, address_version, is_declared);
         self.by_name.insert(name.clone(), Arc::new(Part { destinations, store }));
         Ok(())
     }

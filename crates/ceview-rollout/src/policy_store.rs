@@ -82,6 +82,9 @@ pub(crate) struct PolicyStore {
     start_count: u64,
     #[serde(with = "ceview_model::encoding::added")]
     part: PartName,
+    /// The text from before the first change names `part`.
+    #[serde(with = "ceview_model::encoding::added")]
+    is_initially_declared: bool,
     /// That of the current rules. The first view that needs it builds it, outside `apply`.
     #[serde(skip)]
     holder_index: Arc<OnceLock<HolderIndex>>,
@@ -92,7 +95,7 @@ pub(crate) struct PolicyStore {
 
 impl Default for PolicyStore {
     fn default() -> Self {
-        Self::new_part(PartName::MAIN, 0, 0)
+        Self::new_part(PartName::MAIN, 0, 0, false)
     }
 }
 
@@ -119,6 +122,7 @@ impl PolicyStore {
             version_bytes: 0,
             first_node_ids: imbl::OrdMap::new(),
             part: PartName::MAIN,
+            is_initially_declared: false,
             holder_index: Arc::default(),
             compiler: Arc::default(),
         };
@@ -127,11 +131,21 @@ impl PolicyStore {
     }
 
     /// Returns the store of the new, empty `part`.
-    pub fn new_part(part: PartName, revision: u64, address_version: u64) -> Self {
-        let text = part.build_initial_text();
+    pub fn new_part(
+        part: PartName,
+        revision: u64,
+        address_version: u64,
+        is_declared: bool,
+    ) -> Self {
+        let text = part.build_initial_text(is_declared);
         let current = CompiledPolicy { text: text.clone(), rules: Arc::default(), address_version };
         let store = Self::from_parts(current, ChangeId(0), TextLog::new(text), 0, Vec::new());
-        Self { part, revision, ..store }
+        Self { part, revision, is_initially_declared: is_declared, ..store }
+    }
+
+    /// Returns the text from before the first change.
+    pub fn build_initial_text(&self) -> Arc<str> {
+        self.part.build_initial_text(self.is_initially_declared)
     }
 
     pub fn part(&self) -> &PartName {

@@ -286,7 +286,7 @@ impl Rotations {
             self.mark_missed(node_id, common.generations.get_next_generation(), was_queued);
         }
         for &peer in common.peerings.get(node_id).keys() {
-            self.remove_pending_confirmation(peer, node_id);
+            self.remove_pending_confirmation(peer, node_id, common);
             // Its snapshot will have the peer's new key.
             if self.resynced.contains(peer.0)
                 && let KeyPhase::Resynced { old_keys, generation, mut unaware_peers } =

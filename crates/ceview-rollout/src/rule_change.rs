@@ -311,7 +311,7 @@ impl RuleChanges {
         common: &Common,
         observer: &mut dyn Observer,
     ) {
-        if common.version.supports(Behavior::ExactRemovedFlows) && !self.has_unsearched_change() {
+        if common.version.supports(Behavior::SlicedBarriers) && !self.has_unsearched_change() {
             self.barriers.insert_outage_pairs(rules, &self.silent_pairs, common, observer);
         }
     }

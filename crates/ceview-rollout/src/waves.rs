@@ -37,7 +37,10 @@ fn count_replicas(common: &Common) -> usize {
 /// Returns how many other updates a request for keys counts as. The leader's one interface sends each
 /// answer to every follower, so the requests that may be unanswered do not grow with their number.
 fn get_request_weight(common: &Common) -> usize {
-    MIN_REQUEST_WEIGHT.max(count_replicas(common) - 1)
+    match common.version.supports(Behavior::LagAwareWaves) {
+        true => MIN_REQUEST_WEIGHT.max(count_replicas(common) - 1),
+        false => MIN_REQUEST_WEIGHT,
+    }
 }
 
 fn get_max_recipient_count(common: &Common) -> usize {

@@ -1,6 +1,6 @@
-//! The runbook's upgrade, from the real binary of the previous release.
+//! The runbook's upgrade, from the real binaries of the previous releases.
 //!
-//! `CEVIEW_PREVIOUS_RELEASE` names that binary. Without it, the git history provides the source.
+//! `tools/build-previous-release` provides them.
 
 mod app_support;
 #[allow(dead_code)]
@@ -30,24 +30,55 @@ use support::{
 };
 
 const CURRENT_RELEASE: &str = env!("CARGO_BIN_EXE_ceview");
-const PREVIOUS_VERSION: &str = "0.4.0";
 const NAMES: [&str; 3] = ["dock", "gateway", "scanner"];
 const MISSING_HISTORY_STATUS: i32 = 3;
 
-/// Returns `None` in a source tree without git history, which has only the committed samples.
-fn find_previous_release() -> Option<PathBuf> {
-    if let Some(path) = std::env::var_os("CEVIEW_PREVIOUS_RELEASE") {
-        return Some(path.into());
-    }
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/build-previous-release");
-    let output = Command::new(script).stderr(Stdio::inherit()).output().unwrap();
-    if output.status.code() == Some(MISSING_HISTORY_STATUS) {
-        eprintln!("skipped: the git history lacks the previous release");
-        return None;
-    }
-    assert!(output.status.success(), "cannot build the previous release");
-    Some(String::from_utf8(output.stdout).unwrap().trim().into())
+/// A release from which a cluster upgrades without an outage.
+#[derive(Clone)]
+struct PreviousRelease {
+    version: &'static str,
+    binary: PathBuf,
 }
+
+impl PreviousRelease {
+    /// Returns `None` in a source tree without git history, which has only the committed samples.
+    fn find(version: &'static str) -> Option<Self> {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/build-previous-release");
+        let output = Command::new(script).arg(version).stderr(Stdio::inherit()).output().unwrap();
+        if output.status.code() == Some(MISSING_HISTORY_STATUS) {
+            eprintln!("skipped: the git history lacks release {version}");
+            return None;
+        }
+        assert!(output.status.success(), "cannot build release {version}");
+        Some(Self { version, binary: String::from_utf8(output.stdout).unwrap().trim().into() })
+    }
+}
+
+impl AsRef<Path> for PreviousRelease {
+    fn as_ref(&self) -> &Path {
+        &self.binary
+    }
+}
+
+/// Defines a test of each named function for each [`PreviousRelease`].
+macro_rules! test_each_release {
+    ($($name:ident,)*) => {$(
+        mod $name {
+            #[test]
+            #[ignore = "needs the previous release"]
+            fn from_0_4_0() {
+                crate::PreviousRelease::find("0.4.0").into_iter().for_each(super::$name);
+            }
+
+            #[test]
+            #[ignore = "needs the previous release"]
+            fn from_0_5_0() {
+                crate::PreviousRelease::find("0.5.0").into_iter().for_each(super::$name);
+            }
+        }
+    )*};
+}
+use test_each_release;
 
 /// A controller or an agent, which is killed when this is dropped.
 struct Service {
@@ -84,14 +115,14 @@ struct Deployment {
     controllers: Vec<Service>,
     forwards: [SocketAddr; 3],
     cluster: Cluster,
-    previous_release: PathBuf,
+    previous_release: PreviousRelease,
 }
 
 impl Deployment {
     /// Starts every process from `previous_release`.
-    fn start(previous_release: PathBuf) -> Self {
+    fn start(previous_release: PreviousRelease) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let mut command = Command::new(&previous_release);
+        let mut command = Command::new(&previous_release.binary);
         command.args("lab up --json --nodes 0 --controllers 3 --dir".split(' '));
         let output = command.arg(directory.path().join("lab")).output().unwrap();
         let lab: Value = serde_json::from_slice(&output.stdout).unwrap();
@@ -109,7 +140,7 @@ impl Deployment {
                 serde_json::from_value(controller["command"].clone()).unwrap();
             build_service(&format!("controller-{index}"), command[1..].to_vec())
         }));
-        let run = |line| run_line(&previous_release, &cluster, line);
+        let run = |line| run_line(&previous_release.binary, &cluster, line);
         run("controller status --wait");
         run("settings set drain=100ms");
         let token = run("token create --reusable --tag tag:node");
@@ -135,7 +166,7 @@ impl Deployment {
 
     #[track_caller]
     fn run_previous(&self, line: &str) -> String {
-        run_line(&self.previous_release, &self.cluster, line)
+        run_line(&self.previous_release.binary, &self.cluster, line)
     }
 
     #[track_caller]
@@ -172,7 +203,7 @@ impl Deployment {
     }
 
     fn finalize_upgrade(&self) {
-        let is_upgraded = || self.run_previous("audit").contains("state to version 6");
+        let is_upgraded = || self.run_previous("audit").contains("state to version 7");
         assert!(!is_upgraded());
         self.run_current("controller finalize-upgrade");
         assert!(is_upgraded());
@@ -225,10 +256,9 @@ fn run_line(binary: &Path, cluster: &Cluster, line: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-#[test]
-#[ignore = "needs the previous release"]
-fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
-    let Some(previous_release) = find_previous_release() else { return };
+fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage(
+    previous_release: PreviousRelease,
+) {
     let mut deployment = Deployment::start(previous_release.clone());
     assert_streams_survive(&deployment.open_streams().each_ref(), || {
         for index in 0..2 {
@@ -244,7 +274,7 @@ fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
         deployment.finalize_upgrade();
         deployment.run_all_changes(&previous_release, 5);
     });
-    let mut versions = [PREVIOUS_VERSION; 3];
+    let mut versions = [deployment.previous_release.version; 3];
     for index in 0..3 {
         deployment.wait_for_agent_versions(versions);
         deployment.agents[index].restart(CURRENT_RELEASE);
@@ -255,10 +285,9 @@ fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
     deployment.assert_no_node_resynced();
 }
 
-#[test]
-#[ignore = "needs the previous release"]
-fn agents_proxies_and_controllers_of_both_releases_work_in_any_mix() {
-    let Some(previous_release) = find_previous_release() else { return };
+fn agents_proxies_and_controllers_of_both_releases_work_in_any_mix(
+    previous_release: PreviousRelease,
+) {
     let mut deployment = Deployment::start(previous_release.clone());
     deployment.run_previous("settings set proxy_tags=tag:server");
     let token = deployment.run_previous("token create --tag tag:server");
@@ -291,10 +320,9 @@ fn agents_proxies_and_controllers_of_both_releases_work_in_any_mix() {
     deployment.assert_no_node_resynced();
 }
 
-#[test]
-#[ignore = "needs the previous release"]
-fn a_downgrade_before_finalizing_keeps_traffic_and_everything_that_was_saved() {
-    let Some(previous_release) = find_previous_release() else { return };
+fn a_downgrade_before_finalizing_keeps_traffic_and_everything_that_was_saved(
+    previous_release: PreviousRelease,
+) {
     let mut deployment = Deployment::start(previous_release.clone());
     deployment
         .assert_refused("controller finalize-upgrade", "no controller that answers is upgraded");
@@ -331,7 +359,7 @@ fn a_downgrade_before_finalizing_keeps_traffic_and_everything_that_was_saved() {
     deployment.run_all_changes(&previous_release, 3);
     deployment.assert_no_node_resynced();
     // The previous release also reads a snapshot that this one wrote.
-    let mut restore = Command::new(&previous_release);
+    let mut restore = Command::new(&previous_release.binary);
     restore.args("controller restore backup --data-dir restored".split(' '));
     restore.args(
         ["node", "peer", "api"]
@@ -344,10 +372,7 @@ fn a_downgrade_before_finalizing_keeps_traffic_and_everything_that_was_saved() {
     assert!(errors.contains("nothing was restored"), "{errors}");
 }
 
-#[test]
-#[ignore = "needs the previous release"]
-fn changes_that_were_open_at_a_crash_complete_after_the_upgrade() {
-    let Some(previous_release) = find_previous_release() else { return };
+fn changes_that_were_open_at_a_crash_complete_after_the_upgrade(previous_release: PreviousRelease) {
     let mut deployment = Deployment::start(previous_release.clone());
     // An agent that is upgraded ahead of its controllers.
     deployment.open_streams();
@@ -376,15 +401,18 @@ fn changes_that_were_open_at_a_crash_complete_after_the_upgrade() {
     deployment.agents[2].restart(&previous_release);
     wait_until(|| count_open_changes(&deployment.cluster), |&count| count == 0);
     let current_version = env!("CARGO_PKG_VERSION");
-    deployment.wait_for_agent_versions([current_version, current_version, PREVIOUS_VERSION]);
+    deployment.wait_for_agent_versions([
+        current_version,
+        current_version,
+        deployment.previous_release.version,
+    ]);
     deployment.run_all_changes(CURRENT_RELEASE, 3);
     deployment.assert_no_node_resynced();
 }
 
-#[test]
-#[ignore = "needs the previous release"]
-fn a_staged_renumber_and_its_abort_keep_traffic_between_both_releases() {
-    let Some(previous_release) = find_previous_release() else { return };
+fn a_staged_renumber_and_its_abort_keep_traffic_between_both_releases(
+    previous_release: PreviousRelease,
+) {
     let mut deployment = Deployment::start(previous_release);
     deployment.open_streams();
     deployment.controllers.iter_mut().for_each(|controller| controller.restart(CURRENT_RELEASE));
@@ -392,9 +420,9 @@ fn a_staged_renumber_and_its_abort_keep_traffic_between_both_releases() {
     deployment.finalize_upgrade();
     deployment.agents[1].restart(CURRENT_RELEASE);
     deployment.wait_for_agent_versions([
-        PREVIOUS_VERSION,
+        deployment.previous_release.version,
         env!("CARGO_PKG_VERSION"),
-        PREVIOUS_VERSION,
+        deployment.previous_release.version,
     ]);
     assert_streams_survive(&deployment.open_streams().each_ref(), || {
         for (names, ending, state) in
@@ -416,10 +444,9 @@ fn a_staged_renumber_and_its_abort_keep_traffic_between_both_releases() {
     deployment.assert_no_node_resynced();
 }
 
-#[test]
-#[ignore = "needs the previous release"]
-fn a_rolling_upgrade_in_the_middle_of_each_kind_of_change_keeps_traffic() {
-    let Some(previous_release) = find_previous_release() else { return };
+fn a_rolling_upgrade_in_the_middle_of_each_kind_of_change_keeps_traffic(
+    previous_release: PreviousRelease,
+) {
     let mut deployment = Deployment::start(previous_release.clone());
     let streams = deployment.open_streams();
     // The scanner is a peer of both others, so every change waits for it.
@@ -446,15 +473,14 @@ fn a_rolling_upgrade_in_the_middle_of_each_kind_of_change_keeps_traffic() {
     deployment.assert_no_node_resynced();
 }
 
-#[test]
-#[ignore = "needs the previous release"]
-fn reload_from_or_to_the_previous_release_is_refused_and_keeps_the_agent() {
-    let Some(previous_release) = find_previous_release() else { return };
+fn reload_from_or_to_the_previous_release_is_refused_and_keeps_the_agent(
+    previous_release: PreviousRelease,
+) {
     let cluster = Cluster::start(1);
     let mut agent = cluster.start_agent("dock", &[]);
     let installation = reload_support::Installation::create(&mut agent);
-    installation.install_program(&previous_release);
-    for expected_error in ["refused the command line", "release 0.4.0 or earlier"] {
+    installation.install_program(&previous_release.binary);
+    for expected_error in ["refused the command line", "release 0.5.0 or earlier"] {
         let error = agent.try_reload().unwrap_err();
         assert!(error.contains(expected_error), "expected={expected_error:?} error={error}");
         agent.wait_until_forwarding();
@@ -467,28 +493,40 @@ fn reload_from_or_to_the_previous_release_is_refused_and_keeps_the_agent() {
     agent.reload();
 }
 
-#[test]
-#[ignore = "needs the previous release"]
-fn trace_says_which_end_has_the_previous_release() {
-    let Some(previous_release) = find_previous_release() else { return };
+fn trace_says_which_end_has_the_previous_release(previous_release: PreviousRelease) {
     let mut deployment = Deployment::start(previous_release);
     deployment.agents[0].restart(CURRENT_RELEASE);
     deployment.replace_controllers(CURRENT_RELEASE);
-    deployment.assert_refused("trace dock gateway 7", "needs state version 6");
+    deployment.assert_refused("trace dock gateway 7", "needs state version 7");
     deployment.finalize_upgrade();
     deployment.wait_for_agent_versions([
         env!("CARGO_PKG_VERSION"),
-        PREVIOUS_VERSION,
-        PREVIOUS_VERSION,
+        deployment.previous_release.version,
+        deployment.previous_release.version,
     ]);
 
-    let cluster = &deployment.cluster;
+    let (cluster, version) = (&deployment.cluster, deployment.previous_release.version);
     let trace =
         trace_support::expect_trace(cluster, "dock gateway 7 --peer", "reachable", "reaches");
-    assert_eq!(trace["destination"]["missing_report"], "release 0.4.0 cannot be asked");
-    let expected_text = "gateway has an agent of release 0.4.0, which cannot be asked";
+    assert_eq!(
+        trace["destination"]["missing_report"],
+        format!("release {version} cannot be asked")
+    );
+    let expected_text =
+        &*format!("gateway has an agent of release {version}, which cannot be asked");
     trace_support::expect_trace(cluster, "gateway dock 7", "unknown old_agent", expected_text);
     let (status, finding) =
         trace_support::expect_check(cluster, "gateway", "response", "inconclusive");
     assert_eq!((status, finding.as_str()), (3, expected_text));
+}
+
+test_each_release! {
+    rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage,
+    agents_proxies_and_controllers_of_both_releases_work_in_any_mix,
+    a_downgrade_before_finalizing_keeps_traffic_and_everything_that_was_saved,
+    changes_that_were_open_at_a_crash_complete_after_the_upgrade,
+    a_staged_renumber_and_its_abort_keep_traffic_between_both_releases,
+    a_rolling_upgrade_in_the_middle_of_each_kind_of_change_keeps_traffic,
+    reload_from_or_to_the_previous_release_is_refused_and_keeps_the_agent,
+    trace_says_which_end_has_the_previous_release,
 }

@@ -98,7 +98,7 @@ impl SuccessorProcess {
         {
             error = match status.code() {
                 Some(2) => anyhow!(
-                    "it refused the command line, as release 0.4.0 does; restart the agent instead"
+                    "it refused the command line, as a release before 0.6.0 does; restart the agent instead"
                 ),
                 _ => anyhow!("it ended with {status}"),
             };

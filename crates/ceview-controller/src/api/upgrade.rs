@@ -42,7 +42,7 @@ async fn finalize_upgrade(admin: AdminRequest) -> JsonResult<UpgradeStatus> {
     status
         .validate_request(&request)
         .map_err(|problem| Refusal { help: problem.help, ..Refusal::conflict(problem.message) })?;
-    let mut request = Request::new(rand::random(), &admin.caller.name, Action::UpgradeToVersion6);
+    let mut request = Request::new(rand::random(), &admin.caller.name, Action::UPGRADE_TO_LATEST);
     request.token_hash = Some(admin.caller.token_hash);
     if let Reply::Operated(Err(refusal)) =
         admin.api.replica.propose(Command::Operate(request.into())).await?

@@ -116,7 +116,7 @@ pub enum Request {
     ListReachableControllers,
     /// Has the leader's API merge and submit a policy edit. Needs state version 6.
     SubmitEdit(Bytes),
-    /// Needs state version 6.
+    /// Needs state version 7.
     DiagnoseNode(DiagnosticRequest),
 }
 

@@ -25,11 +25,12 @@ use super::log_file::LogWrite;
 use super::messages::{AppendResponse, PeerHello, PeerHelloResponse, Request, Response};
 use super::types::TypeConfig;
 
-const RELEASES: [&str; 4] = ["0.2.0", "0.3.0", "0.4.0", UNRELEASED];
+const RELEASES: [&str; 5] = ["0.2.0", "0.3.0", "0.4.0", "0.5.0", UNRELEASED];
 const UNRELEASED: &str = "unreleased";
 const SAMPLES_0_2: &str = include_str!("../../tests/samples/messages-0.2.0.tsv");
 const SAMPLES_0_3: &str = include_str!("../../tests/samples/messages-0.3.0.tsv");
 const SAMPLES_0_4: &str = include_str!("../../tests/samples/messages-0.4.0.tsv");
+const SAMPLES_0_5: &str = include_str!("../../tests/samples/messages-0.5.0.tsv");
 const SEED_COUNT: u64 = 1000;
 
 /// A type that is encoded by itself.
@@ -144,7 +145,17 @@ fn a_hello_response_has_the_encoding_of_release_0_3_0() {
 
 #[test]
 fn only_what_release_0_4_0_decodes_enters_the_log_at_version_5() {
-    let (version, file) = (FormatVersion::V5, SAMPLES_0_4);
+    check_log_restriction(FormatVersion::V5, &[SAMPLES_0_2, SAMPLES_0_3, SAMPLES_0_4]);
+}
+
+#[test]
+fn only_what_release_0_5_0_decodes_enters_the_log_at_version_6() {
+    check_log_restriction(FormatVersion::V6, &[SAMPLES_0_2, SAMPLES_0_3, SAMPLES_0_4, SAMPLES_0_5]);
+}
+
+/// The last of `files` has the samples of the release that introduced `version`.
+fn check_log_restriction(version: FormatVersion, files: &[&'static str]) {
+    let file = files[files.len() - 1];
     let parse = |file: &'static str| file.lines().map(|line| Vec::from_iter(line.split('\t')));
     for sample in parse(file).filter(|sample| sample[0] == "Command") {
         let bytes = hex::decode(sample[2]).unwrap();
@@ -155,14 +166,16 @@ fn only_what_release_0_4_0_decodes_enters_the_log_at_version_5() {
         );
         assert_eq!(command.clone().restrict_to(version), Ok(command));
     }
-    let samples = [SAMPLES_0_2, SAMPLES_0_3, file].into_iter().flat_map(parse);
+    let samples = files.iter().copied().flat_map(parse);
     let known = BTreeSet::from_iter(samples.flat_map(|sample| sample[1].split(' ')));
     for seed in 0..SEED_COUNT {
         let mut generator = Generator::new(seed);
         let command = Command::deserialize(&mut generator).unwrap();
         assert_eq!(command.clone().restrict_to(FormatVersion::LATEST).as_ref(), Ok(&command));
         // The upgrade is proposed only once every controller can read it.
-        let is_upgrade = generator.visited.contains("Action::UpgradeToVersion6");
+        let is_upgrade = ["Action::UpgradeToVersion6", "Action::UpgradeToVersion7"]
+            .iter()
+            .any(|&it| generator.visited.contains(it));
         let later = generator.visited.iter().find(|it| !is_upgrade && !known.contains(it.as_str()));
         match (later, command.clone().restrict_to(version)) {
             (None, restricted) => assert_eq!(restricted, Ok(command)),

@@ -126,6 +126,7 @@ impl Replica {
             authority: installed,
             trust_anchors: anchors.iter().map(|anchor| STANDARD.encode(anchor)).collect(),
             state_version: Some(self.get_format_version().0),
+            latest_state_version: Some(ceview_rollout::FormatVersion::LATEST.0),
             warnings,
         }
     }

@@ -1,4 +1,4 @@
-//! What release 0.4.0 knows of the types in log entries and in the mesh state.
+//! What releases 0.4.0 and 0.5.0 know of the types in log entries and in the mesh state.
 
 /// The fields and variants that an earlier release decodes.
 #[derive(Clone, Copy, Debug)]
@@ -11,14 +11,17 @@ pub struct PreviousRelease {
 }
 
 impl PreviousRelease {
-    pub const V0_4: Self = Self { count_variants, has_added_field };
+    pub const V0_4: Self =
+        Self { count_variants: count_variants_of_0_4, has_added_field: has_added_field_of_0_4 };
+    pub const V0_5: Self =
+        Self { count_variants: count_variants_of_0_5, has_added_field: has_added_field_of_0_5 };
 
     pub(super) fn has_variant(self, name: &str, index: u32) -> bool {
         (self.count_variants)(name).is_none_or(|count| index < count)
     }
 }
 
-fn count_variants(name: &str) -> Option<u32> {
+fn count_variants_of_0_4(name: &str) -> Option<u32> {
     Some(match name {
         "Action" => 30,
         "Addresses" => 4,
@@ -47,7 +50,7 @@ fn count_variants(name: &str) -> Option<u32> {
     })
 }
 
-fn has_added_field(name: &str, field: &str) -> bool {
+fn has_added_field_of_0_4(name: &str, field: &str) -> bool {
     matches!(
         (name, field),
         ("AddressPool", "next_node_ids" | "retired_addresses")
@@ -94,4 +97,61 @@ fn has_added_field(name: &str, field: &str) -> bool {
             | ("TokenScope", "allows_other_names" | "scopes")
             | ("Tokens", "imported")
     )
+}
+
+fn count_variants_of_0_5(name: &str) -> Option<u32> {
+    Some(match name {
+        "Action" => 40,
+        "ChangeKind" => 5,
+        "Command" => 6,
+        "CutOffReason" => 4,
+        "DeviceLink" => 2,
+        "EventKind" => 8,
+        "ExclusionOrigin" => 3,
+        "ExclusionState" => 2,
+        "IpAddr" => 2,
+        "LegacyState" => 6,
+        "Operation" => 11,
+        "Report" => 24,
+        "Result" => 2,
+        "SocketAddr" => 2,
+        "Stage" => 4,
+        "WriteScope" => 6,
+        _ => return count_variants_of_0_4(name),
+    })
+}
+
+fn has_added_field_of_0_5(name: &str, field: &str) -> bool {
+    has_added_field_of_0_4(name, field)
+        || matches!(
+            (name, field),
+            ("AcceptWave", "fill_percent")
+                | ("Change", "part" | "skip")
+                | ("ClusterInfo", "regions")
+                | ("Common", "legacy_peers")
+                | ("Endpoints", "fence")
+                | ("Enforcements", "backlogs")
+                | ("Exposure", "previous_part_rules")
+                | ("InterfaceReport", "exclusion_revision" | "legacy")
+                | ("KeySwitch", "confirmed")
+                | ("Mesh", "adoption" | "devices" | "exclusions")
+                | ("Mesh", "first_unswept_id" | "nodes_with_unconfirmed_addresses" | "parts")
+                | ("Mesh", "wave_credit")
+                | ("NodeRecord", "first_epoch" | "legacy")
+                | ("Peerings", "next_dropped_pair")
+                | ("PendingGeneration", "classes")
+                | ("PolicyBasis", "parts_revision")
+                | ("PolicyRequest", "part" | "part_basis")
+                | ("PolicyStore", "part" | "start_count")
+                | ("PolicyTranslation", "part_edits" | "parts_revision")
+                | ("PolicyVersion", "is_skipped")
+                | ("Prepeering", "is_pruned" | "pass")
+                | ("Removal", "is_complete" | "parts")
+                | ("RequestCache", "unchanged_keys")
+                | ("Revocations", "device_peers" | "stopped")
+                | ("Rotations", "watermarks")
+                | ("RuleChange", "is_provisional" | "parts")
+                | ("RuleChanges", "barriers" | "generations" | "next_provisional_check_at")
+                | ("RuleChanges", "reviews")
+        )
 }

@@ -256,7 +256,7 @@ impl ControlClient {
         let view = &mut self.state.as_mut().ok_or(ClientError::UnexpectedMessage)?.view;
         let change = view.apply_update(&update).map_err(ClientError::InvalidUpdate)?;
         if change.has_access_edits {
-            // Release 0.4.0 skips the grants in a checkpoint, but could not read them in the log.
+            // Release 0.5.0 skips the grants in a checkpoint, but could not read them in the log.
             self.persistence.request_checkpoint();
             self.access_timer = None;
         }

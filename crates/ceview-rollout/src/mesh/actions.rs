@@ -146,11 +146,12 @@ impl Mesh {
             | Action::UpgradeToVersion3
             | Action::UpgradeToVersion4
             | Action::UpgradeToVersion5 => return Ok(None),
-            Action::UpgradeToVersion6 => {
-                if !self.upgrade_to_version_6(observer) {
+            Action::UpgradeToVersion6 | Action::UpgradeToVersion7 => {
+                let version = action.get_upgraded_version().expect("the action is an upgrade");
+                if !self.upgrade_to(version, observer) {
                     return Ok(None);
                 }
-                (None, "upgrade the mesh state to version 6".into())
+                (None, format!("upgrade the mesh state to version {version}"))
             }
             Action::Refuse(refusal) => return Err(refusal.clone()),
             &Action::RepeatChange(id) => {

@@ -16,8 +16,8 @@ use smol_str::SmolStr;
 use crate::events::format_quantity;
 use crate::node_map::iter_ids;
 use crate::{
-    Action, Mesh, Node, Observer, PendingResponse, Refusal, ResponseKind, format_duration,
-    format_examples,
+    Action, Behavior, Mesh, Node, Observer, PendingResponse, Refusal, ResponseKind,
+    format_duration, format_examples,
 };
 
 impl Mesh {
@@ -91,6 +91,9 @@ impl Mesh {
             _ if devices.is_key_retired(key) => {
                 Some(format!("the key {key} for {name} was replaced, cut off or revoked earlier"))
             }
+            Some(&owner) if owner == node_id => {
+                Some(format!("a rotation has retired the key {key} of {name}"))
+            }
             Some(&owner) => {
                 Some(format!("{name} and {} have the key {key}", self.common.members[owner].name()))
             }
@@ -100,7 +103,7 @@ impl Mesh {
             return Err(Refusal::conflict(message).with_help("generate a new key for each client"));
         }
         if devices.devices[&node_id].configs.is_next_used() {
-            devices.promote_next_file(node_id);
+            devices.promote_next_file(node_id, self.common.version);
         }
         let device = &mut devices.devices[&node_id];
         let derive_secret =
@@ -111,7 +114,7 @@ impl Mesh {
         if device.link == DeviceLink::Wireguard(key) {
             device.configs.current = Some(config);
         } else {
-            devices.set_next_file(node_id, config);
+            devices.set_next_file(node_id, config, self.common.version);
         }
         devices.exposures.record_new_file(node_id);
         devices.client_keys.insert(key, node_id);
@@ -131,14 +134,15 @@ impl Mesh {
         let (group, via) = (&devices.groups[&device.via], device.via.clone());
         let configs = Some(&mut device.configs).filter(|it| it.has_successor(key))?;
         if group.active_gateway != Some(gateway_id) {
-            let is_new = group.key_holders.contains(&gateway_id)
+            let is_new = self.common.version.supports(Behavior::RetiredClientKeys)
+                && group.key_holders.contains(&gateway_id)
                 && configs.used_key.is_none_or(|used| used != key && configs.is_next(key));
             configs.used_key = is_new.then_some(key).or(configs.used_key);
             return is_new.then_some(via);
         }
         match configs.is_next(key) {
-            true => devices.promote_next_file(node_id),
-            false => devices.retire_current_file(node_id),
+            true => devices.promote_next_file(node_id, self.common.version),
+            false => devices.retire_current_file(node_id, self.common.version),
         }
         devices.finish_client_rotations(node_id);
         Some(via)
@@ -196,9 +200,9 @@ impl Mesh {
             let device = &mut self.devices.devices[&node_id];
             changed_groups.insert(device.via.clone());
             if device.configs.is_next_used() {
-                self.devices.promote_next_file(node_id);
+                self.devices.promote_next_file(node_id, self.common.version);
             } else {
-                self.devices.retire_current_file(node_id);
+                self.devices.retire_current_file(node_id, self.common.version);
             }
             self.devices.finish_client_rotations(node_id);
         }

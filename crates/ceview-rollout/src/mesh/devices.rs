@@ -8,11 +8,12 @@ use ceview_model::{
 };
 
 use crate::devices::{Device, DeviceRow, Group};
+use crate::events::format_quantity;
 use crate::generations::Draft;
 use crate::membership::{Membership, StalenessCheck};
 use crate::{
-    CutOffReason, Enrollment, Gate, Mesh, Node, Observer, PublicKeys, Refusal, Reservation,
-    TokenHash,
+    Behavior, CutOffReason, Enrollment, Gate, Mesh, Node, Observer, PublicKeys, Refusal,
+    Reservation, TokenHash,
 };
 
 /// Each device takes two file descriptors of its gateway, and one enrollment in a takeover.
@@ -71,6 +72,11 @@ impl Mesh {
         }
         *self = staged;
         self.reconcile_gateways(changed_groups, observer);
+        if !self.common.version.supports(Behavior::NamedImports) {
+            return Ok(describe_import_counts(
+                [&node_names, &device_names, &rekeyed_names].map(Vec::len),
+            ));
+        }
         let clauses = [
             ("reserve", node_names, "node"),
             ("add", device_names, "device"),
@@ -289,4 +295,14 @@ impl Mesh {
         let digest = blake3::derive_key("ceview device without a gateway", input.as_flattened());
         PublicKeys { wireguard: WireguardKey(digest), identity: IdentityKey(digest) }
     }
+}
+
+fn describe_import_counts([node_count, device_count, key_count]: [usize; 3]) -> String {
+    let (nodes, devices) =
+        (format_quantity(node_count, "node"), format_quantity(device_count, "device"));
+    let keys = match key_count {
+        0 => String::new(),
+        _ => format!(" and {}", format_quantity(key_count, "new client key")),
+    };
+    format!("reserve {nodes} from an inventory, and add {devices}{keys}")
 }

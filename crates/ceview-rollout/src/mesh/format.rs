@@ -37,7 +37,8 @@ pub struct FormatVersion(pub u32);
 impl FormatVersion {
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
-    pub const LATEST: Self = Self::V6;
+    pub const V7: Self = Self(7);
+    pub const LATEST: Self = Self::V7;
 }
 
 impl Default for FormatVersion {
@@ -61,7 +62,7 @@ impl Mesh {
     /// Appends the bytes of [`Mesh::encode`] to `sink`, a few at a time.
     pub fn encode_into(&self, sink: &mut impl Extend<u8>) {
         let mut mesh = self.clone();
-        if self.common.version.supports(Behavior::UnrestrictedLog) {
+        if self.common.version.supports(Behavior::DerivedKeyIndex) {
             mesh.rotations.omit_stored_index();
         }
         Encoding::V2.encode_into(&(self.common.version, mesh), sink);
@@ -71,7 +72,9 @@ impl Mesh {
         let (version, body) = Encoding::V2.decode_prefix(bytes)?;
         let mut mesh: Self = match version {
             FormatVersion(earlier @ ..5) => return Err(DecodeError::NeedsMigration(earlier)),
-            FormatVersion::V5 | FormatVersion::V6 => Encoding::V2.decode(body)?,
+            FormatVersion::V5 | FormatVersion::V6 | FormatVersion::V7 => {
+                Encoding::V2.decode(body)?
+            }
             FormatVersion(unknown) => return Err(DecodeError::UnknownVersion(unknown)),
         };
         mesh.common.version = version;

@@ -8,7 +8,7 @@ use smol_str::SmolStr;
 
 use crate::devices::Gateway;
 use crate::membership::Membership;
-use crate::{EventKind, Mesh, Notice, Observer, TokenHash};
+use crate::{Behavior, EventKind, Mesh, Notice, Observer, TokenHash};
 
 impl Mesh {
     /// Registers `node_id` as a gateway. Its `status` counts only for its current assignment, so a
@@ -90,7 +90,7 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) {
         let is_revoked = self.common.members[node_id].membership == Membership::Revoked;
-        let via = self.devices.remove_device(node_id, is_revoked);
+        let via = self.devices.remove_device(node_id, is_revoked, self.common.version);
         let Some(gateway) = self.devices.gateways.get(&node_id) else {
             return via.into_iter().for_each(|via| self.reconcile_gateways([via].into(), observer));
         };
@@ -164,7 +164,9 @@ impl Mesh {
             let Some(group) = self.devices.groups.get_mut(via) else { continue };
             group.gateway_secret = None;
             for (link, &client_id) in &group.devices {
-                if matches!(link, DeviceLink::Wireguard(_)) {
+                if matches!(link, DeviceLink::Wireguard(_))
+                    && self.common.version.supports(Behavior::ExposedClients)
+                {
                     self.devices.exposures.insert(node_id, client_id);
                 }
             }

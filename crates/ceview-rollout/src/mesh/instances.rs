@@ -126,7 +126,12 @@ impl Mesh {
 
     fn end_suspected_instances(&mut self, node_id: NodeId) {
         let now = self.now();
-        self.common.members.end_suspected_instances(node_id, now, &self.common.settings);
+        self.common.members.end_suspected_instances(
+            node_id,
+            now,
+            &self.common.settings,
+            self.common.version,
+        );
     }
 
     /// Returns whether no machine, known or not, can run a history that a restore lost (R21).

@@ -108,7 +108,7 @@ impl Mesh {
         let Ok(policy) = self.policies.compiler.parse(&text.into()) else { return Ok(()) };
         let selected = self.get_selected_part();
         let Some(declared) = policy.get_declared_part() else { return Ok(()) };
-        self.common.version.require(Behavior::PolicyParts, "a policy with \"part\"")?;
+        self.common.version.require(Behavior::DeclaredParts, "a policy with \"part\"")?;
         match PartName::parse(declared)? {
             declared if declared == *selected => Ok(()),
             declared => Err(Refusal::invalid(format!(
@@ -172,7 +172,13 @@ impl Mesh {
     ) -> Result<String, Refusal> {
         self.common.version.require(Behavior::PolicyParts, "a policy part")?;
         validate_part(name, destinations)?;
-        self.parts.insert(name, destinations.into(), self.policies.current().address_version)?;
+        let is_declared = self.common.version.supports(Behavior::DeclaredParts);
+        self.parts.insert(
+            name,
+            destinations.into(),
+            self.policies.current().address_version,
+            is_declared,
+        )?;
         if self.parts.union.is_none() {
             self.rebuild_union();
         }
@@ -231,7 +237,10 @@ impl Mesh {
         let whole = request.policy.iter().flat_map(|policy| policy.rules.as_slice());
         let added = edited.chain(whole);
         check_destinations(name, &self.parts.find(name)?.destinations, added.clone())?;
-        self.check_withheld_addresses(added)
+        match self.common.version.supports(Behavior::WithheldAddresses) {
+            true => self.check_withheld_addresses(added),
+            false => Ok(()),
+        }
     }
 
     /// Returns the parts other than `main` with their destinations translated by `plan`, and each store

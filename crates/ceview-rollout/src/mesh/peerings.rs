@@ -206,8 +206,8 @@ impl Mesh {
             pairs.extend(Peerings::iter_abandoned(&dropped, &self.common.members, now));
         }
         for (first, second) in pairs {
-            self.rotations.remove_pending_confirmation(first, second);
-            self.rotations.remove_pending_confirmation(second, first);
+            self.rotations.remove_pending_confirmation(first, second, &self.common);
+            self.rotations.remove_pending_confirmation(second, first, &self.common);
         }
     }
 

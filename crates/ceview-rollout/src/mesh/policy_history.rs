@@ -288,7 +288,7 @@ impl Mesh {
         PolicySnapshot {
             lacks_plan: self.find_lost_plan(position).is_some(),
             text: text.map_or_else(
-                || self.get_selected_part().build_initial_text(),
+                || self.policies.build_initial_text(),
                 |id| self.policies.texts().build_text(id),
             ),
             mesh: self,

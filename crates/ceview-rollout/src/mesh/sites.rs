@@ -135,7 +135,7 @@ impl Mesh {
             return Ok(());
         }
         Err(Refusal::conflict(format!(
-            "the change gives rules with sites to {} of release 0.4.0, which would deny their flows: {}",
+            "the change gives rules with sites to {} of a release before 0.6.0, which would deny their flows: {}",
             format_quantity(names.len(), "agent"),
             format_examples(names.into_iter(), ", ")
         ))

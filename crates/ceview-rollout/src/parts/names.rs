@@ -40,10 +40,11 @@ impl PartName {
         self.0.is_empty()
     }
 
-    /// Returns the text of this part before its first change, which allows nothing.
-    pub(crate) fn build_initial_text(&self) -> Arc<str> {
+    /// Returns the text of this part before its first change, which allows nothing. It names the part
+    /// if `is_declared`.
+    pub(crate) fn build_initial_text(&self, is_declared: bool) -> Arc<str> {
         let declaration =
-            if self.is_main() { String::new() } else { format!("  \"part\": \"{self}\",\n") };
+            if is_declared { format!("  \"part\": \"{self}\",\n") } else { String::new() };
         format!("{{\n{declaration}  \"grants\": [],\n}}\n").into()
     }
 

@@ -22,10 +22,15 @@ use crate::classes::Classifier;
 use crate::common::Common;
 use crate::node_map::iter_ids;
 
-/// Leaves most of the time of `apply` to other work.
-const SLICE_INTERVAL: Duration = Duration::from_millis(8);
-/// The cost at which a slice ends, in the time to read one end of a peering.
-const MAX_SLICE_COST: usize = 160_000;
+/// The cost at which a slice ends, in the time to read one end of a peering, and the interval between
+/// slices, which leaves most of the time of `apply` to other work.
+fn get_slice_limits(common: &Common) -> (usize, Duration) {
+    match common.version.supports(crate::Behavior::ShortPeeringSlices) {
+        true => (160_000, Duration::from_millis(8)),
+        false => (400_000, Duration::from_millis(20)),
+    }
+}
+
 const PAIR_COST: usize = 3;
 const SITE_PAIR_COST: usize = 12;
 const RECORD_COST: usize = 50;
@@ -63,15 +68,23 @@ pub(super) struct Slice<'a> {
     rules: &'a RuleSet,
     pub edits: PeeringPlan,
     cost: usize,
+    max_cost: usize,
 }
 
 impl<'a> Slice<'a> {
     pub fn new(common: &'a Common, addresses: &'a AddressPool, rules: &'a RuleSet) -> Self {
-        Self { common, addresses, rules, edits: PeeringPlan::default(), cost: 0 }
+        Self {
+            common,
+            addresses,
+            rules,
+            edits: PeeringPlan::default(),
+            cost: 0,
+            max_cost: get_slice_limits(common).0,
+        }
     }
 
     fn is_full(&self) -> bool {
-        self.cost >= MAX_SLICE_COST
+        self.cost >= self.max_cost
     }
 
     /// Returns one more than the size of the largest group that is peered ahead of use.
@@ -147,7 +160,7 @@ impl Pass {
                     None => Stage::Select,
                 },
                 // It cannot be cut, so it shares an entry only with a few other reads.
-                Stage::Select if slice.cost > MAX_SLICE_COST / 4 => break,
+                Stage::Select if slice.cost > slice.max_cost / 4 => break,
                 Stage::Select => {
                     *selected_rules = Arc::new(self.select_rules(slice));
                     self.class_digests = None;
@@ -164,7 +177,7 @@ impl Pass {
                 }
             };
         }
-        self.next_slice_at = slice.common.now() + SLICE_INTERVAL;
+        self.next_slice_at = slice.common.now() + get_slice_limits(slice.common).1;
         Some(self)
     }
 
@@ -317,8 +330,8 @@ fn prune_peerings(slice: &mut Slice<'_>, digests: &[u64], first: (NodeId, NodeId
     }
     let shares_site = |(node_id, peer)| common.members.share_site(node_id, peer);
     let mut unrelated = list_unrelated_peerings(pairs, slice.rules, &classifier, shares_site);
-    if let Some(&(node_id, peer)) = unrelated.get(MAX_SLICE_COST / DROP_COST) {
-        unrelated.truncate(MAX_SLICE_COST / DROP_COST);
+    if let Some(&(node_id, peer)) = unrelated.get(slice.max_cost / DROP_COST) {
+        unrelated.truncate(slice.max_cost / DROP_COST);
         stage = Stage::Prune(node_id, peer);
     }
     slice.cost += DROP_COST * unrelated.len();

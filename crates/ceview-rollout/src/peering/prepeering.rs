@@ -99,7 +99,7 @@ impl Prepeering {
         let has_literal = (self.rules.as_slice().iter().chain(self.site_rules.iter_rules()))
             .flat_map(|rule| [&rule.source, &rule.destination])
             .any(|selector| matches!(selector, Selector::Network(_)));
-        if !common.version.supports(Behavior::SlicedPeeringPasses)
+        if !common.version.supports(Behavior::ShortPeeringSlices)
             || self.pass.is_some()
             || self.plan.is_some()
             || has_literal

@@ -84,7 +84,7 @@ impl PolicyStore {
         let (text, position) = match entry {
             Some(entry) => (self.texts.build_text(entry.version.text), entry.position + 1),
             None if base_id == ChangeId(0) && self.has_whole_history() => {
-                (self.part.build_initial_text(), 0)
+                (self.build_initial_text(), 0)
             }
             None => {
                 let message = format!("no policy is retained for base_id={base_id}");

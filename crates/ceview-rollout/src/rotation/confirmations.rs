@@ -18,6 +18,8 @@ use crate::{Behavior, ClusterTime, Gate};
 
 /// The cost at which an entry interrupts the scan, in lookups of a watermark (R23).
 const MAX_SCAN_COST_PER_ENTRY: usize = 60_000;
+/// The same without [`Behavior::LazyKeyScans`].
+const MAX_EAGER_SCAN_COST_PER_ENTRY: usize = 150_000;
 /// The cost of reading a switch, and that of reading its owner's peerings or editing it.
 const SWITCH_COSTS: [usize; 2] = [6, 60];
 /// A scan delays the next one by a millisecond for this much cost, so scans take about 3% of a core.
@@ -114,7 +116,7 @@ impl Rotations {
             if switch.is_some_and(|switch| generation >= switch.generation)
                 && (owner == confirmer || common.peerings.get(confirmer).contains_key(&owner))
             {
-                self.remove_pending_confirmation(owner, confirmer);
+                self.remove_pending_confirmation(owner, confirmer, common);
             }
         }
     }
@@ -147,7 +149,12 @@ impl Rotations {
     }
 
     /// Stops waiting for `confirmer` before retiring the old key of `owner`.
-    pub fn remove_pending_confirmation(&mut self, owner: NodeId, confirmer: NodeId) {
+    pub fn remove_pending_confirmation(
+        &mut self,
+        owner: NodeId,
+        confirmer: NodeId,
+        common: &Common,
+    ) {
         let Some((id, switch)) = self.keys.get_switch_mut(owner) else { return };
         if let Some(confirmed) = &mut switch.confirmed {
             self.watermarks.needs_scan |= confirmed.insert(confirmer.0);
@@ -155,7 +162,10 @@ impl Rotations {
             match switch.is_confirmed() {
                 true => self.mark_confirmed(id, owner),
                 // Watermarks may cover all the others.
-                false => self.watermarks.needs_scan |= self.watermarks.by_node.get_next_id().0 > 0,
+                false => {
+                    self.watermarks.needs_scan |= common.version.supports(Behavior::LazyKeyScans)
+                        && self.watermarks.by_node.get_next_id().0 > 0
+                }
             }
         }
     }
@@ -229,9 +239,13 @@ impl Rotations {
         }
         let Some((first, earlier_cost)) = scan.take() else { return };
         let switched = self.open.values().map(|rotation| &rotation.switched).union();
+        let max_cost = match common.version.supports(Behavior::LazyKeyScans) {
+            true => MAX_SCAN_COST_PER_ENTRY,
+            false => MAX_EAGER_SCAN_COST_PER_ENTRY,
+        };
         let mut cost = 0;
         for owner in switched.range(first.0..).map(NodeId) {
-            if cost >= MAX_SCAN_COST_PER_ENTRY {
+            if cost >= max_cost {
                 self.watermarks.scan = Some((owner, earlier_cost + cost));
                 return;
             }
@@ -246,6 +260,7 @@ impl Rotations {
     fn update_switch(&mut self, owner: NodeId, common: &Common) -> usize {
         let [read_cost, edit_cost] = SWITCH_COSTS;
         let switch = self.keys.get_phase(owner).get_switch().expect("the owner is switched");
+        let is_lazy = common.version.supports(Behavior::LazyKeyScans);
         let (is_outdated, lookup_count) = match switch.confirmed {
             Some(_) => match Gate::OwnerConfirmed.is_open(
                 common.now() >= switch.switched_at + MAX_UNLISTED_AGE
@@ -254,6 +269,10 @@ impl Rotations {
                 true => (true, common.peerings.get(owner).len()),
                 false => (false, 0),
             },
+            None if !is_lazy => (
+                iter_ids(&switch.unconfirmed).any(|id| self.watermarks.covers(id, owner, switch)),
+                2 * switch.unconfirmed.len() as usize + read_cost,
+            ),
             // While the first confirmer is missing, the others decide nothing.
             None => (
                 switch
@@ -266,7 +285,8 @@ impl Rotations {
         if !is_outdated {
             return read_cost + lookup_count;
         }
-        let lookup_count = lookup_count + 2 * switch.unconfirmed.len() as usize;
+        let lookup_count =
+            lookup_count + if is_lazy { 2 * switch.unconfirmed.len() as usize } else { 0 };
         let unconfirmed = self.list_unconfirmed(owner, switch, common);
         let (id, switch) = self.keys.get_switch_mut(owner).expect("the owner is switched");
         (switch.unconfirmed, switch.confirmed) = (unconfirmed, None);
@@ -301,7 +321,7 @@ impl Rotations {
                     )
             };
             for node_id in Vec::from_iter(iter_ids(&unconfirmed).filter(has_switched)) {
-                self.remove_pending_confirmation(owner, node_id);
+                self.remove_pending_confirmation(owner, node_id, common);
             }
         }
     }

@@ -21,7 +21,7 @@ use crate::classes::select_rules_among;
 use crate::common::Common;
 use crate::node_bits::NodeBits;
 use crate::node_map::{collect_sorted, iter_ids};
-use crate::{Notice, Observer};
+use crate::{Behavior, Notice, Observer};
 
 /// Bounds the memory. A pair without a barrier counts as having every
 /// rule that was published.
@@ -35,10 +35,10 @@ const MAX_PEERING_COUNT: usize = 16_384;
 const OUTAGE_DELAY: Duration = Duration::from_secs(10);
 
 /// Pairs that can pass no more than `services`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct PairLimit {
     services: Arc<[Service]>,
-    /// Sorted.
+    /// Sorted, with [`Behavior::SlicedBarriers`].
     pairs: Vec<Pair>,
 }
 
@@ -60,6 +60,7 @@ pub(crate) struct Barriers {
     nodes: RoaringBitmap,
     barriers: Vec<Barrier>,
     /// The offline nodes whose peerings with each other have been considered, `nodes` included.
+    #[serde(with = "ceview_model::encoding::added")]
     examined: RoaringBitmap,
 }
 
@@ -85,7 +86,24 @@ pub(super) fn list_offline_nodes(common: &Common) -> RoaringBitmap {
     collect_sorted(offline.iter().filter(|&it| common.members[NodeId(it)].is_leased(common.now())))
 }
 
+/// Returns whether a barrier can limit `node_id`. One that may run the rules of a lost history can pass anything.
+fn is_limited(node_id: NodeId, common: &Common) -> bool {
+    let (members, now) = (&common.members, common.now());
+    let first_generation = members.recovery().first_generation();
+    members[node_id].is_leased(now)
+        && (first_generation.0 == 0 || !members.may_enforce_older(node_id, first_generation, now))
+}
+
 impl Barriers {
+    /// Prepares the barriers of an earlier state version for [`Behavior::SlicedBarriers`].
+    pub fn sort_pairs(&mut self) {
+        for barrier in &mut self.barriers {
+            let mut limits = barrier.limits.to_vec();
+            limits.iter_mut().for_each(|limit| limit.pairs.sort_unstable());
+            barrier.limits = limits.into();
+        }
+    }
+
     pub fn contains_node(&self, node_id: NodeId, common: &Common) -> bool {
         self.is_current(common) && self.nodes.contains(node_id.0)
     }
@@ -111,8 +129,16 @@ impl Barriers {
         common: &Common,
         observer: &mut dyn Observer,
     ) {
-        let unexamined = self.list_unexamined_nodes(common);
-        self.examine_nodes(iter_ids(&unexamined), rules, removed, common, observer);
+        if common.version.supports(Behavior::SlicedBarriers) {
+            let unexamined = self.list_unexamined_nodes(common);
+            return self.examine_nodes(iter_ids(&unexamined), rules, removed, common, observer);
+        }
+        self.forget_inactive_nodes(common);
+        let offline = list_offline_nodes(common);
+        let offline = collect_sorted(offline.iter().filter(|&it| is_limited(NodeId(it), common)));
+        let pairs =
+            list_peered_pairs(&(&offline - &self.nodes), |it| offline.contains(it.0), common);
+        self.insert_barrier(pairs, rules, removed, common, observer);
     }
 
     /// Like [`Self::insert_offline_pairs`], if that would leave nodes for a later change.
@@ -155,9 +181,7 @@ impl Barriers {
         common: &Common,
         observer: &mut dyn Observer,
     ) {
-        let stored = self.barriers.iter().flat_map(|barrier| barrier.limits.iter());
-        let capacity = MAX_PAIR_COUNT - stored.map(|limit| limit.pairs.len()).sum::<usize>();
-        if capacity == 0 || self.barriers.len() == MAX_BARRIER_COUNT {
+        if self.count_free_pairs() == 0 {
             return;
         }
         let mut peering_count = 0;
@@ -168,18 +192,30 @@ impl Barriers {
         });
         let slice = collect_sorted(slice.map(|node_id| node_id.0));
         self.examined |= &slice;
-        let (members, now) = (&common.members, common.now());
-        let first_generation = members.recovery().first_generation();
-        // A node that may run the rules of a lost history can pass anything.
-        let is_limited = |node_id| {
-            members[node_id].is_leased(now)
-                && (first_generation.0 == 0
-                    || !members.may_enforce_older(node_id, first_generation, now))
-        };
-        let new_nodes = collect_sorted(slice.iter().filter(|&index| is_limited(NodeId(index))));
-        let is_peer = |peer: NodeId| self.examined.contains(peer.0) && is_limited(peer);
-        let mut pairs = list_peered_pairs(&new_nodes, is_peer, common);
-        pairs.truncate(capacity);
+        let new_nodes = collect_sorted(slice.iter().filter(|&it| is_limited(NodeId(it), common)));
+        let is_peer = |peer: NodeId| self.examined.contains(peer.0) && is_limited(peer, common);
+        let pairs = list_peered_pairs(&new_nodes, is_peer, common);
+        self.insert_barrier(pairs, rules, removed, common, observer);
+    }
+
+    fn count_free_pairs(&self) -> usize {
+        let stored = self.barriers.iter().flat_map(|barrier| barrier.limits.iter());
+        match self.barriers.len() {
+            MAX_BARRIER_COUNT => 0,
+            _ => MAX_PAIR_COUNT - stored.map(|limit| limit.pairs.len()).sum::<usize>(),
+        }
+    }
+
+    /// Sets a barrier for as many of `pairs` as fit.
+    fn insert_barrier(
+        &mut self,
+        mut pairs: Vec<Pair>,
+        rules: &RuleSet,
+        removed: &SilentPairs,
+        common: &Common,
+        observer: &mut dyn Observer,
+    ) {
+        pairs.truncate(self.count_free_pairs());
         if pairs.is_empty() {
             return;
         }
@@ -213,8 +249,10 @@ impl Barriers {
             self.barriers.iter().rev().filter(|_| self.is_current(common))
         {
             for limit in limits.iter() {
-                let mut lists = [pairs, &limit.pairs];
-                lists.sort_by_key(|list| list.len());
+                let mut lists = [&limit.pairs[..], pairs];
+                if common.version.supports(Behavior::SlicedBarriers) {
+                    lists.sort_by_key(|list| list.len());
+                }
                 let valid = lists[0].iter().filter(|pair| {
                     pair.iter().all(|end| nodes.contains(end.0))
                         && lists[1].binary_search(pair).is_ok()
@@ -271,7 +309,9 @@ fn build_limits(
         group_indexes.extend(group.iter_open_among(ends, common).map(|pair| (pair, index)));
     }
     let subjects = ends.iter().map(|end| common.members[end].record.as_subject());
-    let [rules] = &select_rules_among([rules], subjects);
+    let is_sliced = common.version.supports(Behavior::SlicedBarriers);
+    let narrowed = is_sliced.then(|| select_rules_among([rules], subjects));
+    let rules = narrowed.as_ref().map_or(rules, |[rules]| rules);
     let mut lookup = ServiceLookup::new(rules, &[], common);
     let mut alike_pairs: HashMap<_, Vec<Pair>> = HashMap::default();
     for pair in pairs {
@@ -288,6 +328,8 @@ fn build_limits(
             pairs_by_services.entry(services).or_default().append(&mut pairs);
         }
     }
-    pairs_by_services.values_mut().for_each(|pairs| pairs.sort_unstable());
+    if is_sliced {
+        pairs_by_services.values_mut().for_each(|pairs| pairs.sort_unstable());
+    }
     pairs_by_services.into_iter().map(|(services, pairs)| PairLimit { services, pairs }).collect()
 }

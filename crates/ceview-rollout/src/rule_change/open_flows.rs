@@ -117,7 +117,8 @@ impl RuleChanges {
             let flows = removals.list_flows();
             self.silent_pairs.insert(self.open[indexes[0]].generation, &flows, common);
             let has_flows = self.next_slice_at.take().is_some() || !flows.is_empty();
-            if has_flows {
+            let is_sliced = common.version.supports(Behavior::SlicedSearches);
+            if has_flows && is_sliced {
                 self.reviews.clear();
             }
             if let Some(rest) = rest.map(Arc::new) {
@@ -143,7 +144,8 @@ impl RuleChanges {
                 }
             }
             has_allowed_flows |= later_rules.is_some_and(|later_rules| {
-                iter_retagged(&self.open[indexes[0]..]).next().is_some()
+                !is_sliced
+                    || iter_retagged(&self.open[indexes[0]..]).next().is_some()
                     || self.silent_pairs.has_service_of(&later_rules)
             });
         }
@@ -162,7 +164,7 @@ impl RuleChanges {
         if common.version.supports(Behavior::ExactRemovedFlows)
             && !self.silent_pairs.groups().is_empty()
         {
-            let rules = self.silent_pairs.select_restoring_rules(rules);
+            let rules = self.silent_pairs.select_restoring_rules(rules, common);
             let lookup = ServiceLookup::new(&rules, &[], common);
             let remaining = self.silent_pairs.subtract_allowed(lookup, common);
             if remaining != self.silent_pairs {

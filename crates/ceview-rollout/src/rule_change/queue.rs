@@ -223,7 +223,7 @@ impl RuleChanges {
         if !last.retags.is_empty() {
             rules = (context.build_union)(&rules);
         }
-        let rules = prefix.denied_pairs.select_restoring_rules(&rules);
+        let rules = prefix.denied_pairs.select_restoring_rules(&rules, common);
         let lookup = ServiceLookup::new(&rules, &last.retags, common);
         QueuePrefix { denied_pairs: prefix.denied_pairs.subtract_allowed(lookup, common), ..prefix }
     }

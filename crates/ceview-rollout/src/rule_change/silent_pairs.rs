@@ -230,7 +230,11 @@ impl SilentPairs {
     }
 
     /// Returns those of `rules` that matter to [`Self::subtract_allowed`]. Fewer rules leave fewer classes.
-    pub fn select_restoring_rules(&self, rules: &RuleSet) -> RuleSet {
+    pub fn select_restoring_rules(&self, rules: &RuleSet, common: &Common) -> RuleSet {
+        // The rules decide the classes, and so the stored order of the pairs.
+        if !common.version.supports(Behavior::SlicedSearches) {
+            return rules.clone();
+        }
         let removals = self.groups.iter().flat_map(|group| group.removals.iter());
         select_rules_of_services(
             rules,

@@ -68,14 +68,15 @@ impl UnansweredWave {
 
 impl WaveCredit {
     pub fn is_available(&self, common: &Common) -> bool {
-        let oldest_report_at = common.members.find_oldest_report();
+        let is_lag_aware = common.version.supports(crate::Behavior::LagAwareWaves);
+        let oldest_report_at = common.members.find_oldest_report().filter(|_| is_lag_aware);
         if oldest_report_at.is_some_and(|time| common.now() > time + MAX_REPORT_AGE) {
             return !self.is_entry_full && self.waves.is_empty();
         }
         let min_window = MIN_WINDOW_PER_REPLICA * count_replicas(common) as u64;
         let overdue = self.waves.iter().filter(|it| common.now() > it.created_at + TARGET_DELAY);
         let is_delayed = overdue.map(|it| it.unanswered_load).sum::<u64>() > MAX_OVERDUE_LOAD;
-        let answered = self.answered.filter(|_| !is_delayed);
+        let answered = self.answered.filter(|_| !(is_delayed && is_lag_aware));
         let window = min_window.max(answered.map_or(0, |(load, _)| load));
         !self.is_entry_full && self.waves.iter().map(|it| it.unanswered_load).sum::<u64>() < window
     }

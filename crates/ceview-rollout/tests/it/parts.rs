@@ -398,7 +398,7 @@ fn state_version_5_has_no_parts() {
         name: parse_part("a"),
         destinations: vec![ceview_model::Selector::Any],
     };
-    assert_refused(fleet.operate(action), "needs state version 6");
+    assert_refused(fleet.operate(action), "needs state version 7");
 }
 
 #[test]

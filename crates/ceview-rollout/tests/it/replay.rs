@@ -1,4 +1,4 @@
-//! Applies logs that release 0.4.0 applied, and requires the same results at state version 5.
+//! Applies logs that releases 0.4.0 and 0.5.0 applied, and requires the same results at their state versions.
 //!
 //! `journal/state-versions.md` says how the samples were recorded.
 
@@ -13,8 +13,8 @@ type Log = (String, Vec<u8>, Vec<Step>, Vec<u8>);
 /// An entry and its reply. Some also have the head and a digest of the state after them.
 type Step = (Entry, Reply, Option<(Head, [u8; 3])>);
 
-fn read_logs() -> Vec<Log> {
-    let sample = read_sample("replay-v5.zlib");
+fn read_logs(version: FormatVersion) -> Vec<Log> {
+    let sample = read_sample(&format!("replay-v{version}.zlib"));
     let bytes = miniz_oxide::inflate::decompress_to_vec_zlib(&sample).unwrap();
     let logs: Vec<Log> = Encoding::V2.decode(&bytes).unwrap();
     assert!(logs.len() > 100);
@@ -34,8 +34,10 @@ fn remove_messages(mut reply: Reply) -> Reply {
     reply
 }
 
+/// Compares the stored parts, without the derived indexes.
 fn describe_difference(actual: &Mesh, expected: &Mesh) -> String {
-    let [actual, expected] = [actual, expected].map(|mesh| format!("{mesh:#?}"));
+    let [actual, expected] = [actual, expected]
+        .map(|mesh| ron::ser::to_string_pretty(mesh, Default::default()).unwrap());
     let pairs = actual.lines().zip(expected.lines());
     let index = pairs.take_while(|(actual, expected)| actual == expected).count();
     let quote =
@@ -43,8 +45,7 @@ fn describe_difference(actual: &Mesh, expected: &Mesh) -> String {
     format!("actual:\n{}\nexpected:\n{}", quote(&actual), quote(&expected))
 }
 
-fn check_log((name, initial, steps, expected): &Log) {
-    let version = FormatVersion::V5;
+fn check_log((name, initial, steps, expected): &Log, version: FormatVersion) {
     let release = version.get_previous_release().unwrap();
     let (mut mesh, mut first_difference) = (Mesh::decode(initial).unwrap(), None);
     for (index, (entry, reply, checkpoint)) in steps.iter().enumerate() {
@@ -71,13 +72,27 @@ fn check_log((name, initial, steps, expected): &Log) {
 
 #[test]
 fn a_version_5_log_gives_the_replies_hashes_and_state_that_release_0_4_0_gave() {
-    read_logs().iter().for_each(check_log);
+    read_logs(FormatVersion::V5).iter().for_each(|log| check_log(log, FormatVersion::V5));
 }
 
-/// One replica has applied the log itself, and the other has its state from release 0.4.0.
 #[test]
-fn an_upgrade_in_the_middle_of_a_log_depends_only_on_stored_state() {
-    for (name, initial, steps, _) in &read_logs() {
+fn a_version_6_log_gives_the_replies_hashes_and_state_that_release_0_5_0_gave() {
+    read_logs(FormatVersion::V6).iter().for_each(|log| check_log(log, FormatVersion::V6));
+}
+
+#[test]
+fn an_upgrade_in_the_middle_of_a_version_5_log_depends_only_on_stored_state() {
+    check_upgrades(FormatVersion::V5);
+}
+
+#[test]
+fn an_upgrade_in_the_middle_of_a_version_6_log_depends_only_on_stored_state() {
+    check_upgrades(FormatVersion::V6);
+}
+
+/// One replica has applied the log itself, and the other has its state from the release of `version`.
+fn check_upgrades(version: FormatVersion) {
+    for (name, initial, steps, _) in &read_logs(version) {
         let mut mesh =
             Mesh::decode(initial).unwrap_or_else(|error| panic!("log={name:?}: {error}"));
         for part in steps.chunks(steps.len().div_ceil(4)) {
@@ -85,13 +100,13 @@ fn an_upgrade_in_the_middle_of_a_log_depends_only_on_stored_state() {
             before.iter().for_each(|step| drop(mesh.apply(&step.0, &mut ())));
             let stamp = before[before.len() - 1].0.stamp;
             let upgrade = |mut mesh: Mesh| {
-                for idempotency_key in [u128::MAX - 1, u128::MAX] {
-                    let request = Request::new(idempotency_key, "test", Action::UpgradeToVersion6);
+                for idempotency_key in [u128::MAX / 3, u128::MAX / 5] {
+                    let request = Request::new(idempotency_key, "test", Action::UPGRADE_TO_LATEST);
                     let command = Command::Operate(request.into());
                     mesh.apply(&Entry { stamp, command }, &mut ());
                 }
-                let upgrades = mesh.iter_audit().filter(|it| it.message.contains("to version 6"));
-                assert_eq!(upgrades.count(), 1);
+                let upgrades = mesh.iter_audit().filter(|it| it.message.contains("to version 7"));
+                assert_eq!(upgrades.count(), 1, "log={name:?}");
                 mesh.check_invariants().unwrap_or_else(|error| panic!("log={name:?}: {error}"));
                 after.iter().for_each(|step| drop(mesh.apply(&step.0, &mut ())));
                 mesh.check_invariants().unwrap_or_else(|error| panic!("log={name:?}: {error}"));
@@ -99,7 +114,7 @@ fn an_upgrade_in_the_middle_of_a_log_depends_only_on_stored_state() {
                 mesh
             };
             let (first, second) =
-                (upgrade(mesh.clone()), upgrade(mesh.to_previous_version(FormatVersion::V5)));
+                (upgrade(mesh.clone()), upgrade(mesh.to_previous_version(mesh.format_version())));
             assert!(
                 first.encode() == second.encode(),
                 "log={name:?}: {}",

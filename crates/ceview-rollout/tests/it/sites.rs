@@ -223,7 +223,7 @@ fn a_change_that_gives_an_agent_of_0_4_0_a_site_rule_is_refused() {
     move_node(&mut fleet, "scanner-north", None).unwrap();
     apply_text(&mut fleet, SAME_SITE).unwrap();
     let refusal = move_node(&mut fleet, "scanner-north", Some("north")).unwrap_err();
-    assert!(refusal.message.contains("1 agent of release 0.4.0"), "{refusal:?}");
+    assert!(refusal.message.contains("1 agent of a release before 0.6.0"), "{refusal:?}");
 }
 
 #[test]

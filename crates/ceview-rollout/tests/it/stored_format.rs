@@ -55,6 +55,6 @@ fn a_truncated_obsolete_or_newer_state_is_an_error() {
     assert!(matches!(Mesh::decode(&bytes[..bytes.len() / 2]), Err(DecodeError::Corrupt(_))));
     bytes[0] = 1;
     assert!(matches!(Mesh::decode(&bytes), Err(DecodeError::NeedsMigration(1))));
-    bytes[0] = 7;
-    assert!(matches!(Mesh::decode(&bytes), Err(DecodeError::UnknownVersion(7))));
+    bytes[0] = 8;
+    assert!(matches!(Mesh::decode(&bytes), Err(DecodeError::UnknownVersion(8))));
 }

@@ -98,7 +98,7 @@ fn describe_shortfall(grant: &AccessGrant) -> Option<String> {
     }
     (unsupported_nodes.total_count > 0).then(|| {
         format!(
-            "grant {id} has no effect on agents of release 0.4.0: {}",
+            "grant {id} has no effect on agents before release 0.6.0: {}",
             ceview_rollout::format_examples(unsupported_nodes.names.iter(), ", ")
         )
     })

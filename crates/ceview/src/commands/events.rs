@@ -59,7 +59,7 @@ pub fn run_audit(arguments: AuditArguments, options: &GlobalOptions) -> anyhow::
     };
     anyhow::ensure!(
         entries.iter().all(is_match),
-        "the controller ignored --since, --actor or --node, which need release 0.5.0"
+        "the controller ignored --since, --actor or --node, which need release 0.6.0"
     );
     entries.reverse();
     let to_row = |entry: &Event| {

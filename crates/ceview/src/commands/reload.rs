@@ -23,7 +23,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         Ok(report) => print_result(options.json, &report, format_report),
         Err(error) if error.to_string().starts_with("invalid request: unknown variant") => {
             let failure = Failure::failed(
-                "the running agent is release 0.4.0 or earlier, which cannot reload",
+                "the running agent is release 0.5.0 or earlier, which cannot reload",
             );
             Err(failure
                 .with_help("restart it once, as with `systemctl restart ceview-agent`")

@@ -25,7 +25,12 @@ fn run_json(cluster: &Cluster, line: &str) -> Value {
 }
 
 fn spawn_dock_agent(cluster: &Cluster) -> Agent {
-    let line = format!("agent --name dock --data-dir dock --listen {}:7200", cluster.get_ip(7));
+    spawn_agent(cluster, "dock", 7)
+}
+
+fn spawn_agent(cluster: &Cluster, name: &str, machine: usize) -> Agent {
+    let ip = cluster.get_ip(machine);
+    let line = format!("agent --name {name} --data-dir {name} --listen {ip}:7200");
     Agent(cluster.build_command(&line).stderr(Stdio::null()).spawn().unwrap())
 }
 
@@ -121,6 +126,69 @@ fn copy_cluster_sample(name: &str, subnet: u8) -> (Cluster, PathBuf) {
     (cluster, sample)
 }
 
+/// Asserts that `cluster` has all that the sample of release 0.5.0 stores.
+fn assert_has_sample_0_5(cluster: &Cluster, sample: &Path) {
+    cluster.wait_until_healthy();
+    let list_fields = |changes: Value| {
+        let get_fields =
+            |it: &Value| ["id", "kind", "part", "description"].map(|key| it[key].clone());
+        Vec::from_iter(changes.as_array().unwrap().iter().map(get_fields))
+    };
+    let expected = serde_json::from_slice(&std::fs::read(sample.join("changes.json")).unwrap());
+    assert_eq!(list_fields(run_json(cluster, "change list")), list_fields(expected.unwrap()));
+    assert!(cluster.run("policy get").contains("tcp:5"));
+    assert!(cluster.run("policy get --part fleet").contains("tcp:4"));
+    assert!(cluster.run("policy part list").contains("empty"));
+    assert!(cluster.run("node show door").contains("192.168.1.40"));
+    let client = cluster.run("node show phone");
+    assert!(client.contains("BBBBBBBBBBA=") && client.contains("CCCCCCCCCCA="), "{client}");
+}
+
+/// Two of the sample's agents were killed first. A rotation, a removal, a queued rule change and a
+/// renumber wait for them. The sample also has two parts, a device and a client with two keys.
+#[test]
+fn the_open_changes_of_a_cluster_of_release_0_5_0_complete_after_the_upgrade() {
+    let (mut cluster, sample) = copy_cluster_sample("0.5.0-cluster", 7);
+    (0..3).for_each(|machine| cluster.spawn(machine));
+    assert_has_sample_0_5(&cluster, &sample);
+    let list_states = |cluster: &Cluster| {
+        let changes = run_json(cluster, "change list");
+        Vec::from_iter(changes.as_array().unwrap()[3..].iter().map(|it| it["state"].clone()))
+    };
+    assert_eq!(list_states(&cluster), ["enforced", "enforced", "queued", "enforced"]);
+    cluster.run("controller finalize-upgrade");
+    cluster.kill(&[0, 1, 2]);
+    (0..3).for_each(|machine| cluster.spawn(machine));
+    assert_has_sample_0_5(&cluster, &sample);
+    assert_eq!(list_states(&cluster), ["enforced", "enforced", "queued", "enforced"]);
+
+    let _agents = [("dock", 7), ("truck", 8), ("scanner", 9)].map(|(name, machine)| {
+        copy_directory(&sample.join(name), &cluster.get_path(name));
+        spawn_agent(&cluster, name, machine)
+    });
+    wait_until("every change is complete", || {
+        // Each copied directory leaves an earlier instance, which might still run.
+        for name in ["dock", "truck", "scanner"] {
+            cluster.build_command(&format!("node confirm-down {name}~earlier")).output().unwrap();
+        }
+        (list_states(&cluster) == ["complete"; 4]).then_some(())
+    });
+    cluster.run("policy rollback 2 --part fleet --wait complete");
+}
+
+#[test]
+fn the_backup_and_a_directory_of_release_0_5_0_restore_whole() {
+    for source in ["backup", "controller"] {
+        let mut cluster = Cluster::with_subnet([77, 7]);
+        let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/0.5.0-cluster");
+        copy_private_file(&sample, &cluster, "backup");
+        copy_directory(&sample.join("data-0"), &cluster.get_path("controller"));
+        cluster.create(0, &format!("restore {source} --accept-loss"));
+        cluster.spawn(0);
+        assert_has_sample_0_5(&cluster, &sample);
+    }
+}
+
 /// The third of the sample's controllers was killed before a token and a revocation.
 #[test]
 fn a_cluster_of_release_0_3_0_migrates_and_then_upgrades_an_old_disk() {
@@ -213,7 +281,7 @@ fn a_join_of_release_0_3_0_is_refused_once_it_cannot_read_the_mesh_state() {
     });
     let (client, request) = (cluster.connect(&[0]), serde_json::from_value(request).unwrap());
     let error = cluster.runtime.block_on(client.add_controller(&request)).unwrap_err();
-    assert!(error.to_string().contains("the mesh state has version 6"), "{error}");
+    assert!(error.to_string().contains("the mesh state has version 7"), "{error}");
     assert_eq!(cluster.wait_until_healthy().controllers.len(), 1);
 }
 
@@ -224,7 +292,7 @@ fn a_replacement_by_release_0_3_0_removes_no_controller_once_its_join_is_refused
     let result: Result<(), _> =
         cluster.runtime.block_on(client.post("/v1/controllers/3/remove", &()));
     let error = result.unwrap_err();
-    assert!(error.to_string().contains("the mesh state has version 6"), "{error}");
+    assert!(error.to_string().contains("the mesh state has version 7"), "{error}");
     assert_eq!(cluster.wait_until_healthy().controllers.len(), 3);
 }
 
@@ -261,9 +329,9 @@ fn the_operator_finalizes_the_upgrade_once_every_controller_has_answered() {
 
     assert!(cluster.run("controller finalize-upgrade").contains("upgraded the mesh state"));
     assert!(cluster.run("controller finalize-upgrade").contains("nothing to finalize"));
-    assert_eq!(cluster.run("audit").matches("upgrade the mesh state to version 6").count(), 1);
+    assert_eq!(cluster.run("audit").matches("upgrade the mesh state to version 7").count(), 1);
     let status = cluster.wait_until_healthy();
-    assert_eq!((status.state_version, status.warnings), (Some(6), vec![]));
+    assert_eq!((status.state_version, status.warnings), (Some(7), vec![]));
     wait_until("each controller has a snapshot of the latest version", || {
         let is_latest = |path| read_snapshot(path).1.format_version() == FormatVersion::LATEST;
         paths.iter().all(is_latest).then_some(())

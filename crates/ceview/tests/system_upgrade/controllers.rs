@@ -8,7 +8,7 @@ use ceview_api::{Client, Config};
 
 use crate::cluster::{Cluster, PEER_PORT, build_policy, copy_directory, wait_until};
 use crate::slow_link::start_slow_link;
-use crate::{CURRENT_RELEASE, find_previous_release};
+use crate::{CURRENT_RELEASE, PreviousRelease, test_each_release};
 
 fn initialize_cluster(binary: PathBuf) -> Cluster {
     let mut cluster = Cluster::new();
@@ -19,8 +19,8 @@ fn initialize_cluster(binary: PathBuf) -> Cluster {
 
 /// Returns three stopped voters of `previous_release` that have saved policy 1, and the configuration
 /// from before the growth. Machine 0 has its disk from that time.
-fn create_cluster_with_old_disk(previous_release: PathBuf) -> (Cluster, Config) {
-    let mut cluster = initialize_cluster(previous_release);
+fn create_cluster_with_old_disk(previous_release: PreviousRelease) -> (Cluster, Config) {
+    let mut cluster = initialize_cluster(previous_release.binary);
     cluster.spawn(0);
     cluster.save_policy(&[0], 9);
     cluster.kill(&[0]);
@@ -34,10 +34,9 @@ fn create_cluster_with_old_disk(previous_release: PathBuf) -> (Cluster, Config) 
     (cluster, old_config)
 }
 
-#[test]
-#[ignore = "needs the previous release"]
-fn an_old_disk_of_the_previous_release_exits_only_if_it_has_saved_a_request() {
-    let Some(previous_release) = find_previous_release() else { return };
+fn an_old_disk_of_the_previous_release_exits_only_if_it_has_saved_a_request(
+    previous_release: PreviousRelease,
+) {
     for has_request in [false, true] {
         let (mut cluster, old_config) = create_cluster_with_old_disk(previous_release.clone());
         if has_request {
@@ -65,12 +64,9 @@ fn an_old_disk_of_the_previous_release_exits_only_if_it_has_saved_a_request() {
     }
 }
 
-#[test]
-#[ignore = "needs the previous release"]
-fn the_state_is_upgraded_although_a_controller_is_distant() {
+fn the_state_is_upgraded_although_a_controller_is_distant(previous_release: PreviousRelease) {
     static DELAY_MS: AtomicU64 = AtomicU64::new(0);
-    let Some(previous_release) = find_previous_release() else { return };
-    let mut cluster = initialize_cluster(previous_release);
+    let mut cluster = initialize_cluster(previous_release.binary);
     cluster.spawn(0);
     let address = start_slow_link((cluster.get_ip(1), PEER_PORT).into(), |_| {
         Duration::from_millis(DELAY_MS.load(Ordering::Relaxed))
@@ -91,11 +87,8 @@ fn the_state_is_upgraded_although_a_controller_is_distant() {
     assert!(cluster.run("controller finalize-upgrade").contains("upgraded the mesh state"));
 }
 
-#[test]
-#[ignore = "needs the previous release"]
-fn status_and_finalizing_name_a_lagging_first_controller() {
-    let Some(previous_release) = find_previous_release() else { return };
-    let mut cluster = initialize_cluster(previous_release);
+fn status_and_finalizing_name_a_lagging_first_controller(previous_release: PreviousRelease) {
+    let mut cluster = initialize_cluster(previous_release.binary);
     cluster.grow_to(3);
     cluster.binary = CURRENT_RELEASE.into();
     for machine in 1..3 {
@@ -107,4 +100,10 @@ fn status_and_finalizing_name_a_lagging_first_controller() {
     let expected =
         format!("controller 1 ({}:{PEER_PORT}) runs an earlier release", cluster.get_ip(0));
     cluster.assert_fails("controller finalize-upgrade", 1, &expected);
+}
+
+test_each_release! {
+    an_old_disk_of_the_previous_release_exits_only_if_it_has_saved_a_request,
+    the_state_is_upgraded_although_a_controller_is_distant,
+    status_and_finalizing_name_a_lagging_first_controller,
 }

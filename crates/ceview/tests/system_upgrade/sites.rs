@@ -3,7 +3,7 @@
 use std::net::TcpStream;
 
 use super::support::{Cluster, allocate_address, exchange_echo, start_echo_server, wait_until};
-use super::{CURRENT_RELEASE, Service, find_previous_release};
+use super::{CURRENT_RELEASE, PreviousRelease, Service, test_each_release};
 
 /// Port 7 is open within a site, and port 8 everywhere.
 const POLICY: &str = r#"{"grants": [
@@ -11,10 +11,9 @@ const POLICY: &str = r#"{"grants": [
   {"src": ["tag:scanner"], "dst": ["tag:server"], "ip": ["tcp:8"]},
 ]}"#;
 
-#[test]
-#[ignore = "needs the previous release"]
-fn agents_of_the_previous_release_deny_the_flows_of_a_same_site_rule_until_their_upgrade() {
-    let Some(previous_release) = find_previous_release() else { return };
+fn agents_of_the_previous_release_deny_the_flows_of_a_same_site_rule_until_their_upgrade(
+    previous_release: PreviousRelease,
+) {
     let cluster = Cluster::start(1);
     cluster.apply_policy(POLICY, "complete");
     let start_agent = |name: &str, tag, site, options: String| {
@@ -54,9 +53,13 @@ fn agents_of_the_previous_release_deny_the_flows_of_a_same_site_rule_until_their
     std::fs::write(&path, POLICY.replace("tcp:7", "tcp:7-9")).unwrap();
     let refusal = cluster.run_command(&["policy", "apply", path.to_str().unwrap()]).stderr;
     let refusal = String::from_utf8_lossy(&refusal);
-    assert!(refusal.contains("3 agents of release 0.4.0"), "{refusal}");
+    assert!(refusal.contains("3 agents of a release before 0.6.0"), "{refusal}");
 
     agents.iter_mut().for_each(|agent| agent.restart(CURRENT_RELEASE));
     assert_eq!(probe_port_7(), [true, false]);
     assert_eq!(cluster.run_json(&["site", "list"])[0]["outdated_count"], 0);
+}
+
+test_each_release! {
+    agents_of_the_previous_release_deny_the_flows_of_a_same_site_rule_until_their_upgrade,
 }

@@ -7,7 +7,7 @@ use ceview_model::{Generation, LockId, NodeId};
 use super::EarlierInstance;
 use crate::membership::leases::compute_lease_end;
 use crate::membership::{Members, Node};
-use crate::{ClusterTime, Gate, Settings};
+use crate::{Behavior, ClusterTime, FormatVersion, Gate, Settings};
 
 /// A node renews at most this often within one lease. Further ones are merged into the newest.
 const MAX_SUSPECTED_INSTANCE_COUNT: usize = 32;
@@ -57,11 +57,13 @@ impl Members {
         node_id: NodeId,
         now: ClusterTime,
         settings: &Settings,
+        version: FormatVersion,
     ) {
         if !self.nodes[node_id].instances.suspected.is_empty() {
             self.nodes[node_id].instances.suspected = Vec::new();
             // A revoked node erases its stored lease before it confirms its stop.
-            if self.nodes[node_id].instances.has_stopped {
+            if self.nodes[node_id].instances.has_stopped && version.supports(Behavior::DeviceStops)
+            {
                 return;
             }
             let acked = self.get_acked(node_id);

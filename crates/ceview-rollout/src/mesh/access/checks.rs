@@ -113,7 +113,7 @@ impl Mesh {
                 warnings.push(format!("{selector} selects no enrolled node"));
             } else if !obsolete.is_empty() {
                 let message = format!(
-                    "the grant has no effect on {} of {selector}, because agents of release 0.4.0 \
+                    "the grant has no effect on {} of {selector}, because agents before release 0.6.0 \
                      cannot end it by themselves: {}",
                     format_quantity(obsolete.len(), "node"),
                     format_examples(obsolete.iter(), ", "),

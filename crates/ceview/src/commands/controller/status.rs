@@ -29,7 +29,7 @@ pub fn show_status(should_wait: bool, options: &GlobalOptions) -> Result<()> {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     })?;
-    if status.state_version.is_none() {
+    if status.latest_state_version < Some(ceview_rollout::FormatVersion::LATEST.0) {
         status.warnings.push(
             "the controller that answered runs an earlier release; upgrade every controller, then run \
              `ceview controller finalize-upgrade`".into(),

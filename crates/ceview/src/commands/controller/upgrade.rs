@@ -21,11 +21,11 @@ pub struct FinalizeArguments {
 pub fn finalize_upgrade(arguments: FinalizeArguments, options: &GlobalOptions) -> Result<()> {
     let request = FinalizeUpgradeRequest { accepts_warnings: arguments.accept_warnings };
     options.run_with_client(async |client| {
-        let mut status = client.get_upgrade_status().await?.ok_or_else(|| {
+        let mut status = client.find_upgrade_status(ceview_rollout::FormatVersion::LATEST.0).await?.ok_or_else(|| {
             Failure::failed("cannot finalize the upgrade: no controller that answers is upgraded")
                 .with_help("install this release on every controller, and restart them one at a time")
         })?;
-        // A controller of release 0.4.0 could receive the request, and cannot explain a refusal.
+        // A controller of an earlier release could receive the request, and cannot explain a refusal.
         status.validate_request(&request).map_err(ClientError::Refused)?;
         let UpgradeStatus { state_version, latest_state_version, .. } = status;
         let message = if status.is_finalized() {
