@@ -28,6 +28,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=60, help="seconds of changes and faults")
     parser.add_argument("--history", type=Path, help="judge this history.json instead of running")
     parser.add_argument(
+        "--failure-directory", type=Path, help="copy the history and the logs of a failed run here"
+    )
+    parser.add_argument(
         "--self-test",
         action="store_true",
         help="also require the checks to reject falsified copies of the history",
@@ -69,6 +72,10 @@ def main() -> int:
     )
     history.save(directory / "history.json")
     if not report_verdict(history, label, arguments.self_test):
+        if arguments.failure_directory is not None:
+            arguments.failure_directory.mkdir(parents=True, exist_ok=True)
+            for path in [directory / "history.json", *directory.glob("*.log")]:
+                shutil.copy(path, arguments.failure_directory)
         print(f"{label}: the history and the logs are in {directory}")
         return 1
     shutil.rmtree(directory)

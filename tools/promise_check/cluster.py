@@ -102,9 +102,15 @@ class Process:
 
     async def save_copy_while_running(self) -> None:
         self.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(0.05)
+        while self.is_running() and not self._is_paused():
+            await asyncio.sleep(0.001)
         self.save_copy()
         self.send_signal(signal.SIGCONT)
+
+    def _is_paused(self) -> bool:
+        """Returns whether every thread has stopped."""
+        assert self._pidfd is not None
+        return os.waitid(os.P_PIDFD, self._pidfd, os.WSTOPPED | os.WNOHANG | os.WNOWAIT) is not None
 
     def restore_copy(self) -> None:
         _replace_directory(self.copy_directory, self.data_directory)

@@ -3,6 +3,9 @@
 import asyncio
 import shutil
 import signal
+import stat
+from contextlib import suppress
+from pathlib import Path
 from concurrent.futures import ProcessPoolExecutor
 from random import Random
 
@@ -187,8 +190,8 @@ class Script:
 
     def _search_old_key(self) -> None:
         """Looks before a restart or later writes can overwrite the key by chance."""
-        start, paths = get_time(), self._cluster.agents[OWNER].data_directory.rglob("*")
-        is_found = any(self._private_keys[OWNER] in p.read_bytes() for p in paths if p.is_file())
+        start, files = get_time(), _read_files(self._cluster.agents[OWNER].data_directory)
+        is_found = any(self._private_keys[OWNER] in contents for contents in files)
         self._record("retired_key", start, {"node": OWNER, "is_on_disk": is_found})
 
     def _record(self, subject: str, start: float, value: object) -> None:
@@ -196,3 +199,11 @@ class Script:
 
     def _has_owner_switched(self) -> bool:
         return bool(self._cluster.latest[OWNER]["public_keys"][0] != self._public_keys[OWNER])
+
+
+def _read_files(directory: Path) -> list[bytes]:
+    """Starts again if the running agent renames a file meanwhile, so that none is missed."""
+    while True:
+        with suppress(FileNotFoundError):
+            paths = list(directory.rglob("*"))
+            return [path.read_bytes() for path in paths if stat.S_ISREG(path.stat().st_mode)]

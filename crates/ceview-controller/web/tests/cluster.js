@@ -2,6 +2,7 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
+import { createWriteStream } from "node:fs";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -31,10 +32,10 @@ export class Cluster {
     this.address = controllers[0].api_address;
   }
 
-  async stop() {
+  async stop({ keepsLogs = false } = {}) {
     await Promise.all([...this.#agents.keys()].map((name) => this.killAgent(name)));
     await this.runCommand("lab", "down", "--dir", this.labDirectory);
-    await rm(this.directory, { recursive: true });
+    if (!keepsLogs) await rm(this.directory, { recursive: true });
   }
 
   async runCommand(...args) {
@@ -67,7 +68,10 @@ export class Cluster {
     ];
     args.push("--nodes", nodeCount, ...options);
     if (!options.includes("--listen")) args.push("--listen", "127.0.0.1:0");
-    this.#agents.set(name, spawn(BINARY, args, { stdio: "ignore" }));
+    // A pipe, because `setDiskFull` also limits a log file that the agent writes itself.
+    const agent = spawn(BINARY, args, { stdio: ["ignore", "ignore", "pipe"] });
+    agent.stderr.pipe(createWriteStream(join(this.directory, `${name}.log`), { flags: "a" }));
+    this.#agents.set(name, agent);
     await waitUntil(`the ${nodeCount} nodes of ${name} are live`, async () => {
       const filter = ["--tag", tag, "--search", `${name}-`, "--state", "live"];
       return (await this.readJson("node", "list", ...filter)).length === nodeCount;
@@ -84,6 +88,16 @@ export class Cluster {
   async setDiskFull(name, isFull) {
     const args = [`--pid=${this.#agents.get(name).pid}`, `--fsize=${isFull ? 0 : "unlimited"}:`];
     await promisify(execFile)("prlimit", args);
+  }
+
+  /** Returns once each of the `nodeCount` nodes of the agent has its lease on disk. */
+  async waitForStoredLeases(name, nodeCount) {
+    for (let number = 1; number <= nodeCount; number++) {
+      const options = ["--data-dir", join(this.directory, name), "--name", `${name}-${number}`];
+      await waitUntil(`${name}-${number} has stored its lease`, async () => {
+        return (await this.readJson("status", ...options)).can_start_offline;
+      });
+    }
   }
 
   waitForNodes(tag, state, nodeCount) {

@@ -6,7 +6,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, before, test as defineTest } from "node:test";
 
 import { formatDuration, formatTimestamp } from "../assets/format.js";
 import { countNodesByStage } from "../assets/pipeline.js";
@@ -26,6 +26,24 @@ const MARKUP = '<img src="x" onerror="alert(1)">';
 const cluster = new Cluster();
 const pageErrors = [];
 let browser, page, url, token, formerAddress;
+
+let hasFailed = false;
+
+/** Skips the tests after a failure, because they need its state and would only hide its cause. */
+function test(name, run) {
+  defineTest(name, async (context) => {
+    if (hasFailed) return context.skip("an earlier test failed");
+    try {
+      await run(context);
+    } catch (error) {
+      hasFailed = true;
+      const text = await page.locator("body").innerText({ timeout: 5000 }).catch(String);
+      error.message += `\nThe page shows: ${text.replace(/\s+/g, " ").slice(0, 1500)}`;
+      error.message += `\nThe page's errors: ${pageErrors}\nThe logs are in ${cluster.directory}`;
+      throw error;
+    }
+  });
+}
 
 function formatPolicy(port, comment) {
   return `{
@@ -73,6 +91,8 @@ before(async () => {
   await page.addInitScript(() => (Date.now = () => 0));
   page.setDefaultTimeout(60_000);
   page.on("pageerror", (error) => pageErrors.push(error.message));
+  page.on("crash", () => pageErrors.push("the page crashed"));
+  browser.on("disconnected", () => pageErrors.push("the browser disconnected"));
   await page.exposeFunction("reportViolation", (directive) => pageErrors.push(directive));
   await page.addInitScript(() => {
     addEventListener("securitypolicyviolation", (event) =>
@@ -83,7 +103,7 @@ before(async () => {
 
 after(async () => {
   await browser?.close();
-  await cluster.stop();
+  await cluster.stop({ keepsLogs: hasFailed });
 });
 
 test("each node is in exactly one stage", () => {
@@ -111,8 +131,10 @@ test("a wrong token shows an error and no data", async () => {
 test("the overview shows the nodes and the controllers", async () => {
   await signIn(page, token);
   await waitForText("Live nodes164");
-  const roles = await page.locator(".controller .badge").allTextContents();
-  assert.deepEqual(roles.sort(), ["Follower", "Follower", "Leader"]);
+  await waitUntil("the page shows one leader and two followers", async () => {
+    const roles = await page.locator(".controller .badge").allTextContents();
+    return roles.sort().join() === "Follower,Follower,Leader";
+  });
 });
 
 test("nodes can be searched, paged and inspected", async () => {
@@ -194,12 +216,13 @@ test("a trace shows its cause and both ends, and only the form sends a probe", a
 });
 
 test("a failing node stands out on the overview, and has a filter", async () => {
-  await cluster.setDiskFull("server", true);
-  // Only such nodes lag because of their disks. They fail once they try to store their leases.
+  // Only a node whose disk has a lease lags because of that disk.
   await cluster.runCommand("settings", "set", "offline_start_tags=tag:server");
+  await cluster.waitForStoredLeases("server", GROUPS.server[0]);
+  await cluster.setDiskFull("server", true);
+  await cluster.applyPolicy(formatPolicy(444, ""), ["--wait", "saved"]);
   await openScreen("Overview");
   await waitForText("8 of 164", page.locator("[data-tone=danger]"));
-  await cluster.applyPolicy(formatPolicy(444, ""), ["--wait", "saved"]);
   await waitForText("Lagging8 of 164", page.locator("[data-tone=warning]"));
   await page.locator("[data-tone=danger]").getByText("8 of 164").click();
   await waitForText("8 nodes");
@@ -325,16 +348,15 @@ test("a dry run names every connection that a policy would end, and usage the un
     ip: [ip],
   }));
   await cluster.applyPolicy(JSON.stringify({ grants }, null, 1));
-  for (const name of FORKLIFTS) {
-    const reservation = createServer().listen(0, "127.0.0.1");
-    await once(reservation, "listening");
-    const { port } = reservation.address();
-    reservation.close();
-    await cluster.startAgent(name, 1, "tag:forklift", `--forward=tcp:127.0.0.1:${port}=dock-1:7`);
-    connect(port, "127.0.0.1")
+  for (const [index, name] of FORKLIFTS.entries()) {
+    // No other socket has this loopback address, so no other process can take the port.
+    const host = `127.${128 + (process.pid % 127)}.${(process.pid >> 7) % 256}.${index + 1}`;
+    await cluster.startAgent(name, 1, "tag:forklift", `--forward=tcp:${host}:7007=dock-1:7`);
+    const accepted = once(service, "connection", { signal: AbortSignal.timeout(60_000) });
+    connect(7007, host)
       .on("error", () => {})
       .unref();
-    await once(service, "connection");
+    await accepted;
   }
 
   await openScreen("Impact");
