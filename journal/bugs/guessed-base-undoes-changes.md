@@ -17,8 +17,8 @@ A pull request's dry run with a read-only token also warned of conflicts that th
 change of a tag, user or site. A text without `"part"` is compared with the other parts. A read-only token's dry run lists what it reverses, and
 claims no conflict.
 
-**Cost.** Restoring what another operator removed, at any time, needs `--if-match` or `--force` once. An apply with an unstated base parses
-the saved and the submitted text once more if others have written, and the first one after a controller's start parses up to 64 MiB of history.
+**Cost.** Restoring what another operator removed, at any time, needs `--if-match` or `--force` once. An apply with an unstated base scans
+the saved and the submitted text once more if others have written, and the first one after a controller's start scans up to 64 MiB of history.
 
 **Tests.** `unseen_changes` of `ceview-rollout`; `older_contents_in_a_downloaded_file_restore_no_removed_grant`,
 `only_writer_needs_no_force_whichever_directory_it_uses` and `undeclared_file_of_a_part_does_not_replace_main` of the operator tests.

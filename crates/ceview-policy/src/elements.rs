@@ -88,8 +88,12 @@ pub struct ElementDelta {
 }
 
 impl ElementDelta {
-    pub fn compute(before: &Elements, after: &Elements) -> Self {
-        Self { added: after.subtract(before), removed: before.subtract(after) }
+    /// Parses only the list entries that differ, so a second copy of an unchanged entry can count as an
+    /// edit. An invalid text, such as a mesh's initial empty one, has no elements.
+    pub fn compute(before: &str, after: &str) -> Self {
+        let [before, after] = crate::merge::omit_common_entries([before, after])
+            .map(|text| Elements::parse(&text).unwrap_or_default());
+        Self { added: after.subtract(&before), removed: before.subtract(&after) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -169,6 +173,35 @@ mod tests {
             ("tcp:22", "tcp:23"),
         ] {
             assert_eq!(count_missing(&POLICY.replace(old, new)), 1, "old={old:?}");
+        }
+    }
+
+    #[test]
+    fn delta_equals_that_of_the_whole_texts() {
+        let list = "[ /* a */ {\"ip\": [\"1\"]}, // b\r\n {\"ip\": [\"2\" /* c */]} ]";
+        let base = format!(
+            "\u{feff}// x\n{{\"grants\": {list}, \"hosts\": {{\"h\": \"1\"}}, \"tests\": []}}"
+        );
+        let edits = [
+            ("\"1\"", "\"3\""),
+            ("// b", "// d"),
+            ("/* c */", ""),
+            ("grants", "acls"),
+            (": [\"", ":[\""),
+            ("[]", "[{}]"),
+            (&base, ""),
+        ];
+        for (old, new) in edits {
+            let edited = base.replace(old, new);
+            let [before, after] =
+                [&base, &edited].map(|it| Elements::parse(it).unwrap_or_default());
+            let ElementDelta { added, removed } = ElementDelta::compute(&base, &edited);
+            assert!(!before.is_empty());
+            assert_eq!(
+                [added.0, removed.0],
+                [after.subtract(&before).0, before.subtract(&after).0],
+                "old={old:?}"
+            );
         }
     }
 }

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use foldhash::{HashMap, HashSet};
 
+pub(crate) use self::elision::omit_common_entries;
 use self::items::{Item, ItemWriter, split_items, strip_layout};
 use crate::Policy;
 use crate::names::normalize_name;

@@ -3,7 +3,9 @@
 
 use std::ops::Range;
 
-use super::items::split_items;
+use foldhash::HashSet;
+
+use super::items::{Item, split_items};
 use super::merge_texts;
 use crate::{Policy, TextPatch};
 
@@ -77,11 +79,45 @@ fn replace_runs(text: &str, patch: &TextPatch, runs: &[Range<usize>]) -> String 
     output + &text[copied_length..]
 }
 
-/// Counts the markers that are entries of a section.
-fn count_marker_entries(text: &str) -> Option<usize> {
+/// Returns the properties of the root of `text` that are lists, each with the text between its brackets.
+fn split_lists(text: &str) -> Option<Vec<(&str, &str)>> {
     let root = split_items(text, false).0.into_iter().find(|item| !item.is_comment())?;
     let (sections, _) = split_items(root.body.strip_prefix('{')?.strip_suffix('}')?, true);
-    let lists = sections.iter().filter_map(|it| it.body.strip_prefix('[')?.strip_suffix(']'));
+    let lists = sections
+        .iter()
+        .filter_map(|it| Some((it.get_name(), it.body.strip_prefix('[')?.strip_suffix(']')?)));
+    Some(lists.collect())
+}
+
+/// Returns two valid `texts` without the list entries that both have, byte for byte.
+pub fn omit_common_entries(texts: [&str; 2]) -> [String; 2] {
+    let lists = texts.map(|text| {
+        let lists = split_lists(text).unwrap_or_default().into_iter();
+        Vec::from_iter(lists.map(|(name, list)| (name, list, split_items(list, false).0)))
+    });
+    [0, 1].map(|index| {
+        let others = lists[1 - index].iter();
+        let others = HashSet::from_iter(
+            others.flat_map(|(name, _, items)| items.iter().map(move |it| (*name, it.body))),
+        );
+        let (text, mut output, mut copied_length) = (texts[index], String::new(), 0);
+        for (name, list, items) in &lists[index] {
+            let start = list.as_ptr().addr() - text.as_ptr().addr();
+            output.push_str(&text[copied_length..start]);
+            for item @ Item { body, .. } in
+                items.iter().filter(|it| !others.contains(&(*name, it.body)))
+            {
+                output.extend([*body, if item.is_comment() { "\n" } else { "," }]);
+            }
+            copied_length = start + list.len();
+        }
+        output + &text[copied_length..]
+    })
+}
+
+/// Counts the markers that are entries of a section.
+fn count_marker_entries(text: &str) -> Option<usize> {
+    let lists = split_lists(text)?.into_iter().map(|(_, list)| list);
     let entries = lists.flat_map(|list| split_items(list, false).0);
     Some(entries.filter(|entry| entry.body.starts_with(MARKER_START)).count())
 }

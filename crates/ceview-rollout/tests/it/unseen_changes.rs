@@ -186,3 +186,16 @@ fn abort_by_another_operator_blocks_no_later_edit_of_the_same_grant() {
         assert_eq!(["2", "3"].map(|grants| has_conflict(&fleet, grants)), [true, false]);
     }
 }
+
+/// A known issue: before the base, only entries that are written the same are compared.
+#[test]
+#[should_panic(expected = "the removed flow is reopened")]
+fn older_contents_restore_no_removed_grant_in_an_altered_form() {
+    let mut fleet = Fleet::new_site();
+    apply_text(&mut fleet, "bo", &render_grants("1 2"));
+    let id = Some(apply_text(&mut fleet, "ada", &render_grants("1")));
+    let base = TextBase { id, source: BaseSource::Read };
+    let UnseenChanges { conflicts, reversals, .. } =
+        find_unseen(&fleet, "bo", base, &render_grants("1 23"));
+    assert!(conflicts.len() + reversals.len() > 0, "the removed flow is reopened");
+}

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use ceview_api::{BaseRecord, Client, Config, KnownPolicy};
 use serde::{Deserialize, Serialize};
 
+use crate::exit::Failure;
 use crate::options::GlobalOptions;
 
 const FORMAT_VERSION: u32 = 1;
@@ -106,6 +107,19 @@ impl PolicyCache {
         Some((self.find_base_id(file)?, record))
     }
 
+    /// Fails if `file` was read from another part than the command's. Its contents cannot show that once
+    /// it has no rule left.
+    pub fn check_read_part(&self, file: &Path) -> Result<(), Failure> {
+        let key = to_cache_key(file).filter(|key| self.content.read_paths.contains(key));
+        let part = key.and_then(|key| self.content.base_parts.get(&key));
+        let Some(part) = part.filter(|it| **it != self.part) else { return Ok(()) };
+        Err(Failure::failed(format!(
+            "{file:?} was read from part {part}, not from part {}",
+            self.part
+        ))
+        .with_help(format!("give --part {part}, or --part {} to apply it there", self.part)))
+    }
+
     pub fn find_base_checksum(&self, file: &Path) -> Option<u32> {
         self.content.base_checksums.get(&to_cache_key(file)?).copied()
     }
@@ -138,6 +152,9 @@ impl PolicyCache {
             content
                 .base_checksums
                 .insert(key.clone(), ceview_policy::compute_checksum(&policy.text));
+            if content.base_parts.get(&key) != Some(&self.part) {
+                content.read_paths.remove(&key);
+            }
             content.read_paths.extend((record == BaseRecord::Read).then(|| key.clone()));
             content.base_ids.insert(key.clone(), base_id);
             content.base_parts.insert(key, self.part.clone());

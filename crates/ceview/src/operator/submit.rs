@@ -173,6 +173,12 @@ pub fn submit_change(
             arguments.guards;
         let file = arguments.policy_file.as_deref();
         let cache = file.and_then(|_| PolicyCache::load(options, client)).zip(file);
+        if !force
+            && options.part.is_none()
+            && let Some((cache, file)) = &cache
+        {
+            cache.check_read_part(file)?;
+        }
         let base = cache.as_ref().and_then(|(cache, file)| cache.find_base(file));
         let (last_read, base_record) = base.filter(|_| !arguments.is_base_stated).unzip();
         let message = arguments.message;

@@ -333,4 +333,7 @@ fn undeclared_file_of_a_part_does_not_replace_main() {
     }
     cluster.run_expecting_success("policy apply fleet.hujson --part fleet --config ci.toml");
     cluster.refuse("policy apply fleet.hujson --part main", 1, "may belong to part fleet");
+    download_policy(&cluster, "--part fleet");
+    cluster.write_file("policy.hujson", render_policy(&[]));
+    cluster.refuse("policy apply policy.hujson", 1, "was read from part fleet");
 }

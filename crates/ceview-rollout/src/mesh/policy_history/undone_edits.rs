@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ceview_model::RuleSet;
-use ceview_policy::{ElementDelta, Elements, Policy};
+use ceview_policy::{ElementDelta, Policy};
 
 use crate::policy_store::TextId;
 use crate::{CompiledPolicy, Mesh};
@@ -11,32 +11,27 @@ use crate::{CompiledPolicy, Mesh};
 /// The IDs of the text before an edit, and of the text after it.
 pub(super) type TextIds = [TextId; 2];
 
-/// Reads earlier texts, newest first, and parses the one that two consecutive edits share once.
+/// Reads earlier texts, newest first, and compiles the one that two consecutive edits share once.
 pub(super) struct TextReader<'a> {
     mesh: &'a Mesh,
-    recent_elements: Option<(TextId, Elements)>,
     recent_rules: Option<(TextId, Arc<RuleSet>)>,
 }
 
 impl<'a> TextReader<'a> {
     pub fn new(mesh: &'a Mesh) -> Self {
-        Self { mesh, recent_elements: None, recent_rules: None }
+        Self { mesh, recent_rules: None }
     }
 
     /// Returns what `submitted` adds to the newest saved text, and what it removes.
     pub fn compute_submitted_delta(&self, submitted: &CompiledPolicy) -> ElementDelta {
         let saved = self.mesh.get_saved_policy().1;
-        ElementDelta::compute(&parse_elements(&saved.text), &parse_elements(&submitted.text))
+        ElementDelta::compute(&saved.text, &submitted.text)
     }
 
-    pub fn get_delta(&mut self, ids @ [before_id, after_id]: TextIds) -> Arc<ElementDelta> {
+    pub fn get_delta(&self, ids @ [before_id, after_id]: TextIds) -> Arc<ElementDelta> {
         let texts = self.mesh.policies.texts();
         texts.get_or_compute_delta(ids, || {
-            let parse = |id| parse_elements(&texts.build_text(id));
-            let recent = self.recent_elements.take().filter(|it| it.0 == after_id);
-            let after = recent.map_or_else(|| parse(after_id), |it| it.1);
-            let before = &self.recent_elements.insert((before_id, parse(before_id))).1;
-            ElementDelta::compute(before, &after)
+            ElementDelta::compute(&texts.build_text(before_id), &texts.build_text(after_id))
         })
     }
 
@@ -51,9 +46,4 @@ impl<'a> TextReader<'a> {
         self.recent_rules = Some((before_id, before.clone()));
         [before, after]
     }
-}
-
-/// A mesh's initial text can be empty. Every later one was valid when it was saved.
-fn parse_elements(text: &str) -> Elements {
-    Elements::parse(text).unwrap_or_default()
 }
