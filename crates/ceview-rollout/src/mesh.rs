@@ -49,6 +49,7 @@ mod sites;
 mod stages;
 mod sweep;
 mod tokens;
+mod unenforced_flows;
 mod upgrade;
 mod waits;
 mod waves;

@@ -228,10 +228,9 @@ async fn trace_flow(
             (read_end(mesh, &policy.source)?, read_end(mesh, &policy.destination)?);
         let probe_timeout = budget.get_share(PROBE_PERCENT);
         let ends = [source.record.id, destination.record.id];
-        let is_block_unenforced = match policy.is_allowed {
-            true => mesh.may_bypass_deactivation(ends),
-            false => (mesh.list_unenforced_removals(ends, protocol, port).iter())
-                .any(|(_, removed_flow)| !removed_flow.is_suspected),
+        let unenforcing_ends = match policy.is_allowed {
+            true => [mesh.may_bypass_deactivation(ends); 2],
+            false => mesh.list_unenforcing_ends(ends, protocol, port),
         };
         Ok(Evidence {
             policy,
@@ -241,7 +240,8 @@ async fn trace_flow(
             source,
             destination,
             is_watched: false,
-            is_block_unenforced,
+            unenforcing_ends,
+            legacy_states: mesh.get_shared_legacy_states(ends),
         })
     };
     let mut evidence = open_reader(&api, &caller, &limits, read).await?.scan(read_evidence).await?;

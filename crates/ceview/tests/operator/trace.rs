@@ -184,6 +184,43 @@ fn a_removed_rule_blocks_a_trace_only_once_one_end_has_it() {
 }
 
 #[test]
+fn a_revoked_grant_blocks_a_trace_only_once_one_end_has_it() {
+    let cluster = Cluster::start(1);
+    let agents = start_pair(&cluster, &[], &[]);
+    let grant = cluster.run_json(&["access", "grant", "scanner", "server", "tcp:7", "--for=1h"]);
+    expect_trace(&cluster, "scanner server 7 --peer", "reachable", "reaches");
+    agents.iter().for_each(|agent| send_signal(agent.get_pid(), Signal::STOP));
+    cluster.run_ok(&["access", "revoke", &grant["id"].to_string(), "--wait=saved"]);
+    expect_trace(&cluster, "scanner server 7", "unknown offline", "the flow may still pass");
+    expect_trace(&cluster, "scanner server 8", "blocked denied_by_policy", "no rule allows");
+}
+
+#[test]
+fn a_staged_removal_blocks_a_trace_only_once_the_destination_has_it() {
+    let cluster = Cluster::start(1);
+    let [_scanner, server] = start_pair(&cluster, &[], &[]);
+    allow_services(&cluster, &["tcp:7"]);
+    expect_trace(&cluster, "scanner server 7 --peer", "reachable", "reaches");
+    let path = cluster.get_path("staged.hujson");
+    std::fs::write(&path, render_policy(&[])).unwrap();
+    let change = cluster.run_json(&["policy", "apply", path.to_str().unwrap(), "--staged"]);
+    send_signal(server.get_pid(), Signal::STOP);
+    cluster.run_ok(&[
+        "change",
+        "advance",
+        &change["id"].to_string(),
+        "--node=server",
+        "--wait=saved",
+    ]);
+    expect_trace(&cluster, "scanner server 7", "unknown offline", "the flow may still pass");
+    send_signal(server.get_pid(), Signal::CONT);
+    wait_until(
+        || run_diagnosis(&cluster, "trace scanner server 7").1,
+        |it| it["verdict"] == "blocked" && it["cause"] == "denied_by_policy",
+    );
+}
+
+#[test]
 fn each_controller_reaches_a_node_behind_a_proxy() {
     let cluster = Cluster::start(3);
     cluster.run_ok(&["settings", "set", "proxy_tags=tag:server"]);

@@ -7,7 +7,7 @@ use std::net::Ipv4Addr;
 use ceview_api::TraceVerdict::{Blocked, Reachable, Unknown};
 use ceview_api::{NodeState, ProbeMode, TraceCause, TraceFinding, TraceVerdict};
 use ceview_model::diagnostics::{HostReport, OutboundFault, ProbeAnswer, TraceReport};
-use ceview_model::{ICMP, TCP, UDP};
+use ceview_model::{ICMP, LegacyState, TCP, UDP};
 
 use super::evidence::{End, Evidence};
 
@@ -62,6 +62,7 @@ pub fn diagnose_flow(evidence: &Evidence) -> TraceFinding {
         .or_else(|| check_policy(evidence))
         .or_else(|| check_source_host(evidence))
         .or_else(|| check_source_answer(evidence))
+        .or_else(|| check_unenrolled_machine(evidence))
         .or_else(|| ends.into_iter().find_map(check_forwarding))
         .or_else(|| check_views(evidence))
         .or_else(|| check_destination_host(evidence))
@@ -114,22 +115,51 @@ pub fn diagnose_missing_report(end: &End) -> TraceFinding {
     }
 }
 
-/// A removal, a revocation or a cut-off blocks a flow only once one end enforces it (R8).
+/// A rule, a revocation or a cut-off blocks a flow only once one end enforces it (R8).
 fn check_unenforced_block(evidence: &Evidence) -> Option<TraceFinding> {
-    let Evidence { source, destination, is_block_unenforced, .. } = evidence;
+    let Evidence { policy, source, destination, unenforcing_ends, legacy_states, .. } = evidence;
     let ends = [source, destination];
-    if !is_block_unenforced || ends.iter().any(|end| end.report.is_some()) {
+    let may_pass = |index: usize| match &ends[index].report {
+        None => unenforcing_ends[index],
+        // An end that answers has every revocation and cut-off.
+        Some(report) if policy.is_allowed || report.stop_reason.is_some() => false,
+        Some(report) => report.is_allowed.unwrap_or_else(|| {
+            legacy_states.is_some_and(|states| states[index] == LegacyState::Observing)
+        }),
+    };
+    if !(may_pass(0) && may_pass(1)) {
         return None;
     }
     let block = check_policy(evidence).or_else(|| ends.into_iter().find_map(check_forwarding))?;
+    let names = format!("{} and {}", source.get_name(), destination.get_name());
+    let is_unfiltered =
+        |it: &LegacyState| matches!(it, LegacyState::Unenrolled | LegacyState::Observing);
+    if legacy_states.is_some_and(|states| states.iter().all(is_unfiltered)) {
+        let summary = format!(
+            "{}; but neither of {names} filters the old mesh, so the flow may still pass",
+            block.summary
+        );
+        let next = NextStep("ceview adopt --dry-run".into(), None);
+        return Some(build_finding(Unknown, TraceCause::DeniedByPolicy, summary, next));
+    }
     let summary = format!(
-        "{}; but {} and {} hold leases and may both lack that change, so the flow may still pass",
-        block.summary,
-        source.get_name(),
-        destination.get_name()
+        "{}; but {names} hold leases and may both lack that change, so the flow may still pass",
+        block.summary
     );
-    let end = if source.node.node.state == NodeState::Revoked { destination } else { source };
+    let is_source_current = source.node.node.state == NodeState::Revoked || source.report.is_some();
+    let end = if is_source_current { destination } else { source };
     Some(build_finding(Unknown, TraceCause::Offline, summary, end.suggest_show()))
+}
+
+/// A machine without an agent cannot be asked, and still has the old mesh.
+fn check_unenrolled_machine(evidence: &Evidence) -> Option<TraceFinding> {
+    let index = evidence.legacy_states?.iter().position(|&it| it == LegacyState::Unenrolled)?;
+    let end = [&evidence.source, &evidence.destination][index];
+    let summary = format!(
+        "{} has no agent yet, so the flow takes the old mesh, where it is untested",
+        end.get_name()
+    );
+    Some(build_finding(Unknown, TraceCause::NotProbed, summary, end.suggest_local("wg show")))
 }
 
 fn check_policy(Evidence { policy, .. }: &Evidence) -> Option<TraceFinding> {

@@ -9,7 +9,7 @@ use ceview_api::{
 use ceview_model::diagnostics::{
     HostReport, ProbeAnswer, ProbeFlow, ProbeObservation, TraceReport,
 };
-use ceview_model::{Addresses, ICMP, Keys, NodeRecord, Service, TCP, UDP};
+use ceview_model::{Addresses, ICMP, Keys, LegacyState, NodeRecord, Service, TCP, UDP};
 
 pub struct End {
     pub node: NodeDetail,
@@ -29,8 +29,10 @@ pub struct Evidence {
     pub destination: End,
     /// The destination watched for the probe from before it was sent.
     pub is_watched: bool,
-    /// A saved change blocks the flow, and both ends may forward under views that lack it.
-    pub is_block_unenforced: bool,
+    /// For the source and the destination: the saved state blocks the flow, and that end may still pass it.
+    pub unenforcing_ends: [bool; 2],
+    /// Those of the source and the destination, if they share an old mesh (R35).
+    pub legacy_states: Option<[LegacyState; 2]>,
 }
 
 impl End {
