@@ -1,6 +1,6 @@
 // The dry run of a policy or a rollback, with the connections in use that it would end.
 
-import { ApiError, createCache, fetchPreview } from "./api.js";
+import { ApiError, createCache, fetchJson, fetchPreview } from "./api.js";
 import {
   renderCard,
   renderNodeLink,
@@ -12,9 +12,9 @@ import {
 import { renderFlowDiff } from "./diff.js";
 import { createElement, getElement } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
-import { renderCheckTime, renderCoverage } from "./usage.js";
+import { formatRuleVersion, renderCheckTime, renderCoverage } from "./usage.js";
 
-/** @import { Change, Impact, Outcome, View } from "../types.d.ts" */
+/** @import { Change, Impact, Outcome, PolicyPart, View } from "../types.d.ts" */
 
 const DEFAULT_EXAMPLE_COUNT = 5;
 
@@ -45,11 +45,14 @@ export async function renderImpact(parameters, overview) {
     );
   }
   const limit = Number(parameters.get("limit")) || DEFAULT_EXAMPLE_COUNT;
-  const queuedCount = overview.open_changes.filter(({ state }) => state === "queued").length;
-  const { epoch, policy_id, in_force_version_id, generation } = overview;
-  const partKey = part && `${part}/${generation}`;
+  /** @type {PolicyPart[]} */
+  const parts = await fetchJson("parts");
+  if (rollbackId === null && part === null && parts.length > 1) {
+    const names = parts.map(({ name }) => name).join(", ");
+    return renderCard("Name the part", renderNote(`The text would replace one of: ${names}.`));
+  }
   const { result, unixMs } = await fetchCachedPreview(
-    [rollbackId, epoch, policy_id, in_force_version_id, queuedCount, limit, partKey].join("/"),
+    [rollbackId, limit, part, formatRuleVersion(parts, overview)].join("/"),
     () =>
       rollbackId === null
         ? fetchPreview("policy", { text: (checkedText = readDraft()) }, limit, part)
@@ -63,7 +66,9 @@ export async function renderImpact(parameters, overview) {
     return [editNote, renderCard("Refused", createElement("pre.note.error", result.message))];
   const target = { rollback: rollbackId, part };
   const { impact, flows } = result.preview;
-  const subject = rollbackId === null ? "this policy" : `a rollback to #${rollbackId}`;
+  const subject =
+    (rollbackId === null ? "this policy" : `a rollback to #${rollbackId}`) +
+    (part !== null && parts.length > 1 ? ` of part ${part}` : "");
   return [
     editNote,
     result.warnings.map((warning) => createElement("p.card.cause", warning)),

@@ -65,6 +65,8 @@ let screenController = new AbortController();
 let searchTimer = 0;
 /** The location whose content is on the screen. */
 let renderedHash = "";
+/** Runs from a request until a refresh reaches the screen. Opening another screen does not restart it. */
+let silenceTimer = 0;
 
 function parseRoute() {
   const [screen, query] = location.hash.split("?");
@@ -139,9 +141,10 @@ function showError(error, isStale) {
  */
 async function refreshScreen(signal) {
   const { screen, parameters } = parseRoute();
-  const silenceTimer = setInterval(() => {
-    if (!signal.aborted) showDisconnection("The controller has not answered yet.");
-  }, SILENCE_TIMEOUT_MS);
+  silenceTimer ||= setInterval(
+    () => showDisconnection("The controller has not answered yet."),
+    SILENCE_TIMEOUT_MS,
+  );
   const isStale = !(await confirmMajority());
   try {
     recordMajority(!isStale);
@@ -165,8 +168,13 @@ async function refreshScreen(signal) {
     if (!signal.aborted) showError(error, isStale);
     return OPEN_CHANGE_INTERVAL_MS;
   } finally {
-    clearInterval(silenceTimer);
+    if (!signal.aborted) stopSilenceTimer();
   }
+}
+
+function stopSilenceTimer() {
+  clearInterval(silenceTimer);
+  silenceTimer = 0;
 }
 
 /**
@@ -208,6 +216,7 @@ function openScreen() {
       document.title = [subject, link.text, "Ceview"].filter(Boolean).join(" · ");
   }
   if (document.activeElement !== searchInput) searchInput.value = parameters.get("search") ?? "";
+  if (!hasToken() || document.hidden) stopSilenceTimer();
   if (!hasToken()) tokenInput.focus();
   else if (!document.hidden) runRefreshLoop(screenController.signal);
 }
@@ -221,6 +230,7 @@ function signOut() {
   setDataTime(null);
   patchChildren(getElement("content"), null);
   patchChildren(getElement("banner"), null);
+  patchChildren(getElement("connection"), null);
   openScreen();
 }
 

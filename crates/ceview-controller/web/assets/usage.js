@@ -4,6 +4,7 @@ import { ApiError, createCache, fetchJson } from "./api.js";
 import {
   getListLimit,
   renderCard,
+  renderLink,
   renderNodeLink,
   renderNote,
   renderOmissions,
@@ -13,24 +14,54 @@ import {
 import { createElement } from "./dom.js";
 import { formatCount, formatDuration, formatQuantity } from "./format.js";
 
-/** @import { Coverage, PolicyPart, PolicyUsage, View } from "../types.d.ts" */
+/** @import { Coverage, Overview, PolicyPart, PolicyUsage, View } from "../types.d.ts" */
 
 const MAX_EXAMPLE_COUNT = 5;
+/** Each part takes one query of its nodes. */
+const MAX_PART_COUNT = 8;
 
-/** @type {ReturnType<typeof createCache<PolicyUsage>>} */
-const fetchCachedUsage = createCache(300_000);
+/** @type {Map<string, ReturnType<typeof createCache<PolicyUsage>>>} */
+const usageCaches = new Map();
+
+/**
+ * Returns a text that differs after each saved or started rule change, in any part.
+ * @param {PolicyPart[]} parts
+ * @param {Overview} overview
+ */
+export function formatRuleVersion(parts, { epoch, in_force_version_id }) {
+  // A queued change that starts lowers only the count.
+  const versions = parts.map((part) => [part.name, part.policy_id, part.queued_count]);
+  return [epoch, in_force_version_id, ...versions].join("/");
+}
 
 /** @type {View} */
 export async function renderUsage(parameters, overview) {
-  const part = parameters.get("part");
   /** @type {PolicyPart[]} */
   const parts = await fetchJson("parts");
-  const selected = parts.find(({ name }) => name === (part ?? "main"));
-  // A queued change that starts lowers only the count.
-  const version = [selected?.policy_id, selected?.queued_count, overview.in_force_version_id];
-  const { result: usage, unixMs } = await fetchCachedUsage(
-    [overview.epoch, part, ...version].join("/"),
-    () => fetchJson("policy/usage", { part }),
+  const usedNames = parts.filter((part) => part.rule_count > 0).map((part) => part.name);
+  const selectedName = parameters.get("part") ?? (usedNames.length === 0 ? "main" : null);
+  const names = selectedName === null ? usedNames : [selectedName];
+  const cards = [];
+  for (const name of names.slice(0, MAX_PART_COUNT))
+    cards.push(await renderPartUsage(name, parts, parameters, overview));
+  const links = names
+    .slice(MAX_PART_COUNT)
+    .map((part) => [renderLink(part, "usage", { part }), " "]);
+  return [cards, links.length > 0 && renderCard("Other parts with rules", links)];
+}
+
+/**
+ * @param {string} name
+ * @param {PolicyPart[]} parts
+ * @param {URLSearchParams} parameters
+ * @param {Overview} overview
+ */
+async function renderPartUsage(name, parts, parameters, overview) {
+  const fetchCachedUsage = usageCaches.get(name) ?? createCache(300_000);
+  usageCaches.set(name, fetchCachedUsage);
+  const part = parts.length > 1 || name !== "main" ? name : null;
+  const { result: usage, unixMs } = await fetchCachedUsage(formatRuleVersion(parts, overview), () =>
+    fetchJson("policy/usage", { part }),
   );
   if (usage instanceof ApiError) return renderCard("Rule usage", renderNote(usage.message));
   const rules = usage.rules.toSorted(
@@ -54,10 +85,14 @@ export async function renderUsage(parameters, overview) {
   return renderCard(
     `${formatCount(unusedCount)} of ${formatQuantity(rules.length, "rule")} unused` +
       (unknownCount > 0 ? `, ${formatCount(unknownCount)} unknown` : "") +
-      (parts.length > 1 ? ` in part ${selected?.name}` : ""),
+      (parts.length > 1 ? ` in part ${name}` : ""),
     [
       renderCoverage(usage),
-      renderTable([">Line", "Last used", ">Open", "Rule"], rows, "The policy has no rules."),
+      renderTable(
+        [">Line", "Last used", ">Open", "Rule"],
+        rows,
+        `The ${part === null ? "policy" : "part"} has no rules.`,
+      ),
       renderOmissions(rows.length, rules.length, "usage", { part }),
     ],
     renderCheckTime(unixMs),

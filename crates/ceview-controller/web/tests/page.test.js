@@ -524,6 +524,27 @@ test("a part has its own usage and dry run", async () => {
   await assertFitsPhone("parts");
 });
 
+test("usage and impact cover the rules of every part", async () => {
+  await openScreen("Usage");
+  await waitForText("tcp:7001", findCard("in part fleet"));
+  await waitForText("tcp:8883", findCard("in part main"));
+
+  const formatPart = (...ip) =>
+    JSON.stringify({ grants: [{ src: ["server-2"], dst: ["tag:server"], ip }] });
+  await openScreen("Impact");
+  await page.getByLabel("Policy to check").fill(formatPart("tcp:7002"));
+  await page.getByRole("button", { name: "Dry run" }).click();
+  await waitForText("main, fleet", findCard("Name the part"));
+  await page.getByLabel("Part", { exact: true }).fill("main");
+  await page.getByRole("button", { name: "Dry run" }).click();
+  await findCard("this policy of part main would end").waitFor();
+  await waitForText("tcp:7002", findCard("would open"));
+  // Another part now allows that flow, so the text no longer opens it.
+  await cluster.applyPolicy(formatPart("tcp:7001", "tcp:7002"), ["--part=fleet"]);
+  await waitForText("None.", findCard("would open"));
+  await openScreen("Overview");
+});
+
 test("a node shows its proxy, and a proxy its address and sessions", async () => {
   await cluster.runCommand("settings", "set", "proxy_tags=tag:depot");
   // A proxy needs the TCP port with the number of its UDP port. On 127.0.0.1, any client may have it.
@@ -572,6 +593,22 @@ test("a paused controller's data is marked as old, with links to the others", as
   await waitForText("Live", page.getByRole("status"));
 });
 
+test("opening other screens does not hide that the controller is paused", async () => {
+  const { pid } = cluster.lab.controllers[0];
+  process.kill(pid, "SIGSTOP");
+  try {
+    let clickCount = 0;
+    await waitUntil("the page warns of its old data", async () => {
+      await openScreen(clickCount++ % 2 === 0 ? "Nodes" : "Overview");
+      return (await page.getByRole("alert").getByText("has not answered yet").count()) > 0;
+    });
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await openScreen("Overview");
+  await waitForText("Live", page.getByRole("status"));
+});
+
 test("a device shows its link, and a WireGuard client its keys and its file", async () => {
   const key = `${"B".repeat(42)}A=`;
   const add = (name, ...link) => cluster.runCommand("node", "add", name, "--via=tag:site", ...link);
@@ -612,6 +649,7 @@ test("signing out removes the token, the data and the pasted policy", async () =
   await page.getByRole("button", { name: "Sign out" }).click();
   assert.equal(await page.locator("#draft-text").inputValue(), "");
   assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+  assert.equal(await page.locator("#connection").textContent(), "");
   assert.equal(await page.locator("main").textContent(), "");
 });
 
