@@ -162,3 +162,19 @@ could each migrate another log under one epoch.
 ## Version 6
 
 `apply` now knows only versions 5 and 6, and `frozen-state-machine.md` says where the others went.
+
+## Version 7: pinning 0.5.0
+
+Sites, stages and the work for 500,000 agents were written as part of 0.5.0, but after its release. They had changed `apply` at version 6 in about 20 places, and three
+structs had gained fields without the `added` mark, so the snapshots of 0.5.0 and its gateways' assignments no longer decoded.
+
+| option | result |
+|---|---|
+| Freeze a second copy of the state machine | Rejected unbuilt: 25,000 lines, and controllers of two releases could not share a log |
+| A `Behavior` for each difference, with versions 5, 6 and 7 in one `apply` | Chosen. It took ten new variants and about 100 lines of earlier behavior |
+
+A temporary hook in the code of 0.5.0 recorded 2,279 logs with 671,417 entries: the state machine's tests, the simulation's scenarios, 240 seeds, and 272 logs of real
+controllers under black-box tests. After the differences that reading had found were gated, two logs still differed. In both, an optimization that narrows the rules before
+it classifies nodes had changed the stored order of pairs. All of them now replay to the same bytes, and `replay-v6.zlib` has 445.
+
+The real binary found one more fault: a controller of 0.5.0 answers that version 6 is the latest, so `finalize-upgrade` said that there was nothing to finalize.

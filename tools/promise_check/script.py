@@ -4,9 +4,9 @@ import asyncio
 import shutil
 import signal
 import stat
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from concurrent.futures import ProcessPoolExecutor
 from random import Random
 
 from .cluster import Cluster, RunError
