@@ -17,7 +17,7 @@ mod step;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use ceview_model::{Generation, Head, HistoryHash, NodeId, RuleDelta, Update};
+use ceview_model::{Delta, Generation, Head, HistoryHash, NodeId, RuleDelta};
 use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -25,7 +25,8 @@ use triomphe::Arc;
 
 pub(crate) use self::draft::Draft;
 use self::index::LogIndex;
-use self::large_updates::{fits_in_message, merge_large_rule_edits};
+pub use self::large_updates::MergeCache;
+pub(crate) use self::large_updates::{PreparedReplay, Replay};
 use self::pending::{PendingGeneration, TABLE_INDEX, add_set};
 pub use self::publication::Publication;
 use crate::invariant::ensure;
@@ -240,19 +241,21 @@ impl GenerationLog {
         self.history.head
     }
 
-    /// Returns the update that takes `node_id` from `from` to the head, if it fits in a message.
-    pub fn build_update(&self, node_id: NodeId, from: Head) -> Option<Update> {
-        let mut entries = list_entries_after(&self.backlogs[node_id], from.generation).to_vec();
-        let wide = self.iter_wide_after(from.generation).filter(|(_, it)| it.is_needed_by(node_id));
+    /// Iterates over the deltas of `node_id` after generation `from`, oldest first.
+    fn iter_deltas_after(
+        &self,
+        node_id: NodeId,
+        from: Generation,
+    ) -> impl Iterator<Item = (Generation, Delta)> {
+        let mut entries = list_entries_after(&self.backlogs[node_id], from).to_vec();
+        let wide = self.iter_wide_after(from).filter(|(_, it)| it.is_needed_by(node_id));
         let wide = wide.filter(|_| !Gate::WideReplay.is_removed());
         entries.extend(wide.map(|(generation, it)| (generation, it.find_delta_index(node_id))));
         entries.sort();
-        let deltas = entries.into_iter().map(|(generation, index)| {
+        entries.into_iter().map(move |(generation, index)| {
             let delta = self.history.pending[&generation].get_delta(node_id, index);
             (generation, delta.expect("a pending generation keeps its deltas"))
-        });
-        let update = Update { from, to: self.head(), deltas: deltas.collect() };
-        Some(merge_large_rule_edits(update)).filter(fits_in_message)
+        })
     }
 
     /// Appends `draft` as the next generation. Only the `active` nodes receive it: the others get a

@@ -62,7 +62,7 @@ pub use devices::DeviceRow;
 pub use events::{Event, EventKind, format_examples};
 pub use exclusions::{ExclusionOrigin, ExclusionState};
 pub use gates::Gate;
-pub use generations::Publication;
+pub use generations::{MergeCache, Publication};
 pub use invariant::InvariantError;
 pub use membership::{CutOffReason, Lease, Node, NodeState};
 pub use mesh::{

@@ -259,7 +259,8 @@ impl Connection {
         !self.unsent.is_empty() || !self.output.messages.is_empty()
     }
 
-    pub fn poll_message(&mut self, store: &ChunkStore) -> Option<ControllerMessage> {
+    /// Splits the large messages into chunks, which [`Self::poll_message`] otherwise does.
+    pub fn split_messages(&mut self, store: &ChunkStore) {
         // No queue keeps its capacity, because most connections are idle.
         for message in std::mem::take(&mut self.output.messages) {
             let is_view =
@@ -271,6 +272,10 @@ impl Connection {
                 None => self.unsent.push_back(message),
             }
         }
+    }
+
+    pub fn poll_message(&mut self, store: &ChunkStore) -> Option<ControllerMessage> {
+        self.split_messages(store);
         let codec = self.codec.as_mut().filter(|_| !self.unsent.is_empty());
         let message = codec.and_then(ControllerCodec::poll_announcement);
         let message = message.or_else(|| self.unsent.pop_front());

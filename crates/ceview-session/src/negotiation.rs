@@ -4,13 +4,15 @@ use std::time::{Duration, Instant};
 
 use ceview_model::control::{ControllerMessage, Hello, IdentityProof, NodeMessage, Rejection};
 use ceview_model::{IdentityKey, NodeId, ProxyListener};
-use ceview_rollout::{Admission, AdmissionRequest, Refusal, Report, Resync};
+use ceview_rollout::{
+    Admission, AdmissionRequest, MergeCache, Mesh, Refusal, ReplicaId, Report, Resync,
+};
 
 use crate::connection::NodeOptions;
 use crate::{BatchItem, CloseReason, Connection, Route};
 
-/// An enrollment or a resync takes two rounds, and catching up takes one more.
-const MAX_ROUND_COUNT: usize = 5;
+/// An enrollment or a resync takes two rounds, and catching up and a long backlog take one more each.
+const MAX_ROUND_COUNT: usize = 6;
 
 /// What the caller does next. A negotiation starts with `Admit`.
 pub enum NegotiationStep {
@@ -18,6 +20,8 @@ pub enum NegotiationStep {
     Admit,
     /// Wait until the replica has applied everything that is committed, and then `Admit`.
     CatchUp,
+    /// Call [`Negotiation::prepare_replay`] without a lock on the state, and then `Admit`.
+    PrepareReplay,
     /// Commit the item, and call [`Negotiation::handle_commit`].
     Commit(BatchItem),
     /// Send the message, and pass the node's answer to [`Negotiation::handle_message`].
@@ -78,6 +82,11 @@ impl Negotiation {
         &self.request
     }
 
+    /// See [`AdmissionRequest::prepare_replay`].
+    pub fn prepare_replay(&mut self, mesh: &Mesh, replica: ReplicaId, cache: &MergeCache) {
+        self.request.prepare_replay(mesh, replica, cache);
+    }
+
     pub fn handle_admission(&mut self, admission: Admission, now: Instant) -> NegotiationStep {
         // Each page of a key chain is progress, of which the node's `Hello` gives the total.
         if !matches!(admission, Admission::RequestKeyChain(_)) {
@@ -111,6 +120,7 @@ impl Negotiation {
                 NegotiationStep::CatchUp
             }
             Admission::Reject(rejection) => NegotiationStep::Reject(rejection),
+            Admission::PrepareReplay { .. } => NegotiationStep::PrepareReplay,
             Admission::Return(node_id) => {
                 NegotiationStep::Commit(BatchItem::Report(node_id, Report::Return))
             }

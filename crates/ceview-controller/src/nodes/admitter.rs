@@ -5,16 +5,20 @@
 //! admitted node would already have left (`journal/reconnect-collapse.md`).
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use ceview_rollout::{Admission, AdmissionRequest, ReplicaId};
 use ceview_session::Mailbox;
+use parking_lot::RwLockReadGuard;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::state::SharedState;
 
 /// Bounds the time for which admissions delay the next entry to a few milliseconds.
 const MAX_BATCH_COUNT: usize = 256;
+/// A batch of large snapshots lets a waiting entry pass after this time.
+const MAX_LOCK_DURATION: Duration = Duration::from_millis(10);
 
 type Item = (AdmissionRequest, Arc<Mailbox>, oneshot::Sender<Admission>);
 
@@ -29,8 +33,12 @@ impl Admitter {
             while queue.recv_many(&mut items, MAX_BATCH_COUNT).await > 0 {
                 let (state, items) = (state.clone(), std::mem::take(&mut items));
                 let admit = move || {
-                    let mesh = state.read();
+                    let (mut mesh, mut locked_at) = (state.read(), Instant::now());
                     for (request, mailbox, reply) in items {
+                        if locked_at.elapsed() > MAX_LOCK_DURATION {
+                            RwLockReadGuard::bump(&mut mesh);
+                            locked_at = Instant::now();
+                        }
                         if !reply.is_closed() {
                             let _ = reply.send(state.admit(&mesh, &request, replica_id, &mailbox));
                         }

@@ -17,20 +17,20 @@ use tokio::time::{timeout, timeout_at};
 
 use super::Server;
 use super::connection::ConnectionTask;
+use super::replays::ReplayPermit;
 use super::socket::SessionSocket;
 
-/// `handshake_permit` is held until the first decision, `turn` until the admission, and
-/// `connection_permit` until the end.
+/// The first of `permits` is held until the first decision, the second until the admission or the wait for a
+/// replay, and `connection_permit` until the end.
 pub async fn serve_node<S: SessionSocket>(
     server: &Server,
     socket: S,
     route: Route,
-    (handshake_permit, turn): (impl Send, impl Send),
+    permits: (impl Send, impl Send),
     connection_permit: Option<OwnedSemaphorePermit>,
 ) {
     // A future reserves space for each place that an unboxed connection moves through.
-    let result = Box::pin(admit_node(server, socket, route, handshake_permit)).await.map(Box::new);
-    drop(turn);
+    let result = Box::pin(admit_node(server, socket, route, permits)).await.map(Box::new);
     match result {
         Ok(connection) => connection.run(server, connection_permit).await,
         Err(error) => {
@@ -43,13 +43,13 @@ async fn admit_node<S: SessionSocket>(
     server: &Server,
     socket: S,
     route: Route,
-    permit: impl Send,
+    permits: (impl Send, impl Send),
 ) -> anyhow::Result<ConnectionTask<S>> {
     let hello = timeout(Negotiation::HELLO_TIMEOUT, receive_hello(server, socket, route));
     let (node, negotiation) = hello.await.context("no Hello")??;
     let deadline = Mutex::new(Instant::now() + Negotiation::TIMEOUT);
     let mailbox = Arc::new(Mailbox::new(route));
-    let mut steps = pin!(run_negotiation(server, node, negotiation, mailbox, permit, &deadline));
+    let mut steps = pin!(run_negotiation(server, node, negotiation, mailbox, permits, &deadline));
     loop {
         let time = *deadline.lock();
         ensure!(Instant::now() < time, "admission timed out");
@@ -59,29 +59,57 @@ async fn admit_node<S: SessionSocket>(
     }
 }
 
-/// Commits `item` in its turn. As long as this replica commits, it extends `deadline` and keeps the
-/// node from dialing again, so that overload costs no handshake twice (R31).
-async fn commit_in_turn<S: SessionSocket>(
+/// Waits for `step`. As long as this replica commits, it extends `deadline` and keeps the node from
+/// dialing again, so that overload costs no handshake twice (R31).
+async fn wait_in_queue<S: SessionSocket, T>(
     server: &Server,
     node: &mut AcceptedNode<S>,
-    item: BatchItem,
     deadline: &Mutex<Instant>,
-) -> anyhow::Result<Result<(), Refusal>> {
-    let mut commit = pin!(async {
-        // A flood of enrollments must not delay the return of an enrolled node.
-        let permits = &server.commit_permits[usize::from(matches!(item, BatchItem::Enrollment(_)))];
-        let _permit = permits.acquire().await;
-        server.committer.commit_item(item).await
-    });
+    step: impl Future<Output = T>,
+) -> anyhow::Result<T> {
+    let mut step = pin!(step);
     loop {
-        if let Ok(outcome) = timeout(Negotiation::PROGRESS_INTERVAL, &mut commit).await {
+        if let Ok(outcome) = timeout(Negotiation::PROGRESS_INTERVAL, &mut step).await {
             return Ok(outcome);
         }
         if server.committer.get_health() != Health::Stalled && !server.replica.is_detached() {
-            node.stream.send(&ControllerMessage::Queued).await?;
-            *deadline.lock() = Instant::now() + Negotiation::TIMEOUT;
+            announce_progress(node, deadline).await?;
         }
     }
+}
+
+async fn announce_progress<S: SessionSocket>(
+    node: &mut AcceptedNode<S>,
+    deadline: &Mutex<Instant>,
+) -> anyhow::Result<()> {
+    node.stream.send(&ControllerMessage::Queued).await?;
+    *deadline.lock() = Instant::now() + Negotiation::TIMEOUT;
+    Ok(())
+}
+
+async fn commit_in_turn(server: &Server, item: BatchItem) -> Result<(), Refusal> {
+    // A flood of enrollments must not delay the return of an enrolled node.
+    let permits = &server.commit_permits[usize::from(matches!(item, BatchItem::Enrollment(_)))];
+    let _permit = permits.acquire().await;
+    server.committer.commit_item(item).await
+}
+
+/// Waits for a permit, unless the negotiation has one, and prepares the replay on the state of then.
+async fn prepare_replay(
+    server: &Server,
+    mut negotiation: Negotiation,
+    permit: Option<ReplayPermit>,
+) -> anyhow::Result<(Negotiation, ReplayPermit)> {
+    let permit = match permit {
+        Some(permit) => permit,
+        None => server.replays.acquire_permit().await,
+    };
+    let (state, replica_id) = (server.state.clone(), server.replica_id);
+    let prepare = move |cache: &_| {
+        negotiation.prepare_replay(&state.clone_mesh(), replica_id, cache);
+        negotiation
+    };
+    permit.run_job(prepare).await
 }
 
 async fn receive_hello<S: SessionSocket>(
@@ -107,10 +135,10 @@ async fn run_negotiation<S: SessionSocket>(
     mut node: AcceptedNode<S>,
     mut negotiation: Negotiation,
     mailbox: Arc<Mailbox>,
-    permit: impl Send,
+    (permit, turn): (impl Send, impl Send),
     deadline: &Mutex<Instant>,
 ) -> anyhow::Result<ConnectionTask<S>> {
-    let mut permit = Some(permit);
+    let (mut permit, mut turn, mut replay_permit) = (Some(permit), Some(turn), None);
     let membership = negotiation.request().get_membership();
     let mut step = match server.replica.is_history_ambiguous(membership).await {
         true => NegotiationStep::Reject(Rejection::Unavailable),
@@ -147,9 +175,20 @@ async fn run_negotiation<S: SessionSocket>(
                 NegotiationStep::Admit
             }
             NegotiationStep::Commit(item) => {
-                negotiation.handle_commit(commit_in_turn(server, &mut node, item, deadline).await?)
+                let commit = commit_in_turn(server, item);
+                negotiation.handle_commit(wait_in_queue(server, &mut node, deadline, commit).await?)
+            }
+            NegotiationStep::PrepareReplay => {
+                drop(turn.take());
+                let prepare = prepare_replay(server, negotiation, replay_permit.take());
+                let prepared = wait_in_queue(server, &mut node, deadline, prepare).await??;
+                (negotiation, replay_permit) = (prepared.0, Some(prepared.1));
+                announce_progress(&mut node, deadline).await?;
+                NegotiationStep::Admit
             }
             NegotiationStep::Request(message) => {
+                // No other replay may wait for this node's answer.
+                drop(replay_permit.take());
                 node.stream.send(&message).await?;
                 let answer = receive_message(&mut node).await?;
                 negotiation.handle_message(answer, |it| node.binding.verify_proof(it))?
@@ -160,7 +199,15 @@ async fn run_negotiation<S: SessionSocket>(
                 node.stream.close().await?;
                 return Err(rejection.into());
             }
-            NegotiationStep::Accept(connection) => {
+            NegotiationStep::Accept(mut connection) => {
+                if let Some(permit) = replay_permit {
+                    let chunks = server.chunks.clone();
+                    let split = permit.run_job(move |_| {
+                        connection.split_messages(&chunks);
+                        connection
+                    });
+                    connection = wait_in_queue(server, &mut node, deadline, split).await??.0;
+                }
                 mailbox.set_usage_support(match connection.is_metered() {
                     true => UsageSupport::Metered,
                     false => UsageSupport::Unmetered,

@@ -8,6 +8,7 @@ mod connection_limit;
 mod handshake;
 mod handshake_turns;
 mod proxied_sessions;
+mod replays;
 mod socket;
 mod uplink;
 mod uplink_threads;
@@ -38,6 +39,7 @@ use admitter::Admitter;
 use committer::Committer;
 use connection_limit::ConnectionLimit;
 use handshake_turns::HandshakeTurns;
+use replays::Replays;
 use uplink_threads::UplinkThreads;
 
 /// Admission control (R13): further clients wait in the order of their ClientHellos.
@@ -63,13 +65,14 @@ struct Server {
     replica_id: ReplicaId,
     committer: Committer,
     admitter: Admitter,
+    replays: Replays,
     connections: ConnectionLimit,
     /// The connections of nodes without a proxy, until they count as offline.
     direct_count: LiveCount,
     handshakes: HandshakeLimit,
     handshake_turns: HandshakeTurns,
     redirects: Mutex<Redirects>,
-    chunks: ChunkStore,
+    chunks: Arc<ChunkStore>,
     proxies: RwLock<Arc<ProxyDirectory>>,
     /// The permits for the uplinks of each proxy.
     uplinks: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
@@ -108,12 +111,13 @@ pub(crate) async fn serve(
         replica_id,
         committer,
         admitter,
+        replays: Replays::default(),
         handshakes: HandshakeLimit::new(MAX_HANDSHAKE_COUNT, connections.get_max_silent_count()),
         handshake_turns: HandshakeTurns::default(),
         connections,
         direct_count: LiveCount::default(),
         redirects: Mutex::default(),
-        chunks: ChunkStore::default(),
+        chunks: Arc::default(),
         proxies: RwLock::default(),
         uplinks: Mutex::default(),
         uplink_threads: UplinkThreads::default(),

@@ -1,25 +1,136 @@
-//! Keeps the replay of a long backlog within the size of one message (R4).
+//! Keeps the replay of a long backlog within the size of one message (R4). That takes time in
+//! proportion to the backlog, so a replica does it outside the lock of its state (R23).
 
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use ceview_model::control::{Chunk, ControllerMessage};
-use ceview_model::{Operation, Rule, RuleDelta, Update};
+use ceview_model::{Head, NodeId, Operation, Rule, RuleDelta, Update};
 
+use super::GenerationLog;
+use super::shared_edits::to_edit;
+
+/// A backlog with more operations and rules needs a [`PreparedReplay`]. This many take about 1 ms.
+const MAX_UNPREPARED_ITEM_COUNT: usize = 16_384;
 const MAX_UNMERGED_RULE_BYTES: u64 = ControllerMessage::MAX_BYTES as u64 / 8;
+const MAX_CACHED_MERGE_COUNT: usize = 4;
+
+/// The replay of a long backlog, up to the head of the state that it was prepared on.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub(crate) struct PreparedReplay {
+    node_id: NodeId,
+    update: Update,
+    byte_count: usize,
+}
+
+pub(crate) enum Replay {
+    Ready(Update),
+    /// The backlog needs [`GenerationLog::prepare_replay`].
+    Unprepared,
+    /// The backlog does not fit in a message.
+    TooLarge,
+}
+
+/// The newest merges of rule edits. Like nodes share their edits, and so also the merges.
+#[derive(Default)]
+pub struct MergeCache(Mutex<VecDeque<Merge>>);
+
+struct Merge {
+    edits: Vec<Arc<RuleDelta>>,
+    result: Arc<RuleDelta>,
+}
+
+impl MergeCache {
+    /// Returns the merge of `edits`, and reuses that of the longest cached run of them.
+    fn merge_edits(&self, edits: Vec<Arc<RuleDelta>>) -> Arc<RuleDelta> {
+        // The lock makes concurrent callers wait for a merge instead of repeating it.
+        let mut merges = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let runs = merges.iter().filter_map(|merge| Some((merge.find_range(&edits)?, merge)));
+        let mut operands = Vec::from_iter(edits.iter().map(Arc::as_ref));
+        match runs.max_by_key(|(range, _)| range.len()) {
+            Some((range, merge)) if range.len() == edits.len() => return merge.result.clone(),
+            Some((range, merge)) => drop(operands.splice(range, [&*merge.result])),
+            None => {}
+        }
+        let result = Arc::new(RuleDelta::merge_all(&operands));
+        merges.truncate(MAX_CACHED_MERGE_COUNT - 1);
+        merges.push_front(Merge { edits, result: result.clone() });
+        result
+    }
+}
+
+impl Merge {
+    /// Returns the indexes at which `edits` has the allocations of this merge, in the same order.
+    fn find_range(&self, edits: &[Arc<RuleDelta>]) -> Option<std::ops::Range<usize>> {
+        let first = self.edits.first()?;
+        let start = edits.iter().position(|edit| Arc::ptr_eq(edit, first))?;
+        let range = start..start + self.edits.len();
+        let mut pairs = edits.get(range.clone())?.iter().zip(&self.edits);
+        pairs.all(|(edit, own)| Arc::ptr_eq(edit, own)).then_some(range)
+    }
+}
+
+impl GenerationLog {
+    /// Returns the update that takes `node_id` from `from` to the head. The work is bounded, apart
+    /// from that for the generations since `prepared`.
+    pub fn build_replay(
+        &self,
+        node_id: NodeId,
+        from: Head,
+        prepared: Option<&PreparedReplay>,
+    ) -> Replay {
+        let prepared = prepared.filter(|it| (it.node_id, it.update.from) == (node_id, from));
+        let start = prepared.map_or(from, |it| it.update.to).generation;
+        let (mut update, mut item_count) = (self.start_update(from), 0);
+        for (generation, delta) in self.iter_deltas_after(node_id, start) {
+            item_count += delta.iter().map(count_items).sum::<usize>();
+            if item_count > MAX_UNPREPARED_ITEM_COUNT && prepared.is_none() {
+                return Replay::Unprepared;
+            }
+            update.deltas.push((generation, delta));
+        }
+        let byte_count = count_encoded_bytes(&update) + prepared.map_or(0, |it| it.byte_count);
+        // The message adds one byte for its variant.
+        if byte_count >= ControllerMessage::MAX_BYTES {
+            return Replay::TooLarge;
+        }
+        update.deltas.splice(..0, prepared.iter().flat_map(|it| &it.update.deltas).cloned());
+        Replay::Ready(update)
+    }
+
+    pub fn prepare_replay(
+        &self,
+        node_id: NodeId,
+        from: Head,
+        cache: &MergeCache,
+    ) -> PreparedReplay {
+        let mut update = self.start_update(from);
+        update.deltas.extend(self.iter_deltas_after(node_id, from.generation));
+        merge_large_rule_edits(&mut update, cache);
+        PreparedReplay { node_id, byte_count: count_encoded_bytes(&update), update }
+    }
+
+    fn start_update(&self, from: Head) -> Update {
+        Update { from, to: self.head(), deltas: Vec::new() }
+    }
+}
+
+fn count_items(operation: &Operation) -> usize {
+    1 + to_edit(operation).map_or(0, |edit| edit.removed.len() + edit.added.len())
+}
 
 /// Replaces the rule edits of `update` with one, if they are large. A node applies an update whole,
 /// so it cannot tell the difference.
-pub(super) fn merge_large_rule_edits(mut update: Update) -> Update {
-    if count_rule_bytes(&update) <= MAX_UNMERGED_RULE_BYTES {
-        return update;
+fn merge_large_rule_edits(update: &mut Update, cache: &MergeCache) {
+    if count_rule_bytes(update) <= MAX_UNMERGED_RULE_BYTES {
+        return;
     }
-    let merged = RuleDelta::merge_all(&update.list_rule_edits());
-    let mut merged = Some(Operation::EditRules(Arc::new(merged)));
+    let merged = cache.merge_edits(update.iter_operations().filter_map(to_edit).cloned().collect());
+    let mut merged = Some(Operation::EditRules(merged));
     let is_edit = |operation: &Operation| matches!(operation, Operation::EditRules(_));
     for (_, delta) in update.deltas.iter_mut().rev().filter(|it| it.1.iter().any(is_edit)) {
         *delta = delta.iter().filter(|it| !is_edit(it)).cloned().chain(merged.take()).collect();
     }
-    update
 }
 
 fn count_rule_bytes(update: &Update) -> u64 {
@@ -28,11 +139,10 @@ fn count_rule_bytes(update: &Update) -> u64 {
     rules.map(Rule::estimate_encoded_bytes).sum()
 }
 
-pub(super) fn fits_in_message(update: &Update) -> bool {
+fn count_encoded_bytes(update: &Update) -> usize {
     let mut counter = ByteCounter(0);
     Chunk::ENCODING.encode_into(update, &mut counter);
-    // The message adds one byte for its variant.
-    counter.0 < ControllerMessage::MAX_BYTES
+    counter.0
 }
 
 struct ByteCounter(usize);

@@ -1,13 +1,16 @@
 //! Decides what a connecting node gets: a replay, a snapshot, a resync, an enrollment or nothing.
 
+use std::sync::Arc;
+
 use ceview_model::control::{ControllerMessage, Hello, KeyOffer, Rejection, ResyncReason};
 use ceview_model::{
     Capability, Head, IdentityKey, KeyChain, LockId, MembershipStamp, NodeId, Release, Update,
 };
 
+use crate::generations::{PreparedReplay, Replay};
 use crate::{
-    Enrollment, Gate, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync, Session,
-    SessionOutput, TokenHash,
+    Enrollment, Gate, MergeCache, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync,
+    Session, SessionOutput, TokenHash,
 };
 
 /// A connection whose node has said hello and has no session yet.
@@ -19,6 +22,7 @@ pub struct AdmissionRequest {
     /// The key that the last link in `hello.succession` signs: the TLS client key, or a verified
     /// predecessor of it.
     chain_end: IdentityKey,
+    replay: Option<Arc<PreparedReplay>>,
 }
 
 #[derive(Debug)]
@@ -36,6 +40,8 @@ pub enum Admission {
     RequestKeyChain(ControllerMessage),
     /// Final only if this replica is up to date. Otherwise catch up, then ask again (R4).
     Reject(Rejection),
+    /// The backlog is long. Call [`AdmissionRequest::prepare_replay`], then ask again.
+    PrepareReplay { node_id: NodeId, from: Head },
 }
 
 impl AdmissionRequest {
@@ -46,6 +52,7 @@ impl AdmissionRequest {
             proven_keys: std::iter::once(tls_key).chain(proofs).collect(),
             hello,
             chain_end: tls_key,
+            replay: None,
         }
     }
 
@@ -107,7 +114,6 @@ impl AdmissionRequest {
             head.generation >= stored.max(node.snapshot_generation)
                 && !mesh.lacks_stored_sites(node, &self.hello.release)
         });
-        let build_replay = |from| mesh.common.generations.build_update(node_id, from);
         let awaits_snapshot = stored < node.snapshot_generation;
         let has_all_keys =
             keys.iter_identity_keys(node_id).all(|key| self.proven_keys.contains(&key))
@@ -116,14 +122,17 @@ impl AdmissionRequest {
         // before the snapshot. Otherwise two copies could both take a lease into this epoch (R28).
         let has_unrecorded_lease =
             self.hello.head.is_some() && head.is_none() && node.instances.current() != instance;
-        if node.is_active()
-            && is_current
-            && !has_unrecorded_lease
-            && has_all_keys
-            && let replay = replay_from.and_then(build_replay)
-            && (replay.is_some() || awaits_snapshot)
-        {
-            return self.accept(mesh, node, replay, replica);
+        if node.is_active() && is_current && !has_unrecorded_lease && has_all_keys {
+            if let Some(from) = replay_from {
+                match mesh.common.generations.build_replay(node_id, from, self.replay.as_deref()) {
+                    Replay::Ready(update) => return self.accept(mesh, node, Some(update), replica),
+                    Replay::Unprepared => return Admission::PrepareReplay { node_id, from },
+                    Replay::TooLarge => {}
+                }
+            }
+            if awaits_snapshot {
+                return self.accept(mesh, node, None, replica);
+            }
         }
         let (reason, key_request) = match (node.is_active(), self.hello.head, head) {
             (false, ..) => (ResyncReason::CutOff, keys.get_phase(node_id).get_request()),
@@ -154,6 +163,15 @@ impl AdmissionRequest {
             ..Resync::default()
         };
         Admission::Resync { node_id, resync: Box::new(resync), message }
+    }
+
+    /// Does the work for [`Admission::PrepareReplay`], which can take seconds. `mesh` is a clone of
+    /// the state, from any time since that decision.
+    pub fn prepare_replay(&mut self, mesh: &Mesh, replica: ReplicaId, cache: &MergeCache) {
+        if let Admission::PrepareReplay { node_id, from } = self.admit(mesh, replica) {
+            let replay = mesh.common.generations.prepare_replay(node_id, from, cache);
+            self.replay = Some(Arc::new(replay));
+        }
     }
 
     /// Returns the lock of the process if another one of `node` has replaced it, or else the default.

@@ -14,6 +14,12 @@ fn admit(fleet: &Fleet, name: &str, head: Head) -> Admission {
 }
 
 pub fn admit_key(fleet: &Fleet, identity_key: IdentityKey, head: Head) -> Admission {
+    let mut request = build_request(identity_key, head);
+    request.prepare_replay(&fleet.mesh, REPLICA, &MergeCache::default());
+    request.admit(&fleet.mesh, REPLICA)
+}
+
+fn build_request(identity_key: IdentityKey, head: Head) -> AdmissionRequest {
     let hello = Hello {
         head: Some(head),
         proofs: Vec::new(),
@@ -23,7 +29,7 @@ pub fn admit_key(fleet: &Fleet, identity_key: IdentityKey, head: Head) -> Admiss
         cluster_version: 0,
         ..Hello::default()
     };
-    AdmissionRequest::new(hello, identity_key).admit(&fleet.mesh, REPLICA)
+    AdmissionRequest::new(hello, identity_key)
 }
 
 #[test]
@@ -65,6 +71,49 @@ fn a_backlog_of_rule_edits_beyond_the_message_limit_is_replayed() {
     assert!(Chunk::ENCODING.encode(update).len() < ControllerMessage::MAX_BYTES);
     view.apply_update(update).unwrap();
     assert!(view == fleet.mesh.build_view(view.local.id));
+}
+
+#[test]
+fn long_backlogs_are_prepared_apart_from_their_admission_and_share_one_merge() {
+    let names = ["server-1", "server-2", "server-3", "server-4"];
+    let mut fleet = Fleet::new(&names);
+    let users = Vec::from_iter((0..500).map(|index| format!("{index:0240}@example.com")));
+    let replace_rules = |fleet: &mut Fleet, first_port: u32| {
+        let services = Vec::from_iter((0..20).map(|it| format!("tcp:{}", first_port + 4 * it)));
+        let [users, services] = [&users, &services].map(|it| it.join("\", \""));
+        fleet.apply_grants(&[(&users, "tag:server", &services)]);
+    };
+    // The last node misses one change more than the others.
+    fleet.take_offline(names[3]);
+    replace_rules(&mut fleet, 3);
+    names[..3].iter().for_each(|name| fleet.take_offline(name));
+    (0..8).for_each(|index| replace_rules(&mut fleet, 1 + 100 * index));
+
+    let cache = MergeCache::default();
+    let prepare_request = |fleet: &Fleet, name: &str| {
+        let view = fleet.get_view(name);
+        let mut request = build_request(IdentityKey(view.local.keys.active().0), view.head);
+        assert!(matches!(request.admit(&fleet.mesh, REPLICA), Admission::PrepareReplay { .. }));
+        request.prepare_replay(&fleet.mesh, REPLICA, &cache);
+        request
+    };
+    let early = [names[0], names[1]].map(|name| prepare_request(&fleet, name));
+    replace_rules(&mut fleet, 2);
+    let late = [names[2], names[3]].map(|name| prepare_request(&fleet, name));
+
+    let updates = Vec::from_iter(early.iter().chain(&late).zip(names).map(|(request, name)| {
+        let Admission::Accept(_, output) = request.admit(&fleet.mesh, REPLICA) else {
+            panic!("{name} is not accepted")
+        };
+        let ControllerMessage::Update(update) = &output.messages[2] else { panic!("no replay") };
+        let mut view = fleet.get_view(name).clone();
+        view.apply_update(update).unwrap();
+        assert!(view == fleet.mesh.build_view(view.local.id), "{name} has another view");
+        update.clone()
+    }));
+    let edits = Vec::from_iter(updates.iter().map(|update| update.list_rule_edits()));
+    assert_eq!(Vec::from_iter(edits.iter().map(|it| it.len())), [2, 2, 1, 1]);
+    assert!(std::ptr::eq(edits[0][0], edits[1][0]));
 }
 
 #[test]

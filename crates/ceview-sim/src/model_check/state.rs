@@ -184,6 +184,7 @@ impl State {
                     return agent.receive(ControllerMessage::Reject(rejection));
                 }
                 Admission::RequestKeyChain(_) => bail!("slot={slot} has over 16 rotations"),
+                Admission::PrepareReplay { .. } => bail!("slot={slot} has a long backlog"),
                 Admission::Return(node_id) => {
                     self.commit_reports(vec![(node_id, Report::Return)])?
                 }

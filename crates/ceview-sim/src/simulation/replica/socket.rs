@@ -351,6 +351,10 @@ impl Replica {
                     let admission = negotiation.request().admit(&self.mesh, self.id);
                     step = negotiation.handle_admission(admission, environment.get_instant());
                 }
+                NegotiationStep::PrepareReplay => {
+                    negotiation.prepare_replay(&self.mesh, self.id, &Default::default());
+                    step = NegotiationStep::Admit;
+                }
                 NegotiationStep::CatchUp => break Wait::ReadIndex(None),
                 NegotiationStep::Commit(item) => {
                     self.batcher.push_item(item, Some(socket.id));
