@@ -8,10 +8,11 @@ use axum::Extension;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Request;
 use axum::http::Method;
+use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::Next;
 use axum::response::Response;
 use ceview_api::ProblemCode;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 
 use super::connections::{BodyKind, Connection, Reservation};
@@ -106,7 +107,7 @@ impl RequestBody {
 /// Holds its reservation until the last byte has been written to the socket.
 struct ResponseBuffer {
     bytes: Bytes,
-    _reservation: Reservation,
+    _reservation: Arc<Reservation>,
 }
 
 impl AsRef<[u8]> for ResponseBuffer {
@@ -115,32 +116,39 @@ impl AsRef<[u8]> for ResponseBuffer {
     }
 }
 
-/// A middleware that counts each large response against the budget. Streams have no size, and
-/// produce data only as the client reads.
+/// A middleware that counts each large response against the budget.
 pub async fn reserve_response_memory(
     Extension(connection): Extension<Arc<Connection>>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let is_write = request.method() == Method::POST;
-    let response = next.run(request).await;
-    let size = response.body().size_hint().exact().unwrap_or(0) as usize;
+    attach_reservation(next.run(request).await, &connection).map_err(|mut error| {
+        if is_write {
+            error.problem.code = ProblemCode::OutcomeUnknown;
+        }
+        error
+    })
+}
+
+/// A body with a known length is in memory, also if it is a stream of parts. Any other produces data
+/// only as the client reads.
+fn attach_reservation(
+    response: Response,
+    connection: &Arc<Connection>,
+) -> Result<Response, ApiError> {
+    let (mut parts, body) = response.into_parts();
+    let read_header = || parts.headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
+    let size = body.size_hint().exact().or_else(read_header).unwrap_or(0) as usize;
     if size <= UNRESERVED_BYTES {
-        return Ok(response);
+        return Ok(Response::from_parts(parts, body));
     }
-    let _reservation =
-        reserve_memory(&connection, BodyKind::Response, size).map_err(|mut error| {
-            if is_write {
-                error.problem.code = ProblemCode::OutcomeUnknown;
-            }
-            error
-        })?;
-    let (parts, body) = response.into_parts();
-    let bytes = axum::body::to_bytes(body, size).await.expect("a sized body is in memory");
-    Ok(Response::from_parts(
-        parts,
-        Body::from(Bytes::from_owner(ResponseBuffer { bytes, _reservation })),
-    ))
+    let reservation = Arc::new(reserve_memory(connection, BodyKind::Response, size)?);
+    parts.headers.insert(CONTENT_LENGTH, size.into());
+    let buffers = body.into_data_stream().map_ok(move |bytes| {
+        Bytes::from_owner(ResponseBuffer { bytes, _reservation: reservation.clone() })
+    });
+    Ok(Response::from_parts(parts, Body::from_stream(buffers)))
 }
 
 fn reserve_memory(
@@ -152,4 +160,31 @@ fn reserve_memory(
         let message = "other large requests are using this controller's memory budget";
         ApiError::new(ProblemCode::Unavailable, message)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use ceview_api::Page;
+    use futures::FutureExt;
+
+    use super::super::connections::ConnectionTable;
+    use super::super::paging::encode_page;
+    use super::*;
+
+    #[tokio::test]
+    async fn an_unread_page_counts_against_the_memory_budget() {
+        let page = || Page { items: vec![u32::MAX; 10_000], next: None, total_count: 0 };
+        let expected = serde_json::to_vec(&page()).unwrap();
+        let table = ConnectionTable::new(8, expected.len() * 3 / 2);
+        let connections = [(); 3].map(|()| table.insert([192, 0, 2, 1].into()));
+        let respond = |it| attach_reservation(encode_page(page(), |item| item), it).ok().unwrap();
+
+        let _unread = respond(&connections[0]);
+        let body = respond(&connections[1]).into_body();
+        assert_eq!(axum::body::to_bytes(body, usize::MAX).await.unwrap().to_vec(), expected);
+        let _next = respond(&connections[2]);
+        let are_evicted =
+            connections.each_ref().map(|it| it.wait_until_evicted().now_or_never().is_some());
+        assert_eq!(are_evicted, [true, false, false]);
+    }
 }
