@@ -24,6 +24,7 @@ pub(crate) use self::keys::{KeyPhase, KeySwitch, KeyTable, MissedRotation, NodeK
 use self::old_keys::OldKeyOwners;
 pub(crate) use self::old_keys::get_swept_range;
 pub(crate) use self::resync::Readmission;
+pub(crate) use self::waves::RotationPass;
 use crate::clock::WaveTimer;
 use crate::common::Common;
 use crate::generations::Draft;

@@ -9,7 +9,7 @@ use smol_str::SmolStr;
 use crate::common::Common;
 use crate::events::format_quantity;
 use crate::generations::Draft;
-use crate::rotation::{Rotations, get_swept_range};
+use crate::rotation::{RotationPass, Rotations, get_swept_range};
 use crate::{
     Behavior, ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Notice, Observer, PublicKeys,
     Refusal, ReplicaId,
@@ -176,7 +176,7 @@ impl Mesh {
     fn publish_next_wave(
         &mut self,
         id: ChangeId,
-        draft_wave: fn(&mut Rotations, ChangeId, &Common) -> Option<Draft>,
+        draft_wave: impl FnOnce(&mut Rotations, ChangeId, &Common) -> Option<Draft>,
         observer: &mut dyn Observer,
     ) {
         if self.has_wave_credit()
@@ -188,8 +188,17 @@ impl Mesh {
 
     pub(super) fn advance_rotations(&mut self, observer: &mut dyn Observer) {
         self.rotations.apply_watermarks(&self.common);
-        for id in self.rotations.iter_ids().collect::<Vec<_>>() {
-            self.publish_next_wave(id, Rotations::draft_request_wave, observer);
+        let pass = &mut RotationPass::default();
+        while let Some(id) = self.rotations.find_next_active(
+            pass,
+            |id| self.changes.get(id).enforced_unix_ms.is_some(),
+            &self.common,
+        ) {
+            self.publish_next_wave(
+                id,
+                |it, id, common| it.draft_request_wave(id, pass, common),
+                observer,
+            );
             self.publish_next_wave(id, Rotations::draft_accept_wave, observer);
             if self.has_wave_credit()
                 && let Some((draft, switched)) = self.rotations.draft_switch_wave(id, &self.common)

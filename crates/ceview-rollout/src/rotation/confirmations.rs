@@ -11,7 +11,7 @@ use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
 
-use super::{KeySwitch, Rotations};
+use super::{KeySwitch, Rotation, Rotations};
 use crate::common::Common;
 use crate::node_map::{NodeMap, collect_sorted, iter_ids};
 use crate::{Behavior, ClusterTime, Gate};
@@ -304,8 +304,12 @@ impl Rotations {
         common: &Common,
         is_included: impl Fn(&NodeId) -> bool,
     ) {
-        let mut owners = self.open.values().map(|rotation| &rotation.switched).union();
-        owners &= &self.open[&id].switched | &self.open[&id].queued;
+        let Rotation { switched, queued, .. } = &self.open[&id];
+        let is_switched = |&index: &u32| {
+            let other_id = self.keys.get_phase(NodeId(index)).get_rotation();
+            other_id.is_some_and(|other_id| self.open[&other_id].switched.contains(index))
+        };
+        let owners = switched | collect_sorted(queued.iter().filter(is_switched));
         for owner in iter_ids(&owners).filter(is_included) {
             let Some(switch) = self.keys.get_phase(owner).get_switch() else { continue };
             let unconfirmed = self.list_unconfirmed(owner, switch, common);

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ceview_model::{ChangeId, NodeId};
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
-use super::{KeyPhase, Rotations};
+use super::{KeyPhase, Rotation, Rotations};
 use crate::common::Common;
 use crate::node_map::iter_ids;
 use crate::{Behavior, Gate, Hold, OldKey};
@@ -30,17 +30,20 @@ impl Rotations {
 
     /// Lists the nodes of rotation `id` whose old key gives access, in ID order.
     pub fn list_old_keys(&self, id: ChangeId, common: &Common) -> Vec<OldKey> {
-        let owners = self.old_key_owners.0.get(&id);
-        owners.map(|owners| self.find_old_keys(id, owners, common)).unwrap_or_default()
+        let Some(owners) = self.old_key_owners.0.get(&id) else { return Vec::new() };
+        let rotations =
+            self.open.range(id..).filter(|(other_id, it)| **other_id == id || it.is_deferred);
+        let unfinished = rotations.flat_map(|(_, rotation)| rotation.iter_sets()).union();
+        self.find_old_keys(owners, &unfinished, common)
     }
 
-    fn find_old_keys(&self, id: ChangeId, owners: &RoaringBitmap, common: &Common) -> Vec<OldKey> {
-        let mut unfinished = RoaringBitmap::new();
-        for (&other_id, rotation) in &self.open {
-            if other_id == id || other_id > id && rotation.is_deferred {
-                rotation.iter_sets().for_each(|set| unfinished |= set);
-            }
-        }
+    /// `unfinished` has the nodes that are still in the rotation of `owners`, or in a later deferred one.
+    fn find_old_keys(
+        &self,
+        owners: &RoaringBitmap,
+        unfinished: &RoaringBitmap,
+        common: &Common,
+    ) -> Vec<OldKey> {
         let find_old_key = |owner: NodeId| {
             common.members.get(owner).filter(|node| node.is_member())?;
             let is_missed = matches!(self.keys.get_phase(owner), KeyPhase::Missed(_));
@@ -62,9 +65,14 @@ impl Rotations {
         let length = if common.version.supports(Behavior::PacedWaves) { 1024 } else { 8192 };
         let range = RoaringBitmap::from_iter(get_swept_range(length, common));
         let ended = self.old_key_owners.0.keys().filter(|id| !self.open.contains_key(id));
-        for id in Vec::from_iter(ended.copied()) {
+        // Newest first, so that each open rotation is read once.
+        let (mut unfinished, mut unread_end) = (RoaringBitmap::new(), ChangeId(u64::MAX));
+        for id in Vec::from_iter(ended.rev().copied()) {
+            let later = self.open.range(id..std::mem::replace(&mut unread_end, id));
+            let deferred = later.map(|(_, rotation)| rotation).filter(|it| it.is_deferred);
+            unfinished |= deferred.flat_map(Rotation::iter_sets).union();
             let owners = &self.old_key_owners.0[&id];
-            let old_keys = self.find_old_keys(id, &(owners & &range), common);
+            let old_keys = self.find_old_keys(&(owners & &range), &unfinished, common);
             let mut remaining = owners - &range;
             remaining.extend(old_keys.iter().map(|it| it.owner.0));
             match remaining.is_empty() {

@@ -1,7 +1,7 @@
 //! Drafts the request, accept, switch and retire waves of an open rotation.
 
 use ceview_model::{ChangeId, NodeId, Operation};
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 
 use super::{AcceptWave, KeyPhase, KeySwitch, NodeKeys, Rotation, Rotations};
 use crate::change::Enforcements;
@@ -30,21 +30,69 @@ impl Rotation {
         !self.confirmed.is_empty()
             && self.retire_timer.is_due(common.now(), common.settings.step_timeout, expects_more)
     }
+
+    /// Returns whether only a report, or a node that leaves another rotation, gives this one a step.
+    fn is_waiting(&self, common: &Common) -> bool {
+        self.offered.is_empty()
+            && self.accepting.is_empty()
+            && self.confirmed.is_empty()
+            && self.retire_waves.is_empty()
+            && !self.iter_sets().all(RoaringBitmap::is_empty)
+            && self
+                .switch_waves
+                .iter()
+                .all(|&wave| !common.generations.get_pending(wave).is_empty())
+    }
+}
+
+/// One pass over the open rotations, oldest first. It reads each of them once, so its time is linear in
+/// their number (R23). No rotation may change after the pass has left it.
+#[derive(Default)]
+pub(crate) struct RotationPass {
+    next_id: ChangeId,
+    /// The nodes of the rotations before `earlier_end`.
+    earlier_nodes: RoaringBitmap,
+    earlier_end: ChangeId,
 }
 
 impl Rotations {
     /// Returns the queued nodes of rotation `id` that have finished their earlier rotation or resync.
-    fn list_unasked_nodes(&self, id: ChangeId) -> RoaringBitmap {
-        let mut ready = &self.open[&id].queued - &self.resynced;
-        self.open
-            .range(..id)
-            .flat_map(|(_, earlier)| earlier.iter_sets())
-            .for_each(|set| ready -= set);
-        ready
+    fn list_unasked_nodes(
+        &self,
+        (id, rotation): (ChangeId, &Rotation),
+        pass: &mut RotationPass,
+    ) -> RoaringBitmap {
+        if rotation.queued.is_empty() {
+            return RoaringBitmap::new();
+        }
+        let passed = self.open.range(std::mem::replace(&mut pass.earlier_end, id)..id);
+        pass.earlier_nodes |= passed.flat_map(|(_, earlier)| earlier.iter_sets()).union();
+        &rotation.queued - &self.resynced - &pass.earlier_nodes
     }
 
-    pub fn draft_request_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
-        let mut ready = self.list_unasked_nodes(id);
+    /// Returns the next rotation of `pass` that may have a step to take, or that `is_enforced` rejects.
+    pub fn find_next_active(
+        &self,
+        pass: &mut RotationPass,
+        is_enforced: impl Fn(ChangeId) -> bool,
+        common: &Common,
+    ) -> Option<ChangeId> {
+        let (&id, _) = self.open.range(pass.next_id..).find(|&(&id, rotation)| {
+            !rotation.is_waiting(common)
+                || !is_enforced(id)
+                || !self.list_unasked_nodes((id, rotation), pass).is_empty()
+        })?;
+        pass.next_id = ChangeId(id.0 + 1);
+        Some(id)
+    }
+
+    pub fn draft_request_wave(
+        &mut self,
+        id: ChangeId,
+        pass: &mut RotationPass,
+        common: &Common,
+    ) -> Option<Draft> {
+        let mut ready = self.list_unasked_nodes((id, &self.open[&id]), pass);
         let rotation = self.get_rotation_mut(id);
         let finished = &ready & &rotation.taken_over;
         rotation.retired_count += finished.len();
@@ -74,8 +122,9 @@ impl Rotations {
 
     /// Returns whether a step has been cut into waves, of which the next entry drafts another.
     pub fn has_due_wave(&self, common: &Common) -> bool {
+        let pass = &mut RotationPass::default();
         self.open.iter().any(|(&id, rotation)| {
-            !self.list_unasked_nodes(id).is_empty()
+            !self.list_unasked_nodes((id, rotation), pass).is_empty()
                 || rotation.is_accept_due(common)
                 || rotation.accepting.iter().any(|wave| wave.is_ready(common))
                 || rotation.is_retire_due(common)

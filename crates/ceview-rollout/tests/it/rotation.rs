@@ -267,3 +267,42 @@ fn one_new_key_satisfies_every_rotation_that_was_queued_before_it() {
     // Three steps of the first rotation, and four of the second.
     assert_eq!(fleet.mesh.head().generation.0 - first_generation, 7);
 }
+
+/// Returns a mesh with two open rotations for each of `node_count` offline nodes. The second of each
+/// waits for the first.
+fn build_waiting_rotations(node_count: u32) -> Mesh {
+    let mut mesh = Fleet::with_unconnected_nodes(node_count).mesh;
+    for index in 0..2 * node_count {
+        let selection = NodeSelection::Node(format!("scanner-{}", index % node_count).into());
+        let action = Action::RotateKeys { selection, deadline: None };
+        let request = Request::new(u128::MAX - u128::from(index), "test", action);
+        apply_at_start(&mut mesh, Command::Operate(request.into()));
+    }
+    assert_eq!(mesh.iter_open_changes().count(), 2 * node_count as usize);
+    mesh.check_invariants().unwrap();
+    mesh
+}
+
+/// Applies `command` as a replica does, and returns the time that this took.
+fn apply_at_start(mesh: &mut Mesh, command: Command) -> Duration {
+    let stamp = Stamp { clock_id: 1, monotonic_ms: 0, unix_ms: 0 };
+    let started_at = std::time::Instant::now();
+    mesh.apply(&Entry { stamp, command }, &mut ());
+    assert!(!mesh.has_unfinished_step());
+    started_at.elapsed()
+}
+
+/// The least of many short times does not depend on the machine's load.
+#[test]
+fn entries_take_linear_time_in_the_waiting_rotations() {
+    const FACTOR: u32 = 40;
+    let mut meshes = [20, 20 * FACTOR].map(build_waiting_rotations);
+    let mut durations = [Duration::MAX; 2];
+    for _ in 0..200 {
+        for (mesh, duration) in meshes.iter_mut().zip(&mut durations) {
+            *duration = apply_at_start(mesh, Command::Tick).min(*duration);
+        }
+    }
+    println!("durations={durations:?}");
+    assert!(durations[1] < durations[0] * FACTOR * 8, "durations={durations:?}");
+}
