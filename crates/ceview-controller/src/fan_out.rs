@@ -1,9 +1,9 @@
 //! Runs the replica's [`FanOut`] in real time.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
-use ceview_session::FanOut;
+use ceview_session::{FanOut, QueueTimer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -20,13 +20,21 @@ pub(crate) struct SharedFanOut {
     backlog: Notify,
     /// The generations that are applied and whose notices are not in the mailboxes yet.
     undelivered_count: AtomicUsize,
+    delivered_count: AtomicU64,
+    delivery_timer: Mutex<QueueTimer>,
 }
 
 impl Default for SharedFanOut {
     fn default() -> Self {
         let mut fan_out = FanOut::new(Instant::now());
         fan_out.set_paces_loopback(std::env::var_os(PACE_LOOPBACK_VARIABLE).is_some());
-        Self { fan_out: fan_out.into(), backlog: Notify::new(), undelivered_count: 0.into() }
+        Self {
+            fan_out: fan_out.into(),
+            backlog: Notify::new(),
+            undelivered_count: 0.into(),
+            delivered_count: 0.into(),
+            delivery_timer: Mutex::default(),
+        }
     }
 }
 
@@ -47,6 +55,15 @@ impl SharedFanOut {
 
     pub fn finish_publication(&self) {
         self.undelivered_count.fetch_sub(1, Ordering::SeqCst);
+        self.delivered_count.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Returns a time for which a generation has waited for the mailboxes, or a mailbox for its turn.
+    pub fn measure_delay(&self, now: Instant) -> Duration {
+        let delivered_count = self.delivered_count.load(Ordering::SeqCst);
+        let length = self.undelivered_count.load(Ordering::SeqCst);
+        let delay = self.delivery_timer.lock().measure_delay(delivered_count, length, now);
+        delay.max(self.fan_out.lock().measure_delay(now))
     }
 
     /// Records the release of the applied rule changes, unless a session still waits for one.

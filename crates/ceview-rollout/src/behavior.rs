@@ -102,6 +102,8 @@ pub enum Behavior {
     LagAwareWaves,
     /// The stored state omits the index of the keys, which a reader derives.
     DerivedKeyIndex,
+    /// A replica reports the delays in its own queues, which no deadline counts against its nodes (R18).
+    QueueDelays,
 }
 
 impl Behavior {

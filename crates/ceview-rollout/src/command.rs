@@ -47,6 +47,8 @@ pub enum Command {
     },
     /// Acknowledgements that need no order, so that a replica can have many such entries in flight.
     Acks(AckSets),
+    /// Updates or reports have just waited in the replica's own queues, so its nodes may seem late (R18).
+    QueueDelay(ReplicaId),
 }
 
 impl Command {

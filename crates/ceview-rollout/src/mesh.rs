@@ -185,6 +185,10 @@ impl Mesh {
                 self.apply_acks(acks);
                 Reply::Applied
             }
+            &Command::QueueDelay(replica) => {
+                self.common.members.record_queue_delay(replica, now);
+                Reply::Applied
+            }
             Command::Enroll(enrollments) => {
                 Reply::Enrolled(self.enroll_nodes(enrollments, observer))
             }

@@ -33,6 +33,9 @@ const BATCH_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(3);
 pub(crate) const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than an election, so that a failover moves no node that it does not have to.
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(3500);
+/// A longer wait in one of the replica's queues, or for a commit, is reported as [`Command::QueueDelay`].
+/// Shorter ones do not add up to the least silence for which a deadline cuts a node off.
+const MAX_UNREPORTED_DELAY: Duration = Duration::from_millis(500);
 /// In the unit of [`Report::estimate_cost`].
 const ENROLLMENT_COST: usize = 8;
 
@@ -124,6 +127,9 @@ pub struct Batcher<Waiter> {
     next_batch_times: (Instant, Instant),
     health: Health,
     work_limit: WorkLimit,
+    /// A delay over [`MAX_UNREPORTED_DELAY`] has been seen since the last report of one.
+    has_queue_delay: bool,
+    next_delay_report_at: Instant,
 }
 
 impl<Waiter> Batcher<Waiter> {
@@ -144,6 +150,8 @@ impl<Waiter> Batcher<Waiter> {
             next_batch_times: (now, now),
             health: Health::Stalled,
             work_limit: WorkLimit::new(now),
+            has_queue_delay: false,
+            next_delay_report_at: now,
         }
     }
 
@@ -266,6 +274,12 @@ impl<Waiter> Batcher<Waiter> {
         }
     }
 
+    /// Takes a time for which something has waited in one of the replica's other queues. No deadline
+    /// counts that against its nodes (R18).
+    pub fn record_queue_delay(&mut self, delay: Duration) {
+        self.has_queue_delay |= delay > MAX_UNREPORTED_DELAY;
+    }
+
     /// Restarts the timeout, because the whole cluster waits for a commit. A node would gain nothing
     /// by moving.
     pub fn record_cluster_delay(&mut self, now: Instant) {
@@ -294,7 +308,24 @@ impl<Waiter> Batcher<Waiter> {
         waiters.into_iter().zip(outcomes).filter_map(|(waiter, it)| Some((waiter?, it))).collect()
     }
 
+    /// Lets a [`Command::QueueDelay`] lead the batch that starts `now`, if there has been a delay.
+    fn report_queue_delay(&mut self, now: Instant) {
+        // The previous batch has committed by now, or the caller was late.
+        let batch_delay = now.saturating_duration_since(self.next_batch_times.1);
+        let delay = self.items.measure_delay(now).max(self.acks.measure_delay(now));
+        self.record_queue_delay(delay.max(batch_delay));
+        if now >= self.next_delay_report_at
+            && std::mem::take(&mut self.has_queue_delay)
+            && self.version.supports(Behavior::QueueDelays)
+        {
+            self.next_delay_report_at = now + MAX_BATCH_INTERVAL;
+            let ordered = OrderedCommand { waiters: Vec::new(), ordered_nodes: Vec::new() };
+            self.commands.push_back((Command::QueueDelay(self.replica), ordered));
+        }
+    }
+
     fn start_batch(&mut self, now: Instant) {
+        self.report_queue_delay(now);
         let (mut reports, mut report_waiters) = (Vec::new(), Vec::new());
         let (mut enrollments, mut enrollment_waiters) = (Vec::new(), Vec::new());
         let (mut ordered_nodes, mut cost) = (Vec::new(), 0);

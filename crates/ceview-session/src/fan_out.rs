@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use crate::mailbox::Priority;
 use crate::pacer::Pacer;
 use crate::packet_count::PacketCounter;
-use crate::{Mailbox, Receipt, prefetch_shared, prefetch_waker};
+use crate::{Mailbox, QueueTimer, Receipt, prefetch_shared, prefetch_waker};
 
 /// The most packets that may be in the interface's queue, which commonly holds 1,000. The
 /// remainder is for Raft, and for the TCP ACKs that the previous burst still causes.
@@ -35,6 +35,9 @@ enum Entry {
 struct Queue {
     order: VecDeque<Entry>,
     proxied: HashMap<NodeId, VecDeque<Arc<Mailbox>>>,
+    /// The entries that have left `order`.
+    taken_count: u64,
+    timer: QueueTimer,
 }
 
 impl Queue {
@@ -56,6 +59,7 @@ impl Queue {
             None => return false,
             Some(Entry::Direct(mailbox)) => {
                 release(&mailbox);
+                self.taken_count += 1;
                 return true;
             }
             Some(Entry::Proxy(proxy_id)) => proxy_id,
@@ -66,6 +70,7 @@ impl Queue {
         while group.pop_front().is_some_and(|mailbox| release(&mailbox)) {
             group.get(PREFETCH_COUNT - 1).inspect(|next| prefetch_shared(Arc::as_ptr(next)));
         }
+        self.taken_count += u64::from(group.is_empty());
         if !group.is_empty() {
             self.proxied.insert(proxy_id, group);
             self.order.push_front(Entry::Proxy(proxy_id));
@@ -99,6 +104,12 @@ impl FanOut {
     /// Returns whether a mailbox with a rule change waits.
     pub fn has_rule_backlog(&self) -> bool {
         !self.queues[Priority::RuleChange as usize].order.is_empty()
+    }
+
+    /// Returns a time for which a mailbox has waited. Call it at intervals.
+    pub fn measure_delay(&mut self, now: Instant) -> Duration {
+        let measure = |it: &mut Queue| it.timer.measure_delay(it.taken_count, it.order.len(), now);
+        self.queues.iter_mut().map(measure).max().unwrap_or_default()
     }
 
     /// Sets whether sessions from loopback addresses count against the window. By default they do not.

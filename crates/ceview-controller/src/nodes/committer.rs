@@ -159,7 +159,10 @@ async fn commit_batches(
             Some(()) = slow_commits.next() => queue.batcher.lock().record_cluster_delay(Instant::now()),
             _ = delay_timer.tick() => {
                 let delays = replica.list_apply_delays();
-                queue.batcher.lock().handle_apply_delays(&delays, Instant::now());
+                let queue_delay = state.fan_out.measure_delay(Instant::now());
+                let mut batcher = queue.batcher.lock();
+                batcher.handle_apply_delays(&delays, Instant::now());
+                batcher.record_queue_delay(queue_delay);
             }
             () = queue.timeout_change.notified() => {}
             () = state.unfinished_step.notified() => queue.batcher.lock().request_batch(),

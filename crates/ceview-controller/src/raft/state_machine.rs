@@ -283,9 +283,11 @@ fn is_client_request(command: &Command) -> bool {
                 | Action::UpgradeToVersion5
         ),
         Command::Enroll(_) => true,
-        Command::Tick | Command::Reports { .. } | Command::ReportSets { .. } | Command::Acks(_) => {
-            false
-        }
+        Command::Tick
+        | Command::Reports { .. }
+        | Command::ReportSets { .. }
+        | Command::Acks(_)
+        | Command::QueueDelay(_) => false,
     }
 }
 

@@ -159,7 +159,9 @@ impl Responsiveness {
     pub fn predict_grace_end(&self, node: &Node, common: &Common) -> ClusterTime {
         let grace = common.settings.grace;
         let start = get_silence_start(node, common).unwrap_or(common.now());
-        let min_end = start + get_min_silence(common);
+        // A delay can make a node unresponsive before its replica has reported it.
+        let delay_end = common.members.find_queue_delay_end(node).unwrap_or_default();
+        let min_end = start.max(delay_end) + get_min_silence(common);
         let start = get_unresponsive_start(node, start, common);
         match self.by_node.get(node.id()).copied() {
             Some(Status::Unresponsive { since }) => (since + grace).max(min_end),

@@ -20,6 +20,9 @@ pub(crate) struct ReplicaPresence {
     node_count: u32,
     #[serde(with = "ceview_model::encoding::added")]
     pub(super) failover: Failover,
+    /// When the replica last reported a delay in its own queues.
+    #[serde(with = "ceview_model::encoding::added")]
+    delayed_at: Option<ClusterTime>,
 }
 
 impl ReplicaPresence {
@@ -73,13 +76,23 @@ impl Members {
         presence.last_sequence == sequence
     }
 
-    /// Returns the time until which a controller's failure explains the silence of `node`. That is
+    pub fn record_queue_delay(&mut self, replica: ReplicaId, now: ClusterTime) {
+        self.replicas.entry(replica).and_modify(|presence| presence.delayed_at = Some(now));
+    }
+
+    /// Returns when an update for `node`, or its answer, may last have waited in its replica's queues.
+    pub fn find_queue_delay_end(&self, node: &Node) -> Option<ClusterTime> {
+        self.replicas.get(&node.replica?)?.delayed_at
+    }
+
+    /// Returns the time until which a controller's failure or delay explains the silence of `node`. That is
     /// `now` while its controller is silent.
     pub fn get_failover_end(&self, node: &Node, now: ClusterTime) -> ClusterTime {
         let presence = node.replica.and_then(|replica| self.replicas.get(&replica));
         match excuses_failover() && presence.is_some_and(|it| !it.is_reporting(now)) {
             true => now,
-            false => self.nodes.failover_ends[node.id()],
+            false => self.nodes.failover_ends[node.id()]
+                .max(presence.and_then(|it| it.delayed_at).unwrap_or_default()),
         }
     }
 
@@ -118,6 +131,10 @@ impl Members {
         let previous = self.nodes[node_id].replica;
         if previous == replica {
             return;
+        }
+        // The node keeps the excuse of the replica that it leaves.
+        if let Some(delay_end) = self.find_queue_delay_end(&self.nodes[node_id]) {
+            self.nodes.failover_ends[node_id] = self.nodes.failover_ends[node_id].max(delay_end);
         }
         self.nodes.set_replica(node_id, replica);
         if replica.is_none() {

@@ -352,3 +352,45 @@ fn the_delays_that_a_proxy_may_cause_use_up_no_grace_period() {
         assert_eq!(has_whole_grace, is_proxied);
     }
 }
+
+fn run_with_queue_delay(fleet: &mut Fleet, second_count: u32) {
+    for _ in 0..second_count {
+        fleet.run_for(SECOND);
+        fleet.apply(Command::QueueDelay(crate::fleet::REPLICA));
+    }
+}
+
+/// The replica keeps reporting, while the answers of `scanner-1` wait in its queue.
+#[test]
+fn a_delay_in_the_queues_of_a_replica_counts_against_none_of_its_nodes() {
+    for (unreported_seconds, has_acked_request) in [(0, false), (4, false), (0, true), (4, true)] {
+        let mut fleet = Fleet::new_site();
+        fleet.freeze("scanner-1");
+        fleet.take_offline("scanner-2");
+        let id = fleet
+            .submit(Action::RotateKeys { selection: NodeSelection::All, deadline: Some(SECOND) });
+        if has_acked_request {
+            let generation = fleet.mesh.head().generation;
+            fleet.report("scanner-1", Report::Ack { epoch: 0, generation });
+        }
+        fleet.run_for(unreported_seconds * SECOND);
+        run_with_queue_delay(&mut fleet, 30);
+        fleet.run_for(4 * SECOND);
+        assert_eq!(list_cut_off(&fleet, id), ["scanner-2"], "after {unreported_seconds} s");
+        fleet.run_for(8 * SECOND);
+        assert_eq!(list_cut_off(&fleet, id), ["scanner-1", "scanner-2"]);
+    }
+}
+
+#[test]
+fn a_node_that_leaves_a_delayed_replica_gets_its_grace_period() {
+    let mut fleet = Fleet::new_site();
+    fleet.freeze("scanner-1");
+    let id = start_renumber(&mut fleet, SECOND);
+    run_with_queue_delay(&mut fleet, 30);
+    fleet.take_offline("scanner-1");
+    fleet.run_for(9 * SECOND);
+    assert!(list_cut_off(&fleet, id).is_empty());
+    fleet.run_for(2 * SECOND);
+    assert_eq!(list_cut_off(&fleet, id), ["scanner-1"]);
+}

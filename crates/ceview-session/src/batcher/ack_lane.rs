@@ -19,13 +19,21 @@ pub(super) struct AckLane {
     queued: BTreeMap<Ack, Vec<NodeId>>,
     in_flight: BTreeMap<BatchId, AckSets>,
     next_batch_at: Instant,
+    /// Since when each batch has left acknowledgements in `queued`.
+    backlog_since: Option<Instant>,
     /// The time between two batches, unless the first was full.
     pub interval: Duration,
 }
 
 impl AckLane {
     pub fn new(now: Instant, interval: Duration) -> Self {
-        Self { queued: BTreeMap::new(), in_flight: BTreeMap::new(), next_batch_at: now, interval }
+        Self {
+            queued: BTreeMap::new(),
+            in_flight: BTreeMap::new(),
+            next_batch_at: now,
+            backlog_since: None,
+            interval,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -34,6 +42,11 @@ impl AckLane {
 
     pub fn push_ack(&mut self, node_id: NodeId, ack: Ack) {
         self.queued.entry(ack).or_default().push(node_id);
+    }
+
+    /// Returns for how long an acknowledgement may have waited for room in a batch.
+    pub fn measure_delay(&self, now: Instant) -> Duration {
+        self.backlog_since.map_or(Duration::ZERO, |since| now - since)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -55,7 +68,9 @@ impl AckLane {
             sets.push((NodeSet::new(node_ids), ack));
         }
         if self.is_empty() {
-            self.next_batch_at = now + self.interval;
+            (self.next_batch_at, self.backlog_since) = (now + self.interval, None);
+        } else {
+            self.backlog_since.get_or_insert(now);
         }
         sets
     }

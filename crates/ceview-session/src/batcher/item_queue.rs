@@ -5,11 +5,13 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
 use foldhash::HashMap;
 
 use super::BatchItem;
+use crate::QueueTimer;
 
 type QueuedItem<Waiter> = (BatchItem, Option<Waiter>);
 
@@ -45,12 +47,15 @@ pub(super) struct ItemQueue<Waiter> {
     cost: usize,
     /// The part of `cost` that is for key offers.
     offer_cost: usize,
+    /// The items that have left `urgent` and `bulk`.
+    taken_counts: [u64; 2],
+    timers: [QueueTimer; 2],
 }
 
 impl<Waiter> ItemQueue<Waiter> {
     pub fn new() -> Self {
-        let (urgent, bulk, bulk_nodes, cost, offer_cost) = Default::default();
-        Self { urgent, bulk, bulk_nodes, cost, offer_cost }
+        let (urgent, bulk, bulk_nodes, cost, offer_cost, taken_counts, timers) = Default::default();
+        Self { urgent, bulk, bulk_nodes, cost, offer_cost, taken_counts, timers }
     }
 
     pub fn cost(&self) -> usize {
@@ -80,7 +85,15 @@ impl<Waiter> ItemQueue<Waiter> {
         }
     }
 
+    /// Returns a time for which an item has waited.
+    pub fn measure_delay(&mut self, now: Instant) -> Duration {
+        let [urgent, bulk] = &mut self.timers;
+        let urgent = urgent.measure_delay(self.taken_counts[0], self.urgent.len(), now);
+        urgent.max(bulk.measure_delay(self.taken_counts[1], self.bulk.len(), now))
+    }
+
     pub fn pop_item(&mut self) -> Option<QueuedItem<Waiter>> {
+        let queue_index = usize::from(self.urgent.is_empty());
         let (item, waiter) = self.urgent.pop_front().or_else(|| {
             self.bulk.pop_front().inspect(|(item, _)| {
                 if let &BatchItem::Report(node_id, _) = item {
@@ -88,6 +101,7 @@ impl<Waiter> ItemQueue<Waiter> {
                 }
             })
         })?;
+        self.taken_counts[queue_index] += 1;
         self.cost -= item.estimate_cost();
         self.offer_cost -= item.get_offering_node().map_or(0, |_| item.estimate_cost());
         Some((item, waiter))

@@ -30,6 +30,7 @@ fn list_reports(command: &Command) -> Vec<(NodeId, Report)> {
             acks.iter().map(to_report).chain(reports.iter().cloned()).collect()
         }
         Command::Acks(acks) => acks.iter().map(to_report).collect(),
+        Command::QueueDelay(_) => Vec::new(),
         _ => panic!("{command:?} has no reports"),
     };
     sets.iter().flat_map(|(nodes, report)| nodes.iter().map(|id| (id, report.clone()))).collect()
@@ -41,13 +42,14 @@ fn a_replica_with_steadily_slow_commits_keeps_its_nodes() {
     let mut now = Instant::now();
     let mut batcher = create_batcher(FormatVersion::LATEST, now);
     for commit_count in 0..10 {
-        let (id, _) = batcher.poll_command(now).unwrap();
+        let ids = Vec::from_iter(std::iter::from_fn(|| batcher.poll_command(now)).map(|it| it.0));
+        assert!(!ids.is_empty());
         batcher.record_cluster_delay(now + Duration::from_secs(2));
         now += Duration::from_secs(4);
         assert!(batcher.poll_command(now).is_none());
         let is_serving = batcher.health() != Health::Stalled;
         assert!(is_serving || commit_count < 5, "the replica sends its nodes away");
-        batcher.handle_commit(id, Reply::Applied, now);
+        ids.into_iter().for_each(|id| _ = batcher.handle_commit(id, Reply::Applied, now));
     }
     assert!(batcher.poll_command(now).is_some());
     batcher.poll_command(now + HEALTH_TIMEOUT);
@@ -235,4 +237,42 @@ fn get_health_after_delays(own_delay_s: u64, leader_delay_s: u64) -> Health {
 fn a_replica_keeps_its_nodes_in_an_overload_unless_it_lags_alone() {
     assert_ne!(get_health_after_delays(4, 4), Health::Stalled);
     assert_eq!(get_health_after_delays(4, 0), Health::Stalled);
+}
+
+/// Commits the commands that are due at `now`, and returns whether one reports a delay.
+fn commit_due_commands(batcher: &mut Batcher<()>, now: Instant) -> bool {
+    let commands = Vec::from_iter(std::iter::from_fn(|| batcher.poll_command(now)));
+    commands.iter().for_each(|&(id, _)| _ = batcher.handle_commit(id, Reply::Applied, now));
+    commands.iter().any(|(_, command)| *command == Command::QueueDelay(ReplicaId(1)))
+}
+
+#[test]
+fn a_replica_reports_a_delay_only_while_items_wait_for_long() {
+    for report in [build_peering_request(), Report::Online, build_ack(1)] {
+        let start = Instant::now();
+        let mut batcher = create_batcher(FormatVersion::LATEST, start);
+        batcher.set_acks_urgent(false);
+        let batch_length = Batcher::<()>::MAX_ITEM_COUNT / report.estimate_cost();
+        for index in 0..6 * batch_length as u32 {
+            batcher.push_item(BatchItem::Report(NodeId(index), report.clone()), None);
+        }
+        let times = (0..12).map(|index| start + MAX_BATCH_INTERVAL * index);
+        let are_delayed = Vec::from_iter(times.map(|now| commit_due_commands(&mut batcher, now)));
+        assert_eq!(are_delayed[..6], [false, false, false, true, true, true], "{report:?}");
+        assert_eq!(are_delayed[8..], [false; 4], "{report:?}");
+    }
+}
+
+#[test]
+fn a_replica_reports_a_late_batch_and_a_delay_of_its_fan_out() {
+    for (version, is_reported) in [(FormatVersion::V5, false), (FormatVersion::LATEST, true)] {
+        let mut now = Instant::now();
+        let mut batcher = create_batcher(version, now);
+        assert!(!commit_due_commands(&mut batcher, now));
+        now += Duration::from_secs(1);
+        assert_eq!(commit_due_commands(&mut batcher, now), is_reported);
+        batcher.record_queue_delay(Duration::from_secs(1));
+        assert_eq!(commit_due_commands(&mut batcher, now + MAX_BATCH_INTERVAL), is_reported);
+        assert!(!commit_due_commands(&mut batcher, now + 2 * MAX_BATCH_INTERVAL));
+    }
 }

@@ -174,3 +174,19 @@ fn only_transitions_wait_for_a_backlog_of_reports() {
     fan_out.release_mailboxes(now);
     assert!(first.is_ready());
 }
+
+#[test]
+fn the_delay_is_that_of_a_waiting_mailbox() {
+    for proxy_id in [None, Some(1)] {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let (mut fan_out, mailbox) = (FanOut::new(start), create_mailbox(proxy_id));
+        fan_out.set_report_backlog(true);
+        fan_out.deliver_notice(&mailbox, create_notice(Priority::Transition));
+        assert_eq!(fan_out.measure_delay(start), Duration::ZERO);
+        fan_out.release_mailboxes(start + second);
+        assert_eq!(fan_out.measure_delay(start + second), second);
+        fan_out.set_report_backlog(false);
+        fan_out.release_mailboxes(start + second);
+        assert_eq!(fan_out.measure_delay(start + 2 * second), Duration::ZERO);
+    }
+}

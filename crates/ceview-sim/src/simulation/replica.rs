@@ -180,6 +180,7 @@ impl Replica {
         self.advance_sockets(environment, machines, read_index)?;
         self.batcher.set_format_version(self.mesh.format_version());
         self.batcher.set_acks_urgent(self.mesh.has_unenforced_change());
+        self.batcher.record_queue_delay(self.fan_out.measure_delay(now));
         while let Some((batch_id, command)) = self.batcher.poll_command(now) {
             let byte_count = Encoding::V2.encode(&command).len();
             let delay_ms = self.interface.send_raft_message(byte_count, now_ms);
