@@ -12,9 +12,13 @@ four threads, and the next admission appends what was committed since. The same 
 and holds no turn that another admission needs. Nodes with the same edits share one merge, and a longer run of edits reuses it. A batch of
 admissions also lets an entry pass every 10 ms, which covers large snapshots.
 
-**Not done.** A rule that was added and removed again still travels as a removal. An edit may add a rule that the node already has, so
-cancelling the two could leave that rule in force.
+That kept the controllers saving, but each node still got 500,000 removals of rules that it never had, and 300 nodes on two threads needed
+over 55 s for them. An agent with `RuleReplacements` now gets its resulting rules, if those are under half of the edits.
 
-**Cost.** One more round for a long backlog. The cache holds up to four merges while a node waits.
+**Rejected.** Cancelling an addition against its later removal would also help earlier agents. But an edit may add a rule that the node
+already has, and that rule would then stay in force.
 
-**Test.** `long_backlogs_are_prepared_apart_from_their_admission_and_share_one_merge`.
+**Cost.** One more round for a long backlog, and a new operation that only sessions produce. The cache holds up to four merges while a node waits.
+
+**Tests.** `long_backlogs_are_prepared_apart_from_their_admission_and_share_one_merge` and
+`a_long_backlog_has_the_resulting_rules_in_place_of_its_edits`.

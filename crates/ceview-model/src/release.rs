@@ -42,6 +42,8 @@ pub enum Capability {
     RelayVersion3 = 45,
     /// Since 0.5.0: an agent presents its fencing token to peers and relays, and checks those of peers.
     FencingTokens = 46,
+    /// Since 0.6.0: applies `Operation::ReplaceRules`.
+    RuleReplacements = 47,
     /// Since 0.6.0: stores the sites of nodes, and enforces the rules that refer to sites (R36).
     Sites = 49,
 
@@ -81,6 +83,7 @@ impl Capabilities {
         .with(Capability::LostEnrollments)
         .with(Capability::KeySteps)
         .with(Capability::FencingTokens)
+        .with(Capability::RuleReplacements)
         .with(Capability::Sites)
         .with(Capability::IdleDrops)
         .with(Capability::KeyWatermarks)

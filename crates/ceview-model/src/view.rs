@@ -37,6 +37,9 @@ pub enum Operation {
     SetLegacyState(NodeId, crate::LegacyState),
     /// It needs [`crate::Capability::AccessGrants`].
     EditAccess(Arc<crate::AccessEdit>),
+    /// Stands for all rule edits up to here. Only the replay of a long backlog has it, for
+    /// [`crate::Capability::RuleReplacements`].
+    ReplaceRules(Arc<RuleSet>),
 }
 
 /// What one generation changes on one node. Like nodes share the allocation.
@@ -55,12 +58,17 @@ impl Update {
         self.deltas.iter().flat_map(|(_, delta)| delta.iter())
     }
 
+    /// Lists the rule edits that no `ReplaceRules` follows.
     pub fn list_rule_edits(&self) -> SmallVec<[&RuleDelta; 4]> {
-        let edits = self.iter_operations().filter_map(|operation| match operation {
-            Operation::EditRules(delta) => Some(&**delta),
-            _ => None,
-        });
-        edits.collect()
+        let mut edits = SmallVec::new();
+        for operation in self.iter_operations() {
+            match operation {
+                Operation::EditRules(delta) => edits.push(&**delta),
+                Operation::ReplaceRules(_) => edits.clear(),
+                _ => {}
+            }
+        }
+        edits
     }
 }
 
@@ -280,6 +288,12 @@ impl NodeView {
                 }
                 change.edited_services.insert_from(delta);
             }
+            Operation::ReplaceRules(rules) => {
+                self.rules = RuleSet::clone(rules);
+                // The edits that it stands for can have removed any rule and added it again.
+                change.rule_edit_count += 2;
+                (change.has_rule_changes, change.edited_services) = (true, EditedServices::Any);
+            }
             Operation::EditAccess(edit) => {
                 self.access.apply_edit(edit);
                 (change.has_access_edits, change.has_rule_changes) = (true, true);
@@ -307,7 +321,10 @@ impl Operation {
     /// Returns the node whose record this operation adds, removes or edits.
     pub fn get_node_id(&self) -> Option<NodeId> {
         match self {
-            Self::EditRules(_) | Self::EditAccess(_) | Self::SetKeyRequest(_) => None,
+            Self::EditRules(_)
+            | Self::ReplaceRules(_)
+            | Self::EditAccess(_)
+            | Self::SetKeyRequest(_) => None,
             Self::AddPeer(peer) => Some(peer.record.id),
             Self::RemovePeer(node_id)
             | Self::RemoveIdlePeer(node_id)
@@ -318,6 +335,10 @@ impl Operation {
             | Self::SetLegacyState(node_id, _)
             | Self::SetCutOff(node_id, _) => Some(*node_id),
         }
+    }
+
+    pub fn edits_rules(&self) -> bool {
+        matches!(self, Self::EditRules(_) | Self::ReplaceRules(_))
     }
 
     /// Returns whether this is a step of a rotation or of a renumber, for which nobody waits (R32).
@@ -352,6 +373,7 @@ impl Operation {
             Self::SetLegacyState(_, state) => record.legacy = *state,
             Self::SetCutOff(_, is_cut_off) => record.is_cut_off = *is_cut_off,
             Self::EditRules(_)
+            | Self::ReplaceRules(_)
             | Self::EditAccess(_)
             | Self::AddPeer(_)
             | Self::RemovePeer(_)

@@ -77,6 +77,8 @@ impl LogRecord {
     fn get_weight(&self) -> usize {
         let get_operation_weight = |operation: &Operation| match operation {
             Operation::EditRules(delta) => delta.added.len() + delta.removed.len(),
+            // This forces a checkpoint, so that no log has an operation that an earlier release lacks.
+            Operation::ReplaceRules(_) => usize::MAX / 4,
             _ => 1,
         };
         1 + match self {

@@ -245,6 +245,7 @@ fn estimate_byte_count(notice: &Notice) -> usize {
 pub(crate) fn estimate_delta_bytes(delta: &[Operation], has_key_steps: bool) -> usize {
     let estimate_operation = |operation: &Operation| match operation {
         Operation::EditRules(delta) => 40 * (delta.added.len() + delta.removed.len()),
+        Operation::ReplaceRules(rules) => 40 * rules.as_slice().len(),
         Operation::AddPeer(_) | Operation::EditAccess(_) => 120,
         Operation::SetKeys(..) if !has_key_steps => 70,
         Operation::SetIdentity(..) => 70,

@@ -181,7 +181,12 @@ fn a_slow_transfer_keeps_its_connection() -> Result<()> {
 
 #[test]
 fn a_large_backlog_resumes_after_each_disconnect() -> Result<()> {
-    let mut simulation = start_mesh(1, |machine| machine.is_metered = true)?;
+    let mut simulation = start_mesh(1, |machine| {
+        machine.is_metered = true;
+        // The resulting rules would be a fraction of the backlog.
+        machine.capabilities =
+            machine.capabilities.without(ceview_model::Capability::RuleReplacements);
+    })?;
     simulation.machines[0].attachment.downlink_bytes_per_second = Some(8000);
     simulation.reset_connection(0);
     let transfer_time = SECOND * (create_backlog(&mut simulation, 1_400_000)? / 8000) as u32;

@@ -222,7 +222,7 @@ impl Observer for Recorder {
                 self.record(now, NodeEvent::Applied { from, to });
                 for (generation, delta) in update.deltas.iter().filter(|_| change.has_rule_changes)
                 {
-                    if delta.iter().any(|it| matches!(it, Operation::EditRules(_))) {
+                    if delta.iter().any(Operation::edits_rules) {
                         state.record_rules(generation.0..=generation.0, now);
                     }
                 }

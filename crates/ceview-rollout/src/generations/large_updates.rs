@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use ceview_model::control::{Chunk, ControllerMessage};
-use ceview_model::{Head, NodeId, Operation, Rule, RuleDelta, Update};
+use ceview_model::{Head, NodeId, Operation, Rule, RuleDelta, RuleSet, Update};
 
 use super::GenerationLog;
 use super::shared_edits::to_edit;
@@ -98,15 +98,25 @@ impl GenerationLog {
         Replay::Ready(update)
     }
 
+    /// `rules` are those of `node_id` at the head, if it takes [`Operation::ReplaceRules`].
     pub fn prepare_replay(
         &self,
         node_id: NodeId,
         from: Head,
+        rules: Option<RuleSet>,
         cache: &MergeCache,
     ) -> PreparedReplay {
         let mut update = self.start_update(from);
         update.deltas.extend(self.iter_deltas_after(node_id, from.generation));
-        merge_large_rule_edits(&mut update, cache);
+        let edits = update.list_rule_edits();
+        let rule_count: usize = edits.iter().map(|it| it.removed.len() + it.added.len()).sum();
+        drop(edits);
+        if let Some(rules) = rules.filter(|rules| rules.as_slice().len() < rule_count / 2) {
+            replace_rule_edits(&mut update, Operation::ReplaceRules(rules.into()));
+        } else if count_rule_bytes(&update) > MAX_UNMERGED_RULE_BYTES {
+            let edits = update.iter_operations().filter_map(to_edit).cloned().collect();
+            replace_rule_edits(&mut update, Operation::EditRules(cache.merge_edits(edits)));
+        }
         PreparedReplay { node_id, byte_count: count_encoded_bytes(&update), update }
     }
 
@@ -119,17 +129,13 @@ fn count_items(operation: &Operation) -> usize {
     1 + to_edit(operation).map_or(0, |edit| edit.removed.len() + edit.added.len())
 }
 
-/// Replaces the rule edits of `update` with one, if they are large. A node applies an update whole,
-/// so it cannot tell the difference.
-fn merge_large_rule_edits(update: &mut Update, cache: &MergeCache) {
-    if count_rule_bytes(update) <= MAX_UNMERGED_RULE_BYTES {
-        return;
-    }
-    let merged = cache.merge_edits(update.iter_operations().filter_map(to_edit).cloned().collect());
-    let mut merged = Some(Operation::EditRules(merged));
+/// Replaces the rule edits of `update` with `result`. A node applies an update whole, so it cannot tell
+/// the difference.
+fn replace_rule_edits(update: &mut Update, result: Operation) {
+    let mut result = Some(result);
     let is_edit = |operation: &Operation| matches!(operation, Operation::EditRules(_));
     for (_, delta) in update.deltas.iter_mut().rev().filter(|it| it.1.iter().any(is_edit)) {
-        *delta = delta.iter().filter(|it| !is_edit(it)).cloned().chain(merged.take()).collect();
+        *delta = delta.iter().filter(|it| !is_edit(it)).cloned().chain(result.take()).collect();
     }
 }
 

@@ -169,7 +169,11 @@ impl AdmissionRequest {
     /// the state, from any time since that decision.
     pub fn prepare_replay(&mut self, mesh: &Mesh, replica: ReplicaId, cache: &MergeCache) {
         if let Admission::PrepareReplay { node_id, from } = self.admit(mesh, replica) {
-            let replay = mesh.common.generations.prepare_replay(node_id, from, cache);
+            let rules = (self.hello.release.capabilities.contains(Capability::RuleReplacements))
+                .then(|| {
+                    mesh.select_rules(node_id, mesh.common.members[node_id].record.as_subject())
+                });
+            let replay = mesh.common.generations.prepare_replay(node_id, from, rules, cache);
             self.replay = Some(Arc::new(replay));
         }
     }

@@ -3,7 +3,7 @@ use std::time::Duration;
 use ceview_model::control::*;
 use ceview_model::{
     AddressReport, Capabilities, Dependency, DependencyKind, Endpoints, FlowSummary, Generation,
-    Head, HistoryHash, IdentityKey, InterfaceReport, Listener, NodeId, Operation, Release,
+    Head, HistoryHash, IdentityKey, InterfaceReport, Listener, NodeId, Operation, Release, Update,
 };
 use ceview_rollout::*;
 
@@ -14,13 +14,14 @@ fn admit(fleet: &Fleet, name: &str, head: Head) -> Admission {
 }
 
 pub fn admit_key(fleet: &Fleet, identity_key: IdentityKey, head: Head) -> Admission {
-    let mut request = build_request(identity_key, head);
+    let mut request = build_request(identity_key, head, Release::default());
     request.prepare_replay(&fleet.mesh, REPLICA, &MergeCache::default());
     request.admit(&fleet.mesh, REPLICA)
 }
 
-fn build_request(identity_key: IdentityKey, head: Head) -> AdmissionRequest {
+fn build_request(identity_key: IdentityKey, head: Head, release: Release) -> AdmissionRequest {
     let hello = Hello {
+        release,
         head: Some(head),
         proofs: Vec::new(),
         enrollment: None,
@@ -75,6 +76,23 @@ fn a_backlog_of_rule_edits_beyond_the_message_limit_is_replayed() {
 
 #[test]
 fn long_backlogs_are_prepared_apart_from_their_admission_and_share_one_merge() {
+    let updates = replay_long_backlogs(Capabilities::REQUIRED);
+    let edits = Vec::from_iter(updates.iter().map(|update| update.list_rule_edits()));
+    assert_eq!(Vec::from_iter(edits.iter().map(|it| it.len())), [2, 2, 1, 1]);
+    assert!(std::ptr::eq(edits[0][0], edits[1][0]));
+}
+
+#[test]
+fn a_long_backlog_has_the_resulting_rules_in_place_of_its_edits() {
+    let updates = replay_long_backlogs(Capabilities::SUPPORTED);
+    let count_edits =
+        |update: &Update| update.iter_operations().filter(|it| it.edits_rules()).count();
+    assert_eq!(Vec::from_iter(updates.iter().map(count_edits)), [2, 2, 1, 1]);
+    assert!(updates[2].list_rule_edits().is_empty());
+}
+
+/// Returns the checked replays of four nodes. A rule change follows the preparation of the first two.
+fn replay_long_backlogs(capabilities: Capabilities) -> Vec<Update> {
     let names = ["server-1", "server-2", "server-3", "server-4"];
     let mut fleet = Fleet::new(&names);
     let users = Vec::from_iter((0..500).map(|index| format!("{index:0240}@example.com")));
@@ -92,7 +110,11 @@ fn long_backlogs_are_prepared_apart_from_their_admission_and_share_one_merge() {
     let cache = MergeCache::default();
     let prepare_request = |fleet: &Fleet, name: &str| {
         let view = fleet.get_view(name);
-        let mut request = build_request(IdentityKey(view.local.keys.active().0), view.head);
+        let mut request = build_request(
+            IdentityKey(view.local.keys.active().0),
+            view.head,
+            Release { capabilities, ..Release::CURRENT },
+        );
         assert!(matches!(request.admit(&fleet.mesh, REPLICA), Admission::PrepareReplay { .. }));
         request.prepare_replay(&fleet.mesh, REPLICA, &cache);
         request
@@ -101,19 +123,20 @@ fn long_backlogs_are_prepared_apart_from_their_admission_and_share_one_merge() {
     replace_rules(&mut fleet, 2);
     let late = [names[2], names[3]].map(|name| prepare_request(&fleet, name));
 
-    let updates = Vec::from_iter(early.iter().chain(&late).zip(names).map(|(request, name)| {
+    Vec::from_iter(early.iter().chain(&late).zip(names).map(|(request, name)| {
         let Admission::Accept(_, output) = request.admit(&fleet.mesh, REPLICA) else {
             panic!("{name} is not accepted")
         };
-        let ControllerMessage::Update(update) = &output.messages[2] else { panic!("no replay") };
+        let update = output.messages.iter().find_map(|message| match message {
+            ControllerMessage::Update(update) => Some(update),
+            _ => None,
+        });
+        let update = update.expect("no replay");
         let mut view = fleet.get_view(name).clone();
         view.apply_update(update).unwrap();
         assert!(view == fleet.mesh.build_view(view.local.id), "{name} has another view");
         update.clone()
-    }));
-    let edits = Vec::from_iter(updates.iter().map(|update| update.list_rule_edits()));
-    assert_eq!(Vec::from_iter(edits.iter().map(|it| it.len())), [2, 2, 1, 1]);
-    assert!(std::ptr::eq(edits[0][0], edits[1][0]));
+    }))
 }
 
 #[test]

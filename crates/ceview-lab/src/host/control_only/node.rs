@@ -398,7 +398,7 @@ impl ControlOnlyNode {
                 self.handle.lock_status().record_update(from, to);
                 for (generation, delta) in &update.deltas {
                     // A renumber translates the rules, in a generation for each wave.
-                    if delta.iter().any(|it| matches!(it, Operation::EditRules(_)))
+                    if delta.iter().any(Operation::edits_rules)
                         && !delta.iter().any(|it| matches!(it, Operation::SetAddresses(..)))
                     {
                         self.record_effect(ControlOnlyEffect::Rules { generation: generation.0 });
