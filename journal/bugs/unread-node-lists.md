@@ -10,6 +10,9 @@ as the client reads.
 **Fix.** A body with a `Content-Length` counts too. Each part holds the reservation, so nothing is copied. The only other stream is that
 of the events.
 
+The routes of traces and doctor runs read their bodies with the framework's limit of 2 MB, without a timeout or the budget. They now
+use the reader of the other routes, which `malformed_requests_get_a_problem_and_change_nothing` tests.
+
 **Cost.** A token's oldest unread list is closed when the budget is full, as with any other large response.
 
 **Test.** `an_unread_page_counts_against_the_memory_budget`.

@@ -7,12 +7,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::body::Bytes;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::{Extension, Json};
 use ceview_api::{
-    DEFAULT_DIAGNOSIS_TIME_LIMIT, DoctorCheck, DoctorRequest, ExplainQuery, NodeState, ProbeMode,
-    ProblemCode, ReadQuery, Trace, TraceRequest, TraceVerdict,
+    DEFAULT_DIAGNOSIS_TIME_LIMIT, DoctorCheck, DoctorRequest, ExplainQuery, MAX_BODY_BYTES,
+    NodeState, ProbeMode, ProblemCode, ReadQuery, Trace, TraceRequest, TraceVerdict,
 };
 use ceview_model::diagnostics::{
     Check, DiagnosticQuery, DiagnosticResult, DiagnosticTask, ProbeFlow, RateLimit, TraceQuery,
@@ -26,6 +25,7 @@ use utoipa_axum::routes;
 
 use self::evidence::{End, Evidence};
 use super::auth::Caller;
+use super::bodies::RequestBody;
 use super::context::{Api, JsonResult, Routes};
 use super::convert::resolve_node;
 use super::error::ApiError;
@@ -151,10 +151,11 @@ async fn run_doctor(
     caller: Caller,
     Path(name): Path<String>,
     Query(read): Query<ReadQuery>,
-    body: Bytes,
+    request: Request,
 ) -> JsonResult<Vec<DoctorCheck>> {
+    let body = RequestBody::read(request, MAX_BODY_BYTES).await?;
     caller.require_scope(WriteScope::Diagnose)?;
-    let budget = Budget::new(parse_request::<DoctorRequest>(&body)?.time_limit)?;
+    let budget = Budget::new(parse_request::<DoctorRequest>(body.as_bytes())?.time_limit)?;
     let reader = open_reader(&api, &caller, &limits, read).await?;
     let end = reader.scan(move |mesh| read_end(mesh, &name)).await?;
     let probe_timeout = budget.get_share(TOTAL_PERCENT - TRANSIT_PERCENT - 5);
@@ -204,9 +205,10 @@ async fn trace_flow(
     Extension(limits): Extension<TokenLimits>,
     caller: Caller,
     Query(read): Query<ReadQuery>,
-    body: Bytes,
+    request: Request,
 ) -> JsonResult<Trace> {
-    let request = parse_request::<TraceRequest>(&body);
+    let body = RequestBody::read(request, MAX_BODY_BYTES).await?;
+    let request = parse_request::<TraceRequest>(body.as_bytes());
     if !request.as_ref().is_ok_and(|it| it.probe == ProbeMode::None) {
         caller.require_scope(WriteScope::Diagnose).map_err(|error| {
             error.with_help(

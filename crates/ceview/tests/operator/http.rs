@@ -179,6 +179,8 @@ fn malformed_requests_get_a_problem_and_change_nothing() {
         ("POST /v1/policy", &oversized, 413, "limit"),
         ("POST /v1/settings", &oversized, 413, &format!("limit of {MAX_BODY_BYTES} bytes")),
         ("POST /v1/controllers", &oversized[..=MAX_BODY_BYTES], 413, "limit"),
+        ("POST /v1/trace", &oversized[..=MAX_BODY_BYTES], 413, "limit"),
+        ("POST /v1/nodes/server/doctor", &oversized[..=MAX_BODY_BYTES], 413, "limit"),
         ("POST /v1/settings", &format!("{{\"a\": {nested}"), 400, "recursion limit"),
         ("POST /v1/nodes/server/revoke", r#"{"dry_run": true}"#, 400, "takes no body"),
         ("POST /v1/tokens?dry_run=true", r#"{"scope": {"type": "enroll"}}"#, 400, "dry_run"),
