@@ -13,4 +13,5 @@ connections have their own limit, at which the oldest are closed.
 
 **Cost.** In a reconnect storm, clients wait in the process for up to 2 s instead of in the accept queue.
 
-**Limits and rejected ideas.** Several hosts that each send ClientHellos and then stall can still take every permit.
+**Limits and rejected ideas.** Several hosts that each send ClientHellos and then stall could still take every permit. See
+`stalled-handshakes-of-several-hosts.md`.

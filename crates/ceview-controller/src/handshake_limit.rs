@@ -17,26 +17,33 @@ const PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Addresses are hashed to this many groups, so that they need no memory of their own.
 const SOURCE_GROUP_COUNT: usize = 4096;
 
-pub type HandshakePermit = [OwnedSemaphorePermit; 2];
+/// A permit of the shared pool, or one of the reserved pool with that of its source.
+pub type HandshakePermit = (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>);
 
 pub struct HandshakeLimit {
     max_silent_count: usize,
     /// Connections without a ClientHello, oldest first. Dropping a sender closes one.
     silent_connections: Mutex<VecDeque<oneshot::Sender<()>>>,
-    permits: Arc<Semaphore>,
+    shared_permits: Arc<Semaphore>,
+    /// A source holds at most one of these, so those that stall leave them to the others.
+    reserved_permits: Arc<Semaphore>,
+    /// One permit for each group of sources.
     source_permits: Vec<Arc<Semaphore>>,
     hasher: RandomState,
 }
 
 impl HandshakeLimit {
-    /// One source address gets at most three quarters of `max_handshake_count`.
+    /// One source address gets at most three quarters of `max_handshake_count`, and each further one
+    /// can take only one permit of the last quarter.
     pub fn new(max_handshake_count: usize, max_silent_count: usize) -> Self {
-        let create_permits = |_| Arc::new(Semaphore::new(max_handshake_count * 3 / 4));
+        let create_permits = |count| Arc::new(Semaphore::new(count));
+        let shared_count = max_handshake_count * 3 / 4 - 1;
         Self {
             max_silent_count,
             silent_connections: Mutex::default(),
-            permits: Arc::new(Semaphore::new(max_handshake_count)),
-            source_permits: (0..SOURCE_GROUP_COUNT).map(create_permits).collect(),
+            shared_permits: create_permits(shared_count),
+            reserved_permits: create_permits(max_handshake_count - shared_count),
+            source_permits: (0..SOURCE_GROUP_COUNT).map(|_| create_permits(1)).collect(),
             hasher: RandomState::new(),
         }
     }
@@ -65,17 +72,26 @@ impl HandshakeLimit {
 
     /// Waits for a turn to compute a handshake with `source`.
     pub async fn acquire_permit(&self, source: IpAddr) -> Option<HandshakePermit> {
-        let acquire = async {
+        let reserved = async {
             let source_permit = self.get_source_permits(source).acquire_owned().await.ok()?;
-            Some([source_permit, self.permits.clone().acquire_owned().await.ok()?])
+            Some((self.reserved_permits.clone().acquire_owned().await.ok()?, Some(source_permit)))
         };
-        tokio::time::timeout(PERMIT_TIMEOUT, acquire).await.ok()?
+        tokio::select! {
+            biased;
+            permit = reserved => permit,
+            permit = self.shared_permits.clone().acquire_owned() => Some((permit.ok()?, None)),
+            () = tokio::time::sleep(PERMIT_TIMEOUT) => None,
+        }
     }
 
     /// Like [`Self::acquire_permit`], for a listener that does not bound its waiting connections.
     pub fn try_acquire_permit(&self, source: IpAddr) -> Option<HandshakePermit> {
-        let source_permit = self.get_source_permits(source).try_acquire_owned().ok()?;
-        Some([source_permit, self.permits.clone().try_acquire_owned().ok()?])
+        let acquire_reserved = || {
+            let source_permit = self.get_source_permits(source).try_acquire_owned().ok()?;
+            Some((self.reserved_permits.clone().try_acquire_owned().ok()?, Some(source_permit)))
+        };
+        acquire_reserved()
+            .or_else(|| Some((self.shared_permits.clone().try_acquire_owned().ok()?, None)))
     }
 
     fn get_source_permits(&self, source: IpAddr) -> Arc<Semaphore> {
@@ -100,6 +116,18 @@ mod tests {
             permits.extend(limit.acquire_permit([192, 0, 2, host].into()).await);
         }
         assert_eq!(permits.len(), 4);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_handshakes_of_several_sources_leave_permits_for_others() {
+        let (limit, mut permits) = (HandshakeLimit::new(64, 8), Vec::new());
+        for host in (0..8).cycle().take(100) {
+            permits.extend(limit.acquire_permit([192, 0, 2, host].into()).await);
+        }
+        // An address can share its group with a stalled one.
+        let mut others = (100..110).map(|host| IpAddr::from([192, 0, 2, host]));
+        let other = others.find(|&it| limit.try_acquire_permit(it).is_some()).unwrap();
+        assert!(limit.acquire_permit(other).await.is_some());
     }
 
     #[test]
