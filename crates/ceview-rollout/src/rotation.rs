@@ -129,7 +129,7 @@ impl Rotation {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Rotations {
     keys: KeyTable,
-    open: BTreeMap<ChangeId, Rotation>,
+    open: Arc<BTreeMap<ChangeId, Rotation>>,
     /// The nodes in [`KeyPhase::Resynced`].
     resynced: RoaringBitmap,
     #[serde(with = "ceview_model::encoding::added")]
@@ -214,7 +214,7 @@ impl Rotations {
             covered: RoaringBitmap::new(),
             taken_over: RoaringBitmap::new(),
         };
-        self.open.insert(id, rotation);
+        self.edit_open().insert(id, rotation);
         for &node_id in &node_ids {
             let is_stable = matches!(self.keys.get_phase(node_id), KeyPhase::Stable);
             match (common.members.active().contains(node_id.0), is_stable) {
@@ -281,7 +281,8 @@ impl Rotations {
 
     /// Takes a node that is no longer active out of its own rotation and those of its peers.
     pub fn deactivate_node(&mut self, node_id: NodeId, common: &Common) {
-        let dequeued = self.open.values_mut().map(|rotation| rotation.queued.remove(node_id.0));
+        let dequeued =
+            self.edit_open().values_mut().map(|rotation| rotation.queued.remove(node_id.0));
         let was_queued = dequeued.filter(|&was_queued| was_queued).count() > 0;
         if was_queued || self.keys.get_phase(node_id).get_rotation().is_some() {
             self.mark_missed(node_id, common.generations.get_next_generation(), was_queued);
@@ -320,7 +321,9 @@ impl Rotations {
 
     fn set_keys(&mut self, node_id: NodeId, keys: NodeKeys) {
         let previous = self.keys.get_phase(node_id);
-        if let Some(rotation) = previous.get_rotation().and_then(|id| self.open.get_mut(&id)) {
+        if let Some(id) = previous.get_rotation()
+            && let Some(rotation) = Arc::make_mut(&mut self.open).get_mut(&id)
+        {
             rotation.remove(node_id, previous);
         }
         if let Some(id) = keys.phase.get_rotation() {
@@ -343,7 +346,11 @@ impl Rotations {
     }
 
     fn get_rotation_mut(&mut self, id: ChangeId) -> &mut Rotation {
-        self.open.get_mut(&id).expect("an open rotation has state")
+        self.edit_open().get_mut(&id).expect("an open rotation has state")
+    }
+
+    fn edit_open(&mut self) -> &mut BTreeMap<ChangeId, Rotation> {
+        Arc::make_mut(&mut self.open)
     }
 
     pub fn check_invariants(&self, common: &Common) -> Result<(), InvariantError> {
@@ -358,7 +365,7 @@ impl Rotations {
             "resynced differs from the phases"
         );
         let mut rotating_count = 0;
-        for (id, Rotation { queued, .. }) in &self.open {
+        for (id, Rotation { queued, .. }) in self.open.iter() {
             let is_busy = |node_id| !matches!(self.keys.get_phase(node_id), KeyPhase::Stable);
             ensure!(
                 queued.is_subset(common.members.active())

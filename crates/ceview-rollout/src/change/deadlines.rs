@@ -44,7 +44,7 @@ struct Deadline {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Deadlines {
     /// Has an entry for each open change.
-    by_change: BTreeMap<ChangeId, Deadline>,
+    by_change: imbl::OrdMap<ChangeId, Deadline>,
     #[serde(with = "ceview_model::encoding::added")]
     pub responsiveness: Responsiveness,
     #[serde(with = "ceview_model::encoding::added")]
@@ -104,11 +104,10 @@ impl Deadlines {
     pub fn record_departure(&mut self, node_id: NodeId, changes: &ChangeLog, common: &Common) {
         // The cut-off settles its unresponsive time, and must not be repeated after the resync.
         self.responsiveness.remove(node_id);
-        for (&id, deadline) in &mut self.by_change {
-            let generation = changes.get(id).generation;
-            if generation.is_some_and(|it| common.generations.get_pending(it).contains(node_id.0)) {
-                deadline.departed.insert(node_id.0);
-            }
+        let is_awaited =
+            |generation| common.generations.get_pending(generation).contains(node_id.0);
+        for change in changes.iter_open().filter(|it| it.generation.is_some_and(is_awaited)) {
+            self.get_mut(change.id).departed.insert(node_id.0);
         }
     }
 

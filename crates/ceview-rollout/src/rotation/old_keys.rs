@@ -3,7 +3,6 @@
 //! A rotation does not wait for a node that is cut off, or for an offline peer's acknowledgement of
 //! the retire step, so this outlasts the rotation.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ceview_model::{ChangeId, NodeId};
@@ -17,7 +16,7 @@ use crate::{Behavior, Gate, Hold, OldKey};
 
 /// The nodes that each rotation selected. Once it has ended, only those that may have an old key.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct OldKeyOwners(BTreeMap<ChangeId, RoaringBitmap>);
+pub(super) struct OldKeyOwners(imbl::OrdMap<ChangeId, RoaringBitmap>);
 
 impl Rotations {
     pub fn track_old_keys(&mut self, id: ChangeId, owners: RoaringBitmap) {

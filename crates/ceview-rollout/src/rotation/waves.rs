@@ -108,7 +108,7 @@ impl Rotations {
         }
         rotation.covered -= &nodes;
         rotation.queued -= &nodes;
-        for (_, later) in self.open.range_mut(id..).skip(1) {
+        for (_, later) in self.edit_open().range_mut(id..).skip(1) {
             later.covered |= &later.queued & &nodes;
         }
         let request = common.generations.get_next_generation();
@@ -199,7 +199,7 @@ impl Rotations {
         }
         rotation.retire_waves.push(common.generations.get_next_generation());
         rotation.retired_count += nodes.len();
-        for (_, later) in self.open.range_mut(id..).skip(1) {
+        for (_, later) in self.edit_open().range_mut(id..).skip(1) {
             let finished = &later.covered & &later.queued & &nodes;
             later.retired_count += finished.len();
             later.queued -= finished;
@@ -238,7 +238,7 @@ impl Rotations {
         let rotation = &self.open[&id];
         let is_finished =
             rotation.iter_sets().all(RoaringBitmap::is_empty) && rotation.retire_waves.is_empty();
-        is_finished && self.open.remove(&id).is_some()
+        is_finished && self.edit_open().remove(&id).is_some()
     }
 
     fn get_new_keys(&self, node_id: NodeId) -> PublicKeys {
