@@ -13,6 +13,9 @@ one patch over 2 MiB evicted everything, itself included.
 From state version 7, texts are forgotten only up to the two newest versions that were in force, and the limit is at least three times
 the largest version. The limit on tags and address maps leaves two versions.
 
+Texts after the one in force are never forgotten, so queueing or staging a large policy and aborting it grew the state without a bound.
+Beyond 64 MiB of those, a change that may wait is now refused (`aborted_texts_count_toward_a_limit_until_a_change_starts`).
+
 **Cost.** A part can keep 24 MiB of differences if it has a version of 8 MiB. Skipped texts stay for two more changes.
 
 **Tests.** `skipped_changes_over_the_history_limit_keep_their_texts_and_the_previous_version`,

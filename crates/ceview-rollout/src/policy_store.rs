@@ -183,6 +183,12 @@ impl PolicyStore {
         &self.texts
     }
 
+    /// Returns the size of the differences that are queued, or were aborted since the last start. The
+    /// history cannot forget those.
+    pub fn count_unstarted_bytes(&self) -> usize {
+        self.texts.count_bytes_after(self.current_text)
+    }
+
     /// Returns the newest saved policy, and the ID of the newest saved rule change.
     pub fn get_saved(&self) -> (ChangeId, &CompiledPolicy) {
         let id = self.queue.back().map_or(self.current_id, |queued| queued.id);

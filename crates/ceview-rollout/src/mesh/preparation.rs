@@ -12,7 +12,7 @@ use ipnet::Ipv4Net;
 use crate::policy_store::PolicyStore;
 use crate::rule_change::list_holders;
 use crate::{
-    Action, AddressPlan, Behavior, ChangeKind, Mesh, PartName, PolicyBasis, PolicyEdit,
+    Action, AddressPlan, Behavior, Change, ChangeKind, Mesh, PartName, PolicyBasis, PolicyEdit,
     PolicyRequest, PolicyTranslation, Refusal, Request, RuleBasis,
 };
 
@@ -27,6 +27,8 @@ const SMALL_CHANGE_BYTES: u64 = 64 << 20;
 const MAX_PENDING_RULE_COUNT: usize = 4_000_000;
 /// A change of at most this many rules is not measured against [`MAX_PENDING_RULE_COUNT`].
 const SMALL_CHANGE_RULE_COUNT: usize = 1000;
+/// Bounds the text differences of one part that are queued, or were aborted since its last start.
+const MAX_UNSTARTED_TEXT_BYTES: usize = 64 << 20;
 /// Bounds the texts and rules of the policies that one renumber translates.
 const MAX_TRANSLATED_BYTES: u64 = 64 << 20;
 
@@ -138,6 +140,7 @@ impl Mesh {
             text: TextPatch::compute(self.policies.texts().newest(), &policy.text),
             rules: Arc::new(delta),
         });
+        self.check_unstarted_texts(request)?;
         request.basis = Some(self.get_policy_basis());
         request.part = self.get_selected_part().clone();
         self.check_part_bounds(request)?;
@@ -145,6 +148,32 @@ impl Mesh {
         self.check_retags_against_parts(&retags)?;
         request.part_basis = self.check_against_main(request)?;
         Ok(())
+    }
+
+    /// A change that cannot wait passes, and so does a rollback, which can end the wait of the others.
+    fn check_unstarted_texts(&self, request: &PolicyRequest) -> Result<(), Refusal> {
+        if request.edit.is_none() || request.restored_id.is_some() {
+            return Ok(());
+        }
+        let byte_count = self.policies.count_unstarted_bytes();
+        let is_in_part = |change: &Change| {
+            change.kind == ChangeKind::Policy && change.part == *self.get_selected_part()
+        };
+        let may_wait = || {
+            request.staging.is_enabled()
+                || !request.is_overlapping && self.iter_open_changes().any(is_in_part)
+        };
+        if byte_count <= MAX_UNSTARTED_TEXT_BYTES || !may_wait() {
+            return Ok(());
+        }
+        Err(Refusal::conflict(format!(
+            "the queued and aborted policies differ by {} MiB in all, over the limit of {} MiB",
+            byte_count >> 20,
+            MAX_UNSTARTED_TEXT_BYTES >> 20
+        ))
+        .with_help(
+            "submit it without a stage or a timer once no rule change is open, or roll back",
+        ))
     }
 
     /// A change that lowers the cost always passes, because enrollments can exceed the limit.

@@ -104,6 +104,12 @@ impl TextLog {
         self.oldest_id.0 += 1;
     }
 
+    /// Returns the size of the patches of the texts after `id`.
+    pub fn count_bytes_after(&self, id: TextId) -> usize {
+        let age = (self.get_newest_id().0 - id.0) as usize;
+        self.patches.iter().rev().take(age).map(|patch| patch.count_bytes()).sum()
+    }
+
     pub fn count_patch_bytes(&self) -> usize {
         self.patches.iter().map(|patch| patch.count_bytes()).sum()
     }

@@ -387,3 +387,21 @@ fn retagged_row_restricts_the_tokens_of_its_new_tags_to_imported_names() {
     fleet.submit(make_retag_action("db-1", &["db"]));
     assert_eq!(["db-2", "db-1"].map(|name| fleet.enroll(name).is_ok()), [false, true]);
 }
+
+#[test]
+fn aborted_texts_count_toward_a_limit_until_a_change_starts() {
+    let mut fleet = build_blocked_site();
+    let submit_text = |fleet: &mut Fleet, letter: char| {
+        let text = format!("{{}} // {}", letter.to_string().repeat(7 << 20));
+        fleet.operate(make_text_action(fleet, &text))
+    };
+    let refusal = ('a'..='l').find_map(|letter| {
+        let result = submit_text(&mut fleet, letter);
+        result.map(|id| fleet.submit(Action::Abort(id.unwrap()))).err()
+    });
+    assert!(refusal.unwrap().message.contains("over the limit of 64 MiB"));
+    fleet.bring_online("server-1");
+    for letter in ['y', 'z'] {
+        submit_text(&mut fleet, letter).unwrap();
+    }
+}
