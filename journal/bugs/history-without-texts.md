@@ -18,5 +18,6 @@ Beyond 64 MiB of those, a change that may wait is now refused (`aborted_texts_co
 
 **Cost.** A part can keep 24 MiB of differences if it has a version of 8 MiB. Skipped texts stay for two more changes.
 
-**Tests.** `skipped_changes_over_the_history_limit_keep_their_texts_and_the_previous_version`,
+**Tests.** `versions_whose_texts_state_version_6_has_forgotten_are_not_readable`,
+`skipped_changes_over_the_history_limit_keep_their_texts_and_the_previous_version`,
 `truncation_of_a_part_over_the_history_limit_can_be_rolled_back_after_other_edits`.

@@ -514,6 +514,19 @@ fn skipped_changes_over_the_history_limit_keep_their_texts_and_the_previous_vers
 }
 
 #[test]
+fn versions_whose_texts_state_version_6_has_forgotten_are_not_readable() {
+    let mut fleet = build_isolated_site();
+    fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V6);
+    let removal = skip_large_changes(&mut fleet);
+    fleet.mesh = Mesh::decode(&fleet.mesh.encode()).unwrap();
+    let ids = read_site_versions(&fleet);
+    let mesh = fleet.mesh.select_part(&parse_part("site")).unwrap();
+    let skipped_id = ChangeId(removal.0 + 6);
+    assert!(!ids.contains(&skipped_id));
+    assert_eq!(mesh.get_policy_after(skipped_id).err().unwrap().kind, RefusalKind::NotFound);
+}
+
+#[test]
 fn truncation_of_a_part_over_the_history_limit_can_be_rolled_back_after_other_edits() {
     let mut fleet = build_fleet();
     let texts = ['a', 'b', 'c', 'd', 'e'].map(|it| render_padded_policy(&[WEB], it, 3 << 20));

@@ -265,7 +265,7 @@ fn a_replica_reports_a_delay_only_while_items_wait_for_long() {
 
 #[test]
 fn a_replica_reports_a_late_batch_and_a_delay_of_its_fan_out() {
-    for (version, is_reported) in [(FormatVersion::V5, false), (FormatVersion::LATEST, true)] {
+    for (version, is_reported) in [(FormatVersion::V6, false), (FormatVersion::LATEST, true)] {
         let mut now = Instant::now();
         let mut batcher = create_batcher(version, now);
         assert!(!commit_due_commands(&mut batcher, now));
