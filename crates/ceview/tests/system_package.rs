@@ -117,3 +117,33 @@ fn prerm_removes_only_the_interfaces_of_the_service() {
     let output = run_program(Command::new("unshare").args(arguments));
     assert_eq!(output, "remove-tun -- ceview0\nremove-tun -- mesh0\n");
 }
+
+#[test]
+#[ignore = "needs root"]
+fn a_change_of_package_leaves_the_agent_as_it_was() {
+    // The files in /run/unit stand for the state of the agent's unit.
+    let script = r#"
+        mount -t sysfs none /sys; mount -t tmpfs none /run; mkdir -p /run/systemd/system /run/unit /run/bin
+        printf '#!/bin/sh\n' > /run/bin/systemd-sysusers; chmod +x /run/bin/*; PATH=/run/bin:$PATH
+        cd /run/unit; for state in $1; do touch "$state"; done
+        systemctl() {
+            case "$*" in
+                is-*) test -e "${1#is-}" ;;
+                "disable --now ceview-agent.service") rm -f enabled active ;;
+                enable*) touch enabled ;;
+                start*) touch active ;;
+            esac
+        }
+        (set -- $2; . "$0/prerm")
+        (set -- configure; . "$0/postinst")
+        echo $(ls)
+    "#;
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/debian");
+    for states in ["active enabled", "enabled", ""] {
+        for removal in ["remove", "remove in-favour ceview-agent 1.0"] {
+            let arguments = ["--mount", "--net", "sh", "-ec", script, directory, states, removal];
+            let output = run_program(Command::new("unshare").args(arguments));
+            assert_eq!(output.trim(), states, "removal={removal}");
+        }
+    }
+}
