@@ -12,7 +12,7 @@ use super::formation::{VoterSet, may_add_voter};
 use super::formation_file::FormationFile;
 use super::messages::AdminError;
 use super::replica::Replica;
-use super::types::StoredMembership;
+use super::types::{ControllerId, StoredMembership};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -29,18 +29,7 @@ impl Replica {
     pub(super) async fn prepare_growth(&self, accepts_old_images: bool) -> Result<(), AdminError> {
         let mut forming_since = self.forming_since.lock().await;
         let is_bound = FormationFile::new(&self.directory).is_bound();
-        if !may_add_voter(self.get_membership().voter_ids().count(), is_bound)
-            && !accepts_old_images
-        {
-            let message = format!(
-                "controller {} has settled as the only voter, so an image of its disk would start \
-                 as a second cluster",
-                self.id
-            );
-            let help = "delete the images and snapshots of that disk, and join with \
-                        --accept-old-images; the files of `ceview controller backup` can stay";
-            return Err(Refusal::conflict(message).with_help(help).into());
-        }
+        self.check_growth(None, accepts_old_images)?;
         if !is_bound {
             self.update_formation_file(FormationFile::bind).await.map_err(|error| {
                 AdminError::NotSaved(format!(
@@ -51,6 +40,31 @@ impl Replica {
         }
         *forming_since = Instant::now();
         Ok(())
+    }
+
+    /// Like [`Self::prepare_growth`] after the removal of `removed_id`, but changes nothing. The disks
+    /// of a cluster settle together, so this one stands for that of the remaining voter.
+    pub(super) fn check_growth(
+        &self,
+        removed_id: Option<ControllerId>,
+        accepts_old_images: bool,
+    ) -> Result<(), Refusal> {
+        let mut voters = get_voter_set(&self.get_membership()).voters;
+        voters.retain(|&id| Some(id) != removed_id);
+        let is_bound = FormationFile::new(&self.directory).is_bound();
+        match voters.first() {
+            Some(id) if !may_add_voter(voters.len(), is_bound) && !accepts_old_images => {
+                let state = if removed_id.is_some() { "would be" } else { "has settled as" };
+                let message = format!(
+                    "controller {id} {state} the only voter, so an image of its disk would start \
+                     as a second cluster"
+                );
+                let help = "delete the images and snapshots of that disk, and join with \
+                            --accept-old-images; the files of `ceview controller backup` can stay";
+                Err(Refusal::conflict(message).with_help(help))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Keeps the directory bound, except once the cluster has settled. Raft must be running.

@@ -156,6 +156,9 @@ impl Replica {
         if let Some(request) = replacement {
             self.check_mesh_version(request.max_mesh_version)?;
             check_addresses_unused(&self.machine.read_cluster(), id, &request.addresses)?;
+            if request.is_voting {
+                self.check_growth(Some(id), request.accepts_old_images)?;
+            }
         }
         self.submit(LeaderRequest::RemoveController(id), true).await.map(drop)
     }

@@ -183,3 +183,17 @@ fn an_accepted_image_of_a_settled_controller_gives_no_stale_read() {
     let policy = cluster.runtime.block_on(Client::new(&old_config).unwrap().get_policy());
     assert!(policy.ok().is_none_or(|it| it.text == build_policy(2)), "a read lacks a saved change");
 }
+
+#[test]
+fn a_replacement_that_needs_the_consent_of_the_operator_removes_nothing() {
+    let mut cluster = Cluster::start(2);
+    for machine in 0..2 {
+        // That settles a controller at once.
+        std::fs::remove_file(cluster.get_data_directory(machine).join("formation")).unwrap();
+    }
+    cluster.assert_fails(&cluster.format_creation(2, "join --replace 2"), 1, "--accept-old-images");
+    assert_eq!(cluster.wait_until_healthy().controllers.len(), 2);
+    cluster.create(2, "join --replace 2 --accept-old-images");
+    cluster.spawn(2);
+    cluster.wait_until_healthy();
+}
