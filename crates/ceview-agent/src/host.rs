@@ -311,10 +311,14 @@ impl Host {
         client.set_lock_id(self.0.lock_id);
         client.set_has_listeners(!config.waits_for_listeners);
         client.set_awaits_interface(config.awaits_interface);
-        // An enrolled node has a newer description of the cluster than its token.
-        if let Some(EnrollmentToken { controllers, trust_anchors, .. }) =
-            token.filter(|_| client.view().is_none())
-        {
+        // An enrolled node has a newer description of the cluster than its token. A device's token has
+        // that of its gateway, which may have followed a restore to a retired authority (R21).
+        let is_newer = |token: &EnrollmentToken| {
+            let is_trusted = |anchor| client.cluster().trust_anchors.contains(anchor);
+            client.view().is_none()
+                || config.is_device && !token.trust_anchors.iter().any(is_trusted)
+        };
+        if let Some(EnrollmentToken { controllers, trust_anchors, .. }) = token.filter(is_newer) {
             if controllers.is_empty() || trust_anchors.is_empty() {
                 return Err(AgentError::InvalidToken(
                     "it names no controller or no trust anchor".into(),

@@ -3,6 +3,7 @@
 //! The controllers decide which gateway is active, so a wrong claim costs only a takeover. Time is
 //! counted in ticks, so a standby that was paused does not take its pause for the other's silence.
 
+use std::cmp::Ordering;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,6 +53,8 @@ struct GroupState {
 pub(super) struct Election {
     gateway_id: Option<NodeId>,
     assignment: Arc<GatewayAssignment>,
+    /// The recovery epoch of `assignment`.
+    pub epoch: u64,
     /// One for each group of `assignment`.
     states: Vec<GroupState>,
     /// The consecutive ticks in which this gateway had a responsive controller.
@@ -160,7 +163,13 @@ impl Election {
         let Some((group, state)) = groups.find(|(group, _)| group.via == beacon.via) else {
             return;
         };
-        if beacon.term >= state.get_term(group) && Some(beacon.gateway_id) != self.gateway_id {
+        // A restore undoes the later terms of its lost history, and keeps the term of its backup.
+        let is_current = match beacon.epoch.map_or(Ordering::Equal, |it| it.cmp(&self.epoch)) {
+            Ordering::Less => beacon.term == state.get_term(group),
+            Ordering::Equal => beacon.term >= state.get_term(group),
+            Ordering::Greater => true,
+        };
+        if is_current && Some(beacon.gateway_id) != self.gateway_id {
             (state.silent_tick_count, state.has_heard_device) = (0, false);
             if Some(beacon.gateway_id) == group.active_gateway {
                 state.active_beacon = Some(beacon.clone());
@@ -227,6 +236,7 @@ impl Election {
                 is_connected,
                 is_uplink_down,
                 channel_address,
+                epoch: Some(self.epoch),
             }));
         }
         output

@@ -36,6 +36,9 @@ pub(super) struct Beacon {
     pub is_uplink_down: bool,
     /// Where standbys fetch the devices' keys.
     pub channel_address: std::net::SocketAddrV4,
+    /// The recovery epoch of `term`. Release 0.5.0 sends none.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub epoch: Option<u64>,
 }
 
 #[derive(Debug, PartialEq, Eq)]

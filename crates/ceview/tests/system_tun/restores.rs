@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use rustix::process::Signal;
 
 use crate::app_support::IO_TIMEOUT;
-use crate::devices::{Site, build_policy, start_server, wait_for_gateways};
+use crate::devices::{ROUTER_ADDRESS, Site, build_policy, start_server, wait_for_gateways};
 use crate::support::{send_signal, wait_until};
 use crate::tun_support::Testbed;
 
@@ -45,4 +45,28 @@ fn a_device_whose_id_is_reused_after_a_restore_keeps_its_own_host() {
     send_signal(gateway.agent.get_pid(), Signal::CONT);
 
     devices.into_iter().for_each(|device| wait_for_own_host(&testbed, device));
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn devices_follow_their_gateway_to_a_restored_authority() {
+    let mut testbed = Testbed::start();
+    let site = Site::create("north", 101);
+    let _printer = site.add_printer(&testbed, "printer");
+    let mut gateway = site.add_gateway(&testbed, "gateway", "192.168.1.11");
+    wait_for_gateways(&testbed, "printer", "gateway", &[]);
+    testbed.take_backup();
+    for command in ["rotate-ca", "status --wait", "retire-ca"] {
+        testbed.run_json(&format!("controller {command}"));
+    }
+    // A node acknowledges new keys only once its disk has them, and with them the new authority.
+    testbed.run_json("key rotate --all --wait complete");
+    gateway.agent.kill();
+
+    testbed.restore_backup();
+    let token = testbed.cluster.create_token("tag:north-gateway");
+    let options = ["--listen", "0.0.0.0:0", "--token", &token, "--gateway", ROUTER_ADDRESS];
+    let _agent = gateway.namespace.run(|| testbed.cluster.spawn_agent("gateway", &options));
+
+    wait_for_gateways(&testbed, "printer", "gateway", &[]);
 }

@@ -144,3 +144,26 @@ fn a_copy_outranks_its_original() {
     (0..SILENT_TICK_COUNT).for_each(|_| deliver_beacons(&mut standby, false, &mut active));
     assert!(standby.is_routing() && is_claiming(&standby) && active.is_superseded("tag:a"));
 }
+
+#[test]
+fn only_the_gateway_of_the_restored_cluster_routes_after_a_lost_takeover() {
+    let (mut restored, mut lost) = (start_election(1, Some(1), 5), start_election(2, Some(2), 6));
+    restored.epoch = 1;
+    for _ in 0..2 * SILENT_TICK_COUNT {
+        deliver_beacons(&mut lost, false, &mut restored);
+        deliver_beacons(&mut restored, true, &mut lost);
+    }
+    assert_eq!([restored.is_routing(), lost.is_routing()], [true, false]);
+}
+
+#[test]
+fn a_standby_that_rejoins_a_restored_cluster_first_claims_nothing() {
+    let [mut active, mut standby] = [1, 2].map(|id| start_election(id, Some(1), 5));
+    standby.epoch = 1;
+    for _ in 0..2 * SILENT_TICK_COUNT {
+        deliver_beacons(&mut active, false, &mut standby);
+        standby.handle_tick(build_input(true));
+        standby.handle_arp_sender(PRINTER);
+    }
+    assert!(!is_claiming(&standby));
+}

@@ -103,7 +103,11 @@ impl Supervisor {
     pub(super) async fn set_assignment(&mut self, assignment: Option<Arc<GatewayAssignment>>) {
         self.store_confirmed_keys();
         let gateway_id = self.node.get_state().node_id;
-        self.election.lock().set_assignment(gateway_id, assignment.clone().unwrap_or_default());
+        {
+            let mut election = self.election.lock();
+            election.epoch = *self.nodes.context.epoch.borrow();
+            election.set_assignment(gateway_id, assignment.clone().unwrap_or_default());
+        }
         self.assignment = assignment.clone();
         let mut previous = std::mem::take(&mut self.groups);
         let Some(assignment) = assignment else {
