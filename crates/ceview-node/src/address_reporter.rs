@@ -37,6 +37,7 @@ pub(crate) struct AddressReporter {
     scan_interval: Duration,
     /// `scan_at` is in the past while this is in progress.
     scan: Option<Box<OldFlowScan>>,
+    pub omits_legacy_report: bool,
 }
 
 impl AddressReporter {
@@ -158,7 +159,8 @@ impl AddressReporter {
         let mut flows = data_plane.list_old_flows(Some(*scan), view, now);
         // Without a kernel interface a flow holds no address, so its client's report is enough.
         flows.retain(|flow| self.interface.is_some() || !flow.is_inbound);
-        let legacy = data_plane.build_legacy_report(view, now).map(Box::new);
+        let legacy = data_plane.build_legacy_report(view, now);
+        let legacy = legacy.filter(|_| !self.omits_legacy_report).map(Box::new);
         let is_adopting = legacy.is_some() && view.local.legacy != LegacyState::Retired;
         let needs_scan = is_renumbering || is_adopting || !flows.is_empty();
         flows.extend(&self.local_flows);

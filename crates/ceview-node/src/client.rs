@@ -5,6 +5,7 @@ mod acks;
 mod export;
 mod fencing;
 mod inbound;
+mod lost_history;
 mod outbound;
 mod ranges;
 mod snapshot;
@@ -105,6 +106,9 @@ pub struct ControlClient {
     released_at_enrollment: Option<Arc<[Ipv4Net]>>,
     node_resolvers: BTreeSet<Ipv4Addr>,
     exclusions: Option<Arc<ceview_model::Exclusions>>,
+    /// The current connection has carried `exclusions`.
+    are_exclusions_current: bool,
+    is_retirement_lost: bool,
     pub(crate) awaits_interface: bool,
     has_interface: bool,
     min_epoch: u64,
@@ -152,7 +156,7 @@ impl ControlClient {
         }
         let epoch = persistence.persisted_head.unwrap_or_default().epoch;
         let lease = LeaseState::restore(stored.header.lease, config.instance, config.seed, now);
-        Ok(Self {
+        let mut client = Self {
             state: stored.checkpoint,
             cluster: stored.header.cluster,
             has_unconfirmed_anchors: stored.header.has_unconfirmed_anchors,
@@ -163,6 +167,8 @@ impl ControlClient {
             released_at_enrollment: None,
             node_resolvers: stored.header.node_resolvers,
             exclusions: stored.header.exclusions,
+            are_exclusions_current: false,
+            is_retirement_lost: stored.header.is_retirement_lost,
             awaits_interface: false,
             has_interface: false,
             key_ring: KeyRing::restore(stored.header.keys, epoch),
@@ -188,7 +194,9 @@ impl ControlClient {
             has_listeners: true,
             is_shutting_down: false,
             config,
-        })
+        };
+        client.keep_retirement();
+        Ok(client)
     }
 
     /// Returns the view that the packet path enforces.
@@ -338,6 +346,7 @@ impl ControlClient {
             lost_ranges: self.lost_ranges.clone(),
             node_resolvers: self.node_resolvers.clone(),
             exclusions: self.get_storable_exclusions(),
+            is_retirement_lost: self.is_retirement_lost,
             old_address_uses: self.old_address_reports.list_uncommitted_uses(),
             lease: self.lease.to_stored(self.config.instance, now),
             listen_port: self.listen_port,

@@ -53,6 +53,9 @@ pub struct Header {
     /// `None` until a controller with state version 6 has sent them.
     #[serde(with = "ceview_model::encoding::added")]
     pub exclusions: Option<Arc<Exclusions>>,
+    /// The node has retired the old mesh in a history that a restore has lost (R35).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_retirement_lost: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -109,7 +109,7 @@ impl ControlClient {
                     return Err(ClientError::ObsoleteController(release.version));
                 }
                 self.validate_node_id(node_id)?;
-                self.phase = Phase::AwaitingView;
+                (self.phase, self.are_exclusions_current) = (Phase::AwaitingView, false);
                 self.confirmations.uses_watermarks =
                     release.capabilities.contains(ceview_model::Capability::KeyWatermarks);
                 if let Some(terms) = lease_terms {
@@ -277,7 +277,7 @@ impl ControlClient {
         self.validate_node_id(snapshot.local.id)?;
         let generation = snapshot.head.generation;
         if self.view().is_some_and(|view| view.head.epoch < snapshot.head.epoch) {
-            self.mark_ranges_lost();
+            self.leave_lost_history(&snapshot);
         }
         let change = if let Some(state) = &mut self.state {
             let head = state.view.head;
@@ -308,6 +308,7 @@ impl ControlClient {
     }
 
     fn handle_view_change(&mut self, change: &ViewChange) {
+        self.keep_retirement();
         let Some(Checkpoint { view, .. }) = &self.state else { return };
         self.apply_error = None;
         // Only a restore takes a key from a node without waiting for its peers (R12, R21).

@@ -45,6 +45,7 @@ impl ControlClient {
     /// Returns whether the exclusions changed.
     pub(super) fn apply_exclusions(&mut self, exclusions: Arc<Exclusions>) -> bool {
         let is_changed = self.exclusions.replace(exclusions) != self.exclusions;
+        self.are_exclusions_current = true;
         self.node_resolvers.clear();
         if self.get_storable_exclusions() != self.persistence.written_exclusions {
             self.persistence.mark_header_dirty();
@@ -71,12 +72,6 @@ impl ControlClient {
             self.persistence.mark_header_dirty();
         }
         is_new
-    }
-
-    /// Controllers of a later recovery epoch can lack a range that no operator has released.
-    pub(super) fn mark_ranges_lost(&mut self) {
-        self.lost_ranges = self.ranges.iter().copied().collect();
-        self.persistence.mark_header_dirty();
     }
 
     /// Takes the `networks` that an earlier run routed for lost ranges, if this run has enrolled in a

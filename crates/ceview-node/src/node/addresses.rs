@@ -162,6 +162,7 @@ impl Node {
             let exclusions = self.client.get_exclusions().map(|it| &**it);
             self.address_reporter.report_former_interface(exclusions, now);
             self.address_reporter.set_unstored_range(self.client.has_unstored_range(), now);
+            self.address_reporter.omits_legacy_report = self.client.is_retirement_lost();
             self.address_reporter.handle_timeout(view, data_plane, now);
         }
     }

@@ -744,6 +744,35 @@ fn a_withdrawal_is_reported_only_once_the_disk_lacks_the_exclusion() {
 }
 
 #[test]
+fn only_the_exclusions_of_the_restored_cluster_outlast_a_restore() {
+    let build_exclusions = |prefix| {
+        let prefixes = build_ranges(&[prefix]).iter().copied().collect();
+        Arc::new(ceview_model::Exclusions { revision: 1, prefixes })
+    };
+    for restored in [None, Some(build_exclusions("10.10.6.0/24"))] {
+        let mut harness = Harness::start(false);
+        [true, false].into_iter().for_each(|it| harness.client.set_awaits_interface(it));
+        harness.receive(ControllerMessage::Exclusions(build_exclusions("10.10.5.0/24")));
+        harness.persist();
+        harness.connect();
+        harness.send_welcome();
+        restored
+            .iter()
+            .for_each(|it| _ = harness.receive(ControllerMessage::Exclusions(it.clone())));
+        let ControllerMessage::Snapshot(mut view) = build_snapshot(1, Keys::Single(FIRST_KEY))
+        else {
+            panic!()
+        };
+        view.head.epoch = 1;
+        harness.receive(ControllerMessage::Snapshot(view));
+        assert_eq!(harness.client.get_exclusions(), restored.as_ref());
+        harness.persist();
+        harness.restart();
+        assert_eq!(harness.client.get_exclusions(), restored.as_ref());
+    }
+}
+
+#[test]
 fn a_new_range_is_unstored_although_a_part_of_it_is_stored() {
     let (old, new) = ([10, 10, 0, 1].into(), [100, 64, 0, 1].into());
     let mut harness = Harness::start(false);

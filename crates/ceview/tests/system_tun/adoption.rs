@@ -403,3 +403,27 @@ fn an_agent_that_cannot_use_its_legacy_interface_leaves_the_old_mesh_alone() {
     north.run("ip address flush dev $WG && ip address add 10.10.0.2/16 dev $WG");
     assert!(north.can_connect(south, DENIED_PORT));
 }
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn a_restore_returns_no_node_to_a_retired_old_mesh() {
+    let OldMesh { mut machines, mut testbed, sites: _sites } = start_old_mesh();
+    let mut agents = machines.each_ref().map(|machine| machine.start_agent(&testbed, &[]));
+    testbed.take_backup();
+    testbed.run_json("adopt --wait complete");
+    machines.iter_mut().for_each(|machine| machine.wireguard = None);
+    let [_, north, south] = &machines;
+    let stream = north.connect(south, 7);
+
+    testbed.restore_backup();
+
+    wait_until(|| testbed.run_json("overview"), |it| it["node_counts"]["live"] == 3);
+    // A renumber is refused while the controllers count a node as on the old mesh.
+    let renumber = || testbed.cluster.run_command(&["renumber", "100.64.0.0/10", "--dry-run"]);
+    wait_until(renumber, |output| output.status.success());
+    exchange_echo(&stream).unwrap();
+    agents[1].kill();
+    north.namespace.run(|| agents[1].restart());
+    agents[1].wait_until_forwarding();
+    wait_for_echo(&north.namespace, "10.10.0.3:7");
+}
