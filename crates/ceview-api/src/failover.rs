@@ -111,10 +111,12 @@ impl Attempts {
     ) -> Option<ClientError> {
         self.candidates[index].is_pending = false;
         let cause = match failure {
-            Failure::Refused(problem) if !self.is_in_doubt() => {
+            Failure::Refused(problem) | Failure::AttemptRefused(problem) if !self.is_in_doubt() => {
                 return Some(ClientError::Refused(problem));
             }
-            Failure::Refused(problem) if !is_final => problem.message,
+            Failure::Refused(problem) | Failure::AttemptRefused(problem) if !is_final => {
+                problem.message
+            }
             // A token that is refused cannot commit anything.
             Failure::Refused(
                 problem @ Problem {

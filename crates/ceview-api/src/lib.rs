@@ -19,6 +19,7 @@ pub mod duration;
 mod failover;
 mod known_policy;
 mod operation;
+mod read_parameters;
 mod transport;
 mod types;
 pub mod upgrade;
@@ -43,6 +44,12 @@ pub const BASE_RECORD_HEADER: &str = "ceview-base-record";
 /// On a 504 that answers a final attempt: the status with which this attempt was refused. The refusal
 /// is not committed, so an earlier attempt can still take effect.
 pub const ATTEMPT_REFUSAL_HEADER: &str = "ceview-attempt-refusal";
+
+/// On a refusal that is committed, so that no attempt of the request can take effect.
+pub const COMMITTED_REFUSAL_HEADER: &str = "ceview-committed-refusal";
+
+/// On every response: the release of the controller. Releases before 0.6.0 do not send it.
+pub const RELEASE_HEADER: &str = "ceview-release";
 
 /// Has [`Config::membership`]. A controller whose disk predates that membership answers with 503.
 pub const MEMBERSHIP_HEADER: &str = "ceview-membership";

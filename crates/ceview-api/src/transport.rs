@@ -1,5 +1,6 @@
 //! Sends one HTTPS request to one controller, over a pool of kept-alive connections.
 
+use std::collections::HashMap;
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,9 +18,10 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::read_parameters::{OPENAPI_PATH, ReadParameters};
 use crate::{
-    ATTEMPT_REFUSAL_HEADER, Config, ConfigError, FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER,
-    MEMBERSHIP_HEADER, Problem, ProblemCode,
+    ATTEMPT_REFUSAL_HEADER, COMMITTED_REFUSAL_HEADER, Config, ConfigError, FINAL_ATTEMPT_HEADER,
+    IDEMPOTENCY_KEY_HEADER, MEMBERSHIP_HEADER, Problem, ProblemCode, RELEASE_HEADER,
 };
 
 /// Shorter than the controller's own, so that the client closes an idle connection first.
@@ -69,6 +71,8 @@ pub(crate) struct Transport {
     /// Starts as that of the configuration, and follows the responses.
     membership: Mutex<Option<HeaderValue>>,
     pub membership_callback: Mutex<Option<MembershipCallback>>,
+    /// Those of each controller that runs another release, by its index.
+    read_parameters: Mutex<HashMap<usize, Arc<ReadParameters>>>,
     pool: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
 }
 
@@ -112,6 +116,7 @@ impl Transport {
             authorization,
             membership: membership.into(),
             membership_callback: Mutex::default(),
+            read_parameters: Mutex::default(),
             pool,
         })
     }
@@ -129,6 +134,44 @@ impl Transport {
 
     /// Returns the body of a successful response from controller `index`.
     pub async fn send(&self, index: usize, call: &Call, is_final: bool) -> Result<Bytes, Failure> {
+        let (body, has_same_release) = self.send_request(index, call, is_final).await?;
+        if call.method == Method::GET && !has_same_release {
+            self.check_parameters(index, call).await?;
+        }
+        Ok(body)
+    }
+
+    /// Refuses the answer to a read if controller `index` has ignored one of its query parameters.
+    async fn check_parameters(&self, index: usize, call: &Call) -> Result<(), Failure> {
+        if ReadParameters::default().find_unknown(&call.path_and_query).is_none() {
+            return Ok(());
+        }
+        let cached = self.read_parameters.lock().get(&index).cloned();
+        if cached.is_some_and(|it| it.find_unknown(&call.path_and_query).is_none()) {
+            return Ok(());
+        }
+        let document_call = Call { path_and_query: OPENAPI_PATH.into(), ..call.clone() };
+        let (document, _) = self.send_request(index, &document_call, false).await?;
+        let parameters = serde_json::from_slice::<ReadParameters>(&document)
+            .map_err(|error| Failure::Unavailable(format!("invalid {OPENAPI_PATH}: {error}")))?;
+        let unknown = parameters.find_unknown(&call.path_and_query);
+        self.read_parameters.lock().insert(index, Arc::new(parameters));
+        let Some(name) = unknown else { return Ok(()) };
+        let address = &self.addresses[index];
+        Err(Failure::Refused(Problem {
+            code: ProblemCode::Invalid,
+            message: format!("the release of controller {address} lacks the parameter `{name}`"),
+            help: Some("upgrade the controllers, or omit that option".into()),
+        }))
+    }
+
+    /// Also returns whether the controller runs the release of this client.
+    async fn send_request(
+        &self,
+        index: usize,
+        call: &Call,
+        is_final: bool,
+    ) -> Result<(Bytes, bool), Failure> {
         let mut builder = Request::builder()
             .method(call.method.clone())
             .uri(format!("https://{}{}", self.addresses[index], call.path_and_query))
@@ -172,6 +215,11 @@ impl Transport {
             }
         }
         let status = response.status();
+        let is_committed = response.headers().contains_key(COMMITTED_REFUSAL_HEADER);
+        let has_same_release = response
+            .headers()
+            .get(RELEASE_HEADER)
+            .is_some_and(|it| it == env!("CARGO_PKG_VERSION"));
         let refusal_code = (response.headers().get(ATTEMPT_REFUSAL_HEADER))
             .and_then(|value| ProblemCode::from_http_status(value.to_str().ok()?.parse().ok()?));
         let body = response.into_body().map_frame(|frame| {
@@ -183,7 +231,7 @@ impl Transport {
         let body = body.collect().await;
         let body = body.map_err(|error| Failure::InDoubt(describe_cause(&error)))?.to_bytes();
         if status.is_success() {
-            return Ok(body);
+            return Ok((body, has_same_release));
         }
         Err(match serde_json::from_slice::<Problem>(&body) {
             Ok(problem) if let Some(code) = refusal_code => {
@@ -195,10 +243,17 @@ impl Transport {
             Ok(Problem { code: ProblemCode::OutcomeUnknown, message, .. }) => {
                 Failure::InDoubt(message)
             }
+            // Releases before 0.6.0 mark no refusal, and do not commit that of a request which they
+            // cannot parse. A controller of a later release may accept that request.
+            Ok(problem @ Problem { code: ProblemCode::Invalid | ProblemCode::TooLarge, .. })
+                if !is_committed =>
+            {
+                Failure::AttemptRefused(problem)
+            }
             Ok(problem) => Failure::Refused(problem),
             Err(_) if status.is_client_error() => {
                 let message = format!("the controller answered with HTTP status {status}");
-                Failure::Refused(Problem { code: ProblemCode::Invalid, message, help: None })
+                Failure::AttemptRefused(Problem { code: ProblemCode::Invalid, message, help: None })
             }
             Err(_) => Failure::InDoubt(format!("HTTP status {status}")),
         })

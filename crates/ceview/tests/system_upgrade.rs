@@ -6,6 +6,8 @@ mod app_support;
 #[allow(dead_code)]
 #[path = "controllers/cluster.rs"]
 mod cluster;
+#[path = "system_upgrade/command_line.rs"]
+mod command_line;
 #[path = "system_upgrade/controllers.rs"]
 mod controllers;
 #[path = "system_upgrade/sites.rs"]

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use ceview_api::{Problem, ProblemCode};
+use ceview_api::{COMMITTED_REFUSAL_HEADER, Problem, ProblemCode};
 use ceview_rollout::{Refusal, RefusalKind};
 use tokio::task::JoinError;
 
@@ -13,7 +13,8 @@ use crate::raft::{ProposeError, Unavailable};
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct ApiError {
     pub problem: Problem,
-    /// No attempt of the request can take effect, on any controller and at any time.
+    /// The refusal is committed, so no attempt of the request can take effect. Otherwise one may, even
+    /// of a malformed request, because another controller can run another release.
     pub is_final: bool,
 }
 
@@ -24,7 +25,7 @@ impl ApiError {
 
     /// For a request that is invalid in every state of the cluster.
     pub fn invalid(message: impl Into<String>) -> Self {
-        Self { is_final: true, ..Self::new(ProblemCode::Invalid, message) }
+        Self::new(ProblemCode::Invalid, message)
     }
 
     pub fn with_help(mut self, help: impl Into<String>) -> Self {
@@ -35,7 +36,7 @@ impl ApiError {
 
 impl From<Problem> for ApiError {
     fn from(problem: Problem) -> Self {
-        Self { is_final: problem.code == ProblemCode::TooLarge, problem }
+        Self { is_final: false, problem }
     }
 }
 
@@ -77,7 +78,11 @@ impl IntoResponse for ApiError {
         let status = StatusCode::from_u16(self.problem.code.to_http_status());
         let status = status.expect("each code has a valid status");
         let mut response = (status, Json(&self.problem)).into_response();
-        if status.is_client_error() && !self.is_final {
+        if self.is_final {
+            response
+                .headers_mut()
+                .insert(COMMITTED_REFUSAL_HEADER, HeaderValue::from_static("true"));
+        } else if status.is_client_error() {
             response.extensions_mut().insert(AttemptRefusal(self.problem));
         }
         if status == StatusCode::UNAUTHORIZED {

@@ -61,9 +61,10 @@ mod verdict_tests;
 
 use std::sync::Arc;
 
-use axum::http::{Method, Uri};
+use axum::http::{HeaderValue, Method, Uri};
+use axum::response::Response;
 use axum::{Router, middleware};
-use ceview_api::ProblemCode;
+use ceview_api::{ProblemCode, RELEASE_HEADER};
 use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -124,7 +125,14 @@ fn build_router(api: Api) -> Router {
             api.metrics.clone(),
             request_metrics::observe_request,
         ))
+        .layer(middleware::map_response(add_release_header))
         .with_state(api)
+}
+
+async fn add_release_header(mut response: Response) -> Response {
+    let release = HeaderValue::from_static(env!("CARGO_PKG_VERSION"));
+    response.headers_mut().insert(RELEASE_HEADER, release);
+    response
 }
 
 async fn refuse_unknown_route(method: Method, uri: Uri) -> ApiError {

@@ -54,13 +54,6 @@ pub fn run_audit(arguments: AuditArguments, options: &GlobalOptions) -> anyhow::
     let query = AuditQuery { since_unix_ms, actor, node };
     let mut entries =
         options.run_with_client(async |client| Ok(client.search_audit(&query, limit).await?))?;
-    let is_match = |it: &Event| {
-        query.matches_entry(it.unix_ms, it.actor.as_deref().unwrap_or_default(), &it.message)
-    };
-    anyhow::ensure!(
-        entries.iter().all(is_match),
-        "the controller ignored --since, --actor or --node, which need release 0.6.0"
-    );
     entries.reverse();
     let to_row = |entry: &Event| {
         [
