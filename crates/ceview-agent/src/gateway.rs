@@ -6,6 +6,7 @@
 
 mod channel;
 mod client_history;
+mod client_lineage;
 mod client_tunnel;
 mod clients;
 mod device;

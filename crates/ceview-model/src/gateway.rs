@@ -126,6 +126,20 @@ pub struct GatewayStatus {
     pub endpoint: SmolStr,
     /// Authenticates its process to the other gateways of its groups.
     pub channel_key: Option<WireguardKey>,
+    /// The key replacements that it has seen, and that a restore has lost.
+    #[serde(with = "crate::encoding::added")]
+    pub lost_replacements: Vec<LostReplacement>,
+}
+
+/// What a history that a restore has lost did to the files of one WireGuard client (R21).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LostReplacement {
+    /// That of [`ClientConfigs::current`] in the restored state.
+    pub retired_key: WireguardKey,
+    /// That of [`ClientConfigs::next`], if it is retired too.
+    pub retired_next_key: Option<WireguardKey>,
+    /// The file in use, or `None` if a deadline has cut the client off, or the restore has lost its gateway key.
+    pub successor: Option<ClientConfig>,
 }
 
 impl GatewayStatus {
@@ -135,6 +149,13 @@ impl GatewayStatus {
             list.truncate(max_length);
         }
         self.confirmed_keys.truncate(max_length);
+        // The routes bound the size of the report. The gateway repeats the rest once these are applied.
+        self.lost_replacements.truncate(max_length);
+        let mut route_count = 0;
+        self.lost_replacements.retain(|it| {
+            route_count += it.successor.as_ref().map_or(0, |config| config.routes.len());
+            route_count <= 16 * max_length
+        });
         if parse_endpoint(&self.endpoint).is_err() {
             self.endpoint = SmolStr::default();
         }

@@ -32,8 +32,8 @@ pub use check_request::{CheckCause, ConnectionCheckRequest};
 pub use fencing::{FencingToken, LeaseHistory, LeaseNumber};
 pub use gateway::{
     CLIENT_ADDRESS, CLIENT_DNS_ADDRESS, CLIENT_RANGE, ClientConfig, ClientConfigs, DeviceGroup,
-    DeviceLink, GatewayAssignment, GatewayReport, GatewaySecret, GatewayStatus, format_device_name,
-    parse_device_name, parse_endpoint,
+    DeviceLink, GatewayAssignment, GatewayReport, GatewaySecret, GatewayStatus, LostReplacement,
+    format_device_name, parse_device_name, parse_endpoint,
 };
 pub use ids::{
     ChangeId, Generation, Head, HistoryHash, IdentityKey, InstanceId, LockId, NodeId, WireguardKey,

@@ -104,6 +104,8 @@ pub enum Behavior {
     DerivedKeyIndex,
     /// A replica reports the delays in its own queues, which no deadline counts against its nodes (R18).
     QueueDelays,
+    /// After a restore, a gateway's report gives a client the key that it had in the lost history (R21).
+    LostClientKeys,
 }
 
 impl Behavior {

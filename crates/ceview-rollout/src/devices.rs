@@ -164,7 +164,7 @@ impl Devices {
         }
     }
 
-    fn retire_key(&mut self, key: WireguardKey, version: FormatVersion) {
+    pub fn retire_key(&mut self, key: WireguardKey, version: FormatVersion) {
         if version.supports(Behavior::RetiredClientKeys) {
             self.retired_keys.insert(get_fingerprint(key));
         }

@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinHandle;
 
+use super::client_lineage::ClientLineage;
 use super::client_tunnel::ClientPath;
 use crate::log_limit::log_limited;
 
@@ -17,6 +18,7 @@ pub(super) struct ClientHistory {
     pub paths: StoredMap<ClientPath>,
     /// The keys whose first handshake has retired another, until an assignment says so too.
     pub confirmed_keys: StoredMap<WireguardKey>,
+    pub lineages: StoredMap<ClientLineage>,
 }
 
 impl ClientHistory {
@@ -24,6 +26,7 @@ impl ClientHistory {
         Self {
             paths: StoredMap::load(directory.join("client-endpoints.json")),
             confirmed_keys: StoredMap::load(directory.join("client-keys.json")),
+            lineages: StoredMap::load(directory.join("client-lineages.json")),
         }
     }
 }

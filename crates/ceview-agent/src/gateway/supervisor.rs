@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::control::ClusterInfo;
-use ceview_model::{DeviceGroup, DeviceLink, GatewayAssignment, GatewayReport, GatewayStatus};
+use ceview_model::{
+    DeviceGroup, DeviceLink, GatewayAssignment, GatewayReport, GatewayStatus, LostReplacement,
+};
 use ceview_node::Node;
 use ceview_proto::EnrollmentToken;
 use ceview_wireguard::PrivateKey;
@@ -24,6 +26,7 @@ use self::groups::{GroupState, Role};
 pub(super) use self::reload::SupervisorSnapshot;
 use super::SupervisorRequest;
 use super::client_history::ClientHistory;
+use super::client_lineage::{reconcile_assignment, record_confirmations};
 use super::client_tunnel::ClientPath;
 use super::device_nodes::{DeviceContext, DeviceNodes};
 use super::election::Election;
@@ -52,6 +55,8 @@ pub(super) struct Supervisor {
     /// The nodes on disk may be copies, or may have copies on a standby.
     has_stored_handover: bool,
     client_history: ClientHistory,
+    /// The differences between `assignment` and the one that the controllers have sent.
+    lost_replacements: Vec<LostReplacement>,
     stores_paths_at: Instant,
     is_connected: bool,
     /// What the node reports.
@@ -81,6 +86,7 @@ impl Supervisor {
             cluster: None,
             assignment: None,
             groups: BTreeMap::new(),
+            lost_replacements: Vec::new(),
             stores_paths_at: Instant::now(),
             is_connected: false,
             status: None,
@@ -116,6 +122,8 @@ impl Supervisor {
         self.store_confirmed_keys();
         self.client_history.confirmed_keys.flush().await;
         self.client_history.paths.flush().await;
+        self.store_client_lineages();
+        self.client_history.lineages.flush().await;
     }
 
     fn get_path(&self, file_name: &str) -> PathBuf {
@@ -136,7 +144,7 @@ impl Supervisor {
             let assignment = node.get_assignment_epoch().zip(assignment.cloned());
             (assignment, node.client().cluster().clone(), is_connected, relays)
         };
-        let Some((assignment, cluster, is_connected, relays)) =
+        let Some((mut assignment, cluster, is_connected, relays)) =
             self.node.read_node(read_state).await
         else {
             return;
@@ -159,6 +167,12 @@ impl Supervisor {
         if assignment.as_ref().map(|(epoch, it)| (*epoch, it.revision))
             != self.assignment.as_ref().map(|it| (known_epoch, it.revision))
         {
+            self.store_client_lineages();
+            if let Some((epoch, assignment)) = &mut assignment {
+                let lineages = &mut self.client_history.lineages.values;
+                self.lost_replacements =
+                    reconcile_assignment(lineages, *epoch, Arc::make_mut(assignment));
+            }
             if let Some((epoch, assignment)) = assignment.as_ref().filter(|it| it.0 != known_epoch)
             {
                 self.start_epoch(*epoch, assignment).await;
@@ -179,6 +193,7 @@ impl Supervisor {
         if Instant::now() >= self.stores_paths_at {
             self.stores_paths_at = Instant::now() + PATH_INTERVAL;
             self.store_client_paths();
+            self.store_client_lineages();
         }
     }
 
@@ -210,6 +225,9 @@ impl Supervisor {
         });
         GatewayStatus {
             confirmed_keys: keys.take(MAX_CONFIRMATION_COUNT).collect(),
+            lost_replacements: (self.lost_replacements.iter().take(MAX_CONFIRMATION_COUNT))
+                .cloned()
+                .collect(),
             endpoint: self.endpoint.clone(),
             channel_key: Some(self.channel_key.public_key()),
             ..status
@@ -245,6 +263,15 @@ impl Supervisor {
         keys.values.extend(self.groups.values().flat_map(GroupState::list_mirrored_confirmations));
         keys.values.extend(self.nodes.context.clients.read_tunnels(|it| it.get_confirmed_key()));
         keys.start_write();
+    }
+
+    fn store_client_lineages(&mut self) {
+        self.store_confirmed_keys();
+        let ClientHistory { lineages, confirmed_keys, .. } = &mut self.client_history;
+        if let Some(assignment) = &self.assignment {
+            record_confirmations(&mut lineages.values, assignment, &confirmed_keys.values);
+        }
+        lineages.start_write();
     }
 
     async fn build_state(&self) -> GatewayState {

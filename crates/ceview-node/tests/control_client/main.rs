@@ -756,9 +756,7 @@ fn only_the_exclusions_of_the_restored_cluster_outlast_a_restore() {
         harness.persist();
         harness.connect();
         harness.send_welcome();
-        restored
-            .iter()
-            .for_each(|it| _ = harness.receive(ControllerMessage::Exclusions(it.clone())));
+        restored.iter().for_each(|it| harness.receive(ControllerMessage::Exclusions(it.clone())));
         let ControllerMessage::Snapshot(mut view) = build_snapshot(1, Keys::Single(FIRST_KEY))
         else {
             panic!()

@@ -42,6 +42,9 @@ impl Mesh {
         for &key in &status.confirmed_keys {
             changed_groups.extend(self.confirm_client_key(node_id, key));
         }
+        for replacement in &status.lost_replacements {
+            changed_groups.extend(self.repeat_lost_replacement(node_id, replacement));
+        }
         if !is_current && changed_groups.is_empty() {
             return self.send_assignment(node_id, observer);
         } else if !is_current {

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{NodeId, Selector};
+use ceview_model::{LostReplacement, NodeId, Selector};
 use ipnet::Ipv4Net;
 use roaring::RoaringBitmap;
+use smol_str::SmolStr;
 
+use crate::devices::Device;
 use crate::node_map::iter_ids;
 use crate::{Behavior, CompiledPolicy, Mesh, Node, Refusal};
 
@@ -70,6 +72,56 @@ impl Mesh {
         if self.assumes_no_lost_history() && self.is_restored_within(LOST_POLICY_PERIOD) {
             Arc::make_mut(&mut self.nodes_with_unconfirmed_addresses).insert(node_id.0);
         }
+    }
+
+    /// Gives a WireGuard client the file that `gateway_id` has seen it use in the lost history. Returns
+    /// the client's `via` if its files have changed.
+    pub(super) fn repeat_lost_replacement(
+        &mut self,
+        gateway_id: NodeId,
+        replacement: &LostReplacement,
+    ) -> Option<SmolStr> {
+        let LostReplacement { retired_key, retired_next_key, successor } = replacement;
+        if !self.common.version.supports(Behavior::LostClientKeys)
+            || !self.is_restored_within(LOST_POLICY_PERIOD)
+        {
+            return None;
+        }
+        let (devices, version) = (&mut self.devices, self.common.version);
+        let node_id = *devices.client_keys.get(retired_key)?;
+        let Device { via, configs, .. } = devices.devices[&node_id].clone();
+        let is_available = |key| {
+            configs.is_next(key)
+                || !devices.is_key_retired(key) && !devices.client_keys.contains_key(&key)
+        };
+        // Such a gateway can already act as the client.
+        if !devices.groups[&via].key_holders.contains(&gateway_id)
+            || configs.current.as_ref()?.key != *retired_key
+            || successor.as_ref().is_some_and(|it| !is_available(it.key))
+        {
+            return None;
+        }
+        let successor_key = successor.as_ref().map(|it| it.key);
+        let mut next = devices.devices[&node_id].configs.next.take();
+        // Only the next file of this state is known to have a gateway key that no former gateway has.
+        let is_next_loaded = next.take_if(|it| Some(it.key) == successor_key).is_some();
+        let exposures = (!is_next_loaded).then(|| devices.exposures.clone());
+        if let Some(retired) = next.take_if(|it| Some(it.key) == *retired_next_key) {
+            devices.client_keys.remove(&retired.key);
+            devices.retire_key(retired.key, version);
+        }
+        devices.retire_current_file(node_id, version);
+        if let Some(config) = successor {
+            devices.client_keys.insert(config.key, node_id);
+            devices.set_next_file(node_id, config.clone(), version);
+            devices.promote_next_file(node_id, version);
+        }
+        devices.devices[&node_id].configs.next = next;
+        if let Some(exposures) = exposures {
+            devices.exposures = exposures;
+        }
+        devices.finish_client_rotations(node_id);
+        Some(via)
     }
 
     /// Refuses `policy` if a literal that the saved policy lacks selects a node which got its address

@@ -454,3 +454,32 @@ fn trace_reaches_a_client_through_its_gateway() {
     let expected_text = "client absent is not connected to gateway hub";
     expect_trace(cluster, "server absent 7", "blocked device_silent", expected_text);
 }
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_restore_keeps_the_key_that_a_client_has_replaced_since_the_backup() {
+    let mut fixture = Fixture::start();
+    let Fixture { scanner, gateway, hub, testbed, .. } = &mut fixture;
+    let get_key = |testbed: &Testbed| {
+        testbed.cluster.get_node("scanner")["device"]["wireguard"]["key"].clone()
+    };
+    scanner.connect("server");
+    testbed.take_backup();
+    let first_key = get_key(testbed);
+    scanner.write_file(testbed, "set-key scanner", "second");
+    scanner.load_file("second");
+    scanner.connect("server");
+    let second_key = wait_until(|| get_key(testbed), |key| *key != first_key);
+    // Only the disk has the new key then.
+    crate::support::send_signal(gateway.get_pid(), rustix::process::Signal::TERM);
+    gateway.wait_for_exit();
+
+    testbed.restore_backup();
+    hub.run(|| gateway.restart());
+
+    wait_until(|| get_key(testbed), |key| *key == second_key);
+    scanner.load_file("second");
+    scanner.connect("server");
+    scanner.load_file("first");
+    assert!(!scanner.can_connect(get_echo_address(testbed, "server")));
+}

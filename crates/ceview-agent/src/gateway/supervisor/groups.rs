@@ -205,7 +205,7 @@ impl Supervisor {
             Role::Active { .. } => &group.clients,
             Role::Standby { clients, .. } => clients,
         });
-        let ClientHistory { paths, confirmed_keys } = &self.client_history;
+        let ClientHistory { paths, confirmed_keys, .. } = &self.client_history;
         self.nodes.context.clients.set_clients(clients, &paths.values, &confirmed_keys.values);
     }
 
