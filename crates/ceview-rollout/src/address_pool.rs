@@ -2,7 +2,7 @@
 
 mod allocator;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -45,6 +45,9 @@ pub(crate) struct AddressPool {
     /// For each retained plan that state version 5 retired, the ID of the first node after it.
     #[serde(with = "ceview_model::encoding::added")]
     next_node_ids: BTreeMap<ChangeId, NodeId>,
+    /// The ranges in which the search for a free address goes down from the cursor.
+    #[serde(with = "ceview_model::encoding::added")]
+    descending_ranges: BTreeSet<Ipv4Net>,
 }
 
 /// Disjoint networks in ascending order.
@@ -72,12 +75,24 @@ impl NetworkSet {
     }
 
     /// Iterates over the `addresses` that are not in the set, and skips each network in one step.
-    pub fn iter_outside(&self, mut addresses: Range<u32>) -> impl Iterator<Item = Ipv4Addr> {
+    pub fn iter_outside(&self, addresses: Range<u32>) -> impl Iterator<Item = Ipv4Addr> {
+        self.iter_outside_in_order(addresses, false)
+    }
+
+    fn iter_outside_in_order(
+        &self,
+        mut addresses: Range<u32>,
+        is_descending: bool,
+    ) -> impl Iterator<Item = Ipv4Addr> {
         std::iter::from_fn(move || {
             loop {
-                let address = Ipv4Addr::from_bits(addresses.next()?);
-                let Some(network) = self.find_network(address) else { return Some(address) };
-                addresses.start = network.broadcast().to_bits().saturating_add(1);
+                let bits = if is_descending { addresses.next_back() } else { addresses.next() };
+                let address = Ipv4Addr::from_bits(bits?);
+                match self.find_network(address) {
+                    None => return Some(address),
+                    Some(network) if is_descending => addresses.end = network.network().to_bits(),
+                    Some(it) => addresses.start = it.broadcast().to_bits().saturating_add(1),
+                }
             }
         })
     }
@@ -227,6 +242,7 @@ impl AddressPool {
     ) {
         self.owners.remove_all(released.iter().copied());
         self.cursors.retain(|range, _| *range == plan.new_range);
+        self.descending_ranges.retain(|range| *range == plan.new_range);
         let quarantine = Arc::make_mut(&mut self.quarantine);
         quarantine.retain(|address, _| plan.new_range.contains(address));
         released.retain(|address| plan.new_range.contains(address));

@@ -106,6 +106,8 @@ pub enum Behavior {
     QueueDelays,
     /// After a restore, a gateway's report gives a client the key that it had in the lost history (R21).
     LostClientKeys,
+    /// A restore reverses the order of the automatic addresses (R21).
+    ReversedAllocation,
 }
 
 impl Behavior {

@@ -73,9 +73,32 @@ impl AddressAllocator {
     pub fn skip_unused(&self, pool: &mut AddressPool, range: Ipv4Net, offset: Option<SkipOffset>) {
         let cursor = pool.cursors.get(&range).copied().unwrap_or(range.network());
         let unused = Vec::from_iter(self.iter_unused(pool, range).take(2 * MAX_SKIPPED_COUNT));
-        let ahead_count = unused.partition_point(|&address| address >= cursor);
+        let ahead_count = match pool.descending_ranges.contains(&range) {
+            true => unused.partition_point(|&address| address <= cursor),
+            false => unused.partition_point(|&address| address >= cursor),
+        };
         let extra_count = offset.map_or(0, |it| it.scale_to(unused.len() / 8));
         let index = (ahead_count / 2).max(unused.len() / 4) + extra_count;
+        pool.cursors.extend(unused.get(index).map(|&address| (range, address)));
+    }
+
+    /// Reverses the search in `range`, so that the addresses that would have come first come last. An
+    /// `offset` then skips up to an eighth of the unused ones.
+    pub fn reverse_search(
+        &self,
+        pool: &mut AddressPool,
+        range: Ipv4Net,
+        offset: Option<SkipOffset>,
+    ) {
+        let next = self.iter_unused(pool, range).next();
+        pool.cursors.extend(next.map(|address| (range, address)));
+        if !pool.descending_ranges.remove(&range) {
+            pool.descending_ranges.insert(range);
+        }
+        // The search starts at the cursor in both directions.
+        let unused = self.iter_unused(pool, range).skip(1).take(2 * MAX_SKIPPED_COUNT);
+        let unused = Vec::from_iter(unused);
+        let index = offset.map_or(0, |it| it.scale_to(unused.len() / 8));
         pool.cursors.extend(unused.get(index).map(|&address| (range, address)));
     }
 
@@ -83,8 +106,13 @@ impl AddressAllocator {
     fn iter_unused(&self, pool: &AddressPool, range: Ipv4Net) -> impl Iterator<Item = Ipv4Addr> {
         let (first, last) = get_host_bounds(range);
         let cursor = pool.cursors.get(&range).map_or(first, |cursor| cursor.to_bits());
-        let spans = [cursor..last + 1, first..cursor];
-        let candidates = spans.into_iter().flat_map(|span| self.excluded.iter_outside(span));
+        let is_descending = pool.descending_ranges.contains(&range);
+        let spans = match is_descending {
+            true => [first..cursor + 1, cursor + 1..last + 1],
+            false => [cursor..last + 1, first..cursor],
+        };
+        let candidates = (spans.into_iter())
+            .flat_map(move |span| self.excluded.iter_outside_in_order(span, is_descending));
         candidates.filter(|&it| pool.get_owner(it).is_none() && !pool.is_quarantined(it))
     }
 
@@ -110,6 +138,23 @@ impl AddressAllocator {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reversed_search_returns_the_next_addresses_last() {
+        let range: Ipv4Net = "10.10.0.0/24".parse().unwrap();
+        let excluded = ["10.10.0.64/27".parse().unwrap()].into_iter().collect();
+        let allocator = AddressAllocator::new(excluded);
+        for cursor in range.hosts() {
+            let mut pool = AddressPool::default();
+            pool.cursors.insert(range, cursor);
+            for _ in 0..2 {
+                let mut expected = Vec::from_iter(allocator.iter_unused(&pool, range));
+                expected.reverse();
+                allocator.reverse_search(&mut pool, range, None);
+                assert_eq!(Vec::from_iter(allocator.iter_unused(&pool, range)), expected);
+            }
+        }
+    }
 
     #[test]
     fn a_restore_skips_a_quarter_of_the_unused_addresses_from_any_cursor() {

@@ -196,6 +196,7 @@ impl Mesh {
     }
 
     pub(super) fn start_recovery_epoch(&mut self, observer: &mut dyn Observer) {
+        let has_recent_restore = self.is_restored_within(super::lost_history::LOST_POLICY_PERIOD);
         self.mark_restored_nodes();
         let epoch = self.get_next_epoch(self.common.clock.unix_ms());
         let common = &mut self.common;
@@ -207,10 +208,10 @@ impl Mesh {
         common.members.suspect_lost_nodes(now, &common.settings);
         common.members.await_lost_retags();
         common.members.suspect_lost_leases(now, &common.settings);
-        common.members.suspect_lost_settings();
+        common.members.suspect_lost_settings(now);
         common.members.record_recovery_start(now);
         self.changes.skip_to_epoch(epoch);
-        self.skip_lost_addresses();
+        self.skip_lost_addresses(has_recent_restore);
         self.rotations.start_recovery_epoch(generation);
         self.released_ranges = Arc::default();
         self.deadlines.responsiveness = Default::default();

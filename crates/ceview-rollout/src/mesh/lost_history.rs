@@ -14,7 +14,7 @@ use crate::node_map::iter_ids;
 use crate::{Behavior, CompiledPolicy, Mesh, Node, Refusal};
 
 /// For this long after a restore, a policy may have been written for the lost history.
-const LOST_POLICY_PERIOD: Duration = Duration::from_secs(30 * 86_400);
+pub(super) const LOST_POLICY_PERIOD: Duration = Duration::from_secs(30 * 86_400);
 
 /// Makes two restores of one backup allocate different addresses. It is a fraction of 2^32.
 #[derive(Clone, Copy, Debug)]

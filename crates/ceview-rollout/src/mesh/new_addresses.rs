@@ -79,14 +79,24 @@ impl Mesh {
 
     /// Skips the addresses that a lost history would have allocated next. Their nodes are unknown,
     /// but an application or a lost policy can still have them (R21).
-    pub(super) fn skip_lost_addresses(&mut self) {
+    ///
+    /// The search turns around, and so meets those only when the range is nearly full. After a recent
+    /// restore, the addresses behind the cursor are lost ones too, so it skips ahead.
+    pub(super) fn skip_lost_addresses(&mut self, has_recent_restore: bool) {
         if let Some(range) = self.get_range() {
             let allocators = self.create_allocators(self.list_named_nodes().networks);
-            let offset = self.get_skip_offset();
-            allocators.target.skip_unused(&mut self.addresses, range, offset);
+            self.move_cursor(&allocators.target, range, has_recent_restore);
             if let Some(renumber) = self.renumber.as_ref().filter(|it| it.is_moving_all()) {
-                allocators.old.skip_unused(&mut self.addresses, renumber.plan().old_range, offset);
+                self.move_cursor(&allocators.old, renumber.plan().old_range, has_recent_restore);
             }
+        }
+    }
+
+    fn move_cursor(&mut self, allocator: &AddressAllocator, range: Ipv4Net, keeps_direction: bool) {
+        let offset = self.get_skip_offset();
+        match self.common.version.supports(Behavior::ReversedAllocation) && !keeps_direction {
+            true => allocator.reverse_search(&mut self.addresses, range, offset),
+            false => allocator.skip_unused(&mut self.addresses, range, offset),
         }
     }
 
@@ -96,8 +106,7 @@ impl Mesh {
         self.addresses.set_range(range);
         if is_new && self.head().epoch > 0 {
             let allocators = self.create_allocators(self.list_named_nodes().networks);
-            let offset = self.get_skip_offset();
-            allocators.target.skip_unused(&mut self.addresses, range, offset);
+            self.move_cursor(&allocators.target, range, false);
         }
     }
 

@@ -98,3 +98,20 @@ fn a_token_replaces_only_its_own_offline_node() {
     fleet.take_offline("scanner-3");
     assert!(fleet.enroll_with("scanner-3", token_hash).is_err());
 }
+
+#[test]
+fn after_a_restore_an_absent_node_holds_a_rule_change_only_for_its_lease() {
+    let (mut fleet, token_hash) = build_fleet();
+    fleet.enroll_with("scanner-4", token_hash).unwrap();
+    ["scanner-3", "scanner-4"].iter().for_each(|name| fleet.freeze(name));
+    fleet.views.clear();
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    ["server-1", "scanner-1", "scanner-2"].iter().for_each(|name| fleet.load_snapshot(name));
+    fleet.operate(Action::ConfirmDown(Node::LOST_NODES_NAME.into())).unwrap();
+    let removal = fleet.apply_grants(&[("scanner-1", "tag:server", "tcp:22")]);
+    fleet.run_for(LEASE / 2);
+    assert_eq!(fleet.get_state(removal), ChangeState::Queued);
+    fleet.run_for(2 * LEASE);
+    assert_eq!(fleet.get_state(removal), Complete);
+    assert_eq!(fleet.mesh.iter_open_changes().count(), 0);
+}

@@ -100,9 +100,18 @@ impl Members {
     }
 
     /// Records that the lost settings may have granted any machine a longer lease than the restored ones.
-    pub fn suspect_lost_settings(&mut self) {
+    /// No setting extends the lease of an ephemeral node beyond that of its token.
+    pub fn suspect_lost_settings(&mut self, now: ClusterTime) {
         self.recovery.has_unconfirmed_lost_nodes = true;
-        self.recovery.unconfirmed.extend(self.list_ids(Node::is_member).iter().map(|id| id.0));
+        for node_id in self.list_ids(Node::is_member) {
+            match self.nodes[node_id].ephemeral_lease.as_deref().copied() {
+                Some(duration) => {
+                    let lease = &mut self.nodes[node_id].lease;
+                    lease.expires_at = lease.expires_at.max(compute_lease_end(now, duration));
+                }
+                None => _ = self.recovery.unconfirmed.insert(node_id.0),
+            }
+        }
     }
 
     /// Records that every node that the last restore lost has stopped.

@@ -121,7 +121,7 @@ impl Members {
         let Recovery { first_generation, awaited, retagged_lease_end, .. } = &self.recovery;
         let is_unsynced =
             self.get_acked(node.id()) < *first_generation && awaited.contains(node.id().0);
-        match is_unsynced && node.lease.epoch > 0 {
+        match is_unsynced && node.lease.epoch > 0 && node.ephemeral_lease.is_none() {
             true => node.lease.expires_at.max(*retagged_lease_end),
             false => node.lease.expires_at,
         }

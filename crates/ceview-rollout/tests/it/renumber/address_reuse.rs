@@ -248,9 +248,9 @@ fn a_restored_cluster_skips_the_addresses_that_the_lost_history_allocated() {
     fleet.mesh = backup;
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
     let restored = allocate_addresses(&mut fleet, "restored");
-    // Of 104 unused addresses, the restore skips a half and up to an eighth.
+    // Of 104 unused addresses, the restore skips up to an eighth.
     assert!(
-        restored[..39].iter().all(|it| !lost.contains(it)),
+        restored[..42].iter().all(|it| !lost.contains(it)),
         "lost={lost:?} restored={restored:?}"
     );
     // The skipped addresses are used once the range has no other.
@@ -315,7 +315,28 @@ fn a_second_restore_does_not_return_to_the_skipped_addresses() {
     }
     assert_eq!(fleet.mesh.head().epoch, 2);
     fleet.enroll("printer").unwrap();
-    // The restores skip a half and then a quarter of 254, plus the offsets of epochs 1 and 2.
-    let host = 1 + (127 + 19) + (63 + 7);
+    // The first restore turns the search around, and the second skips half of the addresses below it.
+    // Each adds the offset of its epoch.
+    let host = 254 - 19 - (235 / 2 + 7);
     assert_eq!(fleet.get_record("printer").addresses.active(), Ipv4Addr::new(10, 10, 0, host));
+}
+
+#[test]
+fn a_restored_cluster_avoids_the_addresses_of_a_lost_history_that_filled_most_of_the_range() {
+    for delay_s in 1..=32 {
+        let mut fleet = Fleet::with_range("10.10.0.0/27", &[]);
+        fleet.enroll("client").unwrap();
+        fleet.freeze("client");
+        fleet.run_for(Duration::from_secs(delay_s));
+        let backup = fleet.mesh.clone();
+        let allocate_address = |fleet: &mut Fleet, name: &str| {
+            fleet.operate(Action::ImportInventory(vec![build_reservation(name, None)])).unwrap();
+            fleet.get_record(name).addresses.active()
+        };
+        let lost =
+            Vec::from_iter((0..25).map(|it| allocate_address(&mut fleet, &format!("lost-{it}"))));
+        fleet.mesh = backup;
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
+        assert!(!lost.contains(&allocate_address(&mut fleet, "new")), "delay_s={delay_s}");
+    }
 }
