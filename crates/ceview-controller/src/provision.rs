@@ -10,7 +10,8 @@ use anyhow::{Context, Result, ensure};
 use ceview_api::controllers::ControllerAddresses;
 use ceview_proto::CertificateAuthority;
 use ceview_rollout::{
-    Action, Command, Entry, Mesh, Refusal, Reply, Request, Stamp, Token, TokenHash, TokenScope,
+    Action, Command, DecodeError, Entry, Mesh, Refusal, Reply, Request, Stamp, Token, TokenHash,
+    TokenScope,
 };
 use ipnet::Ipv4Net;
 use openraft::impls::leader_id_adv::LeaderId;
@@ -53,6 +54,17 @@ impl SavedState {
             decoded => decoded?,
         };
         Ok(Self { cluster, mesh })
+    }
+
+    /// Verifies `backup`, and returns its generation. That is `None` if a later release has written it,
+    /// which leaves only its checksum to verify.
+    pub fn verify_backup(backup: &[u8]) -> Result<Option<ceview_model::Generation>> {
+        match Self::decode(backup) {
+            Err(error) if matches!(error.downcast_ref(), Some(DecodeError::UnknownVersion(_))) => {
+                Ok(None)
+            }
+            saved => Ok(Some(saved?.mesh.head().generation)),
+        }
     }
 
     /// Reads a backup file, or the data directory of a stopped controller. From a directory it also
@@ -330,6 +342,19 @@ mod tests {
     fn create_backup() -> Vec<u8> {
         let source = initialize_cluster(build_config(None, None)).unwrap();
         encode_snapshot(&source.cluster, &source.state.read())
+    }
+
+    #[test]
+    fn a_backup_of_a_later_state_version_is_verified_by_its_checksum() {
+        let mut backup = create_backup();
+        assert!(SavedState::verify_backup(&backup).unwrap().is_some());
+        let mesh_length = crate::raft::snapshot_header::split_snapshot(&backup).unwrap().1.len();
+        let version_index = backup.len() - mesh_length;
+        backup[version_index] += 1;
+        SavedState::verify_backup(&backup).unwrap_err();
+        let (hash, body) = backup[crate::raft::snapshot_header::MAGIC.len()..].split_at_mut(32);
+        hash.copy_from_slice(blake3::hash(body).as_bytes());
+        assert_eq!(SavedState::verify_backup(&backup).unwrap(), None);
     }
 
     #[test]

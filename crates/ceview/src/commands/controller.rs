@@ -158,10 +158,12 @@ fn validate_backup_path(path: &Path) -> Result<()> {
 fn write_backup(file: PathBuf, options: &GlobalOptions) -> Result<()> {
     validate_backup_path(&file)?;
     let bytes = options.run_with_client(async |client| Ok(client.download_backup().await?))?;
-    let generation = SavedState::decode(&bytes).context("invalid backup")?.mesh.head().generation;
+    let generation = SavedState::verify_backup(&bytes).context("invalid backup")?;
     ceview_proto::write_secret_file(&file, &bytes)
         .with_context(|| format!("cannot write {file:?}"))?;
     print_result(options.json, &json!({ "bytes": bytes.len(), "generation": generation }), |_| {
-        format!("wrote generation {generation} to {file:?} ({} bytes); keep it secret", bytes.len())
+        let subject = generation
+            .map_or("the state of a later release".into(), |it| format!("generation {it}"));
+        format!("wrote {subject} to {file:?} ({} bytes); keep it secret", bytes.len())
     })
 }

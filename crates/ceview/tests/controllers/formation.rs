@@ -197,3 +197,18 @@ fn a_replacement_that_needs_the_consent_of_the_operator_removes_nothing() {
     cluster.spawn(2);
     cluster.wait_until_healthy();
 }
+
+/// A known issue: the promotion of the absent controller stays pending until `controller remove`.
+#[test]
+#[should_panic(expected = "the sole voter is still forming")]
+fn a_sole_voter_settles_after_an_abandoned_join() {
+    let mut cluster = Cluster::start(1);
+    cluster.create(1, "join");
+    cluster.kill(&[0]);
+    cluster.edit_config(0, |text| format!("formation_period = \"1s\"\n{text}"));
+    cluster.spawn(0);
+    cluster.save_policy(&[0], 1);
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let is_forming = cluster.get_data_directory(0).join("formation").exists();
+    assert!(!is_forming, "the sole voter is still forming");
+}
