@@ -132,8 +132,9 @@ fn every_write_route_refuses_an_unknown_field() {
         body["dry_run"] = true.into();
         let (status, problem) = client.send(&target, "", &body.to_string());
         assert_eq!(status, 400, "{target}: {problem}");
-        // A controller of a later release may know the field.
-        assert_eq!(client.send(&target, FINAL_ATTEMPT, &body.to_string()).0, 504, "{target}");
+        // A controller of a later release may know the field. The refusal of a setting is committed.
+        let expected = if target == "POST /v1/settings" { 400 } else { 504 };
+        assert_eq!(client.send(&target, FINAL_ATTEMPT, &body.to_string()).0, expected, "{target}");
     }
     assert_eq!(cluster.get_json("audit"), audit);
 }
