@@ -5,7 +5,7 @@ use std::io;
 
 use netlink_packet_core::{
     NLM_F_ACK, NLM_F_DUMP, NLM_F_REQUEST, NLMSG_ALIGNTO, NetlinkBuffer, NetlinkDeserializable,
-    NetlinkHeader, NetlinkMessage, NetlinkPayload, NetlinkSerializable, NlasIterator,
+    NetlinkHeader, NetlinkMessage, NetlinkPayload, NetlinkSerializable, NlaBuffer, NlasIterator,
 };
 use netlink_sys::Socket;
 use nix::sys::socket::{setsockopt, sockopt};
@@ -30,7 +30,15 @@ impl NetlinkDeserializable for RawMessage {
 
 /// Returns the value of the first of `attributes` that has `kind`.
 pub fn find_attribute(attributes: &[u8], kind: u16) -> Option<&[u8]> {
-    let attribute = NlasIterator::new(attributes).flatten().find(|it| it.kind() == kind)?;
+    get_value(NlasIterator::new(attributes).flatten().find(|it| it.kind() == kind)?)
+}
+
+/// Iterates over the values of `attributes`, which form a list.
+pub fn iter_attribute_values(attributes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    NlasIterator::new(attributes).flatten().filter_map(get_value)
+}
+
+fn get_value(attribute: NlaBuffer<&[u8]>) -> Option<&[u8]> {
     let length = usize::from(attribute.length());
     attribute.into_inner().get(libc::NLA_ALIGNTO as usize..length)
 }

@@ -33,6 +33,13 @@ pub(super) fn enable_bypass(apps: &AppArgs) -> anyhow::Result<()> {
 impl Agent {
     pub async fn start(mut options: AgentOptions, host: Host) -> anyhow::Result<Self> {
         let server = Server::bind(&host)?;
+        // A node that has a boot record filters the old mesh, which a refusal would leave open.
+        if let Some((name, legacy_name)) =
+            options.apps.tun.as_ref().zip(options.apps.legacy_interface.as_ref())
+            && matches!(BootRecord::new(&options.data_directory).read_name(), Ok(None))
+        {
+            apps::tun::check_host_firewall(name, legacy_name)?;
+        }
         select_stored_nodes(&host, &mut options.nodes)?;
         let token_file = TokenFile::new(&options.data_directory);
         let file_token = token_file.read_token()?;

@@ -427,3 +427,89 @@ fn a_restore_returns_no_node_to_a_retired_old_mesh() {
     agents[1].wait_until_forwarding();
     wait_for_echo(&north.namespace, "10.10.0.3:7");
 }
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn a_filtering_node_passes_nothing_at_its_other_addresses() {
+    let OldMesh { machines: [hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    let [hub_key, north_key] = [hub, north].map(|it| it.run("wg show $WG public-key"));
+    hub.run(&format!(
+        "ip address add 10.10.5.5/32 dev $WG && ip address add fd7a::1/64 dev $WG nodad &&
+         wg set $WG peer {north_key} allowed-ips 10.10.0.2/32,fd7a::2/128"
+    ));
+    north.run(&format!(
+        "ip address add fd7a::2/64 dev $WG nodad && wg set $WG peer {hub_key} allowed-ips 10.10.0.0/16,fd7a::/64"
+    ));
+    let [hub_socket, north_socket] =
+        [hub, north].map(|it| it.namespace.run(|| UdpSocket::bind(("::", DENIED_PORT))).unwrap());
+    north_socket.set_broadcast(true).unwrap();
+    let flows = [
+        (&north_socket, "10.10.5.5", &hub_socket),
+        (&north_socket, "10.10.255.255", &hub_socket),
+        (&north_socket, "fd7a::1", &hub_socket),
+        (&hub_socket, "fd7a::2", &north_socket),
+    ];
+    let list_deliveries = |payload: &str| {
+        flows.map(|(sender, address, receiver)| {
+            let (payload, mut buffer) = (format!("{payload} {address}"), [0; 64]);
+            _ = sender.send_to(payload.as_bytes(), (address, DENIED_PORT));
+            receiver.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
+            std::iter::from_fn(|| receiver.recv(&mut buffer).ok().map(|it| buffer[..it].to_vec()))
+                .any(|received| received == payload.as_bytes())
+        })
+    };
+    let _agent = hub.start_agent(testbed, &[]);
+    wait_until(|| list_deliveries("observing"), |it| *it == [true; 4]);
+    let id = testbed.run_json("adopt --staged")["id"].clone();
+    wait_until(|| get_status(testbed), |it| it["filtering"]["count"] == 1);
+    assert_eq!(list_deliveries("filtering"), [false; 4]);
+    north.connect(south, DENIED_PORT);
+    testbed.cluster.run_ok(&["change", "abort", &id.to_string()]);
+    wait_until(|| list_deliveries("aborted"), |it| *it == [true; 4]);
+}
+
+#[test]
+#[ignore = "needs root, iptables, nftables, wireguard-go and wireguard-tools"]
+fn the_first_start_needs_a_host_firewall_that_treats_both_interfaces_alike() {
+    let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    north.run(
+        "nft 'add table inet host; add chain inet host in { type filter hook input priority 0; }'",
+    );
+    // Each command adds a rule for the interface in `$NAME`.
+    let commands = [
+        "iptables-nft -A INPUT -i $NAME -p tcp --dport 9 -m comment --comment $NAME -j DROP",
+        "iptables-legacy -A INPUT -i $NAME -p tcp --dport 9 -j DROP",
+        "nft add rule inet host in iifname $NAME tcp dport '{ 9, 10 }' counter drop",
+        "nft add rule inet host in iifname \"{ $NAME, eth9 }\" udp dport 9 reject",
+        "nft add rule inet host in iifname . udp dport \"{ $NAME . 11 }\" accept",
+        "nft add rule inet host in oifname vmap \"{ $NAME : return }\"",
+    ];
+    for command in commands {
+        north.run(&format!("NAME=$WG; {command}"));
+        let mut agent = north.spawn_agent(testbed, &[]);
+        assert_eq!(agent.wait_for_exit().code(), Some(1), "command={command}");
+        assert!(agent.read_log().contains("and ceview0 differently in "), "command={command}");
+        assert!(!south.can_connect(north, DENIED_PORT));
+        north.run(&format!("NAME=ceview0; {command}"));
+    }
+    assert_eq!(get_status(testbed)["unenrolled"]["count"], 3);
+    let _agent = north.start_agent(testbed, &[]);
+    south.connect(north, 7);
+    assert!(!south.can_connect(north, DENIED_PORT));
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn an_observing_hub_forwards_to_a_network_behind_a_spoke() {
+    let OldMesh { machines: [hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    let [hub_key, south_key] = [hub, south].map(|it| it.run("wg show $WG public-key"));
+    south.run("ip address add 192.168.7.7/32 dev lo");
+    for (machine, key, own) in [(hub, south_key, "10.10.0.3/32"), (north, hub_key, "10.10.0.0/16")]
+    {
+        machine.run(&format!(
+            "wg set $WG peer {key} allowed-ips {own},192.168.7.0/24 && ip route add 192.168.7.0/24 dev $WG"
+        ));
+    }
+    let _agent = hub.start_agent(testbed, &[]);
+    wait_for_echo(&north.namespace, "192.168.7.7:7");
+}

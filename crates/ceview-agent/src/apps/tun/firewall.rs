@@ -128,10 +128,8 @@ impl Firewall<'_> {
             let has_type = Condition::Transport { offset: 0, value: vec![icmp_type] };
             (vec![Condition::Protocol(ICMP), has_type], NF_ACCEPT)
         }));
-        let is_for_mesh = || Condition::AddressInSet { offset: IPV4_DESTINATION_OFFSET };
-        rules.extend(
-            self.match_transit(Condition::InputName).map(|it| (vec![it, is_for_mesh()], NF_ACCEPT)),
-        );
+        // Once the node filters, `build_legacy_ruleset` decides about these packets.
+        rules.extend(self.match_transit(Condition::InputName).map(|it| (vec![it], NF_ACCEPT)));
         rules.push((vec![Condition::AddressInSet { offset: IPV4_SOURCE_OFFSET }], NF_DROP));
         rules
     }
@@ -167,11 +165,9 @@ impl Firewall<'_> {
     fn list_forwarded_mesh_rules(&self) -> Vec<Rule> {
         let is_in_mesh = |offset| Condition::AddressInSet { offset };
         let name = || Vec::from(self.interface_name);
-        let transit =
-            self.match_transit(Condition::InputName).zip(self.match_transit(Condition::OutputName));
-        let transit = transit.map(|(input, output)| (vec![input, output], NF_ACCEPT));
+        let transit = [Condition::InputName, Condition::OutputName].into_iter();
         transit
-            .into_iter()
+            .filter_map(|has_name| Some((vec![self.match_transit(has_name)?], NF_ACCEPT)))
             .chain([
                 (vec![Condition::InputName(name())], NF_ACCEPT),
                 (vec![Condition::Protocol(TCP), is_in_mesh(IPV4_SOURCE_OFFSET)], NF_DROP),
@@ -238,6 +234,25 @@ impl Firewall<'_> {
         rules.extend(self.container_names.iter().map(|it| (vec![has_name(it.clone())], NF_ACCEPT)));
         rules
     }
+}
+
+/// Returns the rules for the interface `name` of an old mesh that the node filters or has retired. The agent's
+/// packet sockets bypass them, so they drop whatever else the machine would receive or send there: the packets
+/// of other addresses, broadcasts, and IPv6. With `has_transit`, a hub still forwards within that mesh.
+pub fn build_legacy_ruleset(name: &str, has_transit: bool) -> Ruleset {
+    let (input, output) = (Condition::InputName(name.into()), Condition::OutputName(name.into()));
+    let transit = has_transit.then(|| (vec![input.clone(), output.clone()], NF_ACCEPT));
+    let drops = [&input, &output].map(|condition| (vec![condition.clone()], NF_DROP));
+    let sent = (vec![output, Condition::LocalSocket], NF_DROP);
+    let chains = [
+        ("received", InetHookNumber::LocalIn, vec![(vec![input], NF_DROP)]),
+        ("forwarded", InetHookNumber::Forward, transit.into_iter().chain(drops).collect()),
+        ("sent", InetHookNumber::PostRouting, vec![sent]),
+    ];
+    let priority = libc::NF_IP_PRI_FILTER;
+    let chains =
+        chains.map(|(name, hook, rules)| Chain { name, kind: "filter", hook, priority, rules });
+    Ruleset { boundaries: Vec::new(), chains: chains.into() }
 }
 
 fn accept_udp_ports(source_port: u16, destination_port: u16) -> Rule {

@@ -17,7 +17,7 @@ use super::conntrack::{
     delete_source_translations, list_connection_origins, list_masqueraded_connections,
     list_published_connections,
 };
-use super::firewall::Firewall;
+use super::firewall::{Firewall, build_legacy_ruleset};
 use super::ingress::IngressFilter;
 use super::legacy_link::{LegacyLink, LegacyLinkStatus};
 use super::links::{LinkRoles, list_links};
@@ -43,6 +43,7 @@ pub struct Interface {
     index: u32,
     routing: Routing,
     table: Table,
+    legacy_table: Table,
     ingress_filter: IngressFilter,
     wireguard_port: u16,
     /// The addresses of the controllers' host names.
@@ -87,6 +88,7 @@ impl Interface {
             index,
             routing: Routing::new(name, index),
             table: Table::new(name),
+            legacy_table: Table::new_legacy(name),
             ingress_filter: IngressFilter::new(name),
             wireguard_port,
             controllers: BTreeSet::new(),
@@ -158,6 +160,8 @@ impl Interface {
             let uses_old_mesh = self.legacy_link.is_some() && self.is_observing();
             record.set_name((!uses_old_mesh).then_some(&self.name));
         }
+        self.guard_legacy_link()
+            .context("cannot install the nftables rules for --legacy-interface")?;
         let addresses = &installed.addresses | &expected.addresses;
         // At the first start on an old mesh, programs already send to the range, and the firewall would
         // fail their calls until the routes exist. The address is exposed no more than before the start.
@@ -274,6 +278,19 @@ impl Interface {
              the network up"
         );
         Err(AddressInUse(message.into()).into())
+    }
+
+    /// Leaves the old mesh only the path through the node's filter, unless the node observes.
+    fn guard_legacy_link(&mut self) -> std::io::Result<()> {
+        match &self.legacy_link {
+            Some(link) if !self.is_observing() => {
+                let ruleset = build_legacy_ruleset(&link.name, self.get_transit_name().is_some());
+                self.legacy_table.verify_table()?;
+                self.legacy_table.install_ruleset(ruleset)
+            }
+            None if self.has_applied_snapshot => Ok(()),
+            _ => self.legacy_table.delete_table(),
+        }
     }
 
     fn is_observing(&self) -> bool {

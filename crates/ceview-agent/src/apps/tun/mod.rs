@@ -12,6 +12,7 @@ mod device;
 mod firewall;
 pub(crate) mod former_interface;
 mod handover;
+mod host_firewall;
 mod ingress;
 mod interface;
 mod legacy_link;
@@ -45,6 +46,7 @@ pub use self::boot::close_ranges;
 pub(crate) use self::collisions::Collisions;
 use self::device::Device;
 pub(crate) use self::handover::{InheritedInterface, InterfaceHandle, InterfaceSnapshot};
+pub(crate) use self::host_firewall::check_host_firewall;
 use self::interface::Interface;
 pub(crate) use self::legacy_link::{LegacyLink, LegacyLinkStatus};
 use self::maintenance::Maintainer;
@@ -162,6 +164,7 @@ pub fn remove_interface(name: &str) -> anyhow::Result<()> {
     routing::delete_interface(name)
         .and_then(|()| rules::delete_rules(routing::get_table(name)))
         .and_then(|()| nftables::Table::new(name).delete_table())
+        .and_then(|()| nftables::Table::new_legacy(name).delete_table())
         .and_then(|()| ingress::IngressFilter::new(name).delete_filters())
         .with_context(|| format!("cannot remove interface {name:?}, which needs CAP_NET_ADMIN"))
 }

@@ -22,6 +22,7 @@ use super::netlink::{
     RawMessage, dump_objects, encode_request, exchange_messages, find_string, ignore_absence,
 };
 
+pub(super) const TABLE_PREFIX: &str = "ceview-";
 const SET_NAME: &str = "mesh";
 /// Keeps the list within the 64 KiB of one attribute.
 const MAX_ELEMENTS_PER_MESSAGE: usize = 1024;
@@ -32,7 +33,7 @@ const IPV4_ADDRESS_TYPE: u32 = 7;
 const NFTA_CT_DREG: u16 = 1;
 const NFTA_CT_KEY: u16 = 2;
 /// The name of the table has this kind in a table, a rule and a list of set elements.
-const NFTA_TABLE_NAME: u16 = 1;
+pub(super) const NFTA_TABLE_NAME: u16 = 1;
 const NETFILTER_HEADER_BYTES: usize = 4;
 
 /// A comparison with a packet. Offsets are in bytes.
@@ -96,13 +97,21 @@ pub struct Ruleset {
 
 pub struct Table {
     name: String,
+    family: NetfilterProtoFamily,
     /// What was written last, and how the kernel listed it then.
     installed: Option<(Ruleset, Vec<RawMessage>)>,
 }
 
 impl Table {
     pub fn new(interface_name: &str) -> Self {
-        Self { name: format!("ceview-{interface_name}"), installed: None }
+        let name = format!("{TABLE_PREFIX}{interface_name}");
+        Self { name, family: NetfilterProtoFamily::IPv4, installed: None }
+    }
+
+    /// Returns the table for the interface of an old mesh, whose rules also apply to IPv6.
+    pub fn new_legacy(interface_name: &str) -> Self {
+        let name = format!("{TABLE_PREFIX}{interface_name}-legacy");
+        Self { name, family: NetfilterProtoFamily::Inet, installed: None }
     }
 
     /// Makes the next [`Self::install_ruleset`] write the table if another program has changed it.
@@ -127,7 +136,7 @@ impl Table {
             messages.extend(rules.map(|(it, verdict)| self.build_rule(chain.name, it, *verdict)));
         }
         let generation = read_generation()?;
-        commit_transaction(messages)?;
+        commit_transaction(self.family, messages)?;
         let listing = self.list_objects()?;
         // Otherwise the listing may include another program's transaction, whose notification
         // causes another write.
@@ -137,8 +146,13 @@ impl Table {
         Ok(())
     }
 
-    pub fn delete_table(&self) -> io::Result<()> {
-        commit_transaction(self.build_deletion())
+    /// Writes nothing if the table is absent, because the kernel may lack its family.
+    pub fn delete_table(&mut self) -> io::Result<()> {
+        self.installed = None;
+        match self.list_objects()?.is_empty() {
+            true => Ok(()),
+            false => commit_transaction(self.family, self.build_deletion()),
+        }
     }
 
     /// Returns the attributes of the table, its rules and the elements of its set. Chains are omitted,
@@ -153,13 +167,10 @@ impl Table {
         ];
         let mut objects = Vec::new();
         for request in requests {
-            let messages = ignore_absence(dump_objects(NETLINK_NETFILTER, wrap_message(request)))?;
-            for RawMessage(bytes) in messages {
-                let attributes = bytes.get(NETFILTER_HEADER_BYTES..).unwrap_or_default();
-                if find_string(attributes, NFTA_TABLE_NAME) == Some(self.name.as_bytes()) {
-                    objects.push(RawMessage(attributes.into()));
-                }
-            }
+            let is_own =
+                |it: &Vec<u8>| find_string(it, NFTA_TABLE_NAME) == Some(self.name.as_bytes());
+            let all = dump_attributes(self.family, request)?;
+            objects.extend(all.into_iter().filter(is_own).map(RawMessage));
         }
         Ok(objects)
     }
@@ -316,14 +327,24 @@ fn compile_condition(condition: &Condition) -> Vec<Expression> {
     expressions.into()
 }
 
-fn wrap_message(message: Message) -> NetfilterMessage {
-    NetfilterMessage::new(NetfilterHeader::new(NetfilterProtoFamily::IPv4, 0, 0), message)
+fn wrap_message(family: NetfilterProtoFamily, message: Message) -> NetfilterMessage {
+    NetfilterMessage::new(NetfilterHeader::new(family, 0, 0), message)
+}
+
+/// Returns the attributes of each object that `request` selects.
+pub(super) fn dump_attributes(
+    family: NetfilterProtoFamily,
+    request: Message,
+) -> io::Result<Vec<Vec<u8>>> {
+    let messages = ignore_absence(dump_objects(NETLINK_NETFILTER, wrap_message(family, request)))?;
+    let get_attributes = |RawMessage(bytes)| bytes.get(NETFILTER_HEADER_BYTES..).map(Vec::from);
+    Ok(messages.into_iter().filter_map(get_attributes).collect())
 }
 
 /// Returns the counter that each transaction in the network namespace increments.
 fn read_generation() -> io::Result<u32> {
     let (mut bytes, request) = (Vec::new(), Message::GetGen(GenMessage { attributes: Vec::new() }));
-    encode_request(&mut bytes, wrap_message(request), NLM_F_ACK);
+    encode_request(&mut bytes, wrap_message(NetfilterProtoFamily::IPv4, request), NLM_F_ACK);
     for response in exchange_messages::<NetfilterMessage>(NETLINK_NETFILTER, &bytes)? {
         if let NetfilterMessageInner::NfTables(Message::NewGen(message)) = response.inner
             && let Some(&GenAttribute::Id(generation)) = message.attributes.first()
@@ -335,7 +356,7 @@ fn read_generation() -> io::Result<u32> {
 }
 
 /// The kernel reports each error, in order, so only the last message asks for an acknowledgement.
-fn commit_transaction(messages: Vec<Message>) -> io::Result<()> {
+fn commit_transaction(family: NetfilterProtoFamily, messages: Vec<Message>) -> io::Result<()> {
     let build_delimiter = |message: ControlMessage| {
         let subsystem = libc::NFNL_SUBSYS_NFTABLES as u16;
         NetfilterMessage::new(
@@ -351,7 +372,7 @@ fn commit_transaction(messages: Vec<Message>) -> io::Result<()> {
             _ => NLM_F_CREATE | NLM_F_APPEND,
         };
         let ack_flag = if index == last_index { NLM_F_ACK } else { 0 };
-        encode_request(&mut bytes, wrap_message(message), flags | ack_flag);
+        encode_request(&mut bytes, wrap_message(family, message), flags | ack_flag);
     }
     encode_request(&mut bytes, build_delimiter(ControlMessage::BatchEnd), 0);
     exchange_messages::<NetfilterMessage>(NETLINK_NETFILTER, &bytes).map(drop)

@@ -1,0 +1,69 @@
+//! Tests whether the host's own firewall treats two interfaces alike (R35).
+//!
+//! An adoption moves the old mesh's packets to the agent's interface. A rule that names only the old one
+//! would no longer apply, which opens the ports that it denies, or closes those that it admits.
+
+mod iptables;
+mod nftables;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Context;
+
+use super::links::list_links;
+use super::routing::Routing;
+
+/// An interface as a rule sees it.
+struct Identity {
+    name: [u8; libc::IFNAMSIZ],
+    /// 0 if the interface does not exist.
+    index: u32,
+}
+
+/// A rule as it acts on the packets of one interface.
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
+struct AppliedRule {
+    /// Whether each test of an interface is about the input one, and its result.
+    interface_tests: Vec<(bool, bool)>,
+    /// The rule's other parts, in the kernel's encoding.
+    matches: Vec<Vec<u8>>,
+    verdict: Vec<u8>,
+}
+
+/// The rules of each chain, by its description, for each of the two interfaces.
+type Chains = BTreeMap<String, Vec<[AppliedRule; 2]>>;
+
+/// Returns the rules for the interface at `index`. Successive rules with one verdict commute.
+fn group_rules(rules: &[[AppliedRule; 2]], index: usize) -> Vec<BTreeSet<&AppliedRule>> {
+    let applied = Vec::from_iter(rules.iter().map(|it| &it[index]).filter(|rule| {
+        rule.interface_tests.is_empty() || rule.interface_tests.iter().any(|it| it.1)
+    }));
+    let groups = applied.chunk_by(|first, second| first.verdict == second.verdict);
+    groups.map(|group| group.iter().copied().collect()).collect()
+}
+
+/// Fails if the interface `name` does not carry the old mesh yet, and the host's firewall would treat its
+/// packets otherwise than those of `legacy_name`. It changes nothing.
+pub(crate) fn check_host_firewall(name: &str, legacy_name: &str) -> anyhow::Result<()> {
+    let routing = Routing::new(name, 0).read_state().context("cannot read routes")?;
+    if !routing.installed.fallbacks.is_empty() {
+        return Ok(());
+    }
+    let links = list_links().context("cannot list the interfaces")?;
+    let identities = [legacy_name, name].map(|name| Identity {
+        name: std::array::from_fn(|index| name.as_bytes().get(index).copied().unwrap_or(0)),
+        index: links.iter().find(|it| it.name == name.as_bytes()).map_or(0, |it| it.index),
+    });
+    let mut chains =
+        nftables::read_chains(&identities).context("cannot read the nftables rules")?;
+    chains.extend(iptables::read_tables(&identities).context("cannot read the iptables rules")?);
+    chains.retain(|_, rules| group_rules(rules, 0) != group_rules(rules, 1));
+    anyhow::ensure!(
+        chains.is_empty(),
+        "the host's firewall treats {legacy_name} and {name} differently in {}, and --legacy-interface moves \
+         the mesh's packets to {name}; make each rule that names one of them apply to both, or put a copy for \
+         the other next to it",
+        Vec::from_iter(chains.into_keys()).join(", ")
+    );
+    Ok(())
+}
