@@ -57,6 +57,12 @@ impl LegacyState {
         self.is_on_old_mesh() && peer.is_on_old_mesh()
     }
 
+    /// Returns whether `peer` is cut off, and shares no old mesh with the node. That mesh needs no key or
+    /// lease of Ceview, and a machine whose agent was removed never resyncs.
+    pub fn is_peer_unreachable(self, peer: &crate::NodeRecord) -> bool {
+        peer.is_cut_off && !self.accepts_legacy_packets(peer.legacy)
+    }
+
     /// Returns whether a node passes its traffic with `peer` whatever the rules say.
     pub fn is_unfiltered(self, peer: Self) -> bool {
         self == Self::Observing && peer.is_on_old_mesh()

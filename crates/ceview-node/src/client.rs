@@ -111,6 +111,8 @@ pub struct ControlClient {
     is_retirement_lost: bool,
     pub(crate) awaits_interface: bool,
     has_interface: bool,
+    /// This process has configured its kernel interface.
+    has_interface_report: bool,
     min_epoch: u64,
     lock_id: LockId,
     key_ring: KeyRing,
@@ -171,6 +173,7 @@ impl ControlClient {
             is_retirement_lost: stored.header.is_retirement_lost,
             awaits_interface: false,
             has_interface: false,
+            has_interface_report: false,
             key_ring: KeyRing::restore(stored.header.keys, epoch),
             retired_keys: stored.header.retired_keys,
             fencing_token: lease.get_token(),

@@ -3,12 +3,15 @@
 //! The operator's requests and the nodes' reports only change which state each node should have.
 //! [`Adoption::take_next_wave`] moves the nodes there, in waves of bounded size.
 
+mod blocked_machines;
+mod enforcers;
 mod legacy_peers;
 
 use ceview_model::{ChangeId, Generation, LegacyReport, LegacyState, NodeId};
 use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
+use self::blocked_machines::BlockedMachines;
 pub(crate) use self::legacy_peers::LegacyPeers;
 use crate::common::Common;
 use crate::invariant::ensure;
@@ -32,6 +35,12 @@ pub(crate) struct Adoption {
     pub change: Option<AdoptionChange>,
     /// An adoption has retired the old mesh.
     pub is_retired: bool,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub blocked: BlockedMachines,
+    /// The imported members that enrolled before any machine was known, and have never forwarded. Their
+    /// start may have been refused, which leaves them on the old mesh.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub unstarted: RoaringBitmap,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -109,6 +118,10 @@ impl Adoption {
 
     /// Records whether the member `node_id` has an interface of the old mesh, and what it sees there.
     pub fn record_report(&mut self, node_id: NodeId, report: Option<&LegacyReport>) {
+        self.unstarted.remove(node_id.0);
+        if report.is_some() {
+            self.machines |= std::mem::take(&mut self.unstarted);
+        }
         let is_falling_back = report.is_some_and(|it| !it.fallback_peers.is_empty());
         for (set, is_included) in
             [(&mut self.machines, report.is_some()), (&mut self.falling_back, is_falling_back)]
@@ -222,7 +235,7 @@ impl Adoption {
                 node.record.legacy
             );
         }
-        let known = self.published.iter().union() | &self.machines;
+        let known = self.published.iter().union() | &self.machines | &self.unstarted;
         ensure!(iter_ids(&known).all(|id| common.members.is_member(id)), "a machine is no member");
         Ok(())
     }

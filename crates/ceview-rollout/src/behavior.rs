@@ -108,6 +108,8 @@ pub enum Behavior {
     LostClientKeys,
     /// A restore reverses the order of the automatic addresses (R21).
     ReversedAllocation,
+    /// A machine of an old mesh that observes, has no lease or never started filters nothing (R35).
+    UnfilteredMachines,
 }
 
 impl Behavior {

@@ -307,7 +307,12 @@ fn describe_flow(mesh: &Mesh, flow: &rollout::OpenFlow) -> OpenFlow {
     let (services, until_unix_ms) = match flow.is_from_revoked_node() {
         true => (vec!["*".into()], destination.1),
         false => {
-            (flow.services.iter().map(ToString::to_string).collect(), source.1.min(destination.1))
+            let until_unix_ms = match mesh.find_sole_enforcer(flow) {
+                Some(end) if end == flow.source => source.1,
+                Some(_) => destination.1,
+                None => source.1.min(destination.1),
+            };
+            (flow.services.iter().map(ToString::to_string).collect(), until_unix_ms)
         }
     };
     let until_unix_ms =

@@ -150,10 +150,13 @@ impl ControlClient {
 
     fn poll_status(&self, sent: &mut Sent, now: Millis) -> Option<NodeMessage> {
         let is_forwarding = self.check_forwarding(now).is_ok();
-        let status = NodeStatus {
-            is_forwarding,
-            error: self.get_error().cloned().or_else(|| self.get_network_error()),
-        };
+        let error = self.get_error().cloned().or_else(|| self.get_network_error());
+        // The controllers take a node that forwards without a report for one without an interface (R35).
+        let lacks_report = self.has_interface && !self.has_interface_report;
+        if is_forwarding && lacks_report && error.is_none() {
+            return None;
+        }
+        let status = NodeStatus { is_forwarding: is_forwarding && !lacks_report, error };
         if sent.status.as_ref() == Some(&status) {
             return None;
         }

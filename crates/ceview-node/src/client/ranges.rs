@@ -62,6 +62,7 @@ impl ControlClient {
     /// Nothing is acknowledged meanwhile (R25).
     pub fn set_awaits_interface(&mut self, awaits_interface: bool) {
         self.awaits_interface = awaits_interface;
+        self.has_interface_report |= self.has_interface && !awaits_interface;
         self.has_interface |= awaits_interface;
     }
 

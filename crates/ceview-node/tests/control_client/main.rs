@@ -792,6 +792,18 @@ fn a_node_that_awaits_its_kernel_interface_acks_nothing() {
     assert!(harness.take_messages().iter().any(is_ack));
 }
 
+#[test]
+fn a_node_forwards_only_after_its_first_interface_report() {
+    let mut harness = Harness::start(false);
+    let forwarding = NodeMessage::Status(NodeStatus { is_forwarding: true, error: None });
+    harness.client.set_awaits_interface(true);
+    harness.reconnect();
+    assert_eq!(harness.check_forwarding(), Ok(()));
+    assert!(!harness.take_messages().contains(&forwarding));
+    harness.client.set_awaits_interface(false);
+    assert!(harness.take_messages().contains(&forwarding));
+}
+
 fn is_ack(message: &NodeMessage) -> bool {
     matches!(message, NodeMessage::Ack { .. } | NodeMessage::EarlyAck { .. })
 }

@@ -46,7 +46,11 @@ impl Withdrawal {
     /// Forgets the nodes that have acknowledged, so that a search reads only the others.
     pub fn forget_current_nodes(&mut self, common: &Common) {
         let lagging = list_lagging_candidates(self.generation, common);
-        self.ends.iter_mut().for_each(|nodes| *nodes &= &lagging);
+        for nodes in &mut self.ends {
+            let all = iter_ids(nodes).take_while(|_| common.legacy_peers.has_filters);
+            let unfiltered = all.filter(|&it| common.is_unfiltered_machine(it)).map(|it| it.0);
+            *nodes = RoaringBitmap::from_iter(unfiltered) | (&*nodes & &lagging);
+        }
     }
 
     /// Iterates over the flows of the grant of which no end is known to have closed it (R8).
@@ -61,7 +65,7 @@ impl Withdrawal {
         });
         pairs.filter_map(move |pair @ [source, destination]| {
             // A machine of an old mesh enforces nothing, so only the other end can close its flow (R35).
-            let ends = Vec::from_iter(pair.into_iter().filter(|&end| !common.is_unenrolled(end)));
+            let ends = Vec::from_iter(common.iter_enforcers(pair));
             (!ends.is_empty() && members.may_all_enforce_older(&ends, generation, now)).then(|| {
                 let is_suspected = !members.are_all_lagging(&ends, generation, now);
                 let (services, countdown_end) = (services.clone(), Some(self.get_countdown_end()));

@@ -18,6 +18,9 @@ pub(crate) struct LegacyPeers {
     by_holder: OrdSet<(NodeId, NodeId)>,
     /// The nodes that have enrolled or were revoked, and still have pairs.
     changed: OrdSet<NodeId>,
+    /// An adoption is open, so an enrolled machine can also leave a pair to the filter of its peer.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub has_filters: bool,
 }
 
 fn get_range(first: NodeId) -> RangeInclusive<(NodeId, NodeId)> {

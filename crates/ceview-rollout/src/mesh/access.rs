@@ -326,7 +326,7 @@ impl Mesh {
         };
         let flows =
             self.iter_withdrawals_of(change).flat_map(|it| it.iter_open_flows(&self.common));
-        let ends = flows.flat_map(|flow| [flow.source, flow.destination]);
+        let ends = flows.flat_map(|it| self.common.iter_enforcers([it.source, it.destination]));
         let ends = ends.chain(self.iter_exposed_flows_of(change).map(|flow| flow.destination));
         nodes.extend(ends.filter(|&end| !self.common.is_unenrolled(end)).map(|end| end.0));
         let since = self.common.generations.get_emitted_at(generation).unwrap_or(self.now());

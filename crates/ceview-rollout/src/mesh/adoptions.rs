@@ -197,10 +197,25 @@ impl Mesh {
     pub(super) fn update_legacy_node(&mut self, node_id: NodeId) {
         let report =
             self.address_reports.get_interface(node_id).and_then(|it| it.legacy.as_deref());
-        if (report.is_some() || self.adoption.machines().contains(node_id.0))
+        if (report.is_some() || self.is_possible_machine(node_id))
             && self.common.version.supports(Behavior::Adoptions)
         {
             Arc::make_mut(&mut self.adoption).record_report(node_id, report);
+        }
+    }
+
+    fn is_possible_machine(&self, node_id: NodeId) -> bool {
+        self.adoption.machines().contains(node_id.0) || self.adoption.unstarted.contains(node_id.0)
+    }
+
+    /// Follows the enrollment of the imported `node_id`, which may be on an old mesh that no node has reported yet.
+    pub(super) fn record_imported_member(&mut self, node_id: NodeId) {
+        if self.common.version.supports(Behavior::UnfilteredMachines)
+            && !self.adoption.is_in_progress()
+            && !self.adoption.is_retired
+            && !self.devices.devices.contains_key(&node_id)
+        {
+            self.edit_adoption().unstarted.insert(node_id.0);
         }
     }
 
@@ -210,7 +225,7 @@ impl Mesh {
         self.common.legacy_peers.mark_changed(node_id);
         let is_machine = !self.devices.devices.contains_key(&node_id);
         if !self.common.members.is_member(node_id) {
-            if !self.adoption.is_idle() || self.adoption.machines().contains(node_id.0) {
+            if !self.adoption.is_idle() || self.is_possible_machine(node_id) {
                 self.edit_adoption().remove_node(node_id);
             }
         } else if is_machine && self.adoption.is_in_progress() && !self.adoption.is_retired {
@@ -230,6 +245,47 @@ impl Mesh {
                     self.revocations.await_device_peer(id, holder, generation);
                 }
             }
+        }
+    }
+
+    /// Returns whether `node_id` can use the old mesh without an agent.
+    pub(super) fn may_use_old_mesh(&self, node_id: NodeId) -> bool {
+        let node = &self.common.members[node_id];
+        self.common.version.supports(Behavior::UnfilteredMachines)
+            && (node.record.legacy.is_on_old_mesh()
+                || self.adoption.is_in_progress()
+                    && !self.adoption.is_retired
+                    && node.has_never_enrolled()
+                    && !self.devices.devices.contains_key(&node_id))
+    }
+
+    /// Makes the observing nodes refuse `machine`, and makes its revocation `id` wait for them.
+    pub(super) fn block_machine(
+        &mut self,
+        id: ChangeId,
+        machine: NodeId,
+        observer: &mut dyn Observer,
+    ) {
+        let observers = self.adoption.get_nodes(LegacyState::Observing).clone();
+        let address = self.common.members[machine].record.addresses.active();
+        let (mut draft, generation) =
+            (Draft::default(), self.common.generations.get_next_generation());
+        self.edit_adoption().blocked.insert(&mut draft, &observers, machine, address);
+        iter_ids(&observers).for_each(|it| self.revocations.await_device_peer(id, it, generation));
+        self.common.publish_unless_empty(draft, observer);
+    }
+
+    /// Opens each blocked address that has a new owner, and forgets all once the old mesh is retired.
+    fn unblock_addresses(&mut self, observer: &mut dyn Observer) {
+        let has_new_owner =
+            |id, address| self.addresses.get_owner(address).is_some_and(|it| it != id);
+        let blocked = self.adoption.blocked.0.iter();
+        let ended = blocked.filter(|&(&id, &it)| self.adoption.is_retired || has_new_owner(id, it));
+        for id in Vec::from_iter(ended.map(|(&id, _)| id)) {
+            let (mut draft, observers) =
+                (Draft::default(), self.adoption.get_nodes(LegacyState::Observing).clone());
+            self.edit_adoption().blocked.remove(&mut draft, &observers, id);
+            self.common.publish_unless_empty(draft, observer);
         }
     }
 
@@ -260,7 +316,9 @@ impl Mesh {
     pub(super) fn iter_legacy_peers(&self, holder: NodeId) -> impl Iterator<Item = (NodeId, Peer)> {
         let machines = self.common.legacy_peers.iter_machines(holder);
         let machines = machines.filter_map(|id| self.get_node(id));
-        machines.map(|node| (node.id(), LegacyPeers::build_peer(&node.record)))
+        let is_observing = self.common.members[holder].record.legacy == LegacyState::Observing;
+        (machines.map(|node| (node.id(), LegacyPeers::build_peer(&node.record))))
+            .chain(self.adoption.blocked.iter_peers().take_while(move |_| is_observing))
     }
 
     /// Replaces the records of machines that have enrolled by peerings, and forgets revoked holders.
@@ -289,10 +347,13 @@ impl Mesh {
 
     /// Returns whether a wave was due.
     fn publish_adoption_wave(&mut self, observer: &mut dyn Observer) -> bool {
+        let observers = self.adoption.get_nodes(LegacyState::Observing).clone();
         let wave = Arc::make_mut(&mut self.adoption).take_next_wave(&self.common);
         let Some((state, nodes)) = wave else { return false };
         let build_operations = |node_id| [Operation::SetLegacyState(node_id, state)];
-        let draft = Draft::from_step(&self.common.peerings, &nodes, build_operations);
+        let mut draft = Draft::from_step(&self.common.peerings, &nodes, build_operations);
+        let current = self.adoption.get_nodes(LegacyState::Observing);
+        self.adoption.blocked.update_observers(&mut draft, &observers, current);
         self.common.publish_wave(draft, &mut self.wave_credit, observer);
         true
     }
@@ -302,6 +363,9 @@ impl Mesh {
     }
 
     pub(super) fn advance_adoption(&mut self, observer: &mut dyn Observer) {
+        self.unblock_addresses(observer);
+        self.common.legacy_peers.has_filters = self.adoption.change.is_some()
+            && self.common.version.supports(Behavior::UnfilteredMachines);
         if !self.adoption.is_idle() {
             self.retire_old_mesh_if_due();
             if self.has_wave_credit() {

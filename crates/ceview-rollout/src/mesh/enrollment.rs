@@ -240,6 +240,7 @@ impl Mesh {
                     Ok(node) => {
                         let node_id = validate_claim(node, &identity)?;
                         self.validate_queued_retags(node_id, &identity)?;
+                        self.record_imported_member(node_id);
                         node_id
                     }
                     Err(_)

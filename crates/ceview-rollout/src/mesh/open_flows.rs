@@ -29,6 +29,11 @@ impl Mesh {
         flows
     }
 
+    /// Returns the only end of `flow` that filters it, if the other is a machine of an old mesh (R35).
+    pub fn find_sole_enforcer(&self, flow: &OpenFlow) -> Option<NodeId> {
+        self.common.find_sole_enforcer([flow.source, flow.destination])
+    }
+
     /// Does at once what the next entries would do in slices for the rule changes, and returns whether
     /// there was any such work. It is for the copy of a dry run.
     pub fn finish_slices(&mut self) -> bool {
@@ -94,8 +99,8 @@ impl Mesh {
         let end = pairs
             .iter()
             .filter_map(|ends| {
-                let enrolled = ends.iter().filter(|end| !end.has_never_enrolled());
-                enrolled.map(|end| end.lease.expires_at).min()
+                let enforcers = self.common.iter_enforcers(ends.map(Node::id));
+                enforcers.map(|end| self.common.members[end].lease.expires_at).min()
             })
             .max()?;
         let names = pairs.iter().map(|[from, to]| format!("{} -> {}", from.name(), to.name()));

@@ -101,8 +101,7 @@ impl Mesh {
             match blocker {
                 Blocker::Unsearched { generation } => _ = generations.insert(generation),
                 Blocker::RemovedFlow { pair, generation } => {
-                    let enrolled = pair.into_iter().filter(|&end| !self.common.is_unenrolled(end));
-                    ends.extend(enrolled.map(|end| end.0));
+                    ends.extend(self.common.iter_enforcers(pair).map(|end| end.0));
                     generations.insert(generation);
                 }
                 Blocker::LostHistory(node_id) => _ = unsynced.insert(node_id.0),

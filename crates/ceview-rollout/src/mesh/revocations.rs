@@ -17,14 +17,13 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> Result<ChangeId, Refusal> {
         let node_id = self.find_node(name)?.id();
-        Ok(self.end_membership(
-            node_id,
-            Membership::Revoked,
-            actor,
-            format!("revoke {name}"),
-            None,
-            observer,
-        ))
+        let (description, is_machine) = (format!("revoke {name}"), self.may_use_old_mesh(node_id));
+        let id =
+            self.end_membership(node_id, Membership::Revoked, actor, description, None, observer);
+        if is_machine {
+            self.block_machine(id, node_id, observer);
+        }
+        Ok(id)
     }
 
     pub(super) fn remove_node(
@@ -46,6 +45,7 @@ impl Mesh {
         deadline: Option<Duration>,
         observer: &mut dyn Observer,
     ) -> ChangeId {
+        let is_machine = self.may_use_old_mesh(node_id);
         let id = self.end_membership(
             node_id,
             Membership::Removed,
@@ -54,6 +54,9 @@ impl Mesh {
             deadline,
             observer,
         );
+        if is_machine {
+            self.block_machine(id, node_id, observer);
+        }
         for address in self.common.members[node_id].record.addresses.iter() {
             self.addresses.release(address, self.common.clock.now());
         }
@@ -106,6 +109,7 @@ impl Mesh {
         let (node, now) = (&self.common.members[node_id], self.now());
         self.common.version.supports(Behavior::TrustedStops)
             && node.is_member()
+            && !self.may_use_old_mesh(node_id)
             && node.membership != Membership::CutOff(CutOffReason::ConfirmedDown)
             && Gate::StoppedNode.is_open(
                 (node.lease.is_released || node.ephemeral_lease.is_some())

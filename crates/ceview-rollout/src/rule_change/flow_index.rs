@@ -32,8 +32,10 @@ impl PairClass {
         removals: Arc<Vec<Removal>>,
         [first_index, first_known_index]: [usize; 2],
         pairs: Vec<Pair>,
+        common: &Common,
     ) -> Self {
-        let mut ends = Vec::from_iter(pairs.iter().flatten().map(|end| end.0));
+        let get_ends = |&pair: &Pair| common.find_filtering_end(pair).map_or(pair, |end| [end; 2]);
+        let mut ends = Vec::from_iter(pairs.iter().flat_map(get_ends).map(|end| end.0));
         ends.sort_unstable();
         ends.dedup();
         let ends = collect_sorted(ends);
@@ -81,7 +83,7 @@ impl RuleChanges {
             classes.extend(pairs_by_services.into_iter().map(
                 |((services, known_index), pairs)| {
                     let removal = Removal::new(change.generation, services);
-                    PairClass::new(Arc::new(vec![removal]), [0, known_index], pairs)
+                    PairClass::new(Arc::new(vec![removal]), [0, known_index], pairs, common)
                 },
             ));
         }
@@ -99,7 +101,7 @@ impl OpenFlowIndex {
         for group in pairs.groups() {
             let mut pairs_by_index: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
             for (pair, first_index) in group.iter_open(common) {
-                if pair.into_iter().all(|end| is_included(end) || common.is_unenrolled(end)) {
+                if common.iter_enforcers(pair).all(is_included) {
                     let needs_suspect =
                         |it: &Removal| !is_pair_known_behind(pair, it.generation, common);
                     let count = group.removals()[first_index..].partition_point(needs_suspect);
@@ -109,7 +111,8 @@ impl OpenFlowIndex {
                         .push(pair);
                 }
             }
-            let to_class = |(index, pairs)| PairClass::new(group.removals().clone(), index, pairs);
+            let to_class =
+                |(index, pairs)| PairClass::new(group.removals().clone(), index, pairs, common);
             classes.extend(pairs_by_index.into_iter().map(to_class));
         }
         Self(classes)

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 
 use super::barriers::{list_offline_nodes, list_peered_pairs};
 use super::service_lookup::ServiceLookup;
-use super::silent_pairs::{Pair, RemovedServices, iter_unenrolled_pairs};
+use super::silent_pairs::{Pair, RemovedServices};
 use super::{RuleChange, RuleChanges, RuleQueue};
 use crate::Behavior;
 use crate::common::Common;
@@ -19,14 +19,16 @@ use crate::parts::PartSet;
 pub(crate) type TaggedRules<'a> = (&'a RuleSet, &'a [(NodeId, Arc<Identity>)]);
 
 /// Lists both directions of each peering between two offline nodes, and of each pair of an offline
-/// node with an unenrolled machine.
+/// node with an unfiltered machine.
 pub(crate) fn list_offline_pairs(common: &Common) -> Vec<Pair> {
     let offline = list_offline_nodes(common);
-    let holders = iter_ids(&offline).take_while(|_| !common.legacy_peers.is_empty());
-    let unenrolled_pairs = holders.flat_map(|holder| iter_unenrolled_pairs(holder, common));
     let is_offline = NodeBits::from_iter(iter_ids(&offline));
     let mut pairs = list_peered_pairs(&offline, |peer| is_offline.contains(peer), common);
-    pairs.extend(unenrolled_pairs);
+    let legacy = &common.legacy_peers;
+    for holder in iter_ids(&offline).take_while(|_| !legacy.is_empty() || legacy.has_filters) {
+        let peers = common.iter_unfiltered_peers(holder).filter(|&it| !is_offline.contains(it));
+        pairs.extend(peers.flat_map(|peer| [[holder, peer], [peer, holder]]));
+    }
     pairs
 }
 

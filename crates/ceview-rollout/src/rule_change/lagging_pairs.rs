@@ -4,7 +4,7 @@ use ceview_model::{Generation, NodeId};
 use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
-use super::silent_pairs::{Pair, iter_unenrolled_pairs};
+use super::silent_pairs::Pair;
 use crate::common::Common;
 use crate::node_bits::NodeBits;
 use crate::node_map::iter_ids;
@@ -81,7 +81,7 @@ impl PairSearch {
     }
 
     /// Lists both directions of each further peering whose ends may both be before one of `generations`,
-    /// until `budget` is spent. The last slice adds each pair of such a node with an unenrolled machine.
+    /// until `budget` is spent. The last slice adds each pair of such a node with an unfiltered machine.
     /// Returns the sorted pairs, and whether the search has ended.
     pub fn take_slice(
         &mut self,
@@ -140,10 +140,14 @@ impl PairSearch {
                 }
             }
         }
-        let has_machines = is_finished && !common.legacy_peers.is_empty();
+        let legacy = &common.legacy_peers;
+        let has_machines = is_finished && (!legacy.is_empty() || legacy.has_filters);
         for holder in iter_ids(&candidates).take_while(|_| has_machines) {
             if is_lagging(holder, &mut 0) {
-                pairs.extend(iter_unenrolled_pairs(holder, common));
+                // A pair of two lagging nodes has been listed.
+                let peers = common.iter_unfiltered_peers(holder);
+                let peers = peers.filter(|&it| common.is_unenrolled(it) || !is_lagging(it, &mut 0));
+                pairs.extend(peers.flat_map(|peer| [[holder, peer], [peer, holder]]));
             }
         }
         pairs.sort_unstable_by_key(|[source, destination]| {

@@ -183,10 +183,9 @@ impl RuleChanges {
         let mut lookup = ServiceLookup::new(rules, &[], common);
         let (mut classes, mut representatives) = (HashMap::default(), Vec::new());
         let classify_pair = |pair: Pair| {
-            let mask = match pair.map(|end| common.is_unenrolled(end)) {
-                [true, _] => get_node_mask(pair[1]),
-                [_, true] => get_node_mask(pair[0]),
-                _ => {
+            let mask = match common.find_sole_enforcer(pair) {
+                Some(holder) => get_node_mask(holder),
+                None => {
                     let created =
                         common.peerings.get(pair[0].min(pair[1])).get(&pair[0].max(pair[1]));
                     let created = created.map_or(Generation(0), |peering| peering.created);

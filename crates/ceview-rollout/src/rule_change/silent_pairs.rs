@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{Generation, LegacyState, NodeId, Rule, RuleSet, Service, subtract_services};
+use ceview_model::{Generation, NodeId, Rule, RuleSet, Service, subtract_services};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
@@ -81,10 +81,13 @@ pub(super) struct SilentPairs {
 /// Returns whether `ends` may both forward under a generation before `generation`. One updated end
 /// closes a flow (R7), and so does an end that may not forward.
 pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
+    if let Some(holder) = common.find_filtering_end(ends) {
+        return common.members.may_all_enforce_older(&[holder], generation, common.now());
+    }
     if let Some(is_behind) = judge_lags(ends, generation, common) {
         return is_behind && are_peered(ends, common);
     }
-    if let Some(holder) = find_sole_enforcer(ends, common) {
+    if let Some(holder) = common.find_sole_enforcer(ends) {
         return common.members.may_all_enforce_older(&[holder], generation, common.now());
     }
     // Version 4 forgot the peering of two revoked nodes without an acknowledgement from either.
@@ -97,7 +100,7 @@ pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common
 /// Like [`is_pair_behind`], without the instances that are only suspected (R33).
 pub(super) fn is_pair_known_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
     let (members, now) = (&common.members, common.now());
-    if let Some(holder) = find_sole_enforcer(ends, common) {
+    if let Some(holder) = common.find_sole_enforcer(ends) {
         return members.are_all_lagging(&[holder], generation, now);
     }
     judge_lags(ends, generation, common)
@@ -119,20 +122,6 @@ fn judge_lags(ends: Pair, generation: Generation, common: &Common) -> Option<boo
 fn are_peered(ends: Pair, common: &Common) -> bool {
     let [first, second] = [ends[0].min(ends[1]), ends[0].max(ends[1])];
     common.peerings.get(first).contains_key(&second)
-}
-
-/// Returns the other end, if one of `ends` is an unenrolled machine of an old mesh (R35).
-fn find_sole_enforcer(ends: Pair, common: &Common) -> Option<NodeId> {
-    ends.iter().position(|&end| common.is_unenrolled(end)).map(|index| ends[1 - index])
-}
-
-/// Iterates over both directions of each pair whose only enforcer is `holder` (R35).
-pub(super) fn iter_unenrolled_pairs(holder: NodeId, common: &Common) -> impl Iterator<Item = Pair> {
-    // An observing node enforces no rules, so its acknowledgement would close nothing.
-    let is_filtering = common.members[holder].record.legacy != LegacyState::Observing;
-    (common.legacy_peers.iter_machines(holder))
-        .filter(move |&machine| is_filtering && common.is_unenrolled(machine))
-        .flat_map(move |machine| [[holder, machine], [machine, holder]])
 }
 
 impl PairGroup {

@@ -6,7 +6,7 @@ use ceview_model::control::{NodeStatus, PeeringRefusal};
 use ceview_model::*;
 use ceview_rollout::*;
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, make_keys};
 use crate::renumber::make_request;
 use crate::renumber_holds::send_report;
 
@@ -243,4 +243,79 @@ fn a_removal_that_an_offline_peer_of_an_unenrolled_machine_would_hold_gets_a_war
     assert!(warning.contains("scanner-3 -> server-1") && warning.contains("up to 1d"), "{warning}");
     fleet.bring_online("server-1");
     assert_eq!(fleet.mesh.check_queue_hold(&action), None);
+}
+
+fn stop_agent(fleet: &mut Fleet, name: &str) {
+    let epoch = fleet.mesh.find_node(name).unwrap().lease.epoch;
+    fleet.report(name, Report::ReleaseLease { epoch });
+    fleet.take_offline(name);
+}
+
+#[test]
+fn a_removal_waits_for_the_offline_peer_of_a_machine_that_was_taken_back() {
+    for removes_machine in [false, true] {
+        let mut fleet = create_fleet();
+        fleet.submit(Action::Adopt { is_staged: true });
+        fleet.run_for(Duration::from_secs(1));
+        stop_agent(&mut fleet, "scanner-1");
+        fleet.take_offline("server-1");
+        let id = match removes_machine {
+            true => fleet.submit(Action::Remove("scanner-1".into())),
+            false => fleet.apply_grants(&[("tag:server", "tag:server", "tcp:443")]),
+        };
+        let flows = fleet.mesh.get_progress(id).open_flows;
+        let enforcers = flows.iter().map(|it| fleet.mesh.find_sole_enforcer(it));
+        assert!(enforcers.eq([Some(fleet.get_id("server-1"))]), "{flows:?}");
+        assert_awaits_return(&mut fleet, id, "server-1");
+    }
+}
+
+fn is_address_blocked(fleet: &Fleet, name: &str, address: std::net::Ipv4Addr) -> bool {
+    let view = fleet.get_view(name);
+    assert_eq!(view.peers, fleet.mesh.build_view(view.local.id).peers);
+    let mut records = view.peers.values().map(|peer| &peer.record);
+    records.any(|it| it.addresses.contains(address) && view.local.legacy.is_peer_unreachable(it))
+}
+
+#[test]
+fn an_observing_node_refuses_a_revoked_machine_until_its_address_has_a_new_owner() {
+    for name in ["scanner-1", "scanner-3"] {
+        let mut fleet = create_fleet();
+        let address = fleet.mesh.find_node(name).unwrap().record.addresses.active();
+        fleet.take_offline("server-1");
+        let id = fleet.submit(Action::Revoke(name.into()));
+        assert_awaits_return(&mut fleet, id, "server-1");
+        assert!(is_address_blocked(&fleet, "server-1", address));
+
+        report_interface(&mut fleet, "scanner-2", Vec::new());
+        fleet.submit(Action::Remove(name.into()));
+        let id = fleet.submit(Action::Adopt { is_staged: true });
+        assert!(!is_address_blocked(&fleet, "scanner-2", address));
+        fleet.submit(Action::Abort(id));
+        assert!(is_address_blocked(&fleet, "scanner-2", address));
+
+        let row =
+            Reservation { identity: build_identity(name, "tag:scanner"), address: Some(address) };
+        fleet.operate(Action::ImportInventory(vec![row])).unwrap();
+        assert!(!is_address_blocked(&fleet, "server-1", address));
+    }
+}
+
+#[test]
+fn a_machine_whose_first_start_was_refused_stays_on_the_old_mesh() {
+    let mut fleet = Fleet::new_site();
+    let names = ["scanner-refused", "scanner-started"];
+    let rows = names
+        .map(|name| Reservation { identity: build_identity(name, "tag:scanner"), address: None });
+    fleet.operate(Action::ImportInventory(rows.into())).unwrap();
+    let (tags, user, site) = (vec!["tag:scanner".into()], None, None);
+    let scope =
+        TokenScope::Enroll { tags, user, remaining_uses: None, allows_other_names: false, site };
+    let enrollment =
+        Enrollment::new(fleet.create_token(scope), names[0].into(), make_keys(1 << 64));
+    fleet.apply(Command::Enroll(vec![enrollment]));
+    fleet.enroll(names[1]).unwrap();
+    report_interface(&mut fleet, "server-1", Vec::new());
+    let states = names.map(|name| fleet.mesh.find_node(name).unwrap().record.legacy);
+    assert_eq!(states, [LegacyState::Observing, LegacyState::Absent]);
 }

@@ -33,7 +33,8 @@ pub(super) fn send_on_path(
 ) -> bool {
     match local.select_path(context.peer.record.legacy) {
         PairPath::Tunnel => return tunnel.send_packet(context, packet),
-        PairPath::TunnelWithFallback if tunnel.send_packet(context, packet) => {}
+        PairPath::TunnelWithFallback
+            if !context.peer.record.is_cut_off && tunnel.send_packet(context, packet) => {}
         PairPath::TunnelWithFallback | PairPath::Legacy => {
             context.node.output.append_legacy_packet(packet)
         }
@@ -185,6 +186,19 @@ impl DataPlane {
             }
         }
         true
+    }
+
+    /// Returns whether the outbound `packet` is a hub's ICMP error about a packet that it forwards within the
+    /// old mesh. The filter knows no such flow, and path MTU discovery needs the error.
+    pub(super) fn is_transit_error(&self, view: &NodeView, packet: &Packet, bytes: &[u8]) -> bool {
+        let is_on_old_mesh = |address| {
+            let record = self.directory.find_by_address(address).and_then(|id| view.get_record(id));
+            !view.local.addresses.contains(address)
+                && record.is_none_or(|it| it.legacy.is_on_old_mesh())
+        };
+        packet.find_quoted_destination(bytes).is_some_and(is_on_old_mesh)
+            && is_on_old_mesh(packet.destination)
+            && self.get_legacy_state(view).is_on_old_mesh()
     }
 
     /// Asks again for the machines that the previous rules did not relate to an observing node.

@@ -132,7 +132,9 @@ impl DataPlane {
             if local.legacy == LegacyState::Absent {
                 return Err(Failure::Dropped(DropReason::NotForwarding));
             }
-            if self.observe_packet(context, Direction::Outbound, packet) {
+            if self.observe_packet(context, Direction::Outbound, packet)
+                || self.is_transit_error(context.view, packet, bytes)
+            {
                 context.output.append_legacy_packet(bytes);
                 return Ok(());
             }
@@ -227,7 +229,7 @@ impl DataPlane {
         if peer.record.legacy == LegacyState::Unenrolled && !legacy_state.is_on_old_mesh() {
             return Err(Failure::Refused(RefusalReason::PeerNotEnrolled));
         }
-        if peer.record.is_cut_off {
+        if legacy_state.is_peer_unreachable(&peer.record) {
             if let Some(state) = self.peers.get_mut(&peer_id) {
                 state.filter.tracker.postpone_expiry(now, packet);
             }

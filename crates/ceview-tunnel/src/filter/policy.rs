@@ -70,7 +70,7 @@ impl<'a> FilterContext<'a> {
             initiator.orient(self.local.as_subject(), self.peer.as_subject());
         let port = ports.get_service_port(initiator);
         self.get_legacy_state().is_unfiltered(self.peer.legacy)
-            || !self.peer.is_cut_off
+            || !self.get_legacy_state().is_peer_unreachable(self.peer)
                 && self
                     .view
                     .list_rule_sets_for(self.peer.id)
@@ -104,7 +104,11 @@ impl<'a> FilterContext<'a> {
     }
 
     pub fn get_denial_reason(&self) -> RefusalReason {
-        if self.peer.is_cut_off { RefusalReason::PeerCutOff } else { RefusalReason::DeniedByPolicy }
+        if self.get_legacy_state().is_peer_unreachable(self.peer) {
+            RefusalReason::PeerCutOff
+        } else {
+            RefusalReason::DeniedByPolicy
+        }
     }
 }
 

@@ -102,6 +102,13 @@ pub(crate) struct Quote {
 }
 
 impl Packet {
+    /// Returns the destination of the packet that an ICMP error quotes. `self` was parsed from `bytes`.
+    pub fn find_quoted_destination(&self, bytes: &[u8]) -> Option<Ipv4Addr> {
+        let Payload::IcmpError(_) = self.payload else { return None };
+        let quote = &bytes[self.header_length + ICMP_HEADER_LENGTH..];
+        Some(Ipv4HeaderSlice::from_slice(quote).ok()?.destination_addr())
+    }
+
     /// Returns whether this can be the first packet of a flow.
     pub fn can_open_flow(&self) -> bool {
         let Payload::Segment(segment) = self.payload else { return false };

@@ -2,9 +2,11 @@
 
 use ceview_model::{LegacyFlow, LegacyReport, LegacyState, NodeId, Operation, Rule, TCP, UDP};
 use ceview_tunnel::Event;
+use etherparse::Icmpv4Type;
+use etherparse::icmpv4::DestUnreachableHeader;
 
 use crate::filter::{BOTH, build_client_segment, build_server_segment, get_client, get_server};
-use crate::support::packets::{build_tcp, build_udp};
+use crate::support::packets::{build_icmp, build_tcp, build_udp};
 use crate::support::{Network, build_rule, millis, seconds};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,4 +172,34 @@ fn packet_that_the_tunnel_has_overtaken_is_no_fallback() {
     network.run_for(seconds(3));
     assert!(!network[1].data_plane.take_has_new_fallback());
     assert_eq!(build_report(&network, 1), LegacyReport::default());
+}
+
+#[test]
+fn cut_off_machine_keeps_the_old_mesh_until_the_retirement() {
+    let rules = [build_rule(0, 1, UDP, Some(22))];
+    let [allowed, denied] =
+        [22, 23].map(|port| build_udp(get_client(), (get_server().0, port), b"request"));
+    let reply = build_udp(get_server(), get_client(), b"reply");
+    for state in [LegacyState::Filtering, LegacyState::Switched] {
+        let mut network = create_network(&rules, state, true);
+        network.apply(1, vec![Operation::SetCutOff(NodeId(0), true)]);
+        assert!(is_accepted(&mut network, 1, &allowed) && !is_accepted(&mut network, 1, &denied));
+        network.transfer(1, 0, &reply);
+        assert!(network[1].legacy_outbox.contains(&reply), "state={state}");
+        set_state(&mut network, &[1], LegacyState::Retired);
+        assert!(!is_accepted(&mut network, 1, &allowed));
+    }
+}
+
+#[test]
+fn filtering_hub_sends_errors_only_about_what_it_forwards() {
+    let mut network = create_network(&[], LegacyState::Filtering, true);
+    let code = DestUnreachableHeader::FragmentationNeeded { next_hop_mtu: 1380 };
+    for (destination, is_sent) in [([192, 0, 2, 9].into(), true), (get_server().0, false)] {
+        let quote = build_udp(get_client(), (destination, 22), b"request");
+        let icmp_type = Icmpv4Type::DestinationUnreachable(code.clone());
+        let error = build_icmp(get_server().0, get_client().0, icmp_type, &quote);
+        network.send(1, &error);
+        assert_eq!(network[1].legacy_outbox.contains(&error), is_sent, "destination={destination}");
+    }
 }

@@ -513,3 +513,12 @@ fn an_observing_hub_forwards_to_a_network_behind_a_spoke() {
     let _agent = hub.start_agent(testbed, &[]);
     wait_for_echo(&north.namespace, "192.168.7.7:7");
 }
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn an_old_mesh_with_a_small_mtu_keeps_carrying_bulk_data() {
+    let OldMesh { machines: [hub, north, _south], testbed, sites: _sites } = &start_old_mesh();
+    north.run("ip link set $WG mtu 1200");
+    let _agent = north.start_agent(testbed, &[]);
+    assert!(north.is_on_old_mesh(&north.connect(hub, 7)));
+}

@@ -368,7 +368,8 @@ impl Interface {
         self.routing.restore_local_routes(&state).context("cannot add a local route")?;
         let RoutingState { installed, mut dependencies, link_uses, legacy_addresses, .. } = state;
         if let Some(own_link) = all_links.iter().find(|link| link.index == self.index) {
-            own_link.limit_packet_size().context("cannot set the interface's MTU")?;
+            let legacy = all_links.iter().find(|it| Some(it.index) == self.routing.legacy_index);
+            own_link.limit_packet_size(legacy).context("cannot set the interface's MTU")?;
         }
         let links = LinkRoles::classify_links(&all_links, &link_uses, self.index);
         for link in all_links.iter().filter(|it| !links.external_indexes.contains(&it.index)) {

@@ -80,10 +80,12 @@ fn parse_link(RawMessage(bytes): &RawMessage) -> Option<Link> {
 }
 
 impl Link {
-    /// Lowers the MTU, and the number of segments in an offloaded packet, to what the agent reads.
-    pub fn limit_packet_size(&self) -> io::Result<()> {
-        let (mtu, segment_count) =
-            (ceview_tunnel::DEFAULT_MTU as u32, tun_rs::IDEAL_BATCH_SIZE as u32);
+    /// Lowers the MTU, and the number of segments in an offloaded packet, to what the agent reads, and
+    /// what it can send on the interface `legacy` of an old mesh.
+    pub fn limit_packet_size(&self, legacy: Option<&Self>) -> io::Result<()> {
+        let mtu =
+            legacy.and_then(|it| it.mtu).unwrap_or(u32::MAX).min(ceview_tunnel::DEFAULT_MTU as u32);
+        let segment_count = tun_rs::IDEAL_BATCH_SIZE as u32;
         let mut link = LinkMessage::default();
         link.header.index = self.index;
         if self.mtu > Some(mtu) {
