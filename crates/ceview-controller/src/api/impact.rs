@@ -154,7 +154,7 @@ impl PairCounts {
 
 /// Counts the pairs that may have been peers within [`PERIOD`], that lose a service to `steps`, and of
 /// which neither end has a whole report. The peerings of a replaced node are unknown, so its
-/// replacement counts as a peer of every node. So does any node after an upgrade or a restore.
+/// replacement counts as a peer of every node. So does a machine of an old mesh, and any node after an upgrade or a restore.
 fn count_unknown_pairs(
     mesh: &Mesh,
     transition @ RuleTransition { steps, .. }: &RuleTransition,
@@ -172,12 +172,12 @@ fn count_unknown_pairs(
         let node = mesh.get_node(NodeId(index)).filter(|_| !whole.contains(index))?;
         // An agent that lacks access grants also lacks sites.
         let class = 2 * class + u32::from(lacks_countdown(node));
-        (node.is_member() && mesh.now() < node.lease.expires_at + PERIOD)
+        (node.is_member() && mesh.now() < node.lease.expires_at + PERIOD || mesh.lacks_agent(node))
             .then(|| (class, get_node_state(mesh, node) == NodeState::Live, gaps.contains(index)))
     };
     let unknown_nodes = Vec::from_iter(classes.into_iter().zip(0..).map(describe_unknown));
     let find_unknown = |id: NodeId| Some((id, (*unknown_nodes.get(id.0 as usize)?)?));
-    let replacements = survey.list_partial_replacements(mesh);
+    let replacements = survey.list_unrecorded_nodes(mesh);
     let former_peers = index_former_peers(mesh, &gaps);
     let is_complete = mesh.former_peerings().is_complete(mesh.now());
     let pairs = gaps.iter().map(NodeId).filter_map(find_unknown).flat_map(|node @ (node_id, _)| {
@@ -193,7 +193,11 @@ fn count_unknown_pairs(
         let peers = peers.filter(move |&(peer_id, (_, _, is_gap))| node_id < peer_id || !is_gap);
         peers.flat_map(move |peer| [[node, peer], [peer, node]])
     });
-    let max_count = if is_complete { usize::MAX } else { MAX_CANDIDATE_PAIR_COUNT };
+    let max_count = if is_complete && replacements.len().pow(2) <= MAX_CANDIDATE_PAIR_COUNT as u64 {
+        usize::MAX
+    } else {
+        MAX_CANDIDATE_PAIR_COUNT
+    };
     let added = steps.iter().flat_map(|step| &step.rules.added);
     let compares_sites = mesh.iter_saved_rules().chain(added).any(|it| it.is_same_site);
     let mut groups = HashMap::<_, (_, PairCounts)>::default();
@@ -250,7 +254,8 @@ fn build_impact(
     let unknown_peer_count =
         flows.iter().filter(|it| may_deny_unknown_peer(steps, it.0, it.1)).count();
     let flows = flows.into_iter().filter_map(|(ends, key, usage)| {
-        let ends = Some([ends[0]?, ends[1]?]).filter(|it| it.iter().all(|end| end.is_member()))?;
+        let ends = Some([ends[0]?, ends[1]?])
+            .filter(|it| it.iter().all(|end| end.is_member() || mesh.lacks_agent(end)))?;
         let service = Service { protocol: key.protocol, first_port: key.port, last_port: key.port };
         // A source also records what its destination refuses, for its version of a staged change or its release.
         let is_refused = (mesh.has_stages() || ends.into_iter().any(lacks_countdown))

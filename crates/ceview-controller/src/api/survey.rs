@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use ceview_model::{NodeId, Rule, Selector, Subject, UsageQuery, subtract_services};
+use ceview_model::{LegacyState, NodeId, Rule, Selector, Subject, UsageQuery, subtract_services};
 use ceview_rollout::{Mesh, Node};
 use foldhash::HashMap;
 use roaring::RoaringBitmap;
@@ -72,7 +72,7 @@ impl Scope {
         }));
         let mut sets = vec![RoaringBitmap::new(); indexes.len()];
         let prefix_lengths = indexes.keys().fold(0, |bits, it| bits | it.prefix_length_bit());
-        let iter_members = || mesh.iter_nodes().filter(|node| node.is_member());
+        let iter_members = || mesh.iter_nodes().filter(|it| it.is_member() || mesh.lacks_agent(it));
         for node in iter_members().take_while(|_| !rules.is_empty()) {
             let selectors = node.record.as_subject().list_selectors(prefix_lengths);
             for &index in selectors.iter().filter_map(|selector| indexes.get(selector)) {
@@ -178,7 +178,7 @@ impl Survey {
         if purpose == Purpose::Impact {
             let gaps = &unheard | &survey.partial_nodes;
             let unrecorded = match mesh.former_peerings().is_complete(mesh.now()) {
-                true => survey.list_partial_replacements(mesh),
+                true => survey.list_unrecorded_nodes(mesh),
                 false => gaps.clone(),
             };
             third |= scope.list_other_ends(&unrecorded) & &metered;
@@ -194,10 +194,15 @@ impl Survey {
         survey
     }
 
-    /// Lists the nodes whose record is short because they have replaced another node, at least in part.
-    pub fn list_partial_replacements(&self, mesh: &Mesh) -> RoaringBitmap {
+    /// Lists the nodes that had flows without a known peering, and lack a record of them: those that have replaced
+    /// another node, and the machines of an old mesh.
+    pub fn list_unrecorded_nodes(&self, mesh: &Mesh) -> RoaringBitmap {
         let nodes = self.partial_nodes.iter().filter_map(|id| mesh.get_node(NodeId(id)));
-        nodes.filter(|node| mesh.is_replacement(node)).map(|node| node.id().0).collect()
+        let nodes = nodes.filter(|node| has_earlier_flows(mesh, node));
+        nodes
+            .chain(mesh.iter_nodes().filter(|it| mesh.lacks_agent(it)))
+            .map(|node| node.id().0)
+            .collect()
     }
 
     /// Returns a function that says how far back the reports cover every pair that a rule of `scope`
@@ -293,6 +298,11 @@ pub fn index_former_peers(mesh: &Mesh, nodes: &RoaringBitmap) -> HashMap<NodeId,
     index
 }
 
+/// Returns whether the machine of `node` can have had flows before its enrollment.
+fn has_earlier_flows(mesh: &Mesh, node: &Node) -> bool {
+    mesh.is_replacement(node) || node.record.legacy != LegacyState::Absent
+}
+
 /// Returns how much of the last `max_age` is before the `coverage` of `node` although it may have
 /// had flows then, and how much of that is no sign of a lost record.
 fn measure_gap(
@@ -306,7 +316,7 @@ fn measure_gap(
         return (max_age.saturating_sub(coverage), Duration::ZERO);
     }
     let (start_ms, tolerance) = match mesh.find_enrollment_time(node) {
-        _ if mesh.is_replacement(node) => (0, Duration::ZERO),
+        _ if has_earlier_flows(mesh, node) => (0, Duration::ZERO),
         Some(enrolled_at) => (enrolled_at.0, ENROLLMENT_TOLERANCE),
         None => (0, MESH_START_TOLERANCE),
     };

@@ -33,6 +33,13 @@ impl Mesh {
         self.iter_nodes().filter(|node| self.is_unenrolled_machine(node))
     }
 
+    /// Returns whether `node` is an unenrolled machine of an old mesh, which has flows but reports none.
+    pub fn lacks_agent(&self, node: &Node) -> bool {
+        self.is_unenrolled_machine(node)
+            && self.adoption.is_in_progress()
+            && !self.adoption.is_retired
+    }
+
     /// Iterates over the members with an interface of the old mesh, each with its last report on that.
     pub fn iter_legacy_nodes(&self) -> impl Iterator<Item = (&Node, Option<&LegacyReport>)> {
         let machines = iter_ids(self.adoption.machines());

@@ -522,3 +522,18 @@ fn an_old_mesh_with_a_small_mtu_keeps_carrying_bulk_data() {
     let _agent = north.start_agent(testbed, &[]);
     assert!(north.is_on_old_mesh(&north.connect(hub, 7)));
 }
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn impact_and_usage_include_the_machines_without_an_agent() {
+    let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    let _agent = north.start_agent(testbed, &[]);
+    testbed.run_json("adopt --staged");
+    let _stream = south.connect(north, 7);
+    let path = testbed.cluster.get_path("narrow-policy");
+    std::fs::write(&path, build_policy(&["tcp:443"])).unwrap();
+    let command = format!("policy apply {} --max-ended", path.display());
+    assert!(testbed.run_refused(&format!("{command} 0")).contains("would end connections in use"));
+    assert!(testbed.run_refused(&format!("{command} 100")).contains("neither end reported"));
+    assert_eq!(testbed.run_json("policy usage")["rules"][0]["observed_ms"], 0);
+}
