@@ -1,6 +1,8 @@
 //! Converts devices between the API's types and the state machine's, and writes the files of
 //! WireGuard clients.
 
+use std::net::SocketAddr;
+
 use ceview_api::{Device, InventoryRow, NodeState, ReadQuery, WireguardClient, WireguardConfig};
 use ceview_model::{
     CLIENT_ADDRESS, CLIENT_DNS_ADDRESS, CLIENT_RANGE, DeviceLink, NodeId, WireguardKey,
@@ -53,7 +55,11 @@ fn build_config(mesh: &Mesh, node: &Node) -> Result<WireguardConfig, Refusal> {
     let gateway_key = PrivateKey::from_bytes(config.gateway_secret.0).public_key();
     let routes =
         Vec::from_iter(config.routes.iter().chain([&CLIENT_RANGE]).map(|it| it.to_string()));
-    let endpoint = mesh.find_client_endpoint(&client.via).map(|it| it.to_string());
+    // A gateway can listen on 0.0.0.0, but no client can send there.
+    let is_unspecified =
+        |it: &str| it.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified());
+    let endpoint = mesh.find_client_endpoint(&client.via).filter(|it| !is_unspecified(it));
+    let endpoint = endpoint.map(|it| it.to_string());
     let endpoint_line =
         endpoint.as_ref().map(|it| format!("Endpoint = {it}\n")).unwrap_or_default();
     let text = format!(
@@ -84,7 +90,7 @@ pub fn describe_device(mesh: &Mesh, node: &Node) -> Option<Device> {
                 key: key.to_string(),
                 is_key_retired: current.is_none(),
                 new_key: next.as_ref().map(|it| it.key.to_string()),
-                is_gateway_key_exposed: (current.iter())
+                is_gateway_key_exposed: (device.configs.iter())
                     .any(|it| Some(it.gateway_secret) != group.gateway_secret),
             };
             (None, Some(client))

@@ -2,6 +2,7 @@
 
 mod access;
 mod audit;
+mod client_files;
 mod cluster;
 mod credentials;
 mod edits;

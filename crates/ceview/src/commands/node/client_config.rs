@@ -13,6 +13,8 @@ use crate::options::GlobalOptions;
 use crate::output::{print_result, warn};
 
 const INTERFACE_HEADING: &str = "[Interface]\n";
+/// `wg-quick` and the Android app name the interface after the file.
+const MAX_TUNNEL_NAME_LENGTH: usize = 15;
 
 #[derive(clap::Args)]
 pub struct KeyArguments {
@@ -57,7 +59,7 @@ pub fn export_config(options: &GlobalOptions, arguments: ConfigArguments) -> any
             return print_result(options.json, &config, |it| it.text.trim_end().into());
         };
         let key = config.key.parse().map_err(anyhow::Error::msg)?;
-        let private_key = read_private_key(&path, key)?;
+        let private_key = ExistingFile::read(&path)?.take_private_key(&path, key)?;
         write_config_file(client, &name, &path, private_key.as_ref()).await?;
         print_message(options, format!("wrote {path:?}"))
     })
@@ -71,17 +73,31 @@ pub fn submit_client(
     preview: DryRunArguments,
     confirmation: String,
 ) -> anyhow::Result<()> {
-    let generated = wireguard_key.is_none().then(PrivateKey::generate);
-    let key = generated.as_ref().map(PrivateKey::public_key).or(wireguard_key).context("no key")?;
-    let stored = path.as_deref().map(|path| read_private_key(path, key)).transpose()?;
-    let (private_key, row) = (generated.or(stored.flatten()), build_row(key.to_string()));
-    let name = row.name.clone();
+    let file = path.as_deref().map(ExistingFile::read).transpose()?.unwrap_or_default();
+    let is_complete = file.is_complete;
+    let private_key = match (&path, wireguard_key) {
+        (Some(path), Some(key)) => file.take_private_key(path, key)?,
+        (Some(path), None) if is_complete => {
+            return Err(build_overwrite_error(format!("{path:?} is already a client's file")));
+        }
+        // An earlier run that did not finish may have made the key of its incomplete file valid.
+        (_, None) => Some(file.private_key.unwrap_or_else(PrivateKey::generate)),
+        (None, Some(_)) => None,
+    };
+    let key =
+        wireguard_key.or(private_key.as_ref().map(PrivateKey::public_key)).context("no key")?;
+    let row = build_row(key.to_string());
+    let (name, is_replacement) = (row.name.clone(), row.new_wireguard_key.is_some());
     let operation = Operation::ImportInventory(Inventory { nodes: vec![row] });
     options.run_with_client(async |client| {
         if preview.dry_run {
             return print_preview(options, client, &operation).await;
         }
-        if let Some(path) = &path {
+        let mut confirmation = confirmation;
+        if is_replacement && is_key_in_use(client, &name, key).await {
+            confirmation = format!("{name} already uses this key, so nothing has changed");
+        }
+        if let Some(path) = path.as_ref().filter(|_| !is_complete) {
             // The key is stored before it becomes valid, and only once the request is known to be.
             client.preview(&operation).await?;
             write_file(path, INTERFACE_HEADING, private_key.as_ref())?;
@@ -97,26 +113,65 @@ fn print_message(options: &GlobalOptions, message: String) -> anyhow::Result<()>
     print_result(options.json, &serde_json::json!({ "message": message }), |_| message)
 }
 
-/// Returns the private key in the file at `path`, if it has one. It has to be that of `public_key`,
-/// because the file may be its only copy.
-fn read_private_key(path: &Path, public_key: WireguardKey) -> anyhow::Result<Option<PrivateKey>> {
-    let text = match std::fs::read_to_string(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
-        result => result.with_context(|| format!("cannot read {path:?}"))?,
-    };
-    let mut fields = text.lines().filter_map(|line| line.split('#').next()?.split_once('='));
-    let field = fields.find(|(name, _)| name.trim().eq_ignore_ascii_case("PrivateKey"));
-    let Some(WireguardKey(bytes)) = field.and_then(|(_, value)| value.parse().ok()) else {
-        return Ok(None);
-    };
-    let private_key = PrivateKey::from_bytes(bytes);
-    if private_key.public_key() != public_key {
-        let message = format!("{path:?} has the private key of {}", private_key.public_key());
-        return Err(Failure::usage(message)
-            .with_help("name another file, or delete that one")
-            .into());
+/// The request that follows reports any error.
+async fn is_key_in_use(client: &Client, name: &str, key: WireguardKey) -> bool {
+    let device = client.get_node(name, 0).await.ok().and_then(|it| it.node.device);
+    device.and_then(|it| it.wireguard).is_some_and(|it| it.key == key.to_string())
+}
+
+/// What `--write-config` would replace. The default stands for a missing or empty file.
+#[derive(Default)]
+struct ExistingFile {
+    private_key: Option<PrivateKey>,
+    /// It has more than what [`submit_client`] writes before its request.
+    is_complete: bool,
+}
+
+impl ExistingFile {
+    /// Refuses any file but a client's, because it may be the only copy of another secret.
+    fn read(path: &Path) -> anyhow::Result<Self> {
+        let bytes = match std::fs::read(path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
+            result => result.with_context(|| format!("cannot read {path:?}"))?,
+        };
+        let text = String::from_utf8_lossy(&bytes);
+        let lines = text.trim_start_matches('\u{feff}').lines();
+        let lines = lines.filter_map(|line| line.split('#').next()).map(str::trim);
+        let lines = Vec::from_iter(lines.filter(|line| !line.is_empty()));
+        let has_heading = lines.iter().any(|it| it.eq_ignore_ascii_case(INTERFACE_HEADING.trim()));
+        let mut fields = lines.iter().filter_map(|line| line.split_once('='));
+        let field = fields.find(|(name, _)| name.trim().eq_ignore_ascii_case("PrivateKey"));
+        let key = field.map(|(_, value)| value.parse::<WireguardKey>()).transpose();
+        match key {
+            Ok(key) if text.trim().is_empty() || has_heading => Ok(Self {
+                private_key: key.map(|key| PrivateKey::from_bytes(key.0)),
+                is_complete: lines.len() > 1 + usize::from(key.is_some()),
+            }),
+            _ => Err(Failure::usage(format!("{path:?} exists, and is no valid WireGuard file"))
+                .with_help("choose another --write-config")
+                .into()),
+        }
     }
-    Ok(Some(private_key))
+
+    /// Returns the file's private key, which has to be that of `public_key` if there is one.
+    fn take_private_key(
+        self,
+        path: &Path,
+        public_key: WireguardKey,
+    ) -> anyhow::Result<Option<PrivateKey>> {
+        match self.private_key.as_ref().map(PrivateKey::public_key) {
+            Some(key) if key != public_key => {
+                Err(build_overwrite_error(format!("{path:?} has the private key of {key}")))
+            }
+            _ => Ok(self.private_key),
+        }
+    }
+}
+
+fn build_overwrite_error(message: String) -> anyhow::Error {
+    let help = "choose another --write-config; `ceview node config NAME --write-config FILE` \
+                updates the file of a client's newest key";
+    Failure::usage(message).with_help(help).into()
 }
 
 async fn write_config_file(
@@ -128,14 +183,38 @@ async fn write_config_file(
     let repeat = format!("run `ceview node config {name} --write-config {}`", path.display());
     let config = client.get_wireguard_config(name).await;
     let config = config.with_context(|| format!("{path:?} is incomplete; {repeat}"))?;
+    if let Some(key) = private_key.map(PrivateKey::public_key)
+        && key.to_string() != config.key
+    {
+        let message =
+            format!("{name} has the newer key {}, so {path:?} was not written", config.key);
+        return Err(Failure::usage(message).with_help("use the file of that key").into());
+    }
     write_file(path, &config.text, private_key)?;
+    if !is_tunnel_file_name(path) {
+        warn(&format!(
+            "`wg-quick` and the apps refuse the name of {path:?}; on the client, name it NAME.conf, \
+             with up to {MAX_TUNNEL_NAME_LENGTH} letters, digits or `_=+.-` in NAME"
+        ));
+    }
     if config.endpoint.is_none() {
-        warn(&format!("{path:?} has no Endpoint; start a gateway of {name}, then {repeat}"));
+        warn(&format!(
+            "{path:?} has no Endpoint; start a gateway of {name} whose --wireguard-endpoint the \
+             client can reach, then {repeat}"
+        ));
     }
     if private_key.is_none() {
         warn(&format!("{path:?} has no PrivateKey; add that of {} under [Interface]", config.key));
     }
     Ok(())
+}
+
+fn is_tunnel_file_name(path: &Path) -> bool {
+    let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".conf"));
+    name.is_some_and(|name| {
+        (1..=MAX_TUNNEL_NAME_LENGTH).contains(&name.len())
+            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_=+.-".contains(&byte))
+    })
 }
 
 fn write_file(path: &Path, text: &str, private_key: Option<&PrivateKey>) -> anyhow::Result<()> {
