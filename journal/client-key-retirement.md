@@ -38,9 +38,9 @@ forgot its handshake, and accepted the old key again.
 | option | verdict |
 |---|---|
 | Refuse `set-key` while a next key exists | A file that was lost or stolen on its way could not be replaced |
-| Make the replaced key current when its handshake is reported | The operator may have replaced it because it leaked, and `node show` has already omitted it |
+| **Make the replaced key current when its handshake is reported** | Chosen later. The result is the one without the outage. `node show` omits the key until then, so an operator who replaced it because it leaked has to revoke the client |
 | Make the latest key current | A gateway's revocation would count its file as loaded |
-| **Keep the replaced keys in the assignment, and let a handshake with any of them retire the old key** | Chosen. The client then has only its next key, as after a deadline |
+| Keep the replaced keys in the assignment, and let a handshake with any of them only retire the old key | Built first. It cut off a working client before any deadline, against P4 |
 
 ## A revoked gateway
 

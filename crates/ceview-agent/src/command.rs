@@ -36,6 +36,7 @@ pub(crate) enum Command {
     SetListenersBound,
     SetGatewayReport(Box<ceview_model::GatewayReport>),
     ImportUdpFlows(Box<(ceview_tunnel::MirroredFlows, std::time::Instant)>),
+    SetDeviceRoute(std::net::Ipv4Addr, ceview_model::DeviceRoute),
     SetControlPaused(bool),
     HandleRouteChange,
     RequestHeartbeat,

@@ -40,8 +40,11 @@ pub struct NodeConfig {
     pub former_exclusions: std::collections::BTreeSet<ipnet::Ipv4Net>,
     /// `--tun` also uses an interface of an old mesh.
     pub has_legacy_interface: bool,
-    /// The node stands for a device behind this gateway, whose connections outlive the gateway.
-    pub is_device: bool,
+    /// Present if the node stands for a device behind this gateway, whose connections outlive the
+    /// gateway. The node sends and delivers nothing once this lease of the gateway has ended.
+    pub gateway_lease: Option<crate::SharedLease>,
+    /// The device is a LAN host, so its switch in a renumber waits for a check of its route (R25).
+    pub awaits_route_check: bool,
     /// Dials no controller, because the node is a copy of one that another gateway may still run.
     pub is_control_paused: bool,
     /// Receives the node's flow records. [`crate::run_agent`] sets it for `--flow-log`.
@@ -67,7 +70,8 @@ impl NodeConfig {
             awaits_interface: false,
             former_exclusions: Default::default(),
             has_legacy_interface: false,
-            is_device: false,
+            gateway_lease: None,
+            awaits_route_check: false,
             is_control_paused: false,
             flow_exporter: None,
             hooks: Hooks::default(),

@@ -20,6 +20,7 @@ mod last_hop_check;
 mod mirror;
 mod neighbor;
 mod reload;
+mod route_check;
 mod router;
 mod state;
 mod supervisor;
@@ -32,7 +33,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use ceview_model::{NodeId, WireguardKey, parse_endpoint};
+use ceview_model::{GatewayReport, GatewayStatus, NodeId, WireguardKey, parse_endpoint};
 use ceview_wireguard::PrivateKey;
 use smol_str::{SmolStr, format_smolstr};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -76,6 +77,14 @@ pub struct GatewayArguments {
 impl GatewayArguments {
     pub fn is_enabled(&self) -> bool {
         self.router_address.is_some() || self.wireguard_endpoint.is_some()
+    }
+}
+
+/// Tells the controllers that `node`, which runs without the options of a gateway, is none any more.
+pub(crate) async fn report_disabled_gateway(node: &NodeHandle, data_directory: &Path) {
+    if data_directory.join(DEVICE_DIRECTORY_NAME).is_dir() {
+        let status = GatewayStatus { is_disabled: true, ..GatewayStatus::default() };
+        node.set_gateway_report(GatewayReport { token_secret: rand::random(), status }).await;
     }
 }
 

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use ceview_model::control::PeerTarget;
-use ceview_model::{Addresses, NodeId};
+use ceview_model::{Addresses, DeviceRoute, NodeId};
 use ceview_node::{Node, Refusal, StopReason};
 use smol_str::SmolStr;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::apps::tun::{KernelSnapshot, LegacyLink, NodeSnapshot};
 use crate::command::Command;
+use crate::shared_lease::SharedLease;
 use crate::task::{InterfaceState, PortQueue};
 use crate::{AgentError, PacketPort, PacketSender, StatusReport, doctor};
 
@@ -28,6 +29,8 @@ pub struct NodeState {
     /// Published before the first inbound packet to a new address.
     pub addresses: Option<Addresses>,
     pub forwarding: Result<(), StopReason>,
+    /// The current or last period of `forwarding`.
+    pub(crate) lease: SharedLease,
     /// Set when the node's task has ended.
     pub exit: Option<Result<(), AgentError>>,
 }
@@ -165,6 +168,11 @@ impl NodeHandle {
         exported_at: std::time::Instant,
     ) {
         self.send_command(Command::ImportUdpFlows(Box::new((flows, exported_at)))).await;
+    }
+
+    /// See [`Node::set_device_route`].
+    pub(crate) async fn set_device_route(&self, address: Ipv4Addr, route: DeviceRoute) {
+        self.send_command(Command::SetDeviceRoute(address, route)).await;
     }
 
     pub(crate) async fn set_control_paused(&self, is_paused: bool) {

@@ -31,6 +31,7 @@ use crate::instance::{compute_instance_id, compute_lock_id};
 use crate::platform::DatagramSocket;
 use crate::reload::{InheritedNode, gate};
 use crate::scheduler::Scheduler;
+use crate::shared_lease::SharedLease;
 use crate::store::{Mutation, Store, flatten_reply};
 use crate::task::NodeTask;
 use crate::udp::TunnelSocket;
@@ -191,15 +192,19 @@ impl Host {
         client.set_listen_port(listen.port());
         self.0.stored_names.lock().insert(name.clone());
 
-        let local = client.view().map(|view| &view.local);
+        let (local, now_ms) = (client.view().map(|view| &view.local), read_now().boot_ms);
         let (state_sender, state) = watch::channel(NodeState {
             node_id: local.map(|local| local.id),
             epoch: client.view().map(|view| view.head.epoch),
             addresses: local.map(|local| local.addresses),
             forwarding: match origin {
                 NodeSource::Disk(_) => Err(StopReason::NoLease),
-                NodeSource::Predecessor(..) => client.check_forwarding(read_now().boot_ms),
+                NodeSource::Predecessor(..) => client.check_forwarding(now_ms),
             },
+            lease: SharedLease::new(
+                (client.get_lease_expiry(now_ms))
+                    .filter(|_| client.check_forwarding(now_ms).is_ok()),
+            ),
             exit: None,
         });
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
@@ -214,7 +219,8 @@ impl Host {
             seed: rand::random(),
         };
         let mut node = Node::new(client, link, Entropy::System, read_now(), read_clocks().unix_ms);
-        node.set_device(config.is_device);
+        node.set_device(config.gateway_lease.is_some());
+        node.set_route_check(config.awaits_route_check);
         node.set_former_exclusions(config.former_exclusions.clone(), read_now().instant);
         node.set_legacy_interface(config.has_legacy_interface);
         node.set_flow_log_tags(config.flow_exporter.as_ref().map(|it| it.tags.clone()));
@@ -316,7 +322,7 @@ impl Host {
         let is_newer = |token: &EnrollmentToken| {
             let is_trusted = |anchor| client.cluster().trust_anchors.contains(anchor);
             client.view().is_none()
-                || config.is_device && !token.trust_anchors.iter().any(is_trusted)
+                || config.gateway_lease.is_some() && !token.trust_anchors.iter().any(is_trusted)
         };
         if let Some(EnrollmentToken { controllers, trust_anchors, .. }) = token.filter(is_newer) {
             if controllers.is_empty() || trust_anchors.is_empty() {

@@ -212,6 +212,13 @@ impl Platform for HttpProxyPlatform {
         }
     }
 
+    fn connect_lan_tcp(
+        &self,
+        remote: SocketAddr,
+    ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        self.direct.connect_lan_tcp(remote)
+    }
+
     fn find_http_proxy(&self, remote: SocketAddr) -> Option<String> {
         self.select_proxy(remote).map(|(proxy, _)| format_proxy_address(&proxy))
     }
@@ -249,6 +256,25 @@ mod tests {
             let address = find_proxy(&matcher, target).as_ref().map(format_proxy_address);
             assert_eq!(address.as_deref(), is_proxied.then_some("proxy.example:3128"), "{target}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_connection_on_the_lan_bypasses_the_proxy() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        // This address reaches the listener, and is no loopback address to the matcher.
+        let remote = SocketAddr::from(([0; 4], listener.local_addr().unwrap().port()));
+        let platform = HttpProxyPlatform {
+            direct: Arc::new(crate::platform::OperatingSystem),
+            matcher: build_matcher(&listener.local_addr().unwrap().to_string(), "").unwrap(),
+            names: Mutex::default(),
+        };
+        assert!(platform.find_http_proxy(remote).is_some());
+        // The listener answers no `CONNECT`.
+        let connect = platform.connect_lan_tcp(remote);
+        assert!(matches!(
+            tokio::time::timeout(std::time::Duration::from_secs(30), connect).await,
+            Ok(Ok(_))
+        ));
     }
 
     #[test]

@@ -48,6 +48,14 @@ pub trait Platform: Send + Sync {
         segment_size: SegmentSize,
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>>;
 
+    /// Like `connect_tcp`, for a host on the machine's own LAN, which no proxy may carry.
+    fn connect_lan_tcp(
+        &self,
+        remote: SocketAddr,
+    ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        self.connect_tcp(None, remote, SegmentSize::Full)
+    }
+
     /// Returns the `host:port` of the HTTP proxy through which `connect_tcp` reaches `remote`.
     fn find_http_proxy(&self, _remote: SocketAddr) -> Option<String> {
         None

@@ -196,6 +196,9 @@ async fn run_nodes(
     let gateway_handle = gateway.as_ref().map(|it| it.handle.clone());
     if let [node] = nodes.as_slice() {
         let gateway = gateway_handle.clone();
+        if gateway.is_none() {
+            crate::gateway::report_disabled_gateway(node, host.data_directory()).await;
+        }
         node.set_owner(NodeOwner { exposed_ports, gateway, ..NodeOwner::default() }).await;
     }
     let services = Arc::new(Services { nodes, apps, gateway: gateway_handle, reload_requests });

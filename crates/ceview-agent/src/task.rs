@@ -370,17 +370,20 @@ impl NodeTask {
         let local = client.view().map(|view| &view.local);
         let addresses = local.map(|local| local.addresses);
         let forwarding = client.check_forwarding(now.boot_ms);
+        let expiry = client.get_lease_expiry(now.boot_ms).filter(|_| forwarding.is_ok());
+        let is_new_period = self.published.lease.update_expiry(expiry, now.boot_ms);
         let (epoch, published) = (client.view().map(|view| view.head.epoch), &self.published);
-        if (epoch, addresses, forwarding)
-            == (published.epoch, published.addresses, published.forwarding)
+        if !is_new_period
+            && (epoch, addresses, forwarding)
+                == (published.epoch, published.addresses, published.forwarding)
         {
             return;
         }
         if forwarding != self.published.forwarding {
             self.notify_observer(NodeEvent::Forwarding(forwarding));
         }
-        let node_id = local.map(|local| local.id);
-        self.published = NodeState { node_id, epoch, addresses, forwarding, exit: None };
+        let (node_id, lease) = (local.map(|local| local.id), self.published.lease.clone());
+        self.published = NodeState { node_id, epoch, addresses, forwarding, lease, exit: None };
         self.state.send_replace(self.published.clone());
         self.answer_lookups(now);
     }

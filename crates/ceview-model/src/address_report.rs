@@ -21,6 +21,20 @@ pub struct AddressReport {
     pub omitted_flow_count: u32,
     /// Present if the node has a kernel interface.
     pub interface: Option<InterfaceReport>,
+    /// Present if the node is a LAN device that a renumber moves.
+    #[serde(with = "crate::encoding::added")]
+    pub device_route: Option<DeviceRoute>,
+}
+
+/// Whether a LAN device sends the packets for its node's new address to its gateway (R25).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DeviceRoute {
+    Unchecked,
+    Present,
+    /// It answers an echo request from the old address, and none from the new one.
+    Missing,
+    /// It answers neither, because it is off or ignores them.
+    Unknown,
 }
 
 impl AddressReport {

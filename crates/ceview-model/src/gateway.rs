@@ -49,14 +49,14 @@ pub struct ClientConfig {
 /// The files with which a WireGuard client can connect.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClientConfigs {
-    /// `None` once a rotation's deadline has cut the client off, or one of `replaced_keys` has retired it.
+    /// `None` once a rotation's deadline has cut the client off.
     pub current: Option<ClientConfig>,
     /// Replaces `current` at its first handshake.
     pub next: Option<ClientConfig>,
-    /// The keys that `next` has had since `current` came into use. None is valid, but a handshake that one
-    /// had before its replacement has retired `current`.
+    /// What `next` has been since `current` came into use, oldest first. None opens a session, but one that
+    /// had a handshake before its gateway learned of the replacement has taken the place of `current`.
     #[serde(with = "crate::encoding::added")]
-    pub replaced_keys: Vec<WireguardKey>,
+    pub replaced: Vec<ClientConfig>,
     /// A standby has reported a handshake with this successor, so the active gateway has to retire `current`.
     #[serde(with = "crate::encoding::added")]
     pub used_key: Option<WireguardKey>,
@@ -70,7 +70,22 @@ impl ClientConfigs {
 
     /// Iterates over the keys whose handshake retires `current`.
     pub fn iter_successors(&self) -> impl Iterator<Item = WireguardKey> {
-        self.next.iter().map(|next| next.key).chain(self.replaced_keys.iter().copied())
+        self.next.iter().chain(&self.replaced).map(|config| config.key)
+    }
+
+    /// Makes the successor with `key` the current file, and returns the files that this retires.
+    pub fn promote_successor(&mut self, key: WireguardKey) -> Option<Vec<ClientConfig>> {
+        let mut retired = match self.next.take_if(|next| next.key == key) {
+            Some(next) => Vec::from_iter(self.replaced.drain(..).chain([next])),
+            None => {
+                let index = self.replaced.iter().position(|config| config.key == key)?;
+                Vec::from_iter(self.replaced.drain(..=index))
+            }
+        };
+        let previous = std::mem::replace(&mut self.current, retired.pop());
+        retired.extend(previous);
+        self.used_key = self.used_key.filter(|&used| self.has_successor(used));
+        Some(retired)
     }
 
     pub fn has_successor(&self, key: WireguardKey) -> bool {
@@ -129,6 +144,12 @@ pub struct GatewayStatus {
     /// The key replacements that it has seen, and that a restore has lost.
     #[serde(with = "crate::encoding::added")]
     pub lost_replacements: Vec<LostReplacement>,
+    /// The subnet of its router address.
+    #[serde(with = "crate::encoding::added")]
+    pub lan: Option<Ipv4Net>,
+    /// The agent was a gateway, and now runs without those options.
+    #[serde(with = "crate::encoding::added")]
+    pub is_disabled: bool,
 }
 
 /// What a history that a restore has lost did to the files of one WireGuard client (R21).

@@ -25,8 +25,8 @@ mod view;
 
 pub use access::{AccessEdit, AccessGrant, AccessGrants, ClusterClocks};
 pub use address_report::{
-    AddressReport, Binding, Dependency, DependencyKind, Exclusions, FlowSummary, InterfaceReport,
-    Listener, iter_supernets,
+    AddressReport, Binding, Dependency, DependencyKind, DeviceRoute, Exclusions, FlowSummary,
+    InterfaceReport, Listener, iter_supernets,
 };
 pub use check_request::{CheckCause, ConnectionCheckRequest};
 pub use fencing::{FencingToken, LeaseHistory, LeaseNumber};

@@ -93,6 +93,16 @@ impl Addresses {
         std::iter::once(active).chain((standby != active).then_some(standby))
     }
 
+    /// Returns the old and the new address, if they differ and the renumber is not being aborted.
+    pub fn get_move(self) -> Option<[Ipv4Addr; 2]> {
+        match self {
+            Self::Accepting { old, new } | Self::Switched { old, new } => {
+                (old != new).then_some([old, new])
+            }
+            Self::Single(_) | Self::Reverting { .. } => None,
+        }
+    }
+
     pub fn contains(self, address: Ipv4Addr) -> bool {
         self.iter().any(|valid| valid == address)
     }

@@ -1,12 +1,13 @@
 //! Decides when a node reports its flows on old addresses and its kernel interface (R24, R25).
 
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{
-    AddressReport, Addresses, Exclusions, FlowSummary, InterfaceReport, LegacyState, NodeView,
-    ViewChange,
+    AddressReport, Addresses, DeviceRoute, Exclusions, FlowSummary, InterfaceReport, LegacyState,
+    NodeView, ViewChange,
 };
 use ceview_tunnel::{DataPlane, OldFlowScan};
 use ipnet::Ipv4Net;
@@ -29,6 +30,11 @@ pub(crate) struct AddressReporter {
     /// What the routes of a former kernel interface still keep outside the tunnel.
     former_exclusions: BTreeSet<Ipv4Net>,
     local_flows: BTreeSet<FlowSummary>,
+    /// The node is a LAN device, whose gateway checks its route to each new address.
+    pub checks_route: bool,
+    /// The last result, and the address that it is for.
+    pub checked_route: Option<(Ipv4Addr, DeviceRoute)>,
+    device_route: Option<DeviceRoute>,
     report: Option<Arc<AddressReport>>,
     /// An address in the view has changed since `report`.
     is_outdated: bool,
@@ -139,8 +145,21 @@ impl AddressReporter {
         self.scan_at
     }
 
+    /// A change is reported at once, so that an unchecked route precedes the acknowledgement.
+    fn update_device_route(&mut self, view: &NodeView, now: Instant) {
+        let new_address =
+            view.local.addresses.get_move().filter(|_| self.checks_route).map(|[_, new]| new);
+        self.checked_route.take_if(|(address, _)| Some(*address) != new_address);
+        let route =
+            new_address.map(|_| self.checked_route.map_or(DeviceRoute::Unchecked, |it| it.1));
+        if std::mem::replace(&mut self.device_route, route) != route && route.is_some() {
+            (self.scan_at, self.is_outdated) = (Some(now), true);
+        }
+    }
+
     /// Scans the flows if that is due, on a hub in several calls.
     pub fn handle_timeout(&mut self, view: &NodeView, data_plane: &DataPlane, now: Instant) {
+        self.update_device_route(view, now);
         if self.scan_at.take_if(|scan_at| *scan_at <= now).is_none() {
             return;
         }
@@ -151,7 +170,8 @@ impl AddressReporter {
             return;
         }
         let mut scan = self.scan.take().unwrap_or_else(|| data_plane.start_old_flow_scan().into());
-        let precedes_ack = self.interface.is_some() && (self.is_outdated || self.report.is_none());
+        let is_gate_input = self.interface.is_some() || self.device_route.is_some();
+        let precedes_ack = is_gate_input && (self.is_outdated || self.report.is_none());
         if !precedes_ack && !data_plane.advance_old_flow_scan(&mut scan, view, now) {
             (self.scan, self.scan_at) = (Some(scan), Some(now));
             return;
@@ -169,6 +189,7 @@ impl AddressReporter {
             generation: view.head.generation,
             flows,
             omitted_flow_count: 0,
+            device_route: self.device_route,
             interface: self.interface.clone().map(|it| InterfaceReport { legacy, ..it }),
         };
         report.truncate_lists();

@@ -110,6 +110,14 @@ pub enum Behavior {
     ReversedAllocation,
     /// A machine of an old mesh that observes, has no lease or never started filters nothing (R35).
     UnfilteredMachines,
+    /// A gateway's instance confirms only its own stop of the devices' nodes, also once it is revoked (R28).
+    GatewayInstances,
+    /// A client's next file routes the retired ranges that its earlier files route (R16).
+    RetiredClientRoutes,
+    /// A renumber takes no LAN of devices, and waits for a device that lacks the new route (R25, R27).
+    DeviceRoutes,
+    /// An agent that has restarted without the options of a gateway leaves its groups.
+    DisabledGateways,
 }
 
 impl Behavior {

@@ -65,6 +65,9 @@ pub struct Group {
     pub(crate) has_inherited_keys: bool,
     /// The key for new files of WireGuard clients. No gateway that has lost the group knows it.
     pub gateway_secret: Option<GatewaySecret>,
+    /// The gateways of which an earlier instance may still run nodes of the group (R28).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) moved_gateways: BTreeSet<NodeId>,
 }
 
 /// A node that has reported that it runs with `--gateway`.
@@ -79,6 +82,12 @@ pub(crate) struct Gateway {
     pub known_groups: BTreeSet<SmolStr>,
     pub endpoint: SmolStr,
     pub channel_key: Option<WireguardKey>,
+    /// Its agent runs without the options of a gateway, so it has no group.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_disabled: bool,
+    /// The subnet of its router address.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub lan: Option<ipnet::Ipv4Net>,
 }
 
 /// The WireGuard clients of an open rotation.
@@ -180,7 +189,7 @@ impl Devices {
         let Some(replaced) = configs.next.replace(config) else { return };
         match configs.current {
             Some(_) if version.supports(Behavior::RetiredClientKeys) => {
-                configs.replaced_keys.push(replaced.key)
+                configs.replaced.push(replaced.clone())
             }
             _ => _ = self.client_keys.remove(&replaced.key),
         }
@@ -191,25 +200,31 @@ impl Devices {
     pub fn retire_current_file(&mut self, node_id: NodeId, version: FormatVersion) {
         let configs = &mut self.devices[&node_id].configs;
         let remaining = ClientConfigs { next: configs.next.take(), ..ClientConfigs::default() };
-        let ClientConfigs { current, replaced_keys, .. } = std::mem::replace(configs, remaining);
-        replaced_keys.iter().for_each(|key| _ = self.client_keys.remove(key));
+        let ClientConfigs { current, replaced, .. } = std::mem::replace(configs, remaining);
+        replaced.iter().for_each(|config| _ = self.client_keys.remove(&config.key));
         current.inspect(|config| self.retire_key(config.key, version));
     }
 
-    /// Makes the next file of the client `node_id` its current one, and retires the key before it.
-    pub fn promote_next_file(&mut self, node_id: NodeId, version: FormatVersion) {
-        let Some(config) = self.devices[&node_id].configs.next.take() else { return };
-        self.retire_current_file(node_id, version);
+    /// Makes the successor with `key` the current file of the client `node_id`, and retires the earlier keys.
+    pub fn promote_file(&mut self, node_id: NodeId, key: WireguardKey, version: FormatVersion) {
         let device = &mut self.devices[&node_id];
-        let previous = std::mem::replace(&mut device.link, DeviceLink::Wireguard(config.key));
-        device.configs.current = Some(config);
+        let is_next = device.configs.is_next(key);
+        let Some(retired) = device.configs.promote_successor(key) else { return };
+        let previous = std::mem::replace(&mut device.link, DeviceLink::Wireguard(key));
         let group = &mut self.groups[&device.via];
         group.devices.remove(&previous);
         group.devices.insert(device.link, node_id);
         if let DeviceLink::Wireguard(previous_key) = previous {
             self.client_keys.remove(&previous_key);
         }
-        self.exposures.record_loaded_file(node_id);
+        for config in retired {
+            self.client_keys.remove(&config.key);
+            self.retire_key(config.key, version);
+        }
+        self.retired_keys.remove(&get_fingerprint(key));
+        if is_next {
+            self.exposures.record_loaded_file(node_id);
+        }
     }
 
     /// Returns the `via` of `node_id` if it was a device. Unless `is_revoked`, its valid keys can be
@@ -228,10 +243,11 @@ impl Devices {
             self.exposures.remove_client(node_id);
             self.finish_client_rotations(node_id);
         }
-        let Group { active_gateway, standby_gateways, unconfirmed_gateways, .. } =
-            &self.groups[&via];
+        let Group {
+            active_gateway, standby_gateways, unconfirmed_gateways, moved_gateways, ..
+        } = &self.groups[&via];
         let gateways = active_gateway.iter().chain(standby_gateways).chain(unconfirmed_gateways);
-        let gateways = BTreeSet::from_iter(gateways.copied());
+        let gateways = BTreeSet::from_iter(gateways.chain(moved_gateways).copied());
         if !gateways.is_empty() && version.supports(Behavior::DeviceStops) {
             self.stopping_gateways.insert(node_id, gateways);
         }

@@ -68,9 +68,13 @@ pub(crate) struct Renumber {
     /// It started before state version 5, which could turn a part of the old range into all of the new one.
     #[serde(with = "ceview_model::encoding::added")]
     pub may_have_widened_rules: bool,
-    /// The nodes whose kernel interface would lack the new range after a reboot (R27).
+    /// The nodes whose kernel interface would lack the new range after a reboot (R27), and the devices
+    /// whose route to it is being checked.
     #[serde(with = "ceview_model::encoding::added")]
     unstored: RoaringBitmap,
+    /// The devices that have lacked that route. They hold the renumber as a listener does (R25).
+    #[serde(with = "ceview_model::encoding::added")]
+    unrouted: RoaringBitmap,
 }
 
 impl Renumber {
@@ -113,6 +117,7 @@ impl Renumber {
             reverted: RoaringBitmap::new(),
             has_due_wave: false,
             unstored: RoaringBitmap::new(),
+            unrouted: RoaringBitmap::new(),
             may_have_widened_rules: false,
             participants,
             accept: common.generations.get_next_generation(),
@@ -242,7 +247,7 @@ impl Renumber {
     /// the next one. No accept step is needed, since all accept the old addresses already.
     pub fn start_reverting(&mut self, reversed_plan: Arc<AddressPlan>, common: &Common) -> Draft {
         self.plan = reversed_plan;
-        self.holds = Holds::default();
+        (self.holds, self.unrouted) = Default::default();
         // A node that was never switched still sends from its old address, and a peer accepts its
         // packets whichever of the peer's addresses they name.
         let mut never_switched = std::mem::take(&mut self.unswitched);
@@ -305,7 +310,8 @@ impl Renumber {
     fn update_listener_hold(&mut self, node_id: NodeId, common: &Common) {
         let retiring = common.members[node_id].record.addresses.retiring();
         let services = retiring.map(|address| self.services.list_services(node_id, address));
-        self.holds.set_listening(node_id, services.is_some_and(|it| !it.is_empty()));
+        let has_services = services.is_some_and(|it| !it.is_empty());
+        self.holds.set_listening(node_id, has_services || self.unrouted.contains(node_id.0));
     }
 
     /// Returns how many active nodes the operator or a listener keeps from switching.

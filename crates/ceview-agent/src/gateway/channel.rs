@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use zeroize::Zeroizing;
 
-use crate::platform::{ByteStream, Platform, SegmentSize};
+use crate::platform::{ByteStream, Platform};
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds a handshake message and a request.
@@ -53,7 +53,7 @@ impl Channel {
         local_key: &PrivateKey,
         remote_key: WireguardKey,
     ) -> anyhow::Result<Self> {
-        let mut stream = platform.connect_tcp(None, address.into(), SegmentSize::Full).await?;
+        let mut stream = platform.connect_lan_tcp(address.into()).await?;
         // A replayed initiation opens a channel on which nothing can be sent, so it needs no timestamp.
         let (index, timestamp) = (SessionIndex::default(), Timestamp::default());
         let initiator =

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use ceview_model::{NodeId, WireguardKey};
+use ceview_tunnel::AliasRecord;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinHandle;
@@ -18,6 +19,7 @@ pub(super) struct ClientHistory {
     pub paths: StoredMap<ClientPath>,
     /// The keys whose first handshake has retired another, until an assignment says so too.
     pub confirmed_keys: StoredMap<WireguardKey>,
+    pub aliases: StoredMap<AliasRecord>,
     pub lineages: StoredMap<ClientLineage>,
 }
 
@@ -25,6 +27,7 @@ impl ClientHistory {
     pub fn load(directory: &Path) -> Self {
         Self {
             paths: StoredMap::load(directory.join("client-endpoints.json")),
+            aliases: StoredMap::load(directory.join("client-aliases.json")),
             confirmed_keys: StoredMap::load(directory.join("client-keys.json")),
             lineages: StoredMap::load(directory.join("client-lineages.json")),
         }

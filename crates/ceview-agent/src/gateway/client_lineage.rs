@@ -114,9 +114,10 @@ pub(super) fn record_confirmations(
 ) {
     for (node_id, configs) in assignment.groups.iter().flat_map(|group| &group.clients) {
         if let Some((&key, lineage)) = confirmed_keys.get(node_id).zip(lineages.get_mut(node_id))
-            && configs.has_successor(key)
+            && let Some(config) =
+                configs.next.iter().chain(&configs.replaced).find(|it| it.key == key)
         {
-            lineage.set_current(configs.next.as_ref().filter(|next| next.key == key));
+            lineage.set_current(Some(config));
         }
     }
 }

@@ -108,11 +108,9 @@ impl ClientTunnel {
 
     /// Retires the current key and returns `true`, if `key` is one of its successors.
     fn confirm_key(&mut self, key: WireguardKey) -> bool {
-        if !self.configs.has_successor(key) {
+        if self.configs.promote_successor(key).is_none() {
             return false;
         }
-        self.configs.current = self.configs.next.take_if(|next| next.key == key);
-        self.configs.replaced_keys.clear();
         self.confirmed_key = Some(key);
         self.close_invalid_sessions();
         true

@@ -195,7 +195,8 @@ impl ClientServer {
                 Arc::new(Client { tunnel, device: RwLock::default(), sockets })
             });
             client.tunnel.lock().set_configs(configs.clone());
-            for config in configs.iter() {
+            // A handshake that the assignment lacks can make a replaced file the current one.
+            for config in configs.iter().chain(&configs.replaced) {
                 let secret = config.gateway_secret;
                 let entry = table.gateway_keys.entry(secret);
                 let gateway_key =

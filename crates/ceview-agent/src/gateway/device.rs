@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use ceview_model::{CLIENT_ADDRESS, CLIENT_DNS_ADDRESS};
 use ceview_node::Node;
-use ceview_tunnel::{AddressAliases, DeviceMapping};
+use ceview_tunnel::{AddressAliases, AliasRecord, DeviceMapping};
 use etherparse::{
     Icmpv4Type, Ipv4HeaderSlice, NetSlice, PacketBuilder, SlicedPacket, TransportSlice,
 };
@@ -20,9 +20,11 @@ use super::clients::Client;
 use super::lan::TIME_TO_LIVE;
 use super::mirror::InheritedFlows;
 use super::neighbor::Neighbor;
+use super::route_check::RouteCheck;
 use crate::apps::{Directory, build_client_response, build_dns_response};
+use crate::clock::read_now;
 use crate::log_limit::log_limited;
-use crate::{NodeHandle, PacketBatch, PacketSender, PortEvent};
+use crate::{NodeHandle, PacketBatch, PacketSender, PortEvent, SharedLease};
 
 const DNS_PORT: u16 = 53;
 /// A query waits while its peering is set up.
@@ -39,6 +41,7 @@ pub(crate) struct Device {
     pub node: NodeHandle,
     sender: PacketSender,
     pub mapping: Mutex<DeviceMapping>,
+    pub(super) route_check: watch::Sender<RouteCheck>,
     query_permits: Arc<Semaphore>,
 }
 
@@ -60,10 +63,12 @@ impl LastHop {
 }
 
 impl Device {
-    pub(super) fn new(last_hop: LastHop, node: NodeHandle) -> Self {
+    /// `record` has the aliases that a WireGuard client got from an earlier node.
+    pub(super) fn new(last_hop: LastHop, node: NodeHandle, record: AliasRecord) -> Self {
         let mut mapping = DeviceMapping::new(last_hop.get_addresses().1);
         if let LastHop::Client(client, _) = &last_hop {
             let aliases = mapping.aliases.insert(AddressAliases::default());
+            aliases.import_record(record);
             let tunnel = client.tunnel.lock();
             tunnel.get_configs().current.iter().for_each(|it| aliases.routes = it.routes.clone());
         }
@@ -72,6 +77,7 @@ impl Device {
             sender: node.get_packet_sender(),
             node,
             mapping: Mutex::new(mapping),
+            route_check: watch::Sender::default(),
             query_permits: Arc::new(Semaphore::new(MAX_PENDING_QUERY_COUNT)),
         }
     }
@@ -84,13 +90,14 @@ impl Device {
         &self,
         assignment_epoch: watch::Receiver<u64>,
         inherited_flows: Option<InheritedFlows>,
+        gateway_lease: SharedLease,
     ) {
         let mut port = self.node.open_packet_port().await;
         if self.node.wait_for_epoch(assignment_epoch).await.is_err() {
             return;
         }
         if matches!(self.last_hop, LastHop::Client(..)) {
-            self.restore_aliases().await;
+            self.recover_aliases().await;
         }
         if let Some((flows, exported_at)) = inherited_flows {
             self.node.import_udp_flows(flows, exported_at).await;
@@ -98,6 +105,7 @@ impl Device {
         self.node.set_listeners_bound().await;
         while let Some(event) = port.receiver.recv().await {
             match event {
+                PortEvent::Packets(_) if !gateway_lease.is_valid(read_now().boot_ms) => {}
                 PortEvent::Packets(batch) => {
                     let now = Instant::now();
                     let map_to_lan =
@@ -114,16 +122,19 @@ impl Device {
         }
     }
 
-    /// The client may still use the aliases that an earlier gateway gave its peers.
-    async fn restore_aliases(&self) -> Option<()> {
+    /// Returns `None` unless the device is a WireGuard client.
+    pub(super) fn export_aliases(&self) -> Option<AliasRecord> {
+        self.mapping.lock().aliases.as_mut().map(AddressAliases::export_record)
+    }
+
+    /// The client may use aliases that an earlier gateway gave its peers after the last record.
+    async fn recover_aliases(&self) -> Option<()> {
         let list_addresses = |node: &Node| {
             let peers = node.client().view()?.peers.values();
             Some(Vec::from_iter(peers.flat_map(|peer| peer.record.addresses.iter())))
         };
         let addresses = self.node.read_node(list_addresses).await??;
-        let mut mapping = self.mapping.lock();
-        let aliases = mapping.aliases.as_mut()?;
-        addresses.into_iter().for_each(|address| _ = aliases.assign_alias(address));
+        self.mapping.lock().aliases.as_mut()?.recover_aliases(addresses);
         Some(())
     }
 
@@ -155,7 +166,11 @@ impl Device {
         let Some(addresses) = self.node.state.borrow().addresses else { return };
         let (mut batch, mut mapping) = (PacketBatch::default(), self.mapping.lock());
         let (now, packet_count) = (Instant::now(), packets.size_hint().0);
+        let is_probing = addresses.retiring().is_some() && matches!(self.last_hop, LastHop::Lan(_));
         for packet in packets {
+            if is_probing && RouteCheck::take_reply(&self.route_check, packet) {
+                continue;
+            }
             if batch.is_empty() {
                 batch.reserve(packet_count, packet_count * packet.len());
             }
@@ -186,7 +201,7 @@ impl Device {
                     (self.clone(), udp.payload().to_vec(), udp.source_port());
                 tokio::spawn(async move {
                     let response = match &device.last_hop {
-                        LastHop::Lan(_) => build_dns_response(&query, &device.node).await?,
+                        LastHop::Lan(_) => build_dns_response(&query, &*device).await?,
                         LastHop::Client(_, servers) => {
                             build_client_response(&query, &*device, servers).await?
                         }
@@ -211,15 +226,24 @@ impl Device {
     }
 }
 
-/// The names of the mesh, with the addresses that a WireGuard client's file routes.
+/// The names of the mesh, with the addresses that the device routes to its gateway.
 impl Directory for Device {
     async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
-        let address = self.node.find_address(name).await?;
+        let mut address = self.node.find_address(name).await?;
+        if self.route_check.borrow().is_route_missing() {
+            let find_old_address = move |node: &Node| {
+                let view = node.client().view()?;
+                let mut records = view.peers.values().map(|it| &it.record).chain([&view.local]);
+                Some(records.find(|it| it.addresses.contains(address))?.addresses.original())
+            };
+            address = self.node.read_node(find_old_address).await.flatten().unwrap_or(address);
+        }
         Ok(self.mapping.lock().aliases.as_mut().map_or(address, |it| it.assign_alias(address)))
     }
 
     async fn find_name(&self, alias: Ipv4Addr) -> Result<SmolStr, ResponseCode> {
-        let address = self.mapping.lock().aliases.as_ref().and_then(|it| it.find_address(alias));
+        let address =
+            self.mapping.lock().aliases.as_ref().map_or(Some(alias), |it| it.find_address(alias));
         self.node.find_name(address.ok_or(ResponseCode::NXDomain)?).await
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ceview_model::{DeviceLink, NodeId, format_device_name, parse_device_name};
 use ceview_node::{KeyPair, SecretKeys, StoredNode};
-use ceview_tunnel::{PrivateKey, generate_secret};
+use ceview_tunnel::{AliasRecord, PrivateKey, generate_secret};
 use futures::future::join_all;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
@@ -52,7 +52,7 @@ pub(super) struct DeviceContext {
     pub router: Option<Arc<Router>>,
     pub clients: Arc<ClientServer>,
     pub dns_upstreams: Arc<[SocketAddr]>,
-    /// The settings of each node, with the gateway's current enrollment token.
+    /// The settings of each node, with the gateway's current enrollment token and lease.
     pub config: watch::Sender<NodeConfig>,
     /// The recovery epoch of the assignment that the running nodes' links come from.
     pub epoch: watch::Sender<u64>,
@@ -89,6 +89,15 @@ impl DeviceNodes {
         self.running.get(&node_id)?.device.borrow().clone()
     }
 
+    pub fn iter_aliases(&self) -> impl Iterator<Item = (NodeId, AliasRecord)> {
+        self.running.keys().filter_map(|&id| Some((id, self.export_aliases(id)?)))
+    }
+
+    /// Returns `None` unless `node_id` is a running WireGuard client that has aliases.
+    pub fn export_aliases(&self, node_id: NodeId) -> Option<AliasRecord> {
+        self.get_device(node_id)?.export_aliases().filter(|record| !record.is_empty())
+    }
+
     /// Stops and erases each node for which `get_mode` has a mode. When it returns, none forwards,
     /// which the gateway's next status confirms (R8). Those with [`StopMode::Remove`] may still be stopping.
     pub async fn erase_nodes(&mut self, get_mode: impl Fn(NodeId) -> Option<StopMode>) {
@@ -101,7 +110,13 @@ impl DeviceNodes {
     }
 
     /// Does nothing if the node runs.
-    pub fn start_node(&mut self, node_id: NodeId, link: DeviceLink, origin: NodeOrigin) {
+    pub fn start_node(
+        &mut self,
+        node_id: NodeId,
+        link: DeviceLink,
+        origin: NodeOrigin,
+        aliases: Option<AliasRecord>,
+    ) {
         self.suspended.remove(&node_id);
         self.running.entry(node_id).or_insert_with(|| {
             let (stop, stop_receiver) = oneshot::channel();
@@ -115,6 +130,7 @@ impl DeviceNodes {
                 device: device_sender,
                 is_paused: pause_receiver,
                 inherited_flows: self.inherited_flows.remove(&node_id),
+                aliases: aliases.unwrap_or_default(),
             };
             let task = tokio::spawn(runner.run(origin, stop_receiver));
             RunningNode { stop, task, device, is_paused }
@@ -202,12 +218,14 @@ struct DeviceRunner {
     device: watch::Sender<Option<Arc<Device>>>,
     is_paused: watch::Receiver<bool>,
     inherited_flows: Option<InheritedFlows>,
+    /// Those that a WireGuard client has from the earlier nodes.
+    aliases: AliasRecord,
 }
 
 impl DeviceRunner {
     /// Restarts the node until `stop`. One whose keys the controllers refuse enrolls again.
-    async fn run(self, origin: NodeOrigin, mut stop: oneshot::Receiver<StopMode>) {
-        let (name, host) = (format_device_name(self.node_id), &self.context.host);
+    async fn run(mut self, origin: NodeOrigin, mut stop: oneshot::Receiver<StopMode>) {
+        let (name, host) = (format_device_name(self.node_id), &self.context.host.clone());
         let disk = match origin {
             NodeOrigin::Disk => None,
             NodeOrigin::Inheritance(keys) => Some(build_enrollment_disk(keys)),
@@ -239,7 +257,7 @@ impl DeviceRunner {
     }
 
     async fn run_node(
-        &self,
+        &mut self,
         stop: &mut oneshot::Receiver<StopMode>,
     ) -> Result<StopMode, AgentError> {
         let name = format_device_name(self.node_id);
@@ -256,12 +274,13 @@ impl DeviceRunner {
         let is_control_paused = *self.is_paused.borrow();
         let config = NodeConfig {
             name: name.clone(),
-            is_device: true,
+            awaits_route_check: matches!(last_hop, LastHop::Lan(_)),
             is_control_paused,
             ..config.borrow().clone()
         };
+        let gateway_lease = config.gateway_lease.clone().unwrap_or_default();
         let node = host.start_node(config).await?;
-        let device = Arc::new(Device::new(last_hop, node.clone()));
+        let device = Arc::new(Device::new(last_hop, node.clone(), self.aliases.clone()));
         node.set_owner(NodeOwner { device: Arc::downgrade(&device), ..NodeOwner::default() }).await;
         match (&device.last_hop, router) {
             (LastHop::Lan(it), Some(router)) => {
@@ -279,8 +298,10 @@ impl DeviceRunner {
         let (epoch, flows) = (self.context.epoch.subscribe(), self.inherited_flows.clone());
         let mode = tokio::select! {
             mode = stop => Some(mode.unwrap_or(StopMode::Suspend)),
-            () = device.forward_inbound_packets(epoch, flows) => None,
+            () = device.forward_inbound_packets(epoch, flows, gateway_lease) => None,
+            () = device.run_route_checks() => None,
         };
+        self.aliases = device.export_aliases().unwrap_or_default();
         // A new device may already have the address of a removed one.
         if let (LastHop::Lan(neighbor), Some(router)) = (&device.last_hop, router)
             && let Entry::Occupied(entry) = router.devices.write().entry(neighbor.address)

@@ -1,7 +1,7 @@
 //! What a standby fetches from the active gateway of a group (`journal/gateway-failover.md`).
 //!
 //! It always has a mirror: the devices' private keys, so that a peer without a controller accepts it
-//! after a takeover, their UDP flows, and the clients' endpoints and confirmed keys.
+//! after a takeover, their UDP flows, and the clients' endpoints, aliases and confirmed keys.
 //! While neither gateway has a controller, it also has a
 //! copy of each node with its view and lease, with which it can take over by itself.
 
@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use ceview_model::{ClientConfigs, NodeId, WireguardKey};
 use ceview_node::{Checkpoint, Header, KeyPair, StoredNode};
-use ceview_tunnel::MirroredFlows;
+use ceview_tunnel::{AliasRecord, MirroredFlows};
 use ceview_wireguard::PrivateKey;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -46,7 +46,10 @@ pub(super) struct Mirror {
     pub paths: BTreeMap<NodeId, ClientPath>,
     /// The clients' new keys whose first handshake the controllers have not recorded.
     pub confirmed_keys: BTreeMap<NodeId, WireguardKey>,
+    #[serde(with = "ceview_model::encoding::added")]
     pub udp_flows: BTreeMap<NodeId, MirroredFlows>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub aliases: BTreeMap<NodeId, AliasRecord>,
     /// No later than the export of `udp_flows`, on this machine's clock.
     #[serde(skip)]
     pub flows_exported_at: Option<Instant>,

@@ -30,6 +30,16 @@ pub struct GroupReport {
     pub role: GroupRole,
     /// Why a standby lacks the current keys of the devices.
     pub error: Option<String>,
+    /// The gateway is active, and one of its standbys has stopped fetching those keys.
+    #[serde(default)]
+    pub has_silent_standby: bool,
+}
+
+impl GroupReport {
+    pub fn describe_role(&self) -> String {
+        let suffix = if self.has_silent_standby { ", with a standby that is offline" } else { "" };
+        format!("{}{suffix}", self.role)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,8 +47,6 @@ pub struct GroupReport {
 pub enum GroupRole {
     Active,
     ActiveWithoutStandby,
-    /// One of its standbys has stopped fetching the devices' keys.
-    ActiveWithSilentStandby,
     /// A standby that has taken over with copies of the nodes.
     ActiveWithoutController,
     Standby,
@@ -52,7 +60,6 @@ impl std::fmt::Display for GroupRole {
         formatter.write_str(match self {
             Self::Active => "active",
             Self::ActiveWithoutStandby => "active, without a standby",
-            Self::ActiveWithSilentStandby => "active, with a standby that is offline",
             Self::ActiveWithoutController => "active, after a takeover without a controller",
             Self::Standby => "standby",
             Self::StandbyWithCopies => "standby, ready to take over without a controller",
@@ -128,13 +135,13 @@ impl GatewayState {
             let finding = "no device has this node as its gateway".into();
             return vec![build_check("gateway", Verdict::Warning, finding, remedy)];
         }
-        let groups = self.groups.iter().map(|GroupReport { via, role, error, .. }| {
+        let groups = self.groups.iter().map(|group @ GroupReport { via, role, error, .. }| {
             let (verdict, remedy) = match role {
                 GroupRole::Inactive => (
                     Verdict::Warning,
                     "give both gateways the same --gateway, on one Ethernet segment",
                 ),
-                GroupRole::ActiveWithSilentStandby => (
+                GroupRole::Active if group.has_silent_standby => (
                     Verdict::Warning,
                     "start the standby that `ceview node show DEVICE` names, and allow TCP between \
                      the gateways' LAN addresses",
@@ -148,7 +155,7 @@ impl GatewayState {
             build_check(
                 "gateway",
                 verdict,
-                format!("via {via}: {role}{}", cause.unwrap_or_default()),
+                format!("via {via}: {}{}", group.describe_role(), cause.unwrap_or_default()),
                 remedy,
             )
         });

@@ -34,6 +34,7 @@ use super::handover::Handover;
 use super::state::{GatewayState, GroupReport, GroupRole, describe_device};
 use super::uplink::Uplink;
 use crate::NodeHandle;
+use crate::clock::read_now;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const PATH_INTERVAL: Duration = Duration::from_secs(1);
@@ -117,7 +118,9 @@ impl Supervisor {
                 },
             }
         }
+        self.store_client_aliases();
         self.nodes.suspend_nodes().await;
+        self.client_history.aliases.flush().await;
         self.store_client_paths();
         self.store_confirmed_keys();
         self.client_history.confirmed_keys.flush().await;
@@ -149,6 +152,9 @@ impl Supervisor {
         else {
             return;
         };
+        if !self.follow_lease().await {
+            assignment = None;
+        }
         self.is_connected = is_connected;
         let context = self.nodes.context.clone();
         if let Some(router) = &context.router {
@@ -192,9 +198,24 @@ impl Supervisor {
         }
         if Instant::now() >= self.stores_paths_at {
             self.stores_paths_at = Instant::now() + PATH_INTERVAL;
+            self.store_client_aliases();
             self.store_client_paths();
             self.store_client_lineages();
         }
+    }
+
+    /// Stops the nodes of an earlier period of the gateway's lease, even if no poll has seen its end.
+    /// Returns whether the current one is valid.
+    async fn follow_lease(&mut self) -> bool {
+        let (lease, context) = (self.node.get_state().lease, self.nodes.context.clone());
+        let known = context.config.borrow().gateway_lease.clone();
+        if !known.is_some_and(|known| known.is_same_period(&lease)) {
+            if self.assignment.is_some() {
+                self.set_assignment(None).await;
+            }
+            context.config.send_modify(|config| config.gateway_lease = Some(lease.clone()));
+        }
+        lease.is_valid(read_now().boot_ms)
     }
 
     fn build_status(&mut self) -> GatewayStatus {
@@ -229,6 +250,7 @@ impl Supervisor {
                 .cloned()
                 .collect(),
             endpoint: self.endpoint.clone(),
+            lan: self.nodes.context.router.as_ref().map(|router| router.lan.network.trunc()),
             channel_key: Some(self.channel_key.public_key()),
             ..status
         }
@@ -256,6 +278,11 @@ impl Supervisor {
         self.client_history.paths.start_write();
     }
 
+    fn store_client_aliases(&mut self) {
+        self.client_history.aliases.values.extend(self.nodes.iter_aliases());
+        self.client_history.aliases.start_write();
+    }
+
     /// Records the key confirmations of the active gateways and of this one, so that neither a
     /// takeover nor a restart makes a retired key valid.
     fn store_confirmed_keys(&mut self) {
@@ -277,6 +304,7 @@ impl Supervisor {
     async fn build_state(&self) -> GatewayState {
         let (mut groups, mut devices) = (Vec::new(), Vec::new());
         for (group, state) in self.iter_groups() {
+            let mut has_silent_standby = false;
             let (role, error) = match &state.role {
                 Role::Active { .. } if group.gateways.len() < 2 => {
                     (GroupRole::ActiveWithoutStandby, None)
@@ -285,10 +313,9 @@ impl Supervisor {
                 Role::Active { followers, .. } => {
                     let mut standbys =
                         group.gateways.iter().filter(|it| Some(it.0) != group.active_gateway);
-                    match standbys.any(|it| followers.is_silent(it.1, Instant::now())) {
-                        true => (GroupRole::ActiveWithSilentStandby, None),
-                        false => (GroupRole::Active, None),
-                    }
+                    has_silent_standby =
+                        standbys.any(|it| followers.is_silent(it.1, Instant::now()));
+                    (GroupRole::Active, None)
                 }
                 Role::Standby { state, .. } => match &*state.lock() {
                     it if it.runs_copies => (GroupRole::ActiveWithoutController, None),
@@ -310,7 +337,7 @@ impl Supervisor {
             let lan_count =
                 group.devices.iter().filter(|it| matches!(it.1, DeviceLink::Lan(_))).count();
             let (via, device_count) = (group.via.clone(), lan_count + group.clients.len());
-            groups.push(GroupReport { via, device_count, role, error });
+            groups.push(GroupReport { via, device_count, role, error, has_silent_standby });
             for &(node_id, link) in group.devices.iter().take_while(|_| state.is_carried()) {
                 let cause = match self.can_reach(link) {
                     true => "its node is not running",

@@ -102,6 +102,7 @@ impl NodeTask {
             Command::ImportUdpFlows(flows) => {
                 self.node.import_udp_flows(&flows.0, flows.1, turn.now)
             }
+            Command::SetDeviceRoute(address, route) => self.node.set_device_route(address, route),
             Command::SetControlPaused(is_paused) => {
                 self.node.set_control_paused(is_paused, turn.now.instant)
             }

@@ -5,9 +5,9 @@ use ceview_tunnel::Event;
 
 use super::send_queues::{SendQueues, SendRequest};
 use super::{NodeTask, TurnContext};
-use crate::PacketBatch;
 use crate::clock::read_now;
 use crate::wakers::Source;
+use crate::{PacketBatch, SharedLease};
 
 /// Each transmit takes a system call, which costs more than the rest of a small packet.
 const MIN_PARALLEL_TRANSMIT_COUNT: usize = 16;
@@ -115,10 +115,12 @@ impl NodeTask {
             }
             return;
         }
+        let gateway_lease_expiry = self.get_gateway_lease_expiry();
         let queues = self.send_queues.get_or_insert_with(|| Box::new(SendQueues::start(scheduler)));
         // Without a lease the output holds no packets.
         let lease_expiry =
             self.node.client().get_lease_expiry(turn.now.boot_ms).unwrap_or(Millis::MAX);
+        let lease_expiry = lease_expiry.min(gateway_lease_expiry);
         for transmit in turn.output.take_transmits() {
             queues.push_request(SendRequest {
                 transmit,
@@ -133,11 +135,17 @@ impl NodeTask {
         let client = self.node.client();
         let was_leased = client.get_lease_expiry(turn.now.boot_ms).is_some();
         turn.now = read_now();
-        if was_leased && client.get_lease_expiry(turn.now.boot_ms).is_none() {
+        if was_leased && client.get_lease_expiry(turn.now.boot_ms).is_none()
+            || turn.now.boot_ms >= self.get_gateway_lease_expiry()
+        {
             let events = std::mem::take(&mut turn.output.events);
             turn.output.clear();
             turn.output.events = events;
         }
+    }
+
+    fn get_gateway_lease_expiry(&self) -> Millis {
+        self.config.gateway_lease.as_ref().map_or(Millis::MAX, SharedLease::get_expiry)
     }
 
     fn deliver_packets(&mut self, turn: &mut TurnContext<'_>) {

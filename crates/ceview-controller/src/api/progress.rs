@@ -166,19 +166,28 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
             )
         },
         rollout::Hold::Listeners => {
-            let nodes = mesh.list_listeners().into_iter().map(|(node_id, listeners)| {
+            let (devices, nodes): (Vec<_>, Vec<_>) =
+                mesh.list_listeners().into_iter().partition(|it| mesh.get_device(it.0).is_some());
+            let get_name = |node_id| get_known_node(mesh, node_id).name();
+            let nodes = nodes.into_iter().map(|(node_id, listeners)| {
                 let services =
                     listeners.iter().map(|it| Service::format_port(it.protocol, it.port));
-                format!(
-                    "{} ({})",
-                    get_known_node(mesh, node_id).name(),
-                    format_examples(services, " ")
-                )
+                format!("{} ({})", get_name(node_id), format_examples(services, " "))
             });
-            let nodes = format_examples(nodes, ", ");
+            let causes = [
+                (
+                    "services listen only on the address that is going away, on",
+                    format_examples(nodes, ", "),
+                ),
+                (
+                    "the route for the new range to the gateway is missing on",
+                    format_examples(devices.iter().map(|it| get_name(it.0)), ", "),
+                ),
+            ];
+            let causes = causes.iter().filter(|(_, names)| !names.is_empty());
             build(
                 HoldKind::Listeners,
-                &format!("services listen only on the address that is going away, on {nodes}"),
+                &Vec::from_iter(causes.map(|(cause, names)| format!("{cause} {names}"))).join("; "),
                 Some(format!("ceview change advance {id} --node NAME")),
             )
         }

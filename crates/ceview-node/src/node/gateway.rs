@@ -1,9 +1,10 @@
 //! A gateway's messages on the control connection.
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use ceview_model::control::NodeMessage;
-use ceview_model::{GatewayAssignment, GatewayReport};
+use ceview_model::{DeviceRoute, GatewayAssignment, GatewayReport};
 
 use super::Node;
 
@@ -27,6 +28,16 @@ impl Node {
     /// While paused, the node forwards without a control connection, and so acknowledges nothing.
     pub fn set_control_paused(&mut self, is_paused: bool, now: std::time::Instant) {
         self.link.set_paused(&mut self.client, is_paused, now);
+    }
+
+    /// Makes the node report in each renumber whether its LAN device routes its new address (R25).
+    pub fn set_route_check(&mut self, is_enabled: bool) {
+        self.address_reporter.checks_route = is_enabled;
+    }
+
+    /// Records the result of that check for the node's new `address`.
+    pub fn set_device_route(&mut self, address: Ipv4Addr, route: DeviceRoute) {
+        self.address_reporter.checked_route = Some((address, route));
     }
 
     pub fn get_gateway_assignment(&self) -> Option<&Arc<GatewayAssignment>> {

@@ -81,6 +81,10 @@ impl Instances {
         ))
     }
 
+    pub fn get_suspected_lease_end(&self, now: ClusterTime) -> Option<ClusterTime> {
+        find_lease_end(&self.suspected, Generation(u64::MAX), now)
+    }
+
     /// Like [`Self::get_earlier_lease_end`], without the instances that are only suspected.
     pub fn get_replaced_lease_end(
         &self,

@@ -22,7 +22,7 @@ impl Mesh {
         )
     }
 
-    /// Lists the nodes whose listeners hold the open renumber (R25).
+    /// Lists the nodes whose listeners hold the open renumber (R25). A device without a route has none.
     pub fn list_listeners(&self) -> Vec<(NodeId, Vec<Listener>)> {
         let Some(renumber) = &self.renumber else { return Vec::new() };
         let list_listeners = |id| (id, renumber.list_listeners(id, &self.common));

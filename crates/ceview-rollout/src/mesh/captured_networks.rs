@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use ceview_model::{Capability, Dependency, DependencyKind, InterfaceReport, iter_supernets};
+use ceview_model::{
+    Capability, Dependency, DependencyKind, DeviceLink, InterfaceReport, iter_supernets,
+};
 use ipnet::Ipv4Net;
 
 use crate::events::format_examples;
@@ -57,6 +59,11 @@ impl Mesh {
                 }
             }
         }
+        for (dependency, device) in self.iter_device_lans() {
+            if ranges.iter().any(|range| range.contains(&dependency.network)) {
+                captured.entry(dependency).or_default().push(device);
+            }
+        }
         for address in self.controller_hosts.values().flatten() {
             if ranges.iter().any(|range| range.contains(address)) {
                 let (kind, network) = (DependencyKind::Controller, Ipv4Net::from(*address));
@@ -64,6 +71,23 @@ impl Mesh {
             }
         }
         captured
+    }
+
+    /// Iterates over the LAN devices, each with its subnet, or with its address if no gateway reports that.
+    fn iter_device_lans(&self) -> impl Iterator<Item = (Dependency, &Node)> {
+        let is_supported = self.common.version.supports(Behavior::DeviceRoutes);
+        let devices = self.devices.devices.iter().take_while(move |_| is_supported);
+        devices.filter_map(|(&node_id, device)| {
+            let DeviceLink::Lan(address) = device.link else { return None };
+            let mut gateways = self.devices.groups[&device.via].key_holders.iter();
+            let find_lan =
+                |id| self.devices.gateways.get(id)?.lan.filter(|it| it.contains(&address));
+            let network = gateways.find_map(find_lan).unwrap_or(address.into());
+            Some((
+                Dependency { kind: DependencyKind::Subnet, network },
+                &self.common.members[node_id],
+            ))
+        })
     }
 
     /// Lists what the withdrawal of `prefixes` would add to [`Self::list_captured_networks`].
@@ -101,6 +125,11 @@ impl Mesh {
                 if !self.exclusions.is_excluded(dependency.network) {
                     captured.entry(dependency).or_insert(node.name());
                 }
+            }
+        }
+        for (dependency @ Dependency { network, .. }, device) in self.iter_device_lans() {
+            if range.contains(&network) && !self.exclusions.is_excluded(network) {
+                captured.entry(dependency).or_insert(device.name());
             }
         }
         let Some((first, _)) = captured.first_key_value() else { return Ok(()) };

@@ -13,6 +13,7 @@ use ipnet::Ipv4Net;
 use roaring::RoaringBitmap;
 use smol_str::SmolStr;
 
+use crate::devices::Device;
 use crate::events::format_quantity;
 use crate::node_map::iter_ids;
 use crate::{
@@ -55,15 +56,35 @@ impl Mesh {
         })
     }
 
-    /// Lists the addresses that a new file routes. It must not route the gateways' own endpoints.
-    pub(super) fn list_client_routes(&self) -> std::sync::Arc<[Ipv4Net]> {
+    /// Lists the disjoint ranges for a new file of `node_id`. A retired one is among them if an earlier
+    /// file routes it: connections may still use it (R16), and would otherwise leave unencrypted.
+    pub(super) fn list_client_ranges(&self, node_id: NodeId) -> Vec<Ipv4Net> {
+        let mut ranges = self.list_active_ranges();
+        if !self.common.version.supports(Behavior::RetiredClientRoutes) {
+            return ranges;
+        }
+        let Device { configs, .. } = &self.devices.devices[&node_id];
+        // A client that a deadline has cut off may have any file loaded.
+        let is_cut_off = configs.current.is_none() && self.common.members.is_member(node_id);
+        let is_routed = |range: &Ipv4Net| {
+            let mut routes = configs.iter().flat_map(|config| config.routes.iter());
+            is_cut_off || routes.any(|route| range.contains(route) || route.contains(range))
+        };
+        ranges.extend(self.get_retired_ranges().iter().map(|it| it.range).filter(is_routed));
+        ranges.sort_unstable();
+        ranges.dedup_by(|next, previous| previous.contains(&*next));
+        ranges
+    }
+
+    /// Lists the addresses of `ranges` that a new file routes. It must not route the gateways' own endpoints.
+    pub(super) fn list_client_routes(&self, ranges: &[Ipv4Net]) -> std::sync::Arc<[Ipv4Net]> {
         let endpoints = self.devices.gateways.values().filter_map(|it| match it.endpoint.parse() {
             Ok(SocketAddr::V4(endpoint)) => Some(Ipv4Net::from(*endpoint.ip())),
             _ => None,
         });
         let exclusions = self.iter_exclusions().map(|(prefix, _)| prefix);
         let omitted = BTreeSet::from_iter(exclusions.chain(endpoints).chain([CLIENT_RANGE]));
-        let (mut pending, mut routes) = (self.list_active_ranges(), BTreeSet::new());
+        let (mut pending, mut routes) = (ranges.to_vec(), BTreeSet::new());
         while let Some(network) = pending.pop() {
             if ceview_model::iter_supernets(network).any(|it| omitted.contains(&it)) {
                 continue;
@@ -102,8 +123,9 @@ impl Mesh {
         if let Some(message) = conflict {
             return Err(Refusal::conflict(message).with_help("generate a new key for each client"));
         }
-        if devices.devices[&node_id].configs.is_next_used() {
-            devices.promote_next_file(node_id, self.common.version);
+        let configs = &devices.devices[&node_id].configs;
+        if let Some(used_key) = configs.used_key.filter(|_| configs.is_next_used()) {
+            devices.promote_file(node_id, used_key, self.common.version);
         }
         let device = &mut devices.devices[&node_id];
         let derive_secret =
@@ -140,10 +162,7 @@ impl Mesh {
             configs.used_key = is_new.then_some(key).or(configs.used_key);
             return is_new.then_some(via);
         }
-        match configs.is_next(key) {
-            true => devices.promote_next_file(node_id, self.common.version),
-            false => devices.retire_current_file(node_id, self.common.version),
-        }
+        devices.promote_file(node_id, key, self.common.version);
         devices.finish_client_rotations(node_id);
         Some(via)
     }
@@ -199,8 +218,8 @@ impl Mesh {
         for &node_id in &node_ids {
             let device = &mut self.devices.devices[&node_id];
             changed_groups.insert(device.via.clone());
-            if device.configs.is_next_used() {
-                self.devices.promote_next_file(node_id, self.common.version);
+            if let Some(used_key) = device.configs.used_key {
+                self.devices.promote_file(node_id, used_key, self.common.version);
             } else {
                 self.devices.retire_current_file(node_id, self.common.version);
             }

@@ -1,6 +1,6 @@
 //! Adds devices, and lets their active gateway enroll them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ceview_model::{
     DeviceLink, GatewaySecret, Generation, IdentityKey, InstanceId, NodeId, Operation,
@@ -36,7 +36,7 @@ impl Mesh {
         }
     }
 
-    fn has_replaced_instance(&self, node: &Node) -> bool {
+    pub(super) fn has_replaced_instance(&self, node: &Node) -> bool {
         node.instances.get_replaced_lease_end(Generation(u64::MAX), self.now()).is_some()
     }
 
@@ -52,9 +52,12 @@ impl Mesh {
         let node_names = staged.import_inventory(reservations)?;
         let mut changed_groups = BTreeSet::new();
         let (mut device_names, mut rekeyed_names) = (Vec::new(), Vec::new());
-        let routes = self.list_client_routes();
+        let mut routes_by_ranges = BTreeMap::new();
         for row in rows {
             let (is_added, node_id) = (staged.add_device(row)?, staged.find_node(&row.name)?.id());
+            let routes = routes_by_ranges.entry(staged.list_client_ranges(node_id));
+            let routes =
+                routes.or_insert_with_key(|ranges| self.list_client_routes(ranges)).clone();
             if let (DeviceLink::Wireguard(key), true) = (row.link, is_added) {
                 staged.add_client_key(node_id, key, seed, &routes)?;
             }
@@ -237,13 +240,14 @@ impl Mesh {
         let (was_active, enforced) = (node.is_active(), self.get_enforced_generation(node));
         let device = &mut self.devices.devices[&node_id];
         device.replaced_ack = enforced;
-        let group = &self.devices.groups[&device.via];
+        let via = device.via.clone();
+        let group = &self.devices.groups[&via];
         let inherited_keys = self
             .rotations
             .find_oldest_keys(node_id)
             .filter(|_| was_active && group.has_inherited_keys);
-        if Gate::FormerGateway.is_open(group.unconfirmed_gateways.is_empty()) {
-            self.common.members.end_lease(node_id);
+        if Gate::FormerGateway.is_open(self.confirm_former_gateways(&via, &[])) {
+            self.end_device_lease(&via, node_id);
         }
         self.common.members.replace_instance(node_id, InstanceId::UNKNOWN, now);
         self.common.members.end_lease(node_id);

@@ -8,7 +8,7 @@ use smol_str::SmolStr;
 
 use crate::devices::Gateway;
 use crate::membership::Membership;
-use crate::{Behavior, EventKind, Mesh, Notice, Observer, TokenHash};
+use crate::{Behavior, ClusterTime, EventKind, Mesh, Notice, Observer, TokenHash};
 
 impl Mesh {
     /// Registers `node_id` as a gateway. Its `status` counts only for its current assignment, so a
@@ -24,15 +24,34 @@ impl Mesh {
             return;
         }
         let (endpoint, channel_key) = (status.endpoint.clone(), status.channel_key);
+        let is_disabled =
+            status.is_disabled && self.common.version.supports(Behavior::DisabledGateways);
+        if let Some(gateway) = self.devices.gateways.get_mut(&node_id)
+            && std::mem::replace(&mut gateway.is_disabled, is_disabled) != is_disabled
+        {
+            self.reconcile_gateways(BTreeSet::new(), observer);
+        }
+        if is_disabled {
+            return;
+        }
+        let lan = status.lan.filter(|_| self.common.version.supports(Behavior::DeviceRoutes));
         let Some(gateway) = self.devices.gateways.get_mut(&node_id) else {
             let selectors = self.list_selectors(node_id);
             let (revision, known_groups) = Default::default();
-            let gateway =
-                Gateway { token_hash, revision, selectors, known_groups, endpoint, channel_key };
+            let gateway = Gateway {
+                token_hash,
+                revision,
+                selectors,
+                known_groups,
+                endpoint,
+                channel_key,
+                is_disabled,
+                lan,
+            };
             self.devices.gateways.insert(node_id, gateway);
             return self.revise_assignment(node_id, observer);
         };
-        (gateway.token_hash, gateway.endpoint) = (token_hash, endpoint);
+        (gateway.token_hash, gateway.endpoint, gateway.lan) = (token_hash, endpoint, lan);
         let (selectors, is_current) =
             (gateway.selectors.clone(), status.revision == gateway.revision);
         let mut changed_groups = BTreeSet::new();
@@ -141,12 +160,21 @@ impl Mesh {
         }
         self.revise_assignments(&changed_groups, reselected, observer);
         // A gateway stops its devices when its lease ends, and before it releases it.
-        let is_stopped =
-            |id: &NodeId| self.get_node(*id).is_none_or(|it| !it.is_leased(self.now()));
+        let is_stopped = |&id: &NodeId| {
+            self.is_gateway_disabled(id)
+                || self.get_node(id).is_none_or(|it| !it.is_leased(self.now()))
+        };
         let unconfirmed = self.devices.groups.values().flat_map(|it| &it.unconfirmed_gateways);
         let unconfirmed = unconfirmed.chain(self.devices.stopping_gateways.values().flatten());
         let stopped = BTreeSet::from_iter(unconfirmed.copied().filter(is_stopped));
         self.confirm_gateway_stops(|gateway_id| stopped.contains(&gateway_id));
+        let unconfirmed = self.devices.groups.values().flat_map(|it| &it.unconfirmed_gateways);
+        let revoked = BTreeSet::from_iter(
+            unconfirmed.copied().filter(|&id| self.find_stopped_lease_end(id).is_some()),
+        );
+        if !revoked.is_empty() {
+            self.confirm_group_stops(|gateway_id| revoked.contains(&gateway_id));
+        }
     }
 
     /// Replaces the keys that `gateway` knows of each group that it has lost by a revocation or a retag.
@@ -188,9 +216,15 @@ impl Mesh {
         lost
     }
 
+    fn is_gateway_disabled(&self, node_id: NodeId) -> bool {
+        self.devices.gateways.get(&node_id).is_some_and(|gateway| gateway.is_disabled)
+    }
+
     /// Lists the `via` of each group that `node_id` may be a gateway of.
     fn list_selectors(&self, node_id: NodeId) -> Vec<SmolStr> {
-        let node = self.get_node(node_id).filter(|node| node.is_active());
+        let node = self
+            .get_node(node_id)
+            .filter(|node| node.is_active() && !self.is_gateway_disabled(node_id));
         let selectors =
             node.iter().flat_map(|it| it.record.identity.tags.iter().chain([it.name()]));
         selectors.filter(|via| self.devices.groups.contains_key(*via)).cloned().collect()
@@ -212,15 +246,67 @@ impl Mesh {
 
     /// Ends the leases of the clients of `via` that have no node, if `gateway_id` is the active gateway.
     fn confirm_client_stops(&mut self, via: &SmolStr, gateway_id: NodeId) {
-        let group = &self.devices.groups[via];
-        let is_only_gateway =
-            group.active_gateway == Some(gateway_id) && group.unconfirmed_gateways.is_empty();
-        for node_id in group.devices.values().take_while(|_| is_only_gateway) {
-            if !self.devices.devices[node_id].has_node() && self.common.members.is_member(*node_id)
+        if self.devices.groups[via].active_gateway != Some(gateway_id) {
+            return;
+        }
+        for &node_id in self.devices.groups[via].devices.clone().values() {
+            if !self.devices.devices[&node_id].has_node()
+                && self.common.members.is_member(node_id)
+                && self.confirm_former_gateways(via, &[])
             {
-                self.common.members.end_lease(*node_id);
+                self.end_device_lease(via, node_id);
             }
         }
+    }
+
+    /// Records that the current instances of `stopped_ids` run no node of an earlier term of `via`.
+    /// Returns whether no instance of any gateway does, besides those that are only suspected.
+    pub(super) fn confirm_former_gateways(
+        &mut self,
+        via: &SmolStr,
+        stopped_ids: &[NodeId],
+    ) -> bool {
+        let group = &self.devices.groups[via];
+        let is_supported = self.common.version.supports(Behavior::GatewayInstances);
+        let gateway_ids = group.key_holders.iter().chain(&group.moved_gateways).chain(stopped_ids);
+        let is_moved = |id: &NodeId| is_supported && self.is_gateway_moved(*id);
+        let moved_gateways = gateway_ids.copied().filter(is_moved).collect();
+        let group = &mut self.devices.groups[via];
+        group.moved_gateways = moved_gateways;
+        group.unconfirmed_gateways.retain(|id| !stopped_ids.contains(id));
+        group.unconfirmed_gateways.is_empty() && group.moved_gateways.is_empty()
+    }
+
+    fn is_gateway_moved(&self, gateway_id: NodeId) -> bool {
+        self.get_node(gateway_id).is_some_and(|gateway| self.has_replaced_instance(gateway))
+    }
+
+    /// Returns when the lease of a revoked gateway ends that says it has stopped, which can be a lie (R8).
+    fn find_stopped_lease_end(&self, gateway_id: NodeId) -> Option<ClusterTime> {
+        let gateway = self.get_node(gateway_id).filter(|it| it.instances.has_stopped())?;
+        let is_supported = self.common.version.supports(Behavior::GatewayInstances);
+        (is_supported && gateway.is_leased(self.now())).then_some(gateway.lease.expires_at)
+    }
+
+    /// Returns until when a suspected instance of one of `gateway_ids` may run devices (R33).
+    fn find_suspected_lease_end(
+        &self,
+        gateway_ids: impl Iterator<Item = NodeId>,
+    ) -> Option<ClusterTime> {
+        let lease_ends = gateway_ids.filter_map(|id| {
+            let copy_end = self.get_node(id)?.instances.get_suspected_lease_end(self.now());
+            copy_end.max(self.find_stopped_lease_end(id))
+        });
+        lease_ends.max().filter(|_| self.common.version.supports(Behavior::GatewayInstances))
+    }
+
+    /// Records that every known instance of the gateways of `via` has stopped the current node of `device_id`.
+    pub(super) fn end_device_lease(&mut self, via: &SmolStr, device_id: NodeId) {
+        let gateway_ids = self.devices.groups[via].key_holders.iter().copied();
+        if self.find_suspected_lease_end(gateway_ids).is_some() {
+            self.common.members.suspect_current_instance(device_id, self.now());
+        }
+        self.common.members.end_lease(device_id);
     }
 
     /// `is_stopped` describes only the current instance of a gateway. An earlier one keeps its revoked
@@ -254,16 +340,29 @@ impl Mesh {
     /// lost, and no revoked one. Gates stop counting those instances once all of a device's gateways have done so.
     fn confirm_gateway_stops(&mut self, is_stopped: impl Fn(NodeId) -> bool) {
         self.confirm_device_stops(&is_stopped);
+        self.confirm_group_stops(is_stopped);
+    }
+
+    fn confirm_group_stops(&mut self, is_stopped: impl Fn(NodeId) -> bool) {
         for (via, group) in &self.devices.groups.clone() {
-            if !group.unconfirmed_gateways.iter().any(|&id| is_stopped(id)) {
+            let stopped_ids =
+                group.unconfirmed_gateways.iter().copied().filter(|&id| is_stopped(id));
+            let ended_ids =
+                group.moved_gateways.iter().copied().filter(|&id| !self.is_gateway_moved(id));
+            let (stopped_ids, has_ended) = (Vec::from_iter(stopped_ids), ended_ids.count() > 0);
+            if stopped_ids.is_empty() && !has_ended {
                 continue;
             }
-            let unconfirmed = &mut self.devices.groups[via].unconfirmed_gateways;
-            unconfirmed.retain(|&id| !is_stopped(id));
-            for &node_id in group.devices.values().filter(|_| unconfirmed.is_empty()) {
+            if let Some(lease_end) = self.find_suspected_lease_end(stopped_ids.iter().copied()) {
+                for &node_id in group.devices.values() {
+                    self.common.members.suspect_earlier_instances(node_id, lease_end, self.now());
+                }
+            }
+            let are_all_stopped = self.confirm_former_gateways(via, &stopped_ids);
+            for &node_id in group.devices.values().filter(|_| are_all_stopped) {
                 self.common.members.end_earlier_instances(node_id);
                 if group.active_gateway.is_none() {
-                    self.common.members.end_lease(node_id);
+                    self.end_device_lease(via, node_id);
                 }
             }
         }

@@ -91,7 +91,7 @@ impl Mesh {
         let node_id = *devices.client_keys.get(retired_key)?;
         let Device { via, configs, .. } = devices.devices[&node_id].clone();
         let is_available = |key| {
-            configs.is_next(key)
+            configs.has_successor(key)
                 || !devices.is_key_retired(key) && !devices.client_keys.contains_key(&key)
         };
         // Such a gateway can already act as the client.
@@ -114,7 +114,7 @@ impl Mesh {
         if let Some(config) = successor {
             devices.client_keys.insert(config.key, node_id);
             devices.set_next_file(node_id, config.clone(), version);
-            devices.promote_next_file(node_id, version);
+            devices.promote_file(node_id, config.key, version);
         }
         devices.devices[&node_id].configs.next = next;
         if let Some(exposures) = exposures {

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use ceview_model::control::OldAddressUse;
-use ceview_model::{AddressReport, Addresses, Capability, Listener, NodeId};
+use ceview_model::{AddressReport, Addresses, Capability, DeviceRoute, Listener, NodeId};
 use derive_more::Display;
 
 use super::Renumber;
@@ -169,7 +169,19 @@ impl Renumber {
             self.services.observe_report(node_id, addresses, interface);
             self.update_listener_hold(node_id, common);
         }
-        match interface.is_some_and(|it| it.has_unstored_range) {
+        let route = report.filter(|it| it.generation >= self.accept && !self.is_reverting);
+        let route = route.and_then(|it| it.device_route);
+        // A device that is switched off or gets another gateway keeps its last result.
+        if let Some(route @ (DeviceRoute::Present | DeviceRoute::Missing)) = route {
+            match route == DeviceRoute::Missing {
+                true => self.unrouted.insert(node_id.0),
+                false => self.unrouted.remove(node_id.0),
+            };
+            self.update_listener_hold(node_id, common);
+        }
+        match interface.is_some_and(|it| it.has_unstored_range)
+            || route == Some(DeviceRoute::Unchecked)
+        {
             true => self.unstored.insert(node_id.0),
             false => self.unstored.remove(node_id.0),
         };

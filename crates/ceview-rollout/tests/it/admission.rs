@@ -290,8 +290,14 @@ fn a_session_bounds_each_report_and_loses_no_item() {
         ],
     });
     let flows = vec![flow; 50_000];
-    let addresses =
-        AddressReport { epoch, generation, flows, omitted_flow_count: u32::MAX, interface };
+    let addresses = AddressReport {
+        epoch,
+        generation,
+        flows,
+        omitted_flow_count: u32::MAX,
+        interface,
+        device_route: None,
+    };
     let mut output = SessionOutput::default();
     for message in [
         NodeMessage::ReportAddresses(addresses.into()),

@@ -8,6 +8,8 @@ use ceview_rollout::*;
 use crate::fleet::{Fleet, make_keys};
 
 mod clients;
+mod instances;
+mod renumbers;
 mod revocations;
 
 const VIA: &str = "tag:gateway";

@@ -3,6 +3,9 @@
 //! A connection keeps its overlay address through a renumber (R16), and the device cannot tell
 //! which one it has. So this table does. UDP needs no entry: the filter gives a datagram the source
 //! of its flow, as it does for an unbound socket.
+//!
+//! A WireGuard client's flow that uses an alias keeps it when the client's next file routes the peer's
+//! address. So such a flow has an entry for UDP too.
 
 use std::collections::HashMap;
 use std::net::Ipv4Addr;
@@ -12,7 +15,7 @@ use ceview_model::UDP;
 use etherparse::{TcpHeaderSlice, TcpSlice, tcp_option};
 use serde::{Deserialize, Serialize};
 
-use super::{AddressAliases, Packet, Payload, Port, SegmentKind};
+use super::{AddressAliases, AliasRecord, Packet, Payload, Port, SegmentKind};
 use crate::{DEFAULT_MTU, FlowClock};
 
 const MAX_FLOW_COUNT: usize = 1 << 16;
@@ -33,6 +36,8 @@ struct FlowKey {
 struct Flow {
     overlay_address: Ipv4Addr,
     has_closed: bool,
+    /// The client sees the remote address as its alias.
+    uses_alias: bool,
     expires_at: Instant,
 }
 
@@ -45,51 +50,76 @@ pub struct DeviceMapping {
     sweep_flow_count: usize,
     /// The identification and the overlay source of the device's last first fragment.
     last_fragment: Option<(u16, Ipv4Addr)>,
+    /// The same for the last inbound fragment that came from an alias.
+    last_aliased_fragment: Option<(u16, Ipv4Addr)>,
 }
 
 /// A [`DeviceMapping`] for the next process of its gateway.
 #[derive(Serialize, Deserialize)]
 pub struct MappingSnapshot {
-    /// With the `overlay_address`, `has_closed` and the expiry of each.
-    flows: Vec<(FlowKey, Ipv4Addr, bool, u64)>,
-    aliases: Vec<(Ipv4Addr, Ipv4Addr)>,
+    /// With the `overlay_address`, `has_closed`, `uses_alias` and the expiry of each.
+    flows: Vec<(FlowKey, Ipv4Addr, bool, bool, u64)>,
+    aliases: Option<AliasRecord>,
 }
 
 impl DeviceMapping {
-    pub fn export(&self, clock: FlowClock) -> MappingSnapshot {
+    pub fn export(&mut self, clock: FlowClock) -> MappingSnapshot {
         let flows = self.flows.iter().map(|(&key, flow)| {
-            (key, flow.overlay_address, flow.has_closed, clock.to_millis(flow.expires_at))
+            let expires_at_ms = clock.to_millis(flow.expires_at);
+            (key, flow.overlay_address, flow.has_closed, flow.uses_alias, expires_at_ms)
         });
-        let aliases = self.aliases.iter().flat_map(AddressAliases::iter_aliases);
-        MappingSnapshot { flows: flows.collect(), aliases: aliases.collect() }
+        let aliases = self.aliases.as_mut().map(AddressAliases::export_record);
+        MappingSnapshot { flows: flows.collect(), aliases }
     }
 
     pub fn import(&mut self, snapshot: MappingSnapshot, clock: FlowClock, now: Instant) {
-        for (key, overlay_address, has_closed, expires_at_ms) in snapshot.flows {
+        for (key, overlay_address, has_closed, uses_alias, expires_at_ms) in snapshot.flows {
             let expires_at = clock.to_instant(expires_at_ms, now + ESTABLISHED_TIMEOUT);
-            self.flows.insert(key, Flow { overlay_address, has_closed, expires_at });
+            self.flows.insert(key, Flow { overlay_address, has_closed, uses_alias, expires_at });
         }
-        if let Some(aliases) = &mut self.aliases {
-            aliases.restore_aliases(snapshot.aliases);
+        if let Some((aliases, record)) = self.aliases.as_mut().zip(snapshot.aliases) {
+            aliases.import_record(record);
         }
     }
 
     pub fn new(lan_address: Ipv4Addr) -> Self {
         let sweep_flow_count = MIN_SWEEP_FLOW_COUNT;
-        let (aliases, flows, last_fragment) = Default::default();
-        Self { lan_address, aliases, flows, sweep_flow_count, last_fragment }
+        let (aliases, flows, last_fragment, last_aliased_fragment) = Default::default();
+        Self { lan_address, aliases, flows, sweep_flow_count, last_fragment, last_aliased_fragment }
     }
 
     /// Rewrites a packet that the node has delivered. Returns `None` if it is malformed.
     pub fn map_to_lan(&mut self, bytes: &mut [u8], now: Instant) -> Option<()> {
         let packet = Packet::parse(bytes)?;
-        let source =
-            self.aliases.as_mut().map_or(packet.source, |it| it.assign_alias(packet.source));
-        if let Some(key) = build_key(&packet, packet.source, false) {
-            self.record_packet(key, &packet, packet.destination, now);
+        let key = build_key(&packet, packet.source, false);
+        let source = self.map_remote_address(&packet, key, now);
+        if let Some(key) = key {
+            self.record_packet(key, &packet, packet.destination, source != packet.source, now);
         }
         packet.translate(bytes, source, self.lan_address);
         Some(())
+    }
+
+    /// Returns the address from which the device sees the inbound `packet` of the flow `key` come.
+    fn map_remote_address(
+        &mut self,
+        packet: &Packet,
+        key: Option<FlowKey>,
+        now: Instant,
+    ) -> Ipv4Addr {
+        let Some(aliases) = &mut self.aliases else { return packet.source };
+        let fragment = packet.fragment_id.map(|id| (id, packet.source));
+        let flow_alias = aliases.find_alias(packet.source).filter(|_| match key {
+            Some(key) => {
+                self.flows.get(&key).is_some_and(|it| it.uses_alias && now < it.expires_at)
+            }
+            None => fragment == self.last_aliased_fragment,
+        });
+        let source = flow_alias.unwrap_or_else(|| aliases.assign_alias(packet.source));
+        if fragment.is_some() && source != packet.source {
+            self.last_aliased_fragment = fragment;
+        }
+        source
     }
 
     /// Rewrites a packet of the device, whose new flows get `active_address`. Returns its length
@@ -111,11 +141,14 @@ impl DeviceMapping {
                 self.last_fragment.filter(|it| Some(it.0) == packet.fragment_id).map(|it| it.1)
             }
             _ if packet.can_open_flow() => None,
-            _ => key.and_then(|key| self.flows.get(&key)).map(|flow| flow.overlay_address),
+            _ => key
+                .filter(|key| key.protocol != UDP)
+                .and_then(|key| self.flows.get(&key))
+                .map(|flow| flow.overlay_address),
         };
         let source = known_address.unwrap_or(active_address);
         if let Some(key) = key {
-            self.record_packet(key, &packet, source, now);
+            self.record_packet(key, &packet, source, destination != packet.destination, now);
         }
         if let Payload::Segment(segment) = packet.payload {
             self.last_fragment = packet.fragment_id.map(|id| (id, source)).or(self.last_fragment);
@@ -129,12 +162,26 @@ impl DeviceMapping {
         Some(packet.length)
     }
 
-    fn record_packet(&mut self, key: FlowKey, packet: &Packet, address: Ipv4Addr, now: Instant) {
+    fn record_packet(
+        &mut self,
+        key: FlowKey,
+        packet: &Packet,
+        address: Ipv4Addr,
+        uses_alias: bool,
+        now: Instant,
+    ) {
         let Payload::Segment(segment) = packet.payload else { return };
+        if key.protocol == UDP && !uses_alias {
+            if self.aliases.is_some() {
+                self.flows.remove(&key);
+            }
+            return;
+        }
         if self.flows.len() >= self.sweep_flow_count {
             self.sweep_flows(now);
         }
-        let new_flow = Flow { overlay_address: address, has_closed: false, expires_at: now };
+        let new_flow =
+            Flow { overlay_address: address, has_closed: false, uses_alias, expires_at: now };
         let flow = self.flows.entry(key).or_insert(new_flow);
         let timeout = match segment.kind {
             SegmentKind::Tcp(tcp) if !tcp.is_reset => {
@@ -147,7 +194,8 @@ impl DeviceMapping {
             }
             _ => TRANSIENT_TIMEOUT,
         };
-        (flow.overlay_address, flow.expires_at) = (address, now + timeout);
+        (flow.overlay_address, flow.uses_alias, flow.expires_at) =
+            (address, uses_alias, now + timeout);
     }
 
     /// Removes the expired flows, and from a full table the half that would expire first.
@@ -164,7 +212,7 @@ impl DeviceMapping {
     }
 }
 
-/// Returns the flow that `packet` belongs to or quotes, unless that is a UDP flow.
+/// Returns the flow that `packet` belongs to or quotes.
 fn build_key(packet: &Packet, remote: Ipv4Addr, is_from_device: bool) -> Option<FlowKey> {
     let (protocol, sender_port, receiver_port) = match packet.payload {
         Payload::Segment(it) => (packet.protocol, it.source_port, it.destination_port),
@@ -175,7 +223,7 @@ fn build_key(packet: &Packet, remote: Ipv4Addr, is_from_device: bool) -> Option<
         true => (receiver_port, sender_port),
         false => (sender_port, receiver_port),
     };
-    (protocol != UDP).then_some(FlowKey { protocol, remote, remote_port, local_port })
+    Some(FlowKey { protocol, remote, remote_port, local_port })
 }
 
 /// Lowers the MSS option of the SYN `segment` to the overlay's, which a device does not know.
@@ -230,6 +278,29 @@ mod tests {
             let length = mapping.map_to_overlay(&mut frame, NEW.into(), now).unwrap();
             let expected = build_segment((expected_source, 80), (PEER, 5000), expected_mss);
             assert_eq!(frame[..length], expected, "mss={mss}");
+        }
+    }
+
+    #[test]
+    fn a_flow_keeps_its_alias_when_the_next_file_routes_its_peer() {
+        let build_datagram = |source: ([u8; 4], u16), destination: ([u8; 4], u16), _| {
+            let builder = PacketBuilder::ipv4(source.0, destination.0, 64);
+            let mut bytes = Vec::new();
+            builder.udp(source.1, destination.1).write(&mut bytes, b"odd").unwrap();
+            bytes
+        };
+        for build_packet in [build_segment, build_datagram] {
+            let (mut mapping, now) = (DeviceMapping::new(LAN.into()), Instant::now());
+            let aliases = mapping.aliases.insert(AddressAliases::default());
+            let alias = aliases.assign_alias(PEER.into()).octets();
+            let mut outbound = build_packet((LAN, 5000), (alias, 80), 0);
+            mapping.map_to_overlay(&mut outbound, OLD.into(), now).unwrap();
+            mapping.aliases.as_mut().unwrap().routes = ["10.10.0.0/16".parse().unwrap()].into();
+            for (port, expected_source) in [(5000, alias), (5001, PEER)] {
+                let mut inbound = build_packet((PEER, 80), (OLD, port), 0);
+                mapping.map_to_lan(&mut inbound, now).unwrap();
+                assert_eq!(inbound, build_packet((expected_source, 80), (LAN, port), 0));
+            }
         }
     }
 

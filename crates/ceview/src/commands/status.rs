@@ -127,7 +127,7 @@ fn format_flow_log(report: &FlowLogReport) -> String {
 fn format_gateway(gateway: &GatewayState) -> String {
     let groups = gateway.groups.iter().map(|group| {
         let devices = format_quantity(group.device_count as u64, "device");
-        ("gateway", Some(format!("{devices} via {}: {}", group.via, group.role)))
+        ("gateway", Some(format!("{devices} via {}: {}", group.via, group.describe_role())))
     });
     let addresses = [
         ("router address", gateway.router_address.map(|it| it.to_string())),

@@ -29,7 +29,7 @@ fn a_failed_command_leaves_the_existing_file_unchanged() {
     ] {
         let expected = read_file(&cluster, name);
         let output = cluster.run(&format!("{command} --write-config {name}"));
-        assert!(!output.status.success(), "command={command}");
+        assert_ne!(output.status, 0, "command={command}");
         assert_eq!(read_file(&cluster, name), expected, "command={command}");
     }
 }
@@ -53,7 +53,7 @@ fn a_repeated_command_completes_the_file_of_an_interrupted_one() {
 fn an_unchanged_key_and_an_unusable_file_name_are_reported() {
     let cluster = Cluster::start(1);
     let output = cluster.run(&format!("{ADD_SCANNER} warehouse-scanner-07.conf"));
-    assert_contains(&String::from_utf8_lossy(&output.stderr), &["up to 15 letters"]);
+    assert_contains(&output.stderr, &["up to 15 letters"]);
     let config = cluster.get_json("node config scanner");
     let command =
         format!("node set-key scanner --wireguard-key {}", config["key"].as_str().unwrap());

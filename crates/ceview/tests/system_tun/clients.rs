@@ -413,10 +413,16 @@ fn a_key_that_a_standby_has_retired_stays_invalid_when_the_other_gateway_resumes
 
     unblock_controller();
     first.power_on();
-    first.wait_for_role("active_with_silent_standby");
+    let wait_for_standby = |is_silent: bool| {
+        first.wait_for_role("active");
+        first
+            .agent
+            .wait_for_status(|it| it["gateway"]["groups"][0]["has_silent_standby"] == is_silent);
+    };
+    wait_for_standby(true);
     assert_eq!(first.agent.run_check("gateway")["verdict"], "warning");
     second.power_on();
-    first.wait_for_role("active");
+    wait_for_standby(false);
     wait_until(
         || testbed.cluster.get_node("scanner"),
         |it| it["device"]["wireguard"]["new_key"].is_null(),
@@ -482,4 +488,40 @@ fn a_restore_keeps_the_key_that_a_client_has_replaced_since_the_backup() {
     scanner.connect("server");
     scanner.load_file("first");
     assert!(!scanner.can_connect(get_echo_address(testbed, "server")));
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn the_next_file_keeps_the_connections_to_a_retired_address_and_to_an_alias() {
+    let Fixture { scanner, testbed, .. } = &Fixture::start();
+    testbed.cluster.run_ok(&["settings", "set", "drain=1s"]);
+    let retired = scanner.connect("server");
+    testbed.cluster.submit_change(&["renumber", "10.20.0.0/16"], "complete");
+    let aliased = scanner.connect("server");
+    scanner.write_file(testbed, "set-key scanner", "second");
+    scanner.load_file("second");
+    let address = get_echo_address(testbed, "server");
+    wait_for_echo(&scanner.namespace, &address.to_string());
+    [retired, aliased].iter().for_each(|stream| exchange_echo(stream).unwrap());
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_restarted_gateway_knows_the_alias_of_an_address_that_no_peer_has_any_more() {
+    let mut fixture = Fixture::start();
+    let Fixture { scanner, testbed, .. } = &fixture;
+    testbed.cluster.run_ok(&["settings", "set", "drain=1s"]);
+    testbed.cluster.submit_change(&["renumber", "10.20.0.0/16"], "complete");
+    let stream = scanner.connect("server");
+    testbed.cluster.submit_change(&["renumber", "10.30.0.0/16"], "complete");
+    let (path, alias) = ("hub/devices/client-aliases.json", stream.peer_addr().unwrap().ip());
+    let read_record =
+        || std::fs::read_to_string(testbed.cluster.get_path(path)).unwrap_or_default();
+    wait_until(read_record, |record| record.contains(&format!("\"{alias}\"")));
+    fixture.gateway.kill();
+    fixture.hub.run(|| fixture.gateway.restart());
+    fixture.scanner.connect("server");
+    // The gateway answers a segment for an alias that it knows, at least with a reset.
+    let result = exchange_echo(&stream).map_err(|error| error.kind());
+    assert!(matches!(result, Ok(()) | Err(ErrorKind::ConnectionReset)), "result={result:?}");
 }

@@ -8,14 +8,15 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use rustix::process::Signal;
 use serde_json::json;
 use tokio::time::timeout;
 
 use crate::app_support::{
     IO_TIMEOUT, MAX_GAP, assert_streams_survive, get_address, run_all_changes,
 };
-use crate::nat_support::{Namespace, run_script};
-use crate::support::{Agent, exchange_echo, wait_until};
+use crate::nat_support::{Namespace, PUBLIC_IP, run_script};
+use crate::support::{Agent, exchange_echo, send_signal, wait_until};
 use crate::tun_support::{Host, Testbed};
 use crate::{serve_echo, wait_for_echo};
 
@@ -681,4 +682,61 @@ fn a_gateway_carries_a_thousand_devices_and_its_standby_takes_them_over() {
     std::fs::write(&path, testbed.cluster.run_ok(&["inventory", "export"])).unwrap();
     assert!(std::fs::read_to_string(&path).unwrap().contains("tag:north-gateway,192.168.4.1,,\n"));
     testbed.cluster.run_ok(&["inventory", "import", path.to_str().unwrap()]);
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables and dig"]
+fn a_renumber_waits_for_a_device_that_lacks_the_new_route() {
+    let Warehouse { testbed, printer, server, gateways: _gateways, site: _site, .. } =
+        &Warehouse::start();
+    testbed.cluster.run_ok(&["settings", "set", "drain=1s"]);
+    let old_address = get_address(&testbed.cluster, "server");
+    let change = testbed.cluster.submit_change(&["renumber", "10.20.0.0/16"], "enforced");
+    let get_change = || testbed.run_json(&format!("change show {}", change["id"]));
+    wait_until(get_change, |it| it.to_string().contains("to the gateway is missing on printer"));
+    wait_until(|| get_address(&testbed.cluster, "server"), |&it| it != old_address);
+    wait_for_echo(&server.namespace, &get_echo_address(testbed, "printer").to_string());
+    let answer = run_tool(printer, &format!("dig +short @{ROUTER_ADDRESS} server"));
+    wait_for_echo(printer, &format!("{}:7", answer.trim()));
+
+    run_tool(printer, &format!("ip route add 10.20.0.0/16 via {ROUTER_ADDRESS}"));
+    wait_until(get_change, |it| it["state"] == "complete");
+    wait_for_echo(&server.namespace, &get_echo_address(testbed, "printer").to_string());
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_gateway_that_resumes_after_its_lease_delivers_nothing() {
+    let mut testbed = Testbed::start();
+    testbed.cluster.run_ok(&["settings", "set", "offline_deadline_by_tag.north-gateway=10s"]);
+    let site = Site::create("north", 101);
+    let server = start_server(&mut testbed);
+    testbed.cluster.apply_policy(&build_policy(&["*"]), "complete");
+    let printer = site.add_printer(&testbed, "printer");
+    let gateway = site.add_gateway(&testbed, "first", "192.168.1.11");
+    wait_for_gateways(&testbed, "printer", "first", &[]);
+    let mut address = get_echo_address(&testbed, "printer");
+    wait_for_echo(&server.namespace, &address.to_string());
+    address.set_port(9001);
+    let receiver = printer.run(|| UdpSocket::bind("0.0.0.0:9001")).unwrap();
+    let sender = connect_udp(&server.namespace, address);
+
+    // The server keeps its session and its rules, and the device's own lease lasts a day.
+    block_controller(101);
+    server.namespace.run(|| {
+        run_script(&format!(
+            "nft 'add table ip outage
+                  add chain ip outage output {{ type filter hook output priority 0; }}
+                  add rule ip outage output ip daddr {PUBLIC_IP} meta l4proto tcp drop'"
+        ))
+    });
+    send_signal(gateway.agent.get_pid(), Signal::STOP);
+    let change = testbed.cluster.apply_policy(&build_policy(&["tcp:7"]), "saved");
+    let get_change = || testbed.run_json(&format!("change show {}", change["id"]));
+    wait_until(get_change, |it| it["state"] == "complete");
+    (0..16).for_each(|_| _ = sender.send(b"denied"));
+    send_signal(gateway.agent.get_pid(), Signal::CONT);
+    gateway.agent.wait_for_status(|it| it["gateway"]["groups"] == json!([]));
+    receiver.set_nonblocking(true).unwrap();
+    assert_eq!(receiver.recv(&mut [0; 16]).unwrap_err().kind(), ErrorKind::WouldBlock);
 }

@@ -145,8 +145,8 @@ fn the_old_key_stays_retired_if_its_successor_is_replaced_before_a_controller_re
     running.set_configs(build_configs(Some(1), Some(2)));
     let mut cipher = open_session(&mut running, 2, 1, now).unwrap();
     assert!(is_accepted(&mut running, build_datagram(&mut cipher), now));
-    let configs =
-        ClientConfigs { replaced_keys: vec![replaced_key], ..build_configs(Some(1), Some(3)) };
+    let replaced = Vec::from_iter(build_configs(None, Some(2)).next);
+    let configs = ClientConfigs { replaced, ..build_configs(Some(1), Some(3)) };
     let restarted = ClientTunnel::new(None, Some(replaced_key));
     for (mut tunnel, used_key) in
         [(running, None), (restarted, None), (ClientTunnel::default(), Some(replaced_key))]
@@ -154,16 +154,18 @@ fn the_old_key_stays_retired_if_its_successor_is_replaced_before_a_controller_re
         let configs = ClientConfigs { used_key, ..configs.clone() };
         tunnel.set_configs(configs.clone());
         assert_eq!(tunnel.get_confirmed_key(), Some(replaced_key));
-        assert!([1, 2].iter().all(|&number| open_session(&mut tunnel, number, 2, now).is_none()));
+        assert!(open_session(&mut tunnel, 1, 2, now).is_none());
+        assert!(open_session(&mut tunnel, 2, 2, now).is_some());
         let mut cipher = open_session(&mut tunnel, 3, 3, now).unwrap();
         assert!(is_accepted(&mut tunnel, build_datagram(&mut cipher), now));
         tunnel.set_configs(configs);
         assert_eq!(tunnel.get_confirmed_key(), Some(get_key(3).public_key()));
-        assert!(open_session(&mut tunnel, 1, 4, now).is_none());
+        assert!([1, 2].iter().all(|&number| open_session(&mut tunnel, number, 4, now).is_none()));
     }
     // A successor without a handshake retires nothing.
     let mut tunnel = ClientTunnel::default();
     tunnel.set_configs(configs);
+    assert!(open_session(&mut tunnel, 2, 1, now).is_none());
     assert!(open_session(&mut tunnel, 1, 1, now).is_some());
 }
 

@@ -7,6 +7,7 @@ use std::time::Instant;
 use ceview_model::{
     ClientConfigs, DeviceGroup, DeviceLink, GatewayAssignment, NodeId, WireguardKey,
 };
+use ceview_tunnel::AliasRecord;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -65,6 +66,11 @@ impl GroupState {
         state.lock().mirror.as_ref().map(|mirror| mirror.paths.clone()).unwrap_or_default()
     }
 
+    pub fn list_mirrored_aliases(&self) -> BTreeMap<NodeId, AliasRecord> {
+        let Role::Standby { state, .. } = &self.role else { return BTreeMap::new() };
+        state.lock().mirror.as_ref().map(|mirror| mirror.aliases.clone()).unwrap_or_default()
+    }
+
     pub fn list_mirrored_confirmations(&self) -> BTreeMap<NodeId, WireguardKey> {
         let Role::Standby { state, .. } = &self.role else { return BTreeMap::new() };
         state.lock().mirror.as_ref().map(|it| it.confirmed_keys.clone()).unwrap_or_default()
@@ -102,6 +108,7 @@ impl Supervisor {
 
     pub(super) async fn set_assignment(&mut self, assignment: Option<Arc<GatewayAssignment>>) {
         self.store_confirmed_keys();
+        self.store_client_aliases();
         let gateway_id = self.node.get_state().node_id;
         {
             let mut election = self.election.lock();
@@ -124,7 +131,8 @@ impl Supervisor {
                 earlier => {
                     let mut mirror = earlier.map(GroupState::into_mirror).unwrap_or_default();
                     self.nodes.inherited_flows.extend(mirror.take_udp_flows());
-                    let Mirror { keys, paths, .. } = mirror;
+                    let Mirror { keys, paths, aliases, .. } = mirror;
+                    self.client_history.aliases.values.extend(aliases);
                     inherited_keys.extend(keys);
                     self.client_history.paths.values.extend(paths);
                     let mut state = self.create_group_state(group, gateway_id);
@@ -165,6 +173,11 @@ impl Supervisor {
         let successors = BTreeSet::from_iter(successors);
         let confirmed_keys = &mut self.client_history.confirmed_keys.values;
         confirmed_keys.retain(|&id, key| successors.contains(&(id, *key)));
+        // Those of a running node are newer than any mirror.
+        self.store_client_aliases();
+        let clients = assignment.groups.iter().flat_map(|group| &group.clients);
+        let client_ids = BTreeSet::from_iter(clients.map(|it| it.0));
+        self.client_history.aliases.values.retain(|id, _| client_ids.contains(id));
         let get_mode = |node_id| match removed.contains(&node_id) {
             true => Some(StopMode::Remove),
             false => (!kept.contains(&node_id)).then_some(StopMode::Discard),
@@ -238,7 +251,8 @@ impl Supervisor {
         for (node_id, link) in devices {
             let origin =
                 inherited_keys.remove(&node_id).map_or(NodeOrigin::Disk, NodeOrigin::Inheritance);
-            self.nodes.start_node(node_id, link, origin);
+            let aliases = self.client_history.aliases.values.get(&node_id).cloned();
+            self.nodes.start_node(node_id, link, origin, aliases);
         }
     }
 }

@@ -92,6 +92,10 @@ impl Supervisor {
             is_changed = std::mem::replace(&mut mirror.keys, keys) != mirror.keys;
             is_changed |= std::mem::replace(&mut mirror.udp_flows, flows) != mirror.udp_flows;
             mirror.flows_exported_at = Some(now);
+            let aliases =
+                group.clients.iter().filter_map(|&(id, _)| Some((id, nodes.export_aliases(id)?)));
+            is_changed |=
+                std::mem::replace(&mut mirror.aliases, aliases.collect()) != mirror.aliases;
         }
         let get_path = |node_id| nodes.context.clients.get_client(node_id)?.tunnel.lock().path;
         let paths = group.clients.iter().filter_map(|&(id, _)| Some((id, get_path(id)?))).collect();
@@ -151,6 +155,7 @@ impl Supervisor {
         self.write_handover_file().await?;
         let group_state = self.groups.get_mut(&group.via)?;
         self.client_history.paths.values.extend(group_state.list_mirrored_paths());
+        self.client_history.aliases.values.extend(group_state.list_mirrored_aliases());
         let Role::Standby { state, clients, .. } = &mut group_state.role else { return None };
         let mut copies = {
             let mut state = Arc::as_ref(state).lock();
@@ -168,7 +173,8 @@ impl Supervisor {
         let links = BTreeMap::from_iter(group.devices.iter().copied());
         for (node_id, disk) in copies.into_disks() {
             if let Some(&link) = links.get(&node_id).filter(|&&link| self.can_reach(link)) {
-                self.nodes.start_node(node_id, link, NodeOrigin::Copy(Box::new(disk)));
+                let aliases = self.client_history.aliases.values.get(&node_id).cloned();
+                self.nodes.start_node(node_id, link, NodeOrigin::Copy(Box::new(disk)), aliases);
             }
         }
         Some(())

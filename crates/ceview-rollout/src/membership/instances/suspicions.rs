@@ -31,6 +31,21 @@ impl Members {
         }
     }
 
+    /// Records that an exact copy of each earlier instance of `node_id` may run until `lease_end`.
+    pub fn suspect_earlier_instances(
+        &mut self,
+        node_id: NodeId,
+        lease_end: ClusterTime,
+        now: ClusterTime,
+    ) {
+        let instances = &mut self.nodes[node_id].instances;
+        for mut instance in instances.earlier.iter().copied() {
+            instance.lease_expires_at = instance.lease_expires_at.min(lease_end);
+            instance.append_to(&mut instances.suspected, MAX_SUSPECTED_INSTANCE_COUNT, now);
+        }
+        self.nodes.index_instances(node_id);
+    }
+
     /// Records that the disk of `node_id` can hold its lease with a view from `generation` on, if
     /// the node may start offline. That disk can return after the node has acknowledged more, or
     /// after it was confirmed down.

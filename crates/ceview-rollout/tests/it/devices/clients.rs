@@ -199,7 +199,7 @@ fn a_handshake_that_is_reported_after_the_replacement_of_its_key_retires_the_old
         fleet.operate(build_client_import("printer", 1, Some(new_key))).unwrap();
     }
     fleet.run_for(10 * SECOND);
-    assert_eq!(fleet.get_client_configs().replaced_keys, [2, 3].map(get_key));
+    assert!(fleet.get_client_configs().replaced.iter().map(|it| it.key).eq([2, 3].map(get_key)));
     fleet.confirm_client_key("gateway-2", 2);
     assert_eq!(fleet.get_client_configs().used_key, Some(get_key(2)));
     assert_eq!(
@@ -207,15 +207,20 @@ fn a_handshake_that_is_reported_after_the_replacement_of_its_key_retires_the_old
         (ChangeState::Enforced, vec![1, 4])
     );
     fleet.confirm_client_key("gateway-1", 2);
-    assert_eq!((fleet.get_state(id), fleet.list_client_keys()), (ChangeState::Complete, vec![4]));
-    assert!(fleet.enroll_printer("gateway-1").is_err());
+    assert_eq!(
+        (fleet.get_state(id), fleet.list_client_keys()),
+        (ChangeState::Complete, vec![2, 4])
+    );
     assert!(fleet.operate(build_client_import("phone", 1, None)).is_err());
 
     fleet.report_status("gateway-1", fleet.build_status("gateway-1"));
     fleet.run_for(5 * SECOND);
-    fleet.confirm_client_key("gateway-1", 4);
-    fleet.enroll_printer("gateway-1").unwrap();
     assert_eq!(fleet.get_node_state("printer"), NodeState::Live);
+    fleet.confirm_client_key("gateway-1", 4);
+    assert_eq!(fleet.list_client_keys(), [4]);
+    for key in 1..=3 {
+        assert!(fleet.operate(build_client_import("phone", key, None)).is_err(), "key={key}");
+    }
 }
 
 #[test]

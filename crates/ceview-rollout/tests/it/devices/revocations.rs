@@ -65,15 +65,7 @@ fn a_silent_gateway_of_revoked_devices_counts_until_it_is_confirmed_down() {
 #[test]
 fn a_moved_gateway_confirms_no_stop_for_its_earlier_instance() {
     let (mut fleet, id) = Fleet::with_held_removal();
-    let release = Box::new(Release::CURRENT);
-    fleet.report("gateway-1", Report::Identify { instance: InstanceId(1), release });
-    fleet.take_offline("gateway-1");
-    let gateway = fleet.mesh.find_node("gateway-1").unwrap();
-    let (incarnation, instance) = (gateway.incarnation, InstanceId(2));
-    let held_keys = Vec::from_iter(fleet.mesh.iter_identity_keys(gateway.id()));
-    let resync = Resync { incarnation, instance, held_keys, ..Resync::default() };
-    fleet.report("gateway-1", Report::Resync(Box::new(resync)));
-    fleet.load_snapshot("gateway-1");
+    fleet.start_image("gateway-1");
     fleet.revoke_devices();
     ["gateway-1", "gateway-2"].iter().for_each(|name| fleet.confirm_assignment(name));
     assert_eq!(fleet.get_state(id), ChangeState::Queued);
