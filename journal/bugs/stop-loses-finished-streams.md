@@ -28,6 +28,8 @@ ahead lets the writer finish into the buffers of its own agent. The stop also ig
 is silent. A peer's stop can make an agent hold 128 MiB, plus the rest of each finished local stream. A half-closed client no longer gets 0.5 s for a
 response that its server has not begun.
 
+A review then found [two silent losses](stop-mistakes-silence-for-idleness.md), whose fix changes these times.
+
 **What remains.** All of these reset the reader and are logged.
 
 - A kernel or an older agent cannot report its writer's state. Its stream is received while its segments are full, for 20 s and 24 MiB at most. With an

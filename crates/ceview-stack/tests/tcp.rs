@@ -411,3 +411,27 @@ async fn stack_opens_no_connection_after_it_has_reset_all() {
     let outbound = network.server.connect(SocketAddrV4::new(CLIENT_ADDRESS, 80)).await;
     assert_eq!(outbound.unwrap_err().kind(), ErrorKind::NetworkDown);
 }
+
+#[tokio::test(start_paused = true)]
+async fn answer_to_a_probe_confirms_a_drain_only_without_data_in_flight() {
+    let network = Network::start(Conditions::default(), 0);
+    let (mut client, server) = network.connect().await;
+    let probe_drain = async || {
+        let drained_at = server.get_inbound_state().drained_at;
+        server.send_probe();
+        sleep(Duration::from_millis(1)).await;
+        server.get_inbound_state().drained_at != drained_at
+    };
+    sleep(Duration::from_secs(2)).await;
+    assert!(probe_drain().await);
+
+    network.link.lock().is_blocked = [true, false];
+    client.write_all(b"lost").await.unwrap();
+    sleep(Duration::from_millis(2345)).await;
+    network.link.lock().is_blocked = [false; 2];
+    assert!(!probe_drain().await);
+
+    client.wait_until_acknowledged().await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert!(probe_drain().await);
+}

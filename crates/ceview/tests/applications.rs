@@ -1008,6 +1008,83 @@ fn stop_logs_a_lost_stream_whose_writer_has_closed() {
 }
 
 #[test]
+fn stop_waits_for_a_first_message_whose_agent_pauses() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (mut client, server) = mesh.connect_to_service();
+    send_signal(mesh.client.get_pid(), Signal::STOP);
+    let upload = generate_bytes(1000);
+    client.write_all(&upload).unwrap();
+    drop(client);
+    begin_stop(&mesh.server);
+    std::thread::sleep(Duration::from_secs(1));
+    send_signal(mesh.client.get_pid(), Signal::CONT);
+    assert_complete_stream(&server, &upload);
+    assert!(mesh.server.wait_for_exit().success());
+}
+
+/// The client's agent finds the writer idle, and keeps its socket while the paused peer does not answer.
+#[test]
+fn stream_that_ends_while_a_stop_waits_for_the_peer_is_delivered_or_logged() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (mut client, mut server) = mesh.connect_to_service();
+    server.write_all(b"hello").unwrap();
+    assert_eq!(read_array(&client).unwrap(), *b"hello");
+    send_signal(mesh.server.get_pid(), Signal::STOP);
+    begin_stop(&mesh.client);
+    std::thread::sleep(Duration::from_secs(1));
+    let upload = generate_bytes(1000);
+    let write_result = client.write_all(&upload);
+    drop(client);
+    send_signal(mesh.server.get_pid(), Signal::CONT);
+    assert!(mesh.client.wait_for_exit().success());
+    let mut received = Vec::new();
+    let _ = server.read_to_end(&mut received);
+    let log = mesh.client.read_log();
+    let is_reported = write_result.is_err() || log.contains("the end of a stream is lost");
+    assert!(received == upload || is_reported, "log={log}");
+}
+
+/// Pacing stands for a slow link from another machine, on which a finished writer looks idle.
+#[test]
+#[should_panic(expected = "the slow upload is incomplete")]
+fn stop_delivers_a_finished_upload_from_a_slow_local_link() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.set_tcp_mss(1000).unwrap();
+    socket.set_send_buffer_size(200_000).unwrap();
+    let (descriptor, bytes_per_second) = (std::os::fd::AsRawFd::as_raw_fd(&socket), 1000_u32);
+    let (option, value) = (libc::SO_MAX_PACING_RATE, (&raw const bytes_per_second).cast());
+    // SAFETY: the descriptor is open, and `value` points to 4 bytes.
+    assert_eq!(unsafe { libc::setsockopt(descriptor, libc::SOL_SOCKET, option, value, 4) }, 0);
+    socket.connect(&mesh.service_forward.into()).unwrap();
+    let mut server = mesh.service.accept().unwrap().0;
+    let upload = generate_bytes(100_000);
+    TcpStream::from(socket).write_all(&upload).unwrap();
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    let mut received = Vec::new();
+    let _ = server.read_to_end(&mut received);
+    assert!(mesh.client.wait_for_exit().success());
+    assert!(received == upload, "the slow upload is incomplete: length={}", received.len());
+}
+
+/// A limit of any proxy: no reset can follow both FINs.
+#[test]
+#[should_panic(expected = "the client saw a clean end")]
+fn upload_loss_is_reported_after_a_crash_of_the_servers_agent() {
+    let mut mesh = Mesh::start(&["tcp:80"]);
+    let (client, mut server) = mesh.connect_to_service();
+    server.shutdown(Shutdown::Write).unwrap();
+    let upload = send_unread_upload(&client, &server, 3 * STACK_BUFFER_CAPACITY / 2);
+    wait_until_closed(&client);
+    send_signal(mesh.server.get_pid(), Signal::KILL);
+    mesh.server.wait_for_exit();
+    let mut received = Vec::new();
+    let _ = server.read_to_end(&mut received);
+    let has_error = client.take_error().unwrap().is_some();
+    assert!(received == upload || has_error, "the client saw a clean end");
+}
+
+#[test]
 fn stop_of_the_readers_agent_resets_an_endless_upload() {
     let mut mesh = Mesh::start(&["tcp:80"]);
     let (mut client, mut server) = mesh.connect_to_service();

@@ -19,6 +19,8 @@ const DUPLICATE_ACK_THRESHOLD: usize = 3;
 const MAX_ACK_SPLIT_COUNT: usize = 16;
 /// The shortest time between two answers to rejected segments (RFC 5961, section 7).
 const CHALLENGE_ACK_INTERVAL: Duration = Duration::from_millis(500);
+/// smoltcp's window scale leaves at least this many units of a buffer that needs scaling.
+const MIN_SCALED_CAPACITY: usize = 1 << 15;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Acknowledgement {
@@ -140,6 +142,13 @@ impl SocketAdapter {
     /// Returns whether data has arrived out of order, and waits for a segment before it.
     pub fn has_receive_gap(&self) -> bool {
         self.highest_received_end > self.get_receive_position()
+    }
+
+    /// Returns whether `segment` is empty, and shows that all its sender's data has arrived.
+    pub fn confirms_drain(&self, segment: &TcpRepr) -> bool {
+        segment.segment_len() == 0
+            && segment.seq_number == self.get_receive_position()
+            && !self.has_receive_gap()
     }
 
     fn build_acknowledgement(&self, seq_number: TcpSeqNumber) -> Option<Vec<u8>> {
@@ -267,7 +276,9 @@ impl SocketAdapter {
         if matches!(self.get_socket().state(), State::SynReceived | State::Established) {
             self.read_position = segment.seq_number + 1;
             self.highest_received_end = self.read_position;
-            self.last_sent_ack = Some(Acknowledgement { number: self.read_position, window: 0 });
+            // A keepalive or a notice can repeat this, and must not close the peer's window.
+            let window = (self.get_socket().recv_capacity().min(MIN_SCALED_CAPACITY) - 1) as u16;
+            self.last_sent_ack = Some(Acknowledgement { number: self.read_position, window });
             self.recovery.handle_acknowledgement(segment, now);
         }
     }

@@ -41,6 +41,8 @@ pub struct InboundState {
     pub data_received_at: Option<Instant>,
     /// The latest data filled its segment, or earlier data is missing. The sender probably has more.
     pub is_backlogged: bool,
+    /// When a segment last showed that the peer had neither data nor a FIN in flight.
+    pub drained_at: Option<Instant>,
 }
 
 /// Who will read from the connection.
@@ -79,10 +81,12 @@ pub(super) struct Connection {
     keepalive_at: Instant,
     /// This end's SYN has [`StopNotice::Supported`].
     pub supports_notices: bool,
+    /// A notice, or a probe of a peer that supports none.
     pending_notice: Option<Vec<u8>>,
     peer_notice: Option<StopNotice>,
     notice_waker: Option<Waker>,
     data_received_at: Option<Instant>,
+    drained_at: Option<Instant>,
     full_segment_length: usize,
     is_last_segment_full: bool,
 }
@@ -117,6 +121,7 @@ impl Connection {
             peer_notice: None,
             notice_waker: None,
             data_received_at: None,
+            drained_at: None,
             full_segment_length: MIN_FULL_SEGMENT_LENGTH,
             is_last_segment_full: false,
         })
@@ -157,6 +162,9 @@ impl Connection {
         if self.adapter.handle_segment(packet, segment, outbox, now) {
             (self.received_at, self.keepalive_at) = (now, now + KEEPALIVE_INTERVAL);
             self.record_notice(packet, segment);
+            if self.adapter.confirms_drain(segment) {
+                self.drained_at = Some(now);
+            }
         }
         let queue_lengths = self.get_queue_lengths();
         let received_length = queue_lengths.0.saturating_sub(previous_queue_lengths.0);
@@ -205,6 +213,12 @@ impl Connection {
         }
     }
 
+    pub fn send_probe(&mut self) {
+        if self.peer_notice.is_none() && self.is_established && self.get_state() != State::Closed {
+            self.pending_notice = self.adapter.build_keepalive();
+        }
+    }
+
     pub fn poll_notice(&mut self, context: &mut Context<'_>) -> Poll<()> {
         if self.peer_notice >= Some(StopNotice::Stopping) {
             return Poll::Ready(());
@@ -218,6 +232,7 @@ impl Connection {
             notice: self.peer_notice,
             data_received_at: self.data_received_at,
             is_backlogged: self.is_last_segment_full || self.adapter.has_receive_gap(),
+            drained_at: self.drained_at,
         }
     }
 

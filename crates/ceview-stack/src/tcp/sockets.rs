@@ -188,6 +188,12 @@ impl TcpStream {
         self.update_connection(|connection| connection.send_notice(notice));
     }
 
+    /// Sends one keepalive to a peer without notices, whose answer can set [`InboundState::drained_at`].
+    /// Linux answers at most twice a second, and this stack once.
+    pub fn send_probe(&self) {
+        self.update_connection(Connection::send_probe);
+    }
+
     /// Waits until the peer has announced a stop. One task at a time can wait.
     pub async fn wait_for_stop_notice(&self) {
         poll_fn(|context| self.stack.lock().tcp.get_connection(self.id).poll_notice(context)).await

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::ready;
 use std::time::Duration;
 
@@ -93,6 +93,7 @@ pub(super) struct LocalStream {
     reported_error: SetOnce<ErrorKind>,
     has_sent_fin: AtomicBool,
     is_fin_withheld: AtomicBool,
+    read_length: AtomicU64,
 }
 
 /// What a [`LocalStream`] has done about its FIN.
@@ -112,6 +113,7 @@ impl LocalStream {
             reported_error: SetOnce::new(),
             has_sent_fin: AtomicBool::new(false),
             is_fin_withheld: AtomicBool::new(false),
+            read_length: AtomicU64::new(0),
         })
     }
 
@@ -128,6 +130,7 @@ impl LocalStream {
             reported_error: SetOnce::new(),
             has_sent_fin: fin.is_sent.into(),
             is_fin_withheld: fin.is_withheld.into(),
+            read_length: AtomicU64::new(0),
         })
     }
 
@@ -160,6 +163,16 @@ impl LocalStream {
 
     pub fn get_unread_length(&self) -> usize {
         rustix::io::ioctl_fionread(&self.stream).map_or(0, |length| length as usize)
+    }
+
+    /// Returns how many bytes this process has read.
+    pub fn get_read_length(&self) -> u64 {
+        self.read_length.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether more than `read_length` bytes have arrived, whether or not they were read.
+    pub fn has_input_beyond(&self, read_length: u64) -> bool {
+        self.get_read_length() > read_length || self.get_unread_length() > 0
     }
 
     pub fn is_loopback(&self) -> bool {
@@ -215,7 +228,9 @@ impl Endpoint for LocalStream {
     async fn read_chunk(&self) -> io::Result<Vec<u8>> {
         let read_chunk = || {
             let mut chunk = Vec::with_capacity(CHUNK_SIZE);
-            self.stream.try_read_buf(&mut chunk).map(|_| chunk)
+            let length = self.stream.try_read_buf(&mut chunk)?;
+            self.read_length.fetch_add(length as u64, Ordering::Relaxed);
+            Ok(chunk)
         };
         loop {
             match self.stream.readable().await.and_then(|()| read_chunk()) {

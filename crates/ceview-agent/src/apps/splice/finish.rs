@@ -28,7 +28,7 @@ const MIN_BLOCKED_LENGTH: usize = 16 << 10;
 const MAX_WRITER_BUFFER_LENGTH: usize = 8 << 20;
 /// Reading more than this of an undecided stream needs one of [`StopState::long_read_permits`].
 const MAX_SHORT_READ_LENGTH: usize = 1 << 20;
-/// How long a stop waits for data whose writer gets a reset in any case, and for an idle connection's peer.
+/// How long a stop waits for data whose writer gets a reset in any case.
 const INCOMPLETE_STREAM_TIMEOUT: Duration = Duration::from_millis(250);
 /// A local reader that takes longer gets its stream from another process.
 const LOCAL_DELIVERY_TIMEOUT: Duration = Duration::from_millis(100);
@@ -42,6 +42,13 @@ const MAX_FINISHED_OUTPUT_LENGTH: usize = 128 << 20;
 /// A peer without notices cannot report an endless stream, so these limits end it.
 const MAX_UNDECIDED_OUTPUT_LENGTH: usize = 24 << 20;
 const UNDECIDED_OUTPUT_TIMEOUT: Duration = Duration::from_secs(20);
+/// Such a peer's writer counts as unfinished once the peer has confirmed a pause of this length.
+const MIN_CONFIRMED_PAUSE: Duration = Duration::from_millis(500);
+/// Two intervals exceed both that pause and the rate limit of Linux's answers.
+const PROBE_INTERVAL: Duration = Duration::from_millis(260);
+
+pub(super) const LATE_INPUT_REASON: &str =
+    "the local writer continued after an agent began to stop";
 
 /// What reading ahead has shown about a local writer.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,8 +69,11 @@ struct OutputProgress {
     received_length: usize,
     /// The time for which this agent has been stopping and ready to read.
     poll_duration: Duration,
-    /// The polls that found the sender without a backlog.
-    empty_poll_count: usize,
+    /// [`InboundState::drained_at`] at the previous poll.
+    drained_at: Option<Instant>,
+    /// The sender's first confirmation of a drain since its last backlog.
+    paused_at: Option<Instant>,
+    is_pause_confirmed: bool,
 }
 
 /// Why the agent stops waiting for the stream from the mesh.
@@ -76,20 +86,24 @@ enum OutputEnd {
 }
 
 impl OutputProgress {
-    /// `expects_response` is whether the local writer has finished. `is_idle` is whether no data has
-    /// arrived for [`STALL_TIMEOUT`].
-    fn find_end(
-        &self,
-        state: InboundState,
-        expects_response: bool,
-        is_idle: bool,
-    ) -> Option<OutputEnd> {
-        let is_idle = is_idle && self.received_length == 0;
-        match state.notice {
+    /// Silence is no pause, because data can be waiting for a retransmission or a paused agent.
+    fn record_poll(&mut self, state: InboundState) {
+        self.poll_duration += POLL_INTERVAL;
+        let is_new = std::mem::replace(&mut self.drained_at, state.drained_at) != state.drained_at;
+        // A sender's last segment can be full by chance.
+        let backlog_end = state.data_received_at.map(|at| at + MIN_CONFIRMED_PAUSE);
+        if state.is_backlogged && state.drained_at < backlog_end {
+            self.paused_at = None;
+        } else if let Some(drained_at) = state.drained_at.filter(|_| is_new) {
+            let paused_at = *self.paused_at.get_or_insert(drained_at);
+            self.is_pause_confirmed |= drained_at >= paused_at + MIN_CONFIRMED_PAUSE;
+        }
+    }
+
+    /// `is_idle` is whether no data had arrived for [`STALL_TIMEOUT`] when the connection began to end.
+    fn find_end(&self, notice: Option<StopNotice>, is_idle: bool) -> Option<OutputEnd> {
+        match notice {
             Some(StopNotice::Unfinished) => Some(OutputEnd::Unfinished),
-            Some(StopNotice::Supported) if is_idle && !expects_response => {
-                (self.poll_duration >= INCOMPLETE_STREAM_TIMEOUT).then_some(OutputEnd::Unfinished)
-            }
             Some(_) => (self.received_length > MAX_FINISHED_OUTPUT_LENGTH)
                 .then_some(OutputEnd::Lost("the peer sends more than its buffers can hold")),
             None if self.received_length > MAX_UNDECIDED_OUTPUT_LENGTH
@@ -97,9 +111,8 @@ impl OutputProgress {
             {
                 Some(OutputEnd::Lost("the peer's stream does not end"))
             }
-            None if is_idle && !expects_response => Some(OutputEnd::Unfinished),
-            None if self.empty_poll_count < MAX_EMPTY_POLL_COUNT => None,
-            None if is_idle => Some(OutputEnd::Unfinished),
+            None if !self.is_pause_confirmed => None,
+            None if is_idle && self.received_length == 0 => Some(OutputEnd::Unfinished),
             None => Some(OutputEnd::Lost("the peer's stream has paused without an end")),
         }
     }
@@ -166,9 +179,26 @@ pub(super) async fn finish_connection(
         writer = find_writer_state => writer,
         writer = repeat_notice(stream, StopNotice::Stopping) => writer,
     };
-    // The writer's FIN would be the second one, after which no reset is reported.
-    let local = (writer == WriterState::Finished || !local.has_sent_fin()).then_some(local);
     has_lost_input.fetch_or(!input.is_empty(), Ordering::Relaxed);
+    // An idle writer can write and close until its reset, and then never sees that reset.
+    let read_length = local.get_read_length();
+    let has_late_input = |local: &LocalStream| {
+        let has_late_end = has_lost_input.load(Ordering::Relaxed)
+            && !local.has_sent_fin()
+            && local.has_received_fin();
+        writer == WriterState::Idle && (has_late_end || local.has_input_beyond(read_length))
+    };
+    // The writer's FIN would be the second one, after which no reset is reported.
+    let local = if writer == WriterState::Finished || !local.has_sent_fin() {
+        Some(local)
+    } else {
+        let is_late = has_late_input(&local);
+        local.reset();
+        if is_late {
+            stop.report_loss(peer, LATE_INPUT_REASON);
+        }
+        None
+    };
     if writer == WriterState::Writing {
         input = Backlog::default();
     }
@@ -181,9 +211,7 @@ pub(super) async fn finish_connection(
     let send = send_input(&mesh, &mut input, writer).inspect(|_| is_input_settled.cancel());
     let receive = async {
         let Some(local) = &local else { return };
-        let expects_response = writer == WriterState::Finished;
-        receive_output(&mesh, local, &mut output, &mut share, expects_response, &is_input_settled)
-            .await;
+        receive_output(&mesh, local, &mut output, &mut share, &is_input_settled).await;
         let _ = is_input_settled.run_until_cancelled(output.write_to(local)).await;
     };
     let final_notice = match writer {
@@ -221,6 +249,10 @@ pub(super) async fn finish_connection(
         (WriterState::Finished, Err(error)) if is_input_lost => {
             stop.report_failed_delivery(peer, error)
         }
+        // The writer can have closed by the time of its reset.
+        (WriterState::Idle, Err(error)) if is_input_lost => {
+            stop.report_loss(peer, format_args!("the peer has not taken the last data: {error}"))
+        }
         _ => {}
     }
     drop((mesh, input));
@@ -243,14 +275,20 @@ pub(super) async fn finish_connection(
         () = deliver_output(&local, &mut output, is_output_complete, has_lost_input) => true,
         () = wait_for_limit => false,
     };
+    // No log call may come between this check and the reset.
+    let is_late = has_late_input(&local);
     if is_delivered || !is_output_complete {
-        return local.reset();
-    }
-    match UndeliveredStream::new(local, output, has_lost_input.load(Ordering::Relaxed)) {
-        Ok(stream) => stop.undelivered.lock().push(stream),
-        Err(error) => {
-            stop.report_loss(peer, format_args!("cannot keep it for its reader: {error}"))
+        local.reset();
+    } else {
+        match UndeliveredStream::new(local, output, has_lost_input.load(Ordering::Relaxed)) {
+            Ok(stream) => stop.undelivered.lock().push(stream),
+            Err(error) => {
+                stop.report_loss(peer, format_args!("cannot keep it for its reader: {error}"))
+            }
         }
+    }
+    if is_late && !is_input_lost {
+        stop.report_loss(peer, LATE_INPUT_REASON);
     }
 }
 
@@ -322,26 +360,22 @@ async fn receive_output(
     local: &LocalStream,
     output: &mut Backlog,
     share: &mut OutputShare<'_>,
-    expects_response: bool,
     is_input_settled: &CancellationToken,
 ) {
     let (stop, stream) = (&mesh.stop, &mesh.stream);
-    let (mut progress, mut has_reader, started_at) =
-        (OutputProgress::default(), true, Instant::now());
+    let drained_at = stream.get_inbound_state().drained_at;
+    let mut progress = OutputProgress { drained_at, ..Default::default() };
+    let (mut has_reader, started_at) = (true, Instant::now());
+    let mut probe_at = started_at;
     let mut polls = interval(POLL_INTERVAL);
     polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let (state, is_stopping) = (stream.get_inbound_state(), stop.is_stopping.is_cancelled());
         let is_idle = state.data_received_at.is_none_or(|at| at + STALL_TIMEOUT < started_at);
-        let end = match progress.find_end(state, expects_response, is_idle) {
-            None if stop.is_stalled.is_cancelled() => {
-                Some(match is_idle && progress.received_length == 0 {
-                    true => OutputEnd::Unfinished,
-                    false => OutputEnd::Lost("the peer's stream no longer moves"),
-                })
-            }
-            end => end,
-        };
+        let end = progress.find_end(state.notice, is_idle).or_else(|| {
+            let is_stalled = stop.is_stalled.is_cancelled();
+            is_stalled.then_some(OutputEnd::Lost("the peer's stream no longer moves"))
+        });
         if is_input_settled.is_cancelled() && (end.is_some() || !has_reader) {
             if let Some(OutputEnd::Lost(reason)) = end.filter(|_| !stream.has_received_fin()) {
                 stop.report_loss(stream.peer_addr(), reason);
@@ -365,8 +399,11 @@ async fn receive_output(
                 }
             }
             _ = polls.tick() => if is_stopping && may_read {
-                progress.poll_duration += POLL_INTERVAL;
-                progress.empty_poll_count += usize::from(!state.is_backlogged);
+                progress.record_poll(stream.get_inbound_state());
+                if end.is_none() && probe_at <= Instant::now() {
+                    probe_at = Instant::now() + PROBE_INTERVAL;
+                    stream.send_probe();
+                }
             } else if !is_stopping {
                 polls.reset_after(INCOMPLETE_STREAM_TIMEOUT);
             },
@@ -378,35 +415,77 @@ async fn receive_output(
 mod tests {
     use super::*;
 
-    fn find_end(notice: Option<StopNotice>, progress: &OutputProgress) -> Option<OutputEnd> {
-        let state = InboundState { notice, data_received_at: None, is_backlogged: false };
-        progress.find_end(state, false, true)
+    /// Records one poll for each time of the latest data, time of the latest drain and `is_backlogged`.
+    fn record_polls(polls: &[(Option<u64>, Option<u64>, bool)]) -> OutputProgress {
+        let (mut progress, origin) = (OutputProgress::default(), Instant::now());
+        let to_instant =
+            |time_ms: Option<u64>| time_ms.map(|it| origin + Duration::from_millis(it));
+        for &(data_ms, drained_ms, is_backlogged) in polls {
+            let (data_received_at, drained_at) = (to_instant(data_ms), to_instant(drained_ms));
+            progress.received_length += usize::from(data_ms.is_some());
+            let state = InboundState { notice: None, data_received_at, is_backlogged, drained_at };
+            progress.record_poll(state);
+        }
+        progress
     }
 
     #[test]
     fn only_the_peer_ends_a_stream_that_it_can_report_on() {
-        let progress = OutputProgress {
-            received_length: 2 * MAX_UNDECIDED_OUTPUT_LENGTH,
-            poll_duration: 100 * UNDECIDED_OUTPUT_TIMEOUT,
-            empty_poll_count: 100 * MAX_EMPTY_POLL_COUNT,
-        };
-        for notice in [StopNotice::Supported, StopNotice::Stopping, StopNotice::Finished] {
-            assert_eq!(find_end(Some(notice), &progress), None, "notice={notice:?}");
+        for received_length in [0, 2 * MAX_UNDECIDED_OUTPUT_LENGTH] {
+            let progress = OutputProgress {
+                received_length,
+                poll_duration: 100 * UNDECIDED_OUTPUT_TIMEOUT,
+                is_pause_confirmed: true,
+                ..Default::default()
+            };
+            for notice in [StopNotice::Supported, StopNotice::Stopping, StopNotice::Finished] {
+                assert_eq!(progress.find_end(Some(notice), true), None, "notice={notice:?}");
+            }
+            let end = progress.find_end(Some(StopNotice::Unfinished), true);
+            assert_eq!(end, Some(OutputEnd::Unfinished));
         }
-        assert_eq!(find_end(Some(StopNotice::Unfinished), &progress), Some(OutputEnd::Unfinished));
     }
 
     #[test]
     fn active_stream_of_a_peer_without_notices_never_ends_silently() {
         let active = || OutputProgress { received_length: 1, ..Default::default() };
-        assert_eq!(find_end(None, &OutputProgress::default()), Some(OutputEnd::Unfinished));
-        assert_eq!(find_end(None, &active()), None);
+        assert_eq!(active().find_end(None, true), None);
         for progress in [
             OutputProgress { received_length: MAX_UNDECIDED_OUTPUT_LENGTH + 1, ..active() },
             OutputProgress { poll_duration: UNDECIDED_OUTPUT_TIMEOUT, ..active() },
-            OutputProgress { empty_poll_count: MAX_EMPTY_POLL_COUNT, ..active() },
+            OutputProgress { is_pause_confirmed: true, ..active() },
         ] {
-            assert!(matches!(find_end(None, &progress), Some(OutputEnd::Lost(_))));
+            assert!(matches!(progress.find_end(None, true), Some(OutputEnd::Lost(_))));
         }
+    }
+
+    #[test]
+    fn idle_connection_ends_only_once_its_peer_has_confirmed_a_pause() {
+        assert_eq!(record_polls(&[(None, None, false); 200]).find_end(None, true), None);
+        assert_eq!(record_polls(&[(None, Some(0), false); 200]).find_end(None, true), None);
+        let progress = record_polls(&[(None, Some(0), false), (None, Some(500), false)]);
+        assert_eq!(progress.find_end(None, true), Some(OutputEnd::Unfinished));
+    }
+
+    #[test]
+    fn backlog_restarts_a_pause_until_a_later_drain_disproves_it() {
+        let polls = [
+            (Some(0), Some(10), false),
+            (Some(600), Some(610), true),
+            (Some(700), Some(710), false),
+            (Some(1200), Some(1210), true),
+            (Some(1200), Some(1700), true),
+            (Some(1200), Some(2200), true),
+        ];
+        assert!(!record_polls(&polls[..5]).is_pause_confirmed);
+        assert!(record_polls(&polls).is_pause_confirmed);
+    }
+
+    /// A kernel's finished stream on a slow link looks like an endless one.
+    #[test]
+    #[should_panic(expected = "the peer's stream does not end")]
+    fn moving_stream_of_a_peer_without_notices_is_received_to_its_end() {
+        let polls = Vec::from_iter((0..1500).map(|index| (Some(20 * index), None, true)));
+        assert_eq!(record_polls(&polls).find_end(None, false), None);
     }
 }

@@ -18,6 +18,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 
 use super::endpoint::{FinState, LocalStream};
+use super::finish::LATE_INPUT_REASON;
 use super::{Backlog, deliver_output};
 
 /// The subcommand by which the agent's program runs [`deliver_inherited_streams`].
@@ -59,6 +60,9 @@ impl UndeliveredStream {
         let deliver = deliver_output(&local, &mut output, true, &has_lost_input);
         if tokio::time::timeout(DELIVERY_TIMEOUT, deliver).await.is_err() {
             tracing::warn!(timeout = ?DELIVERY_TIMEOUT, "a local reader has not taken its stream");
+        }
+        if local.has_input_beyond(0) {
+            tracing::warn!(reason = %LATE_INPUT_REASON, "the end of a stream is lost");
         }
         local.reset();
         Ok(())
