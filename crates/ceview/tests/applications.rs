@@ -1197,6 +1197,43 @@ fn dns_answers_while_unknown_names_wait_for_a_controller() {
 }
 
 #[test]
+fn dns_query_that_waits_for_a_controller_is_answered_after_a_reload() {
+    let mesh = Mesh::start(&["tcp:7"]);
+    send_signal(mesh.cluster.get_controller_pid(0), Signal::STOP);
+    let socket = connect_udp(mesh.dns);
+    socket.send(b"\0\x01\x01\0\0\x01\0\0\0\0\0\0\x06server\0\0\x01\0\x01").unwrap();
+    // The agent reads the queries in their order.
+    mesh.query_dns("localhost");
+    mesh.client.reload();
+    send_signal(mesh.cluster.get_controller_pid(0), Signal::CONT);
+    let mut response = [0; 512];
+    socket.recv(&mut response).unwrap();
+    assert_eq!((response[3] & 0xf, response[7]), (0, 1));
+}
+
+#[test]
+fn open_dns_connection_answers_a_reverse_query_after_two_reloads() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let _draining_connection = mesh.connect_to_service();
+    let mut query = b"\0\x01\x01\0\0\x01\0\0\0\0\0\0".to_vec();
+    for octet in mesh.query_dns("server").1.unwrap().octets().iter().rev() {
+        query.push(octet.to_string().len() as u8);
+        query.extend(octet.to_string().bytes());
+    }
+    query.extend(b"\x07in-addr\x04arpa\0\0\x0c\0\x01");
+    let stream = connect_tcp(mesh.dns);
+    for reload_count in 0..=2 {
+        if reload_count > 0 {
+            mesh.client.reload();
+        }
+        (&stream).write_all(&[&[0, query.len() as u8], &query[..]].concat()).unwrap();
+        let mut response = vec![0; u16::from_be_bytes(read_array(&stream).unwrap()).into()];
+        (&stream).read_exact(&mut response).unwrap();
+        assert_eq!((response[3] & 0xf, response[7]), (0, 1), "reload_count={reload_count}");
+    }
+}
+
+#[test]
 fn stopping_an_agent_resets_its_idle_connections() {
     let mesh = Mesh::start(&["tcp:80"]);
     let (client, server) = mesh.connect_to_service();

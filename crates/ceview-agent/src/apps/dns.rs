@@ -1,5 +1,6 @@
 //! An authoritative DNS server for the names and addresses of nodes.
 
+mod handover;
 mod upstream;
 
 use std::collections::VecDeque;
@@ -19,8 +20,13 @@ use parking_lot::Mutex;
 use smol_str::SmolStr;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::SetOnce;
 use tokio::task::{AbortHandle, JoinSet};
+use tokio_util::task::TaskTracker;
 
+pub(crate) use self::handover::DnsLink;
+use self::handover::SuccessorQueue;
+pub(super) use self::handover::serve_predecessor;
 use self::upstream::Upstreams;
 use super::arguments::Transport;
 use super::server::{accept_next, limit_request_time, receive_request, serve_connections};
@@ -83,11 +89,15 @@ fn convert_refusal(refusal: Refusal) -> ResponseCode {
     }
 }
 
-struct Server {
+pub(super) struct Server {
     node: NodeHandle,
     upstreams: Upstreams,
     /// When a lookup last timed out for lack of a controller.
     timed_out_at: Mutex<Option<Instant>>,
+    /// Set by a reload, after which `node` answers nothing.
+    successor: SetOnce<SuccessorQueue>,
+    /// Has a token for each query until its response is sent.
+    pending_queries: TaskTracker,
 }
 
 impl Directory for Server {
@@ -134,8 +144,39 @@ impl Directory for Server {
 }
 
 impl Server {
-    /// Forwards only for the machine's own programs, so that the agent is no open resolver.
+    /// Without `upstream_servers`, other domains go to the other nameservers of `/etc/resolv.conf`.
+    pub fn new(
+        listener: &TcpListener,
+        node: NodeHandle,
+        upstream_servers: Vec<SocketAddr>,
+    ) -> Self {
+        let upstreams = match listener.local_addr() {
+            Ok(listen) if upstream_servers.is_empty() => Upstreams::System { listen },
+            _ => Upstreams::Fixed(upstream_servers),
+        };
+        let (timed_out_at, successor, pending_queries) = Default::default();
+        Self { node, upstreams, timed_out_at, successor, pending_queries }
+    }
+
     async fn answer_query(
+        &self,
+        query: &[u8],
+        client: SocketAddr,
+        transport: Transport,
+    ) -> Option<Vec<u8>> {
+        let response = tokio::select! {
+            biased;
+            _ = self.successor.wait() => None,
+            response = self.answer_locally(query, client, transport) => response,
+        };
+        match self.successor.get() {
+            Some(successor) => successor.answer_query(query, client, transport).await,
+            None => response,
+        }
+    }
+
+    /// Forwards only for the machine's own programs, so that the agent is no open resolver.
+    async fn answer_locally(
         &self,
         query: &[u8],
         client: SocketAddr,
@@ -183,18 +224,7 @@ fn add_length_prefix(message: &[u8]) -> Vec<u8> {
     [&(message.len() as u16).to_be_bytes()[..], message].concat()
 }
 
-/// Without `upstream_servers`, other domains go to the other nameservers of `/etc/resolv.conf`.
-pub(super) async fn serve(
-    socket: UdpListener,
-    listener: TcpListener,
-    node: NodeHandle,
-    upstream_servers: Vec<SocketAddr>,
-) {
-    let upstreams = match listener.local_addr() {
-        Ok(listen) if upstream_servers.is_empty() => Upstreams::System { listen },
-        _ => Upstreams::Fixed(upstream_servers),
-    };
-    let server = Arc::new(Server { node, upstreams, timed_out_at: Mutex::default() });
+pub(super) async fn serve(socket: UdpListener, listener: TcpListener, server: Arc<Server>) {
     let serve_tcp = serve_connections(listener, Default::default(), |client| {
         serve_client(client, server.clone())
     });
@@ -211,7 +241,9 @@ async fn serve_datagrams(socket: Arc<UdpListener>, server: &Arc<Server>) {
             let is_full = arrival_order.len() == MAX_PENDING_QUERY_COUNT;
             arrival_order.pop_front_if(|_| is_full).inspect(AbortHandle::abort);
             let (socket, server) = (socket.clone(), server.clone());
+            let token = server.pending_queries.token();
             arrival_order.push_back(queries.spawn(async move {
+                let _token = token;
                 let Some(response) =
                     server.answer_query(&query, client.remote, Transport::Udp).await
                 else {
@@ -228,11 +260,16 @@ async fn serve_client(mut client: TcpStream, server: Arc<Server>) -> io::Result<
         let length = limit_request_time(client.read_u16()).await?;
         let mut query = vec![0; length.into()];
         limit_request_time(client.read_exact(&mut query)).await?;
+        let token = server.pending_queries.token();
         let Some(response) = server.answer_query(&query, client.peer_addr()?, Transport::Tcp).await
         else {
             return Ok(());
         };
-        client.write_all(&add_length_prefix(&response)).await?;
+        // A client that does not read must not keep a reloaded process running.
+        let bytes = add_length_prefix(&response);
+        let length = client.try_write(&bytes).unwrap_or(0);
+        drop(token);
+        client.write_all(&bytes[length..]).await?;
     }
 }
 

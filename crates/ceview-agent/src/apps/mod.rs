@@ -22,6 +22,7 @@ pub(crate) mod tun;
 mod udp_forward;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -29,7 +30,7 @@ pub use arguments::{AppArgs, parse_listen_address};
 use ceview_proto::UdpListener;
 pub use ceview_stack::{Datagram, Stack, TcpListener, TcpStream, UdpSocket};
 pub(crate) use dns::build_response as build_dns_response;
-pub(crate) use dns::{Directory, build_client_response};
+pub(crate) use dns::{Directory, DnsLink, build_client_response};
 pub(crate) use forward::MAX_HANDSHAKE_DELAY;
 use futures::future::OptionFuture;
 pub use ping::{PingReply, PingRequest};
@@ -57,6 +58,7 @@ pub struct Apps {
     /// `None` if a kernel interface has the packet port.
     sockets: Option<Sockets>,
     interface: Option<tun::InterfaceHandle>,
+    dns: Option<Arc<dns::Server>>,
     listeners: Listeners,
     exposed_udp_ports: Vec<u16>,
     _tasks: JoinSet<()>,
@@ -76,10 +78,10 @@ impl Apps {
         boot_record: Option<tun::BootRecord>,
         inherited: Option<InheritedApps>,
     ) -> anyhow::Result<Self> {
-        let InheritedApps { listeners, interface: inherited_interface, predecessor } =
+        let InheritedApps { listeners, interface: inherited_interface, predecessor, dns_channel } =
             inherited.unwrap_or_default();
         let (mut tasks, listeners) = (JoinSet::new(), Listeners::new(listeners));
-        let (mut sockets, mut interface) = (None, None);
+        let (mut sockets, mut interface, mut dns) = (None, None, None);
         let permits = (0..DESCRIPTORS_PER_LISTENER * arguments.count_listeners())
             .map(|_| reserve_descriptor());
         let _listener_permits =
@@ -111,12 +113,12 @@ impl Apps {
         if let Some(address) = arguments.dns {
             let socket = listeners.bind_udp("--dns", address)?;
             let listener = listeners.bind_tcp("--dns", socket.local_addr()?)?;
-            tasks.spawn(dns::serve(
-                UdpListener::new(socket)?,
-                listener,
-                node.clone(),
-                arguments.dns_upstream.clone(),
-            ));
+            let server = dns::Server::new(&listener, node.clone(), arguments.dns_upstream.clone());
+            let server = dns.insert(Arc::new(server));
+            tasks.spawn(dns::serve(UdpListener::new(socket)?, listener, server.clone()));
+            if let Some(channel) = dns_channel {
+                tasks.spawn(dns::serve_predecessor(server.clone(), channel));
+            }
         }
         if let Some(address) = arguments.metrics {
             let (listener, node) = (listeners.bind_tcp("--metrics", address)?, node.clone());
@@ -130,6 +132,7 @@ impl Apps {
         Ok(Self {
             sockets,
             interface,
+            dns,
             listeners,
             exposed_udp_ports,
             _tasks: tasks,

@@ -15,7 +15,7 @@ use super::format::{FORMAT_VERSION, Offer, ProcessSnapshot, Released, Reply};
 use super::gate::{self, InputPause};
 use super::{Channel, Descriptors, Frame, Program, ReloadReport, WaiterLink, waiter};
 use crate::Host;
-use crate::apps::{SuccessorLink, UndeliveredStream};
+use crate::apps::{DnsLink, SuccessorLink, UndeliveredStream};
 use crate::gateway::{FrozenGateway, Gateway};
 use crate::local::{ReloadRequest, Server, Services};
 use crate::task::{FrozenNode, RetiredNode};
@@ -48,6 +48,7 @@ struct FrozenAgent {
     /// Those of the process's own host come first.
     nodes: Vec<FrozenNode>,
     link: Option<SuccessorLink>,
+    dns_link: Option<DnsLink>,
     /// The waiter's end of its socket pair, if this process is the first.
     waiter_socket: Option<OwnedFd>,
 }
@@ -206,17 +207,17 @@ impl RunningAgent<'_> {
         let host = self.host.export_snapshot(&nodes, &mut files)?;
         let gateway_snapshot =
             gateway.as_mut().map(|it| it.export_snapshot(&device_nodes, &mut files)).transpose()?;
-        let (apps, link) = match &self.services.apps {
-            Some(apps) => {
-                apps.export_snapshot(&mut files).map(|(apps, link)| (Some(apps), link))?
-            }
-            None => (None, None),
+        let (apps, link, dns_link) = match &self.services.apps {
+            Some(apps) => apps
+                .export_snapshot(&mut files)
+                .map(|(apps, link, dns_link)| (Some(apps), link, dns_link))?,
+            None => (None, None, None),
         };
         nodes.extend(device_nodes);
         let snapshot =
             ProcessSnapshot { waiter, status_listener, host, apps, gateway: gateway_snapshot };
         Ok((
-            FrozenAgent { pause, gateway, nodes, link, waiter_socket },
+            FrozenAgent { pause, gateway, nodes, link, dns_link, waiter_socket },
             Frame::encode(&snapshot),
             files,
         ))
@@ -236,10 +237,13 @@ impl Successor {
         undelivered: &mut Vec<UndeliveredStream>,
     ) -> Option<Command> {
         let Self { mut process, frozen, report } = self;
-        let FrozenAgent { pause, gateway: frozen_gateway, nodes, link, waiter_socket } = frozen;
+        let FrozenAgent { pause, gateway: frozen_gateway, nodes, link, dns_link, waiter_socket } =
+            frozen;
         // The shared sockets now belong to the successor.
         std::mem::forget(pause);
         agent.server.set_file_owned(false);
+        let is_drained = tokio_util::sync::CancellationToken::new();
+        let forward_dns = dns_link.map(|link| link.forward_queries(is_drained.cancelled()));
         let device_host = match frozen_gateway {
             Some(gateway) => Some(gateway.retire().await),
             None => None,
@@ -258,6 +262,7 @@ impl Successor {
             if let Some((apps, (link, node))) = apps.zip(link.zip(own_node)) {
                 *undelivered = apps.drain_connections(link, node, &is_ending).await;
             }
+            is_drained.cancel();
         };
         let supervise = async {
             let release = async {
@@ -313,7 +318,7 @@ impl Successor {
         };
         let run = async {
             let supervise = async { (supervise.await, is_decided.cancel()).0 };
-            let (result, ()) = tokio::join!(supervise, drain);
+            let (result, (), _) = tokio::join!(supervise, drain, join_all(forward_dns));
             // The runtime delivers a signal that preceded `forward_signals`.
             sleep(POLL_INTERVAL).await;
             result
