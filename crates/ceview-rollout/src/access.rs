@@ -185,11 +185,6 @@ impl AccessTable {
             self.withdrawals.push(Arc::new(Withdrawal::new(grant, generation, ends)));
         }
     }
-
-    /// Returns whether a flow of a grant that `generation` took away can still pass.
-    pub fn has_withdrawal_in(&self, generation: Generation) -> bool {
-        self.withdrawals.iter().any(|withdrawal| withdrawal.generation == generation)
-    }
 }
 
 fn to_delivered(grant: &Arc<AccessGrant>) -> Arc<AccessGrant> {

@@ -118,6 +118,10 @@ pub enum Behavior {
     DeviceRoutes,
     /// An agent that has restarted without the options of a gateway leaves its groups.
     DisabledGateways,
+    /// A skipped removal is undone by any later rule that allows one of its flows (R9).
+    ReopenedSkips,
+    /// Two offline nodes get an admission barrier before they are peered ahead of use (R9).
+    UnpeeredBarriers,
 }
 
 impl Behavior {

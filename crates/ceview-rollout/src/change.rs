@@ -97,7 +97,7 @@ pub struct Change {
 pub struct Skip {
     /// The change that started.
     pub successor_id: ChangeId,
-    /// Its rules lack one that the skipped change added, or have one that it removed.
+    /// Its rules lack one that the skipped change added, or allow a flow that it removed.
     pub is_undone: bool,
 }
 

@@ -46,6 +46,7 @@ mod rotations;
 mod rule_changes;
 mod sessions;
 mod sites;
+mod skipped_changes;
 mod stages;
 mod sweep;
 mod tokens;

@@ -20,7 +20,7 @@ pub(crate) use self::exposures::{Removal, RemovalOrigin, StagedExposure};
 pub(crate) use self::former_access::{FormerAccess, FormerAccessLog, widen_networks};
 use self::restrictions::StagedRules;
 pub(crate) use self::restrictions::{
-    RuleEdits, StageUpdate, count_narrowed_rules, select_destinations,
+    RuleEdits, StageUpdate, count_narrowed_rules, select_destinations, select_matching_nodes,
 };
 use crate::common::Common;
 use crate::rule_change::list_lagging_candidates;

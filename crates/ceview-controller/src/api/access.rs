@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use ceview_api::{
     AccessGrant, AccessQuery, AccessRequest, AccessState, NodeNames, Outcome, ReadQuery, WriteQuery,
 };
-use ceview_model::{ChangeId, Selector};
+use ceview_model::ChangeId;
 use ceview_rollout::{
     self as rollout, AccessRecord, Action, Behavior, ChangeState, Mesh, Node, PartName,
     format_duration, lacks_countdown,
@@ -66,9 +66,10 @@ async fn grant_access(caller: Caller, submission: Submission) -> JsonResult<Outc
     let part = part.as_deref().map(PartName::parse).transpose()?;
     let prepare = move |mesh: &Mesh| {
         mesh.format_version().require(Behavior::AccessGrants, "an access grant")?;
-        let source = mesh.parse_grant_source(&source)?;
-        let destination = mesh.parse_grant_destination(&destination)?;
         let part = part.clone().unwrap_or_else(|| select_part(mesh, &caller, &destination));
+        let selected = mesh.select_part(&part)?;
+        let source = selected.parse_grant_source(&source)?;
+        let destination = selected.parse_grant_destination(&destination)?;
         let services = services.clone();
         let request =
             rollout::AccessRequest { source, destination, services, duration, part, basis: None };
@@ -87,10 +88,14 @@ async fn revoke_access(Path(id): Path<ChangeId>, submission: Submission) -> Json
 
 /// Returns `main` if `caller` may write to that, and otherwise the first of its parts that has `destination`.
 /// If none has, the refusal names the destinations of its first part.
-fn select_part(mesh: &Mesh, caller: &Caller, destination: &Selector) -> PartName {
+fn select_part(mesh: &Mesh, caller: &Caller, destination: &str) -> PartName {
     let parts = mesh.iter_parts().map(|part| part.name);
     let own_parts = Vec::from_iter(parts.filter(|part| caller.can_write_part(part)));
-    let bounding = own_parts.iter().find(|part| mesh.is_within_part(destination, part));
+    let bounding = own_parts.iter().find(|part| {
+        let selector =
+            mesh.select_part(part).and_then(|it| it.parse_grant_destination(destination));
+        part.is_main() || selector.is_ok_and(|it| mesh.is_within_part(&it, part))
+    });
     bounding.or(own_parts.first()).map_or(PartName::MAIN, |&part| part.clone())
 }
 

@@ -73,7 +73,8 @@ pub async fn measure_impact(
     let plan = tokio::task::spawn_blocking(move || -> Result<_, Refusal> {
         let Some(transition) = mesh.plan_transition(&action)? else { return Ok(None) };
         let flows = SurveyedFlows::new(&mesh, &transition.steps);
-        let scope = Scope::new(&mesh, flows.removed.as_slice(), flows.retagged.clone(), PERIOD);
+        let mut scope = Scope::new(&mesh, flows.removed.as_slice(), flows.retagged.clone(), PERIOD);
+        mesh.iter_former_ephemeral_nodes().for_each(|node| scope.add_absent_node(node));
         Ok(Some((mesh, transition, flows, scope)))
     });
     let Some((mesh, transition, flows, scope)) = plan.await?? else { return Ok(None) };
@@ -218,7 +219,7 @@ fn count_unknown_pairs(
         let ends = ids.map(|node_id| get_known_node(mesh, node_id));
         (ends, mesh.list_accepted_services(ends[0], ends[1]))
     }));
-    let denied = groups.values().zip(transition.find_denials(mesh, &accesses));
+    let denied = groups.values().zip(transition.find_denials(&accesses));
     let counts = denied.filter_map(|((_, counts), denial)| denial.map(|_| *counts));
     counts.fold(PairCounts::default(), PairCounts::add_counts)
 }
@@ -254,8 +255,10 @@ fn build_impact(
     let unknown_peer_count =
         flows.iter().filter(|it| may_deny_unknown_peer(steps, it.0, it.1)).count();
     let flows = flows.into_iter().filter_map(|(ends, key, usage)| {
-        let ends = Some([ends[0]?, ends[1]?])
-            .filter(|it| it.iter().all(|end| end.is_member() || mesh.lacks_agent(end)))?;
+        // The next job or container needs the flows of an ephemeral node that has ended.
+        let is_counted =
+            |end: &&Node| end.is_member() || mesh.lacks_agent(end) || end.is_former_ephemeral();
+        let ends = [ends[0].filter(is_counted)?, ends[1].filter(is_counted)?];
         let service = Service { protocol: key.protocol, first_port: key.port, last_port: key.port };
         // A source also records what its destination refuses, for its version of a staged change or its release.
         let is_refused = (mesh.has_stages() || ends.into_iter().any(lacks_countdown))
@@ -266,7 +269,7 @@ fn build_impact(
         (!is_refused).then(|| ((ends, vec![service]), (ends, key, usage)))
     });
     let (accesses, flows): (Vec<_>, Vec<_>) = flows.unzip();
-    let denied = flows.into_iter().zip(transition.find_denials(mesh, &accesses));
+    let denied = flows.into_iter().zip(transition.find_denials(&accesses));
     let rules_with_grants = mesh.get_rules_with_grants();
     let mut flows_by_rule = BTreeMap::<_, Vec<_>>::new();
     for ((ends, key, usage), denial) in denied {

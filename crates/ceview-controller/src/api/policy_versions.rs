@@ -5,8 +5,8 @@ use ceview_api::{
     ReadQuery,
 };
 use ceview_model::ChangeId;
-use ceview_policy::{diff_flows, diff_texts};
-use ceview_rollout::{ChangeKind, Mesh, PolicySnapshot, Refusal, VersionEntry, VersionState};
+use ceview_policy::diff_texts;
+use ceview_rollout::{ChangeKind, Mesh, Refusal, VersionEntry, VersionState};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
@@ -14,7 +14,7 @@ use super::convert::{to_change, to_change_kind};
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page};
 use super::parts::select_part;
-use super::policy_queries::{iter_unrevoked_nodes, parse_saved_policy, to_flow_diff};
+use super::policy_queries::{iter_unrevoked_nodes, to_flow_diff};
 use super::reader::Reader;
 
 pub fn build_routes() -> Routes {
@@ -34,7 +34,11 @@ async fn get_policy(reader: Reader, Query(part): Query<PartQuery>) -> JsonResult
         let is_queued =
             mesh.iter_policy_versions().next().is_some_and(|it| it.state == VersionState::Queued);
         let state = Some(if is_queued { PolicyState::Queued } else { PolicyState::InForce });
-        Ok(PolicyText { id: id.0, state, text: policy.text.to_string(), version: None })
+        // A staged change is in the queue, and only its version says that it has started.
+        let is_staged = mesh.get_change(id).is_ok_and(|it| is_queued && it.generation.is_some());
+        let version = is_staged.then(|| mesh.find_policy_version(id)).transpose()?;
+        let version = version.map(|entry| to_version(mesh, entry));
+        Ok(PolicyText { id: id.0, state, text: policy.text.to_string(), version })
     };
     reader.scan_to_json(read).await
 }
@@ -82,7 +86,7 @@ async fn get_policy_version(
 
 /// Compare two versions, each with the tags and addresses of its time
 ///
-/// The flows are those of the one part, whatever the others allow.
+/// The flows are those of all parts, with the others as they were when the second version started.
 #[utoipa::path(get, path = "/v1/policy/diff", tag = "policy", params(DiffQuery, PartQuery, ReadQuery),
     responses((status = OK, body = PolicyDiff)))]
 async fn diff_policies(
@@ -111,18 +115,8 @@ fn build_diff(mesh: &Mesh, query: DiffQuery) -> Result<PolicyDiff, Refusal> {
             (from, mesh.get_policy_after(from)?)
         }
     };
-    let compile = |snapshot: &PolicySnapshot<'_>| match mesh.get_current_policy() {
-        current if current.text == snapshot.text => Ok(current.rules.clone()),
-        _ => parse_saved_policy(&snapshot.text).map(|policy| policy.into_rules().into()),
-    };
-    let [old_subjects, new_subjects] = [&old, &new].map(|snapshot| {
-        Vec::from_iter(iter_unrevoked_nodes(mesh).map(|node| snapshot.get_subject(node)))
-    });
-    let mut flows =
-        diff_flows((&*compile(&old)?, &old_subjects), (&*compile(&new)?, &new_subjects));
-    flows.is_incomplete |=
-        [&old, &new].iter().any(|it| it.lacks_plan && ceview_policy::may_have_literals(&it.text));
-    let flows = to_flow_diff(&flows);
+    let nodes = Vec::from_iter(iter_unrevoked_nodes(mesh));
+    let flows = to_flow_diff(&mesh.diff_version_flows([&old, &new], to, &nodes)?);
     Ok(PolicyDiff { from: from.0, to: to.0, text_diff: diff_texts(&old.text, &new.text), flows })
 }
 

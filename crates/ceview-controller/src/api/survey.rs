@@ -39,6 +39,8 @@ pub struct Scope {
     /// Indexes into `sets`, the smaller set first. Each flow has an end in both sets of some pair.
     pairs: Vec<[usize; 2]>,
     query: UsageQuery,
+    /// The members of `sets` that no longer exist, so that only their peers can report.
+    absent_nodes: RoaringBitmap,
 }
 
 /// Which nodes a survey asks besides those that it needs for the flows of current members.
@@ -91,6 +93,7 @@ impl Scope {
             indexes: indexes.into_iter().map(|(it, index)| (it.clone(), index)).collect(),
             pairs,
             query: UsageQuery { id: 0, max_age, services, excluded_peers: Vec::new() },
+            absent_nodes: RoaringBitmap::new(),
         }
     }
 
@@ -99,6 +102,12 @@ impl Scope {
         for selector in subject.list_selectors(0) {
             self.indexes.get(&selector).map(|&index| self.sets[index].insert(node_id.0));
         }
+    }
+
+    /// Also covers the flows that the rules allowed the removed `node`.
+    pub fn add_absent_node(&mut self, node: &Node) {
+        self.add_former_subject(node.id(), node.record.as_subject());
+        self.absent_nodes.insert(node.id().0);
     }
 
     /// Lists the nodes that can be the other end of a flow of one of `nodes`.
@@ -167,9 +176,9 @@ impl Survey {
         survey.add_responses(request(&nodes, [].into()).await, mesh, max_age);
 
         // An idle peering is dropped, so two metered nodes can have had a flow without being peers.
-        let needed = first | second;
+        let needed = (first | second) - &scope.absent_nodes;
         let (metered, unheard) = (&survey.metered_nodes & &needed, needed - &survey.heard_nodes);
-        let mut third = scope.list_other_ends(&metered) & &metered;
+        let mut third = scope.list_other_ends(&(&metered | &scope.absent_nodes)) & &metered;
         let has_gap = |peer: NodeId| {
             unheard.contains(peer.0)
                 || purpose == Purpose::Impact && survey.partial_nodes.contains(peer.0)

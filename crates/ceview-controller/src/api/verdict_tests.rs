@@ -105,7 +105,7 @@ fn neither_a_grant_nor_a_site_rule_covers_a_removal_for_an_agent_of_0_4_0() {
             let services = Mesh::parse_grant_services(&["22".into()]).unwrap();
             (names.map(|name| mesh.find_node(name).unwrap()), services)
         });
-        let denials = transition.find_denials(&mesh, &accesses);
+        let denials = transition.find_denials(&accesses);
         assert_eq!(Vec::from_iter(denials.iter().map(Option::is_some)), [false, true, true]);
     }
 }

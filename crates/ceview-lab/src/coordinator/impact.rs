@@ -52,7 +52,10 @@ impl Coordinator {
         let expected_counts = BTreeMap::from_iter(expected.iter().map(|(key, it)| (key, it.len())));
         ensure!(
             pair_counts == expected_counts,
-            "the dry run names pair_counts={pair_counts:?}, and the change ends {expected_counts:?}"
+            "the dry run names pair_counts={pair_counts:?}, and the change ends {expected_counts:?}; \
+             it has unknown_pair_count={} and unheard_count={}",
+            impact.unknown_pair_count,
+            impact.unheard_nodes.total_count
         );
         self.print(&format!(
             "dry run named {pair_counts:?} after {elapsed:.1?}; {} nodes did not report",

@@ -1,5 +1,6 @@
 //! Finds the pairs of nodes that can still use a grant after it was taken from them (R39).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ceview_model::{AccessGrant, Generation, NodeId};
@@ -20,11 +21,18 @@ pub(crate) struct Withdrawal {
     pub generation: Generation,
     /// The sources and the destinations that lost the grant, and may lack `generation`.
     ends: [RoaringBitmap; 2],
+    /// Those of the retags that wait for it: one that got the grant revoked, and the later ones of its nodes.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub retag_generations: BTreeSet<Generation>,
 }
 
 impl Withdrawal {
     pub fn new(grant: Arc<AccessGrant>, generation: Generation, ends: [RoaringBitmap; 2]) -> Self {
-        Self { grant, generation, ends }
+        Self { grant, generation, retag_generations: BTreeSet::new(), ends }
+    }
+
+    pub fn has_end_in(&self, nodes: &RoaringBitmap) -> bool {
+        self.ends.iter().any(|ends| !ends.is_disjoint(nodes))
     }
 
     /// Returns when every node has ended the grant by its own clock.
@@ -35,7 +43,7 @@ impl Withdrawal {
     pub fn to_removal(&self) -> Removal {
         let (id, countdown_end) = (self.grant.id, self.get_countdown_end());
         Removal {
-            origin: RemovalOrigin::Grant { id, countdown_end },
+            origin: RemovalOrigin::Grant { id, countdown_end, retag_generations: BTreeSet::new() },
             services: self.grant.services.clone(),
             ends: self.ends.clone(),
             is_same_site: false,

@@ -6,8 +6,10 @@ mod parsing;
 use std::sync::Arc;
 
 use ceview_model::{
-    AccessEdit, AccessGrant, Capability, ChangeId, NodeId, Operation, Release, RuleSet, Selector,
+    AccessEdit, AccessGrant, Capability, ChangeId, Generation, NodeId, Operation, Release, RuleSet,
+    Selector,
 };
+use roaring::RoaringBitmap;
 use smol_str::SmolStr;
 
 pub use self::checks::lacks_countdown;
@@ -17,6 +19,7 @@ use crate::access::Withdrawal;
 use crate::change::NO_DEADLINE;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
+use crate::stages::RemovalOrigin;
 use crate::{
     AccessEnd, AccessRecord, AccessRequest, Change, ChangeKind, ChangeState, ClusterTime, Gate,
     Mesh, Observer, OpenFlow, PendingResponse, Refusal, Request, ResponseKind, format_duration,
@@ -271,12 +274,42 @@ impl Mesh {
 
     /// Iterates over the withdrawals that keep `change` open. The end of a grant also waits for the retags
     /// that took nodes out of it.
-    fn iter_withdrawals_of(&self, change: &Change) -> impl Iterator<Item = &Withdrawal> {
+    pub(super) fn iter_withdrawals_of(&self, change: &Change) -> impl Iterator<Item = &Withdrawal> {
         let ended_id = self.get_ended_grant_id(change);
         let withdrawals = self.common.access.withdrawals.iter().map(Arc::as_ref);
         withdrawals.filter(move |it| {
-            Some(it.generation) == change.generation || Some(it.grant.id) == ended_id
+            Some(it.generation) == change.generation
+                || Some(it.grant.id) == ended_id
+                || change
+                    .generation
+                    .is_some_and(|generation| it.retag_generations.contains(&generation))
         })
+    }
+
+    /// Makes the retag of `nodes` in `generation` wait for each withdrawn grant that one of them can still use.
+    pub(super) fn link_retag_to_withdrawals(
+        &mut self,
+        generation: Generation,
+        nodes: &RoaringBitmap,
+    ) {
+        let withdrawals = self.common.access.withdrawals.iter_mut();
+        for withdrawal in withdrawals.filter(|it| it.has_end_in(nodes)) {
+            Arc::make_mut(withdrawal).retag_generations.insert(generation);
+        }
+        for exposure in &mut self.stages.exposures {
+            if exposure.removal.ends.iter().any(|ends| !ends.is_disjoint(nodes))
+                && let RemovalOrigin::Grant { retag_generations, .. } =
+                    &mut Arc::make_mut(exposure).removal.origin
+            {
+                retag_generations.insert(generation);
+            }
+        }
+    }
+
+    /// Returns whether `change` waits for each withdrawn grant that one of `nodes` can still use.
+    pub(super) fn awaits_withdrawals_of(&self, change: &Change, nodes: &RoaringBitmap) -> bool {
+        let all = self.common.access.withdrawals.iter().filter(|it| it.has_end_in(nodes));
+        all.count() == self.iter_withdrawals_of(change).filter(|it| it.has_end_in(nodes)).count()
     }
 
     /// Lists the flows of grants that `change` took away, and that can still pass, and the removed flows that a

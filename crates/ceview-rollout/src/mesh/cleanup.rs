@@ -5,7 +5,7 @@
 
 use ceview_model::NodeId;
 
-use crate::{Mesh, Node};
+use crate::{FormerPeerings, Mesh, Node};
 
 impl Mesh {
     pub(super) fn delete_obsolete_state(&mut self) {
@@ -37,6 +37,9 @@ impl Mesh {
         let mut retags = self.policies.queue().iter().flat_map(|queued| queued.retags.iter());
         self.common.members.is_deletable(node.id())
             && self.now() >= node.cut_off_at.max(self.common.members.get_lease_end(node))
+            // A dry run counts the flows of an ephemeral node for this long.
+            && (node.ephemeral_lease.is_none()
+                || self.now() >= node.lease.expires_at + FormerPeerings::RETENTION)
             && !self.common.members.recovery().unconfirmed().contains(node.id().0)
             && self.common.peerings.get(node.id()).is_empty()
             && !self.revocations.is_revoking(node.id())

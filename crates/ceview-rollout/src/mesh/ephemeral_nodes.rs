@@ -20,7 +20,18 @@ const MAX_LEASE: Duration = Duration::from_hours(24);
 /// Bounds the work of one entry (R23). The other nodes are cut off meanwhile, and so delay nothing.
 const MAX_REMOVALS_PER_SWEEP: usize = 256;
 
+impl Node {
+    /// Returns whether this is an ephemeral node that has been removed. The next one needs its flows.
+    pub fn is_former_ephemeral(&self) -> bool {
+        self.ephemeral_lease.is_some() && self.membership == Membership::Removed
+    }
+}
+
 impl Mesh {
+    pub fn iter_former_ephemeral_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.common.members.iter_removed().filter(|node| node.is_former_ephemeral())
+    }
+
     pub(super) fn validate_ephemeral_lease(&self, token: &Token) -> Result<(), Refusal> {
         let Some(lease) = token.ephemeral_lease else { return Ok(()) };
         self.common.version.require(Behavior::EphemeralNodes, "an ephemeral token")?;

@@ -16,8 +16,8 @@ use std::sync::Arc;
 use ceview_model::{ChangeId, Selector};
 use ceview_policy::Policy;
 
+use self::queue_states::QueueStates;
 pub use self::queue_states::build_overlap_test;
-use self::queue_states::{QueueState, QueueStates};
 pub use self::transition::RuleTransition;
 use crate::invariant::ensure;
 use crate::parts::{RuleUnion, check_destinations, translate_destinations, validate_part};

@@ -238,6 +238,7 @@ impl Mesh {
                 self.drop_peering(&mut peerings.draft, first, second);
             }
         }
+        self.rule_changes.barriers.insert_unpeered_pairs(&plan.missing, &self.common, observer);
         for (first, second) in plan.missing {
             if [first, second].iter().all(|&id| self.common.members.is_member(id)) {
                 self.add_peering(&mut peerings, first, second);

@@ -148,10 +148,11 @@ impl Mesh {
             self.common.members[*node_id].record.identity == *identity
         };
         let retags = self.resolve_retags(&request.retags).ok()?;
-        // A wait for `id` has to cover each retag of these nodes that another part holds.
+        // A wait for `id` has to cover each retag of these nodes that another part or a grant holds.
         let covered = self.rule_changes.find_open(newest).map_or(&[][..], |it| &it.parts);
         let covers_retags = (self.list_open_retags(&retags).iter())
-            .all(|open| open.parts.iter().all(|part| covered.contains(part)));
+            .all(|open| open.parts.iter().all(|part| covered.contains(part)))
+            && self.awaits_withdrawals_of(newest, &retags.iter().map(|it| it.0.0).collect());
         (keeps_policy && covers_retags && retags.iter().all(keeps_identity)).then_some(id)
     }
 

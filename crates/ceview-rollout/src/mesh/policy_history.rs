@@ -7,6 +7,7 @@ mod undeclared_part;
 mod undone_edits;
 mod undone_retags;
 mod unseen_changes;
+mod version_flows;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use ceview_policy::{Policy, PolicyErrors};
 use foldhash::HashSet;
 
 pub use self::unseen_changes::{BaseSource, TextBase, UnseenChanges};
-use crate::policy_store::TextId;
+use crate::policy_store::{PolicyStore, TextId};
 use crate::{
     AddressPlan, Change, ChangeKind, Mesh, Node, PolicyRequest, PolicyVersion, Refusal,
     VersionEntry, VersionState,
@@ -31,13 +32,14 @@ pub struct PolicySnapshot<'a> {
     /// The renumbers since, oldest first.
     plans: Vec<&'a AddressPlan>,
     /// The history of `main` has forgotten one of them, so the nodes' addresses are unknown.
-    pub lacks_plan: bool,
+    lacks_plan: bool,
 }
 
 impl<'a> PolicySnapshot<'a> {
     /// Returns `node` as the rules of [`Self::text`] saw it.
     pub fn get_subject(&self, node: &'a Node) -> Subject<'a> {
-        let identity = self.identities.get(&self.mesh.policies.get_first_node_id(node.id()));
+        let identity =
+            self.identities.get(&self.mesh.get_main_store().get_first_node_id(node.id()));
         let address = node.record.addresses.target();
         Subject {
             identity: identity.copied().unwrap_or(&node.record.identity),
@@ -78,10 +80,11 @@ impl Mesh {
     /// Returns what version `id` left. `ChangeId(0)` stands for the initial policy.
     pub fn get_policy_after(&self, id: ChangeId) -> Result<PolicySnapshot<'_>, Refusal> {
         if id == ChangeId(0) && self.policies.has_whole_history() {
-            return Ok(self.build_policy_snapshot(0, None));
+            return Ok(self.build_policy_snapshot(&self.policies, 0, None));
         }
         let VersionEntry { position, version, .. } = self.find_policy_version(id)?;
-        let mut snapshot = self.build_policy_snapshot(position + 1, Some(version.text));
+        let mut snapshot =
+            self.build_policy_snapshot(&self.policies, position + 1, Some(version.text));
         snapshot
             .identities
             .extend(version.retags.iter().map(|it| (it.first_node_id, &it.identity)));
@@ -90,7 +93,11 @@ impl Mesh {
 
     /// Returns what the version of `entry` replaced, or would have replaced.
     pub fn get_policy_before(&self, entry: VersionEntry<'_>) -> PolicySnapshot<'_> {
-        self.build_policy_snapshot(entry.position, Some(entry.version.previous_text))
+        self.build_policy_snapshot(
+            &self.policies,
+            entry.position,
+            Some(entry.version.previous_text),
+        )
     }
 
     /// Returns the oldest version that the start of `entry` skipped. No node had the skipped ones, so `entry`
@@ -179,10 +186,14 @@ impl Mesh {
 
     fn check_reversible(&self, entry: VersionEntry<'_>, text: &str) -> Result<(), String> {
         if entry.state == VersionState::Aborted {
-            return Err("it was aborted, and never in force".into());
+            let was_staged =
+                self.get_change(entry.version.id).is_ok_and(|it| it.generation.is_some());
+            let cause =
+                if was_staged { "or was not confirmed in time" } else { "and never in force" };
+            return Err(format!("it was aborted, {cause}"));
         }
         if ceview_policy::may_have_literals(text)
-            && let Some(renumber) = self.find_lost_plan(entry.position + 1)
+            && let Some(renumber) = self.find_lost_plan(&self.policies, entry.position + 1)
         {
             return Err(format!(
                 "the addresses that change {} replaced are not retained",
@@ -276,25 +287,31 @@ impl Mesh {
         Ok(())
     }
 
-    fn find_lost_plan(&self, position: u64) -> Option<&PolicyVersion> {
-        self.policies.iter_started_from(position).find(|it| {
+    fn find_lost_plan<'a>(
+        &self,
+        store: &'a PolicyStore,
+        position: u64,
+    ) -> Option<&'a PolicyVersion> {
+        store.iter_started_from(position).find(|it| {
             it.kind == ChangeKind::Renumber
                 && !it.is_irreversible
                 && self.get_main_store().find_plan(it).is_none()
         })
     }
 
-    fn build_policy_snapshot(&self, position: u64, text: Option<TextId>) -> PolicySnapshot<'_> {
+    fn build_policy_snapshot<'a>(
+        &'a self,
+        store: &'a PolicyStore,
+        position: u64,
+        text: Option<TextId>,
+    ) -> PolicySnapshot<'a> {
         PolicySnapshot {
-            lacks_plan: self.find_lost_plan(position).is_some(),
-            text: text.map_or_else(
-                || self.policies.build_initial_text(),
-                |id| self.policies.texts().build_text(id),
-            ),
+            lacks_plan: self.find_lost_plan(store, position).is_some(),
+            text: text
+                .map_or_else(|| store.build_initial_text(), |id| store.texts().build_text(id)),
             mesh: self,
-            identities: self.policies.list_identities_before(position),
-            plans: self
-                .policies
+            identities: store.list_identities_before(position),
+            plans: store
                 .iter_started_from(position)
                 .filter_map(|it| self.get_main_store().find_plan(it))
                 .collect(),

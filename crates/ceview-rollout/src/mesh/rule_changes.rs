@@ -278,8 +278,11 @@ impl Mesh {
             }) else {
                 return;
             };
+            let retags = self.get_store(&part).queue()[count - 1].retags.clone();
             self.edit_part(&part, |mesh| mesh.start_rule_changes(count, observer));
+            let generation = self.head().generation;
             self.revoke_unbounded_grants(&super::rotations::AUTOMATIC_ACTOR.into(), observer);
+            self.link_retag_to_withdrawals(generation, &retags.iter().map(|it| it.0.0).collect());
             cost +=
                 self.get_rules_in_force().as_slice().len() + self.common.members.by_name().len();
         }
@@ -319,9 +322,8 @@ impl Mesh {
                 has_newly_enforced = true;
             }
             is_enforced = self.changes.get(id).enforced_unix_ms.is_some();
-            let generation = self.changes.get(id).generation;
             if !is_closed
-                || generation.is_some_and(|it| self.common.access.has_withdrawal_in(it))
+                || self.iter_withdrawals_of(self.changes.get(id)).next().is_some()
                 || self.iter_exposures_of(self.changes.get(id)).next().is_some()
             {
                 continue;
@@ -372,8 +374,9 @@ impl Mesh {
         let union_delta = self.parts.union.as_mut().map(|it| it.apply_part_delta(&own_delta));
         let (last, skipped) = started.split_last().expect("a change starts");
         let edits = self.list_stage_edits(&self.stages, [].into(), &own_delta, &last.retags);
-        for queued in skipped {
-            let is_undone = queued.is_undone_by(&own_rules);
+        let undone =
+            if skipped.is_empty() { Vec::new() } else { self.list_undone_changes(&started) };
+        for (queued, is_undone) in skipped.iter().zip(undone) {
             self.changes.mark_skipped(queued.id, Skip { successor_id: last.id, is_undone });
             self.mark_ended(queued.id);
         }

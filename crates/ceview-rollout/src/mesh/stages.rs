@@ -7,7 +7,7 @@ mod reopened_flows;
 
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Generation, Identity, NodeId, Operation, RuleDelta, Subject};
+use ceview_model::{ChangeId, Generation, Identity, NodeId, Operation, RuleDelta, Subject, UDP};
 use foldhash::HashSet;
 use roaring::RoaringBitmap;
 
@@ -16,7 +16,9 @@ use crate::generations::Draft;
 use crate::membership::Membership;
 use crate::parts::PartSet;
 use crate::rule_change::{RuleStart, StageEffect};
-use crate::stages::{RuleEdits, Stage, StageUpdate, Stages, select_destinations};
+use crate::stages::{
+    RuleEdits, Stage, StageUpdate, Stages, select_destinations, select_matching_nodes,
+};
 use crate::{ChangeKind, ChangeState, EventKind, Mesh, NodeSelection, Observer, PartName, Refusal};
 
 /// The most changes that one entry aborts (R23).
@@ -26,7 +28,13 @@ impl Mesh {
     /// Starts the oldest change of the selected part as a stage, if it is one. Returns whether it did.
     pub(super) fn start_stage(&mut self, observer: &mut dyn Observer) -> bool {
         let queued = &self.policies.queue()[0];
-        let rules = queued.rules.clone().filter(|it| queued.staging.is_enabled() && !it.is_empty());
+        // A timer also has to undo an edit of only the tests or the comments.
+        let has_timed_text = || {
+            queued.staging.revert_after.is_some()
+                && self.policies.get_saved().1.text != self.policies.current().text
+        };
+        let rules = queued.rules.clone().filter(|_| queued.staging.is_enabled());
+        let rules = rules.filter(|it| !it.is_empty() || has_timed_text());
         let Some(rules) = rules else { return false };
         let stage = Stage::new(queued.id, rules, queued.staging, self.now());
         let delta = RuleDelta { added: stage.rules.added.clone(), removed: Vec::new() };
@@ -93,6 +101,7 @@ impl Mesh {
         let nodes = self.list_stage_destinations(&stage);
         let closed =
             stage.select_side(&nodes, is_advanced) - stage.list_lagging_nodes(&self.common);
+        let closed = closed - self.list_udp_sources(&stage, !is_advanced);
         if is_advanced {
             self.policies.start_oldest(1, &self.common);
         } else {
@@ -107,6 +116,14 @@ impl Mesh {
         if self.stages.is_empty() && self.parts.by_name.is_empty() {
             self.parts.union = None;
         }
+    }
+
+    /// Lists the sources of the UDP rules that only one version of `stage` has. They take a datagram for
+    /// the reply to their own, whichever version they are on.
+    fn list_udp_sources(&self, stage: &Stage, is_advanced: bool) -> RoaringBitmap {
+        let rules = stage.get_rules_of(is_advanced).iter().filter(|it| it.service.protocol == UDP);
+        let members = &self.common.members;
+        select_matching_nodes(rules.map(|rule| &rule.source), members.active().clone(), members)
     }
 
     /// Publishes a step of change `id` of the selected part, which edits that part's share of the union by

@@ -141,6 +141,38 @@ impl Barriers {
         self.insert_barrier(pairs, rules, removed, common, observer);
     }
 
+    /// Sets a barrier for those of `pairs` that are offline. The next generation peers them for the first
+    /// time, so they can pass nothing.
+    pub fn insert_unpeered_pairs(
+        &mut self,
+        pairs: &[(NodeId, NodeId)],
+        common: &Common,
+        observer: &mut dyn Observer,
+    ) {
+        // The machines of an old mesh reach each other without a peering.
+        if !common.version.supports(Behavior::UnpeeredBarriers) || !common.legacy_peers.is_empty() {
+            return;
+        }
+        let members = &common.members;
+        let is_offline = |end: NodeId| {
+            !members.connected().contains(end.0)
+                && members.active().contains(end.0)
+                && is_limited(end, common)
+        };
+        let pairs = pairs.iter().filter(|&&(first, second)| {
+            is_offline(first)
+                && is_offline(second)
+                && !common.peerings.get(first).contains_key(&second)
+        });
+        let pairs =
+            Vec::from_iter(pairs.flat_map(|&(first, second)| [[first, second], [second, first]]));
+        if !pairs.is_empty() {
+            self.forget_inactive_nodes(common);
+            let (rules, removed) = (RuleSet::default(), SilentPairs::default());
+            self.insert_barrier(pairs, &rules, &removed, common, observer);
+        }
+    }
+
     /// Like [`Self::insert_offline_pairs`], if that would leave nodes for a later change.
     pub(super) fn insert_outage_pairs(
         &mut self,

@@ -1,6 +1,7 @@
 //! Finds the removed flows that only their destination can close, because a staged rule makes their
 //! source pass them (R38).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, Generation, NodeId, Service};
@@ -15,7 +16,12 @@ use crate::{ClusterTime, OpenFlow};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RemovalOrigin {
     Parts(PartSet),
-    Grant { id: ChangeId, countdown_end: ClusterTime },
+    Grant {
+        id: ChangeId,
+        countdown_end: ClusterTime,
+        #[serde(with = "ceview_model::encoding::added")]
+        retag_generations: BTreeSet<Generation>,
+    },
 }
 
 /// The flows that one rule or access grant allowed before a generation, and may not allow after it.

@@ -39,7 +39,15 @@ pub(crate) fn select_destinations<'a>(
     nodes: RoaringBitmap,
     members: &Members,
 ) -> RoaringBitmap {
-    let mut classifier = Classifier::from_selectors(rules.map(|rule| &rule.destination));
+    select_matching_nodes(rules.map(|rule| &rule.destination), nodes, members)
+}
+
+pub(crate) fn select_matching_nodes<'a>(
+    selectors: impl Iterator<Item = &'a Selector>,
+    nodes: RoaringBitmap,
+    members: &Members,
+) -> RoaringBitmap {
+    let mut classifier = Classifier::from_selectors(selectors);
     let classes = classifier.group_by_class(nodes, members).into_iter().zip(0..);
     let selected = classes.filter(|&(_, class)| classifier.iter_selectors(class).next().is_some());
     selected.map(|(nodes, _)| nodes).union()

@@ -115,3 +115,13 @@ fn after_a_restore_an_absent_node_holds_a_rule_change_only_for_its_lease() {
     assert_eq!(fleet.get_state(removal), Complete);
     assert_eq!(fleet.mesh.iter_open_changes().count(), 0);
 }
+
+#[test]
+fn a_removed_node_is_kept_for_as_long_as_a_dry_run_counts_its_flows() {
+    let (mut fleet, _) = build_fleet();
+    fleet.enroll("server-2").unwrap();
+    fleet.edit_settings(|settings| settings.offline_deadline = LEASE);
+    release_lease(&mut fleet, "scanner-3");
+    fleet.run_for(4 * LEASE);
+    assert_eq!(fleet.mesh.iter_former_ephemeral_nodes().count(), 1);
+}

@@ -391,3 +391,35 @@ fn a_queued_change_stands_only_for_the_same_text_from_the_same_operator() {
     fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V5);
     assert_eq!(find_identical(&fleet, "other"), None, "version 5 has no Action::RepeatChange");
 }
+
+#[test]
+fn a_skipped_removal_is_undone_by_any_later_rule_that_allows_its_flow() {
+    for (grant, is_undone) in [
+        (("tag:scanner", "tag:server", "tcp:400-500"), true),
+        (("scanner-2", "*", "tcp:443"), true),
+        (("tag:scanner", "tag:server", "tcp:444"), false),
+        (("server-1", "*", "tcp:443"), false),
+    ] {
+        let mut fleet = build_isolated_site();
+        let [_, skipped] = [&[443][..], &[]].map(|ports| allow_ports(&mut fleet, ports));
+        let id = fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:22"), grant]);
+        assert_eq!(get_skip(&fleet, skipped), Some((id, is_undone)), "{grant:?}");
+    }
+}
+
+#[test]
+fn the_first_rule_of_an_offline_pair_holds_nothing_unless_an_end_has_returned() {
+    for has_returned in [false, true] {
+        let mut fleet = Fleet::new(&["server-1", "scanner-1"]);
+        ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+        allow_ports(&mut fleet, &[22]);
+        fleet.run_for(2 * SECOND);
+        assert!(fleet.mesh.are_peered(fleet.get_id("server-1"), fleet.get_id("scanner-1")));
+        for name in ["server-1", "scanner-1"].iter().filter(|_| has_returned) {
+            fleet.bring_online(name);
+            fleet.take_offline(name);
+        }
+        let id = allow_ports(&mut fleet, &[]);
+        assert_eq!(fleet.get_state(id) == ChangeState::Complete, !has_returned);
+    }
+}

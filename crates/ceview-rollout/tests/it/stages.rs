@@ -413,3 +413,57 @@ fn a_stage_waits_in_the_queue_and_refuses_what_would_add_a_version() {
     let revocation = fleet.submit(Action::Revoke("server-2".into()));
     assert_ne!(fleet.get_state(revocation), Queued);
 }
+
+#[test]
+fn a_timer_undoes_an_edit_that_changes_no_rule() {
+    let mut fleet = start_fleet();
+    let text = fleet.mesh.get_saved_policy().1.text.clone();
+    let id = submit_grants(&mut fleet, "main", &[SSH, SSH], UNCONFIRMED).unwrap();
+    fleet.run_for(6 * SECOND);
+    assert_eq!(fleet.get_state(id), ChangeState::Aborted);
+    assert_eq!(fleet.mesh.get_saved_policy().1.text, text);
+    assert_refused(fleet.mesh.plan_rollback(id), "was not confirmed in time");
+}
+
+#[test]
+fn the_end_of_a_stage_waits_for_offline_nodes_that_send_each_other_its_datagrams() {
+    for (service, expected_state) in
+        [("udp:7946", ChangeState::Enforced), ("tcp:7946", ChangeState::Complete)]
+    {
+        let mut fleet = start_fleet();
+        fleet.apply_grants(&[
+            ("tag:server", "tag:server", "tcp:1"),
+            ("tag:server", "tag:server", service),
+        ]);
+        fleet.run_for(2 * SECOND);
+        let kept = [("tag:server", "tag:server", "tcp:1")];
+        let id = submit_grants(&mut fleet, "main", &kept, UNCONFIRMED).unwrap();
+        ["server-1", "server-2"].iter().for_each(|name| fleet.take_offline(name));
+        fleet.submit(Action::Confirm(id));
+        fleet.run_for(SECOND);
+        assert_eq!(fleet.get_state(id), expected_state, "{service}");
+    }
+}
+
+#[test]
+fn a_step_warns_of_a_grant_that_keeps_its_removed_flow_open() {
+    let mut fleet = start_fleet();
+    let id = submit_grants(&mut fleet, "main", &[], STAGED).unwrap();
+    crate::access::grant_access(&mut fleet, ["tag:scanner", "server-1", "22"]);
+    assert!(fleet.mesh.check_granted_removals(&build_advance(id, "*")).is_some());
+}
+
+#[test]
+#[should_panic(expected = "each takes the other's datagrams for replies")]
+fn two_nodes_that_both_deny_a_staged_udp_flow_do_not_both_send_it() {
+    let mut fleet = start_fleet();
+    submit_grants(&mut fleet, "main", &[("tag:server", "tag:server", "udp:7946")], STAGED).unwrap();
+    let sends = |[source, destination]: [&str; 2]| {
+        let [from, to] = [source, destination].map(|name| fleet.get_record(name).as_subject());
+        fleet.get_view(source).rules.allows(from, to, ceview_model::UDP, 7946)
+    };
+    assert!(
+        !(sends(["server-1", "server-2"]) && sends(["server-2", "server-1"])),
+        "each takes the other's datagrams for replies"
+    );
+}

@@ -116,10 +116,13 @@ fn a_retag_holds_the_part_that_loses_a_flow() {
     });
 }
 
-/// Stages the removal of port 2, advances the server before or after its site is isolated, and ends the
+/// Stages the removal of `removed`, advances the server before or after its site is isolated, and ends the
 /// stage. Returns the change's state.
-fn end_stage_past_isolated_site(is_advanced_first: bool) -> Result<ChangeState> {
+fn end_stage_past_isolated_site(removed: Grant, is_advanced_first: bool) -> Result<ChangeState> {
     let mut simulation = start_mesh()?;
+    let gateway_grant = Grant::between(GATEWAY, SCANNER, 2);
+    change_rules(&mut simulation, [Grant::allow_all(1), gateway_grant, removed])?;
+    simulation.converge(MINUTE)?;
     let change = RuleChange { is_staged: true, ..RuleChange::from_grants([Grant::allow_all(1)]) };
     let id = submit(&mut simulation, Operation::ChangeRules(change), None)?;
     set_site_isolated(&mut simulation, !is_advanced_first)?;
@@ -140,9 +143,16 @@ fn end_stage_past_isolated_site(is_advanced_first: bool) -> Result<ChangeState> 
 
 #[test]
 fn the_end_of_a_stage_waits_only_for_a_site_that_missed_its_advance() {
-    assert_eq!(end_stage_past_isolated_site(true).unwrap(), ChangeState::Complete);
+    let state = end_stage_past_isolated_site(Grant::between(SCANNER, SERVER, 2), true);
+    assert_eq!(state.unwrap(), ChangeState::Complete);
+    // Each node can take the other's datagrams for replies to its own.
+    let state = end_stage_past_isolated_site(Grant::allow_all(2), true);
+    assert_eq!(state.unwrap(), ChangeState::Enforced);
     assert_needs_gate(Gate::StagedDestination, "passes both ends", || {
-        assert_eq!(end_stage_past_isolated_site(false)?, ChangeState::Enforced);
+        assert_eq!(
+            end_stage_past_isolated_site(Grant::between(SCANNER, SERVER, 2), false)?,
+            ChangeState::Enforced
+        );
         Ok(())
     });
 }

@@ -4,7 +4,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::cluster::{Cluster, assert_contains, wait_until};
-use crate::support::send_signal;
+use crate::support::{allocate_address, exchange_echo, send_signal, start_echo_server};
 
 fn wait_for_removal(cluster: &Cluster, name: &str) {
     wait_until("the node is removed", || cluster.run(&format!("node show {name}")).status == 1);
@@ -50,4 +50,25 @@ fn bad_input_is_refused_with_its_cause() {
     let mut agent = cluster.spawn_agent("server", "--tag server --ephemeral", "");
     assert_eq!(agent.wait_for_exit().code(), Some(1));
     assert_contains(&agent.read_log(), &["server is reserved"]);
+}
+
+#[test]
+fn the_flows_of_a_removed_node_count_for_the_limit_of_ended_connections() {
+    let cluster = Cluster::start(1);
+    let (echo, address) = (start_echo_server(), allocate_address());
+    cluster.apply_grants(&[("tag:job", "tag:db", "tcp:443")], "");
+    let server = cluster.spawn_agent("db", "--tag db", &format!("--expose tcp:443={echo}"));
+    server.wait_until_forwarding();
+    let forward = format!("--forward tcp:{address}=db:443");
+    let mut job = cluster.spawn_agent("job", "--tag job --ephemeral", &forward);
+    job.wait_until_forwarding();
+    exchange_echo(&std::net::TcpStream::connect(address).unwrap()).unwrap();
+    send_signal(job.get_pid(), Signal::TERM);
+    job.wait_for_exit();
+    wait_for_removal(&cluster, "job");
+
+    cluster.write_file("policy.hujson", "{}");
+    let measure = || cluster.get_json("policy apply policy.hujson --dry-run")["impact"].take();
+    let impact = crate::support::wait_until(measure, |it| it["unheard_nodes"]["total_count"] == 0);
+    assert_eq!(json!([impact["recent_count"], impact["open_count"]]), json!([1, 0]));
 }

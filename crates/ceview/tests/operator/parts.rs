@@ -251,3 +251,30 @@ fn overlap_and_abort_respect_the_queued_changes_of_other_operators() {
     let line = "policy apply empty.hujson --config policy.toml --force --overlap";
     cluster.refuse(line, 1, "lacks the scope nodes");
 }
+
+#[test]
+fn an_access_grant_uses_the_hosts_of_its_own_part() {
+    let cluster = Cluster::start_with_nodes();
+    create_parts(&cluster);
+    cluster.run_expecting_success("node add kiosk --tag kiosk");
+    for (part, name) in [("main", "kiosk"), ("site", "scanner")] {
+        let address = cluster.get_json(&format!("node show {name}"))["addresses"][0].take();
+        let text = json!({"part": part, "hosts": {"laptop": address}}).to_string();
+        cluster.write_file("hosts.hujson", text);
+        cluster.run_expecting_success(&format!("policy apply hosts.hujson --part {part} --force"));
+    }
+    for options in ["--config site.toml", "--part site", ""] {
+        cluster.run_expecting_success(&format!("access grant laptop server 22 --for 1h {options}"));
+    }
+    let grants = cluster.get_json("access list");
+    let sources = Vec::from_iter(grants.as_array().unwrap().iter().map(|it| &it["source"]));
+    assert_eq!(sources, ["scanner", "scanner", "kiosk"]);
+}
+
+#[test]
+fn reading_an_unconfirmed_policy_does_not_call_it_queued() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.apply_grants(&[SQL], "--revert-after 1h");
+    assert_contains(&cluster.run("policy get").stderr, &["is staged or unconfirmed"]);
+    assert!(!cluster.run_expecting_success("overview").contains("queued"));
+}

@@ -1,10 +1,12 @@
 //! What an access grant has to satisfy: its limits, its part's destinations and the `deny` tests of `main`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::{
-    AccessGrant, Capability, Rule, RuleDelta, RuleSet, Selector, Subject, subtract_services,
+    AccessGrant, Capability, Identity, NodeId, Rule, RuleDelta, RuleSet, Selector, Subject,
+    subtract_services,
 };
 use ceview_policy::{Policy, PolicyErrors, TestedNodes, Verdict};
 
@@ -89,9 +91,19 @@ impl Mesh {
     /// Returns whether a grant of `part` may have `destination`. A node's name is within the part while
     /// one of the part's destinations selects that node.
     pub fn is_within_part(&self, destination: &Selector, part: &PartName) -> bool {
+        self.is_within_part_with(destination, part, &BTreeMap::new())
+    }
+
+    /// Like [`Self::is_within_part`], with `identities` in place of the current ones.
+    pub(in crate::mesh) fn is_within_part_with(
+        &self,
+        destination: &Selector,
+        part: &PartName,
+        identities: &BTreeMap<NodeId, Arc<Identity>>,
+    ) -> bool {
         let Some(part) = self.parts.by_name.get(part) else { return part.is_main() };
         let subject = match destination {
-            Selector::Node(name) => self.find_node(name).ok().map(|it| it.record.as_subject()),
+            Selector::Node(name) => self.find_node(name).ok().map(|it| it.to_subject(identities)),
             _ => None,
         };
         part.destinations.iter().any(|bound| {
@@ -128,10 +140,15 @@ impl Mesh {
         Ok(warnings)
     }
 
-    /// Returns a warning if the prepared `action` is a rule change that removes flows which a grant keeps open.
+    /// Returns a warning if the prepared `action` is a rule change, or a step of a staged one, that removes
+    /// flows which a grant keeps open.
     pub fn check_granted_removals(&self, action: &Action) -> Option<String> {
-        let Action::ApplyPolicy(request) = action else { return None };
-        let removed = &request.edit.as_ref()?.rules.removed;
+        self.iter_active_grants().next()?;
+        let delta = match action {
+            Action::ApplyPolicy(request) => request.edit.as_ref()?.rules.clone(),
+            _ => self.list_stage_steps(action)?.1.pop()?.rules,
+        };
+        let removed = &delta.removed;
         let mut nodes_by_selector = foldhash::HashMap::default();
         let mut share_nodes = |selectors: [&Selector; 2]| {
             for selector in selectors {

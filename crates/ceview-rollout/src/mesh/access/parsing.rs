@@ -5,12 +5,14 @@ use std::net::Ipv4Addr;
 use ceview_model::{Selector, Service, subtract_services};
 use ceview_policy::Policy;
 
+use crate::mesh::policies::parse_saved_policies;
 use crate::{Mesh, Refusal};
 
 const END_HELP: &str = "give a node's name or address, a tag such as tag:db, a user, or *";
 
 impl Mesh {
-    /// Parses the source of a grant. An address, or a name in `hosts`, becomes the name of its node.
+    /// Parses the source of a grant. An address, or a name in the selected part's `hosts`, becomes the name
+    /// of its node.
     pub fn parse_grant_source(&self, text: &str) -> Result<Selector, Refusal> {
         let selector = parse_rules(text, "*", "tcp:1").map(|it| it.into_iter().map(|it| it.source));
         self.resolve_end("source", text, selector.map(Iterator::collect))
@@ -32,8 +34,8 @@ impl Mesh {
         let refuse = |cause: &str| {
             Refusal::invalid(format!("the {role} {text:?} is invalid: {cause}")).with_help(END_HELP)
         };
-        let policy = self.parse_saved_policy().ok();
-        let selectors = match policy.as_ref().and_then(|policy| policy.find_host(text)) {
+        let in_force = parse_saved_policies(&self.policies).next();
+        let selectors = match in_force.as_ref().and_then(|(.., policy)| policy.find_host(text)) {
             Some(selectors) => selectors.to_vec(),
             None => parsed.map_err(|cause| refuse(&cause))?,
         };

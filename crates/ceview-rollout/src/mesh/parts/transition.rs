@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ceview_model::{Identity, NodeId, RuleSet, Service, Subject, subtract_services};
 
-use super::{QueueState, QueueStates, build_overlap_test};
+use super::{QueueStates, build_overlap_test};
 use crate::{
     Action, Mesh, Node, PolicyStep, Refusal, list_granted_services, list_supported_services,
 };
@@ -15,9 +15,10 @@ pub struct RuleTransition {
     /// The queued changes of the action's part, and then the action.
     pub steps: Vec<PolicyStep>,
     states: QueueStates,
-    /// The rules in force that the steps edit: those of a part, or those of the grants.
-    own_rules: Arc<RuleSet>,
-    edits_grants: bool,
+    /// The rules in force of the part that the steps edit. `None` if they edit the grants.
+    part_rules: Option<Arc<RuleSet>>,
+    /// The rules of the access grants before each step, and after the last.
+    granted_rules: Vec<Arc<RuleSet>>,
 }
 
 /// A source and a destination, and services that they use.
@@ -42,12 +43,32 @@ impl Mesh {
                 (None, vec![PolicyStep { queued_id: None, rules, retags, destinations: None }])
             }
         };
-        let own_rules = match part {
-            Some(part) => self.get_store(part).current().rules.clone(),
-            None => Arc::new(self.get_granted_rules().clone()),
-        };
+        let mut granted_rules = self.list_granted_rules(&steps);
+        if part.is_none() {
+            granted_rules[1] = Arc::new(granted_rules[0].with_delta(&steps[0].rules));
+        }
+        let part_rules = part.map(|part| self.get_store(part).current().rules.clone());
         let states = self.list_states_for_steps(part, &steps);
-        Ok(Some(RuleTransition { steps, states, own_rules, edits_grants: part.is_none() }))
+        Ok(Some(RuleTransition { steps, states, part_rules, granted_rules }))
+    }
+
+    /// Lists the rules of the grants before and after each of `steps`, whose retags can revoke some.
+    fn list_granted_rules(&self, steps: &[PolicyStep]) -> Vec<Arc<RuleSet>> {
+        let mut records = Vec::from_iter(self.iter_active_grants());
+        let mut rule_sets = vec![Arc::new(self.get_granted_rules().clone())];
+        for step in steps {
+            let (identities, previous_count) =
+                (BTreeMap::from_iter(step.retags.iter().cloned()), records.len());
+            records.retain(|it| {
+                identities.is_empty()
+                    || self.is_within_part_with(&it.grant.destination, &it.part, &identities)
+            });
+            rule_sets.push(match records.len() < previous_count {
+                true => Arc::new(records.iter().flat_map(|it| it.grant.iter_rules()).collect()),
+                false => rule_sets[rule_sets.len() - 1].clone(),
+            });
+        }
+        rule_sets
     }
 }
 
@@ -60,32 +81,41 @@ impl RuleTransition {
     /// Calls `compare` for each state, with what precedes the last step and what follows it.
     pub fn compare_last_step(&self, mut compare: impl FnMut([RuleVersion<'_>; 2])) {
         let (last, earlier) = self.steps.split_last().expect("a transition has a step");
-        let mut old_rules = self.own_rules.clone();
-        if !earlier.is_empty() {
-            let deltas = Vec::from_iter(earlier.iter().map(|step| &*step.rules));
-            Arc::make_mut(&mut old_rules).apply_deltas(&deltas);
-        }
-        let new_rules = Arc::new(old_rules.with_delta(&last.rules));
+        let granted = [0, 1].map(|side| self.granted_rules[earlier.len() + side].clone());
+        let own_versions = match self.part_rules.clone() {
+            None => vec![granted],
+            Some(mut old) => {
+                if !earlier.is_empty() {
+                    let deltas = Vec::from_iter(earlier.iter().map(|step| &*step.rules));
+                    Arc::make_mut(&mut old).apply_deltas(&deltas);
+                }
+                let rules = [old.clone(), Arc::new(old.with_delta(&last.rules))];
+                // A retag also opens and closes the flows of the grants, until those expire.
+                let has_grants = !last.retags.is_empty() && !granted[0].as_slice().is_empty();
+                let join = |it: usize| [rules[it].as_slice(), granted[it].as_slice()].concat();
+                let joined = has_grants.then(|| [0, 1].map(|side| Arc::new(join(side).into())));
+                [rules].into_iter().chain(joined).collect()
+            }
+        };
         self.states.for_each(|state| {
             let mut old_identities = state.identities.clone();
             old_identities.extend(earlier.iter().flat_map(|step| step.retags.iter().cloned()));
             let mut new_identities = old_identities.clone();
             new_identities.extend(last.retags.iter().cloned());
-            let [old, new] = [&old_rules, &new_rules].map(|it| self.states.build_union(&state, it));
-            compare([(&old, &old_identities), (&new, &new_identities)]);
+            for versions in &own_versions {
+                let [old, new] = versions.each_ref().map(|it| self.states.build_union(&state, it));
+                compare([(&old, &old_identities), (&new, &new_identities)]);
+            }
         });
     }
 
     /// Returns for each of `accesses` the first step that denies a part of it in some state.
-    pub fn find_denials(
-        &self,
-        mesh: &Mesh,
-        accesses: &[PairServices<'_>],
-    ) -> Vec<Option<&PolicyStep>> {
-        let (mut old_rules, mut own_identities) = (self.own_rules.clone(), BTreeMap::new());
+    pub fn find_denials(&self, accesses: &[PairServices<'_>]) -> Vec<Option<&PolicyStep>> {
+        let (mut old_rules, mut own_identities) = (self.part_rules.clone(), BTreeMap::new());
         let mut denials = vec![None; accesses.len()];
-        for step in self.steps.iter().take_while(|_| !accesses.is_empty()) {
-            let new_rules = Arc::new(old_rules.with_delta(&step.rules));
+        let steps = self.steps.iter().zip(self.granted_rules.windows(2));
+        for (step, granted) in steps.take_while(|_| !accesses.is_empty()) {
+            let new_rules = old_rules.as_ref().map(|it| Arc::new(it.with_delta(&step.rules)));
             let retags = BTreeMap::from_iter(step.retags.iter().cloned());
             let is_removed = build_overlap_test(step.rules.removed.iter().map(|it| it.service));
             let mut candidates = Vec::from_iter((0..accesses.len()).filter(|&index| {
@@ -106,15 +136,19 @@ impl RuleTransition {
                         Some(identity) => Subject { identity, ..old[side] },
                         None => old[side],
                     });
-                    let subtract_allowed = |services, own_rules, subjects| {
-                        let allowed = self.list_services(mesh, &state, own_rules, ends, subjects);
+                    let subtract_allowed = |services, side: usize| {
+                        let (own_rules, subjects) = [(&old_rules, old), (&new_rules, new)][side];
+                        let mut allowed = list_granted_services(&granted[side], ends, subjects);
+                        let others = [&self.states.common_rules, state.rules];
+                        for rules in others.into_iter().chain(own_rules.as_deref()) {
+                            allowed.extend(list_supported_services(rules, ends, subjects));
+                        }
                         subtract_services(services, allowed)
                     };
-                    let denied = subtract_allowed(services.clone(), &new_rules, new);
+                    let denied = subtract_allowed(services.clone(), 1);
                     // What the state denies by itself is ended by a change of another part.
                     let is_ended = !denied.is_empty()
-                        && (!self.states.is_exact
-                            || subtract_allowed(denied.clone(), &old_rules, old) != denied);
+                        && (!self.states.is_exact || subtract_allowed(denied.clone(), 0) != denied);
                     if is_ended {
                         denials[index] = Some(step);
                     }
@@ -125,23 +159,5 @@ impl RuleTransition {
             own_identities.extend(retags);
         }
         denials
-    }
-
-    /// Lists the services that `state`, `own_rules` and the grants allow between `ends`.
-    fn list_services(
-        &self,
-        mesh: &Mesh,
-        state: &QueueState<'_>,
-        own_rules: &RuleSet,
-        ends: [&Node; 2],
-        subjects: [Subject<'_>; 2],
-    ) -> Vec<Service> {
-        let granted = if self.edits_grants { own_rules } else { mesh.get_granted_rules() };
-        let mut services = list_granted_services(granted, ends, subjects);
-        let own_rules = (!self.edits_grants).then_some(own_rules);
-        for rules in [&self.states.common_rules, state.rules].into_iter().chain(own_rules) {
-            services.extend(list_supported_services(rules, ends, subjects));
-        }
-        services
     }
 }

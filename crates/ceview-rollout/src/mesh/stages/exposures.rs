@@ -191,7 +191,10 @@ impl Mesh {
         self.stages.exposures.iter().map(Arc::as_ref).filter(move |exposure| {
             Some(exposure.generation) == change.generation
                 || match &exposure.removal.origin {
-                    RemovalOrigin::Grant { id, .. } => Some(*id) == ended_id,
+                    RemovalOrigin::Grant { id, retag_generations, .. } => {
+                        Some(*id) == ended_id
+                            || change.generation.is_some_and(|it| retag_generations.contains(&it))
+                    }
                     RemovalOrigin::Parts(parts) => (self.rule_changes.find_open(change))
                         .is_some_and(|it| {
                             exposure.generation < it.generation && it.parts.intersects(parts)

@@ -57,7 +57,7 @@ fn count_opened_pairs(fleet: &Fleet, part: &str, request: &Request) -> u64 {
 fn ends_sql(fleet: &Fleet, part: &str, request: &Request) -> bool {
     let ends = ["app-1", "db-1"].map(|name| fleet.mesh.find_node(name).unwrap());
     let accesses = [(ends, vec![Service { protocol: 6, first_port: 5432, last_port: 5432 }])];
-    plan_transition(fleet, part, request).find_denials(&fleet.mesh, &accesses)[0].is_some()
+    plan_transition(fleet, part, request).find_denials(&accesses)[0].is_some()
 }
 
 fn prepare_grant(fleet: &mut Fleet, source: &str) -> Request {
@@ -360,4 +360,83 @@ fn a_retag_that_skips_a_queued_change_waits_for_a_part_that_replaces_its_held_re
     assert_eq!([removal, retag].map(|id| fleet.get_state(id)), [Enforced, Queued]);
     fleet.bring_online("server-1");
     assert_eq!(fleet.get_state(retag), Complete);
+}
+
+/// Lets `app-1` reach the SQL port of `destination` by an access grant of the part `data` alone.
+fn build_granted_fleet(destination: &str) -> Fleet {
+    let mut fleet = build_fleet();
+    apply_part(&mut fleet, "data", &[]);
+    let Action::GrantAccess(mut grant) = prepare_grant(&mut fleet, "tag:app").action else {
+        unreachable!()
+    };
+    grant.destination = fleet.mesh.parse_grant_destination(destination).unwrap();
+    grant.part = parse_part("data");
+    fleet.submit(Action::GrantAccess(grant));
+    fleet.run_for(2 * SECOND);
+    fleet
+}
+
+#[test]
+fn a_retag_opens_the_flows_of_a_grant_and_ends_those_of_a_grant_that_it_revokes() {
+    let mut fleet = build_granted_fleet("db-1");
+    let request = prepare_retags(&mut fleet, &[("scanner-1", &["tag:app"])]).unwrap();
+    assert_eq!(count_opened_pairs(&fleet, "main", &request), 1);
+    for (tags, is_ended) in [(&["tag:db", "tag:spare"][..], false), (&["tag:spare"], true)] {
+        let request = prepare_retags(&mut fleet, &[("db-1", tags)]).unwrap();
+        assert_eq!(ends_sql(&fleet, "main", &request), is_ended);
+    }
+}
+
+#[test]
+fn a_retag_and_its_successor_are_open_while_a_grant_that_it_took_away_can_be_used() {
+    for destination in ["db-1", "tag:db"] {
+        let mut fleet = build_granted_fleet(destination);
+        ["app-1", "db-1"].iter().for_each(|name| fleet.take_offline(name));
+        let ids = ["tag:spare", "tag:quarantine"].map(|tag| retag_node(&mut fleet, "db-1", tag));
+        assert_eq!(ids.map(|id| fleet.get_state(id)), [Enforced; 2], "{destination}");
+        assert_eq!(ids.map(|id| fleet.mesh.get_progress(id).open_flows.len()), [1; 2]);
+        let unrelated = apply_part(&mut fleet, "main", &[SSH]);
+        assert_eq!(fleet.get_state(unrelated), Complete);
+        let request = prepare_retags(&mut fleet, &[("db-1", &["tag:quarantine"])]).unwrap();
+        let Action::ApplyPolicy(repeat) = &request.action else { unreachable!() };
+        assert_eq!(fleet.mesh.find_identical_change(repeat, "test"), None);
+        fleet.bring_online("db-1");
+        fleet.run_for(SECOND);
+        assert_eq!(ids.map(|id| fleet.get_state(id)), [Complete; 2]);
+    }
+}
+
+/// Returns how many groups of flows the version `id` of `part` opened and closed.
+fn count_version_flows(fleet: &Fleet, part: &str, id: ChangeId) -> [usize; 2] {
+    let mesh = fleet.mesh.select_part(&parse_part(part)).unwrap();
+    let old = mesh.get_policy_before(mesh.find_policy_version(id).unwrap());
+    let (new, nodes) = (mesh.get_policy_after(id).unwrap(), Vec::from_iter(mesh.iter_nodes()));
+    let diff = mesh.diff_version_flows([&old, &new], id, &nodes).unwrap();
+    assert!(!diff.is_incomplete);
+    [diff.opened.len(), diff.closed.len()]
+}
+
+#[test]
+fn the_flows_of_a_version_are_those_of_the_union_at_its_time() {
+    let mut fleet = build_fleet();
+    let address = fleet.get_record("app-1").addresses.target().to_string();
+    apply_part(&mut fleet, "data", &[]);
+    let versions = [
+        ("main", apply_part(&mut fleet, "main", &[SQL]), [1, 0]),
+        ("data", apply_part(&mut fleet, "data", &[(&address, "tag:db", "tcp:5432")]), [0, 0]),
+        ("main", apply_part(&mut fleet, "main", &[]), [0, 0]),
+        ("main", retag_node(&mut fleet, "server-1", "tag:db"), [1, 1]),
+        ("data", apply_part(&mut fleet, "data", &[]), [0, 1]),
+    ];
+    retag_node(&mut fleet, "app-1", "tag:spare");
+    fleet.submit(Action::Renumber(RenumberRequest {
+        range: "10.20.0.0/16".parse().unwrap(),
+        explicit_addresses: [].into(),
+        is_retire_manual: true,
+        deadline: None,
+        is_staged: false,
+    }));
+    for (part, id, expected) in versions {
+        assert_eq!(count_version_flows(&fleet, part, id), expected, "change {id}");
+    }
 }
