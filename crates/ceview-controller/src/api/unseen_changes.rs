@@ -68,7 +68,7 @@ pub fn check_unseen_changes(
             if !writer.query.dry_run {
                 let diff = render_diff(mesh, unseen.previous_text.as_deref());
                 return Err(Refusal::conflict(message).with_help(format!(
-                    "{advice}; to undo it on purpose, give --if-match {newest_id} or --force{diff}"
+                    "to keep it, {advice}; to undo it on purpose, also in a current file, give --if-match {newest_id} or --force{diff}"
                 )));
             }
             warnings.push(message);

@@ -199,3 +199,22 @@ fn older_contents_restore_no_removed_grant_in_an_altered_form() {
         find_unseen(&fleet, "bo", base, &render_grants("1 23"));
     assert!(conflicts.len() + reversals.len() > 0, "the removed flow is reopened");
 }
+
+#[test]
+fn old_job_reopens_no_flow_after_an_unchanged_apply() {
+    let render_set = |entries: &[&str]| {
+        let grant = r#"{"src": ["ipset:a"], "dst": ["*"], "ip": ["tcp:1"]}"#;
+        format!(r#"{{"ipsets": {{"ipset:a": {entries:?}}}, "grants": [{grant}]}}"#)
+    };
+    let wide = render_set(&["add 10.10.0.0/24"]);
+    let narrow = render_set(&["add 10.10.0.0/24", "remove 10.10.0.5"]);
+    for [first, second, foreign] in
+        [["123", "12", "2"].map(render_grants), [wide.clone(), wide, narrow]]
+    {
+        let mut fleet = Fleet::new_site();
+        [&first, &second].iter().for_each(|text| _ = apply_text(&mut fleet, "ci", text));
+        let id = Some(apply_text(&mut fleet, "ada", &foreign));
+        let base = TextBase { id, source: BaseSource::Submitted };
+        assert!(find_unseen(&fleet, "ci", base, &first).conflicts[0].contains("by ada"));
+    }
+}

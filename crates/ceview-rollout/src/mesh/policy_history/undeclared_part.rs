@@ -1,6 +1,7 @@
 //! Keeps a text that does not name its part from replacing the rules of another part.
 
 use ceview_model::RuleSet;
+use ceview_policy::ElementDelta;
 
 use crate::parts::check_destinations;
 use crate::{CompiledPolicy, Mesh, Refusal};
@@ -25,20 +26,30 @@ impl Mesh {
         let saved = &self.get_saved_policy().1.rules;
         let kept_count = count_shared(saved);
         let parsed = self.policies.compiler.parse(&policy.text);
-        if kept_count == saved.as_slice().len()
-            || parsed.is_ok_and(|it| it.get_declared_part().is_some())
-        {
+        if parsed.is_ok_and(|it| it.get_declared_part().is_some()) {
             return Ok(());
         }
+        let removes_rules = kept_count < saved.as_slice().len();
+        // A text can also remove only tests.
+        let removes_entries = std::cell::LazyCell::new(|| {
+            ElementDelta::compute(&self.get_saved_policy().1.text, &policy.text)
+                .removed
+                .has_statement()
+        });
         let candidates = others.filter_map(|part| {
-            let shared_count = count_shared(&self.get_store(part.name).get_saved().1.rules);
-            let is_candidate = (shared_count > kept_count || !is_part_stated && kept_count == 0)
+            let other = &self.get_store(part.name).get_saved().1.rules;
+            let shared_count = count_shared(other);
+            // A command that names its part can move a few rules from another one.
+            let is_copy = shared_count > kept_count
+                && (!is_part_stated || 2 * shared_count > other.as_slice().len());
+            let is_candidate = (is_copy && (removes_rules || !is_part_stated && *removes_entries)
+                || removes_rules && !is_part_stated && kept_count == 0)
                 && check_destinations(part.name, part.destinations, rules).is_ok();
             is_candidate.then_some((shared_count, part.name))
         });
         let Some((_, other)) = candidates.max() else { return Ok(()) };
         Err(Refusal::conflict(format!(
-            "the policy has no \"part\", may belong to part {other}, and would remove rules of part {selected}"
+            "the policy has no \"part\", may belong to part {other}, and would remove entries of part {selected}"
         ))
         .with_help(format!(
             "give --part {other}; if it is meant for {selected}, add \"part\": \"{selected}\", to it, or give --if-match {}",

@@ -129,6 +129,23 @@ impl<'a> Comparison<'a> {
         true
     }
 
+    /// Returns whether `opened` has a flow that `edit` closed, or `cost_bytes` forbids the comparison.
+    fn may_reopen_flows(
+        &mut self,
+        edit: &Edit<'_>,
+        opened: &OpenedRules<'_>,
+        cost_bytes: &mut usize,
+    ) -> bool {
+        if opened.count_rules() == 0 || *cost_bytes > MAX_PARSED_BYTES {
+            return opened.count_rules() > 0;
+        }
+        let [before, after] = self.reader.compile_rules(edit.text_ids);
+        let rules = opened.list_closed_rules(&before, &after);
+        *cost_bytes += edit.count_bytes() + RULE_BYTES * before.as_slice().len();
+        *cost_bytes += rules.len() * opened.count_rules() / RULE_PAIRS_PER_BYTE;
+        !rules.is_empty() && (*cost_bytes > MAX_PARSED_BYTES || opened.find_reopened(&[rules])[0])
+    }
+
     /// Compares the edits that an unstated base has. What another operator removed can only come from
     /// older contents or from a deliberate edit, and nothing tells the two apart.
     fn compare_earlier_edits(&mut self, edits: &[Edit<'a>], source: BaseSource) {
@@ -138,6 +155,7 @@ impl<'a> Comparison<'a> {
             let mut same_length = same_length.filter(|it| it.byte_count == text.len() as u64);
             same_length.any(|version| texts.build_text(version.text) == *text)
         });
+        let (opened, mut cost_bytes) = (OpenedRules::new(self.mesh, &self.policy.rules), 0);
         for edit in edits {
             if self.pending.is_empty() {
                 break;
@@ -154,7 +172,10 @@ impl<'a> Comparison<'a> {
                 self.reversals.extend(Some(*edit).filter(|it| {
                     it.entry.version.is_aborted || !it.entry.version.is_text_from_actor
                 }));
-            } else if restored.has_statement() || source == BaseSource::Read && *is_older_text {
+            } else if restored.has_statement()
+                || source == BaseSource::Read && *is_older_text
+                || delta.may_remove_rules() && self.may_reopen_flows(edit, &opened, &mut cost_bytes)
+            {
                 self.conflicts.push(*edit);
             } else {
                 self.reversals.push(*edit);
