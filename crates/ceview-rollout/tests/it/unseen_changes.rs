@@ -36,14 +36,18 @@ fn render_grants(grants: &str) -> String {
 }
 
 /// Saves `base`, `foreign` as another operator, and then `own`. Returns whether `submitted`, an
-/// edit of `base`, is refused.
+/// edit of `base`, is refused. It must not be refused if `foreign` is the submitter's own.
 fn is_refused(base: &str, foreign: &str, own: &[String], submitted: &str) -> bool {
-    let mut fleet = Fleet::new_site();
-    let base_id = apply_text(&mut fleet, "bo", base);
-    apply_text(&mut fleet, "ada", foreign);
-    own.iter().for_each(|text| _ = apply_text(&mut fleet, "bo", text));
-    let base = TextBase { id: Some(base_id), source: BaseSource::Submitted };
-    !find_unseen(&fleet, "bo", base, submitted).conflicts.is_empty()
+    let [is_refused, is_refused_alone] = ["ada", "bo"].map(|actor| {
+        let mut fleet = Fleet::new_site();
+        let base_id = apply_text(&mut fleet, "bo", base);
+        apply_text(&mut fleet, actor, foreign);
+        own.iter().for_each(|text| _ = apply_text(&mut fleet, "bo", text));
+        let base = TextBase { id: Some(base_id), source: BaseSource::Submitted };
+        !find_unseen(&fleet, "bo", base, submitted).conflicts.is_empty()
+    });
+    assert!(!is_refused_alone, "foreign={foreign} own={own:?} submitted={submitted}");
+    is_refused
 }
 
 #[test]
