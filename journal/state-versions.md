@@ -175,6 +175,7 @@ structs had gained fields without the `added` mark, so the snapshots of 0.5.0 an
 
 A temporary hook in the code of 0.5.0 recorded 2,279 logs with 671,417 entries: the state machine's tests, the simulation's scenarios, 240 seeds, and 272 logs of real
 controllers under black-box tests. After the differences that reading had found were gated, two logs still differed. In both, an optimization that narrows the rules before
-it classifies nodes had changed the stored order of pairs. All of them now replay to the same bytes, and `replay-v6.zlib` has 445.
+it classifies nodes had changed the stored order of pairs. All of them now replay to the same bytes, and `replay-v6.zlib` has 445. For the size limits, the log of a real
+controller with 14,000 nodes in a rotation and a renumber was replayed once, with the same state at every 50th of its 6,094 entries.
 
 The real binary found one more fault: a controller of 0.5.0 answers that version 6 is the latest, so `finalize-upgrade` said that there was nothing to finalize.

@@ -20,3 +20,6 @@ closed by its replica, and cut off `grace` later. It needs state version 7.
 **Tests.** `a_delay_in_the_queues_of_a_replica_counts_against_none_of_its_nodes`, `a_node_that_leaves_a_delayed_replica_gets_its_grace_period`,
 `a_replica_reports_a_delay_only_while_items_wait_for_long`, `a_replica_reports_a_late_batch_and_a_delay_of_its_fan_out`,
 `the_delay_is_that_of_a_waiting_mailbox`.
+
+A model reviewer found that a follower which pauses for 0.8 s in each 4 s then postponed the cut-off of a node with a full disk without a bound. A node that has reported
+a failure now gets no credit (`a_delay_of_a_replica_excuses_no_node_that_has_reported_a_failure`).

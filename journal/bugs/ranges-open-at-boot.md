@@ -29,3 +29,6 @@ service. Refusing every collision would stop trucks from enrolling on a carrier'
 excluded, and a supervisor's retry succeeds once the session has closed.
 
 **Test.** `the_first_start_ends_no_session_from_a_network_in_the_range`.
+
+A model reviewer found that the routes stay for the whole boot if `--tun` has changed. An interface with a new name now deletes them once it has its own
+(`an_interface_with_a_new_name_replaces_the_closed_ranges`). An agent without `--tun` lacks the capability, and only warns.

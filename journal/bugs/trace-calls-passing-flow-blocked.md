@@ -8,3 +8,5 @@ answers counts by its own verdict. One that does not counts by `Mesh::list_unenf
 
 The tests are `a_revoked_grant_blocks_a_trace_only_once_one_end_has_it` and `a_staged_removal_blocks_a_trace_only_once_the_destination_has_it`. The restore and the
 adoption were checked only with the tester's scripts.
+
+A model reviewer then found the same for a machine whose agent was stopped or revoked. Any end on the old mesh without a running agent now makes the verdict `unknown`.

@@ -99,7 +99,10 @@ impl Apps {
             tasks.spawn(task);
             interface = Some(handle);
         } else {
-            boot_record.inspect(|record| record.set_name(None));
+            if let Some(record) = boot_record {
+                record.warn_of_closed_ranges();
+                record.set_name(None);
+            }
             let sockets = sockets.insert(Sockets::open_after(node, predecessor).await);
             start_proxies(sockets, arguments, &listeners, &mut tasks)?;
             for expose in &arguments.expose {

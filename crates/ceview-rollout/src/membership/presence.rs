@@ -81,8 +81,9 @@ impl Members {
     }
 
     /// Returns when an update for `node`, or its answer, may last have waited in its replica's queues.
+    /// That explains nothing for a node that has reported a failure of its own.
     pub fn find_queue_delay_end(&self, node: &Node) -> Option<ClusterTime> {
-        self.replicas.get(&node.replica?)?.delayed_at
+        self.replicas.get(&node.replica?)?.delayed_at.filter(|_| node.status.error.is_none())
     }
 
     /// Returns the time until which a controller's failure or delay explains the silence of `node`. That is
@@ -92,7 +93,7 @@ impl Members {
         match excuses_failover() && presence.is_some_and(|it| !it.is_reporting(now)) {
             true => now,
             false => self.nodes.failover_ends[node.id()]
-                .max(presence.and_then(|it| it.delayed_at).unwrap_or_default()),
+                .max(self.find_queue_delay_end(node).unwrap_or_default()),
         }
     }
 

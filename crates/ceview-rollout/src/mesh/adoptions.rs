@@ -90,7 +90,7 @@ impl Mesh {
         self.address_reports.get_interface(node_id)?.legacy.as_deref()
     }
 
-    pub(super) fn is_unenrolled_machine(&self, node: &Node) -> bool {
+    fn is_unenrolled_machine(&self, node: &Node) -> bool {
         node.membership == Membership::Reserved && !self.devices.devices.contains_key(&node.id())
     }
 

@@ -8,16 +8,12 @@ use crate::rule_change::iter_unsynced_nodes;
 impl Mesh {
     /// Returns the state of each of `ends` on the old mesh, if the two can use that with each other.
     pub fn get_shared_legacy_states(&self, ends: [NodeId; 2]) -> Option<[LegacyState; 2]> {
-        let states = ends.map(|end| &self.common.members[end]).map(|node| {
-            match self.is_unenrolled_machine(node) && !self.is_old_mesh_retired() {
+        let states =
+            ends.map(|end| &self.common.members[end]).map(|node| match self.lacks_agent(node) {
                 true => LegacyState::Unenrolled,
                 false => node.record.legacy,
-            }
-        });
-        let has_agent = states != [LegacyState::Unenrolled; 2];
-        let is_shared = states[0].accepts_legacy_packets(states[1])
-            && (has_agent || self.iter_legacy_nodes().next().is_some());
-        is_shared.then_some(states)
+            });
+        states[0].accepts_legacy_packets(states[1]).then_some(states)
     }
 
     /// Returns for the source `ends[0]` and the destination `ends[1]` whether that end may pass `protocol`
@@ -35,13 +31,12 @@ impl Mesh {
         let lacks_step = destination.is_active()
             && destination.is_leased(self.now())
             && self.count_backlog(ends[1]) > 0;
-        let legacy_states = self.get_shared_legacy_states(ends);
+        let is_on_old_mesh = self.get_shared_legacy_states(ends).is_some();
+        let is_filtering = self.build_filter_test();
         [0, 1].map(|index| {
             is_staged && (index == 0 || lacks_step)
                 || iter_unsynced_nodes(&self.common).any(|it| it == ends[index])
-                || legacy_states.is_some_and(|states| {
-                    matches!(states[index], LegacyState::Unenrolled | LegacyState::Observing)
-                })
+                || is_on_old_mesh && !is_filtering([source, destination][index])
         })
     }
 }

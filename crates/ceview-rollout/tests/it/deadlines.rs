@@ -383,6 +383,19 @@ fn a_delay_in_the_queues_of_a_replica_counts_against_none_of_its_nodes() {
 }
 
 #[test]
+fn a_delay_of_a_replica_excuses_no_node_that_has_reported_a_failure() {
+    let mut fleet = Fleet::new_site();
+    fleet.freeze("scanner-1");
+    let status =
+        ceview_model::control::NodeStatus { is_forwarding: true, error: Some("disk full".into()) };
+    fleet.report("scanner-1", Report::Status(status));
+    let id =
+        fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: Some(SECOND) });
+    run_with_queue_delay(&mut fleet, 30);
+    assert_eq!(list_cut_off(&fleet, id), ["scanner-1"]);
+}
+
+#[test]
 fn a_node_that_leaves_a_delayed_replica_gets_its_grace_period() {
     let mut fleet = Fleet::new_site();
     fleet.freeze("scanner-1");

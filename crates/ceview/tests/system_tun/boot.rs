@@ -51,6 +51,18 @@ fn a_node_that_has_left_tun_closes_no_range() {
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
+fn an_interface_with_a_new_name_replaces_the_closed_ranges() {
+    let (testbed, mut client, server) = start_pair();
+    let address = format!("{}:7", server.get_address());
+    wait_for_echo(&client.namespace, &address);
+    reboot_host(&mut client);
+    let options = ["--listen", "0.0.0.0:0", "--tun=mesh0"];
+    client.agent = client.namespace.run(|| testbed.cluster.spawn_agent("client", &options));
+    wait_for_echo(&client.namespace, &address);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
 fn the_first_start_ends_no_session_from_a_network_in_the_range() {
     let mut testbed = Testbed::start();
     let (namespace, token) = (testbed.add_machine(), testbed.cluster.create_token("node"));

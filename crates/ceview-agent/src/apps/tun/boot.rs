@@ -36,6 +36,25 @@ impl BootRecord {
         }
     }
 
+    /// Returns the recorded name if no interface has it, so that only [`close_ranges`] can have used its routes.
+    pub fn find_unused_name(&self) -> Option<String> {
+        let name = self.read_name().ok()??;
+        nix::net::if_::if_nametoindex(&*name).is_err().then_some(name)
+    }
+
+    /// Warns if [`close_ranges`] has run for an earlier `--tun`, whose routes this agent may not delete.
+    pub fn warn_of_closed_ranges(&self) {
+        let has_routes = |name: &String| {
+            Routing::new(name, 0).read_state().is_ok_and(|it| !it.installed.fallbacks.is_empty())
+        };
+        if let Some(name) = self.find_unused_name().filter(has_routes) {
+            tracing::warn!(
+                "the mesh's ranges are unreachable until the next boot, because the last run had \
+                 --tun; `ceview remove-tun {name}` opens them"
+            );
+        }
+    }
+
     /// Deletes the record if `interface_name` is `None`. A node also runs on a disk that takes no writes.
     pub fn set_name(&self, interface_name: Option<&str>) {
         let result = match interface_name {

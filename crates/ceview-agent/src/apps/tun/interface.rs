@@ -155,6 +155,8 @@ impl Interface {
             ..Collisions::find_all(&node, &expected, dependencies, &links.uplink_addresses)
         };
         self.check_first_start(&machine, &expected, &collisions)?;
+        let boot_record = self.boot_record.as_ref().filter(|_| !self.has_applied_snapshot);
+        let former_name = boot_record.and_then(BootRecord::find_unused_name);
         if let Some(record) = &self.boot_record {
             // Until a node filters an old mesh, a reboot returns its programs to that mesh.
             let uses_old_mesh = self.legacy_link.is_some() && self.is_observing();
@@ -172,6 +174,8 @@ impl Interface {
         }
         let result = self.routing.apply_difference(installed, &expected);
         result.context("cannot edit addresses and routes")?;
+        // The routes that closed the ranges under an earlier name would precede these.
+        former_name.as_deref().map_or(Ok(()), super::remove_interface)?;
         if is_range_in_use || addresses != expected.addresses {
             self.protect_addresses(&expected.addresses, &expected, &collisions, links)?;
         }

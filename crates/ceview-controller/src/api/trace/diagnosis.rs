@@ -62,7 +62,7 @@ pub fn diagnose_flow(evidence: &Evidence) -> TraceFinding {
         .or_else(|| check_policy(evidence))
         .or_else(|| check_source_host(evidence))
         .or_else(|| check_source_answer(evidence))
-        .or_else(|| check_unenrolled_machine(evidence))
+        .or_else(|| check_machine_without_agent(evidence))
         .or_else(|| ends.into_iter().find_map(check_forwarding))
         .or_else(|| check_views(evidence))
         .or_else(|| check_destination_host(evidence))
@@ -132,8 +132,6 @@ fn check_unenforced_block(evidence: &Evidence) -> Option<TraceFinding> {
     }
     let block = check_policy(evidence).or_else(|| ends.into_iter().find_map(check_forwarding))?;
     let names = format!("{} and {}", source.get_name(), destination.get_name());
-    let is_unfiltered =
-        |it: &LegacyState| matches!(it, LegacyState::Unenrolled | LegacyState::Observing);
     if legacy_states.is_some_and(|states| states.iter().all(is_unfiltered)) {
         let summary = format!(
             "{}; but neither of {names} filters the old mesh, so the flow may still pass",
@@ -151,15 +149,33 @@ fn check_unenforced_block(evidence: &Evidence) -> Option<TraceFinding> {
     Some(build_finding(Unknown, TraceCause::Offline, summary, end.suggest_show()))
 }
 
-/// A machine without an agent cannot be asked, and still has the old mesh.
-fn check_unenrolled_machine(evidence: &Evidence) -> Option<TraceFinding> {
-    let index = evidence.legacy_states?.iter().position(|&it| it == LegacyState::Unenrolled)?;
-    let end = [&evidence.source, &evidence.destination][index];
+/// A machine whose agent does not run still has the old mesh. Only a peer that filters refuses a revoked one.
+fn check_machine_without_agent(evidence: &Evidence) -> Option<TraceFinding> {
+    let (states, ends) = (evidence.legacy_states?, [&evidence.source, &evidence.destination]);
+    let index = (0..2).find(|&index| {
+        let End { node, report, .. } = ends[index];
+        report.is_none()
+            && match node.node.state {
+                NodeState::Live => false,
+                NodeState::Offline => node.lease_expires_unix_ms.is_none(),
+                NodeState::Reserved | NodeState::CutOff => true,
+                NodeState::Revoked => is_unfiltered(&states[1 - index]),
+            }
+    })?;
     let summary = format!(
-        "{} has no agent yet, so the flow takes the old mesh, where it is untested",
-        end.get_name()
+        "{} runs no agent that answers, and the flow can take the old mesh, where it is untested",
+        ends[index].get_name()
     );
-    Some(build_finding(Unknown, TraceCause::NotProbed, summary, end.suggest_local("wg show")))
+    Some(build_finding(
+        Unknown,
+        TraceCause::NotProbed,
+        summary,
+        ends[index].suggest_local("wg show"),
+    ))
+}
+
+fn is_unfiltered(state: &LegacyState) -> bool {
+    matches!(state, LegacyState::Unenrolled | LegacyState::Observing)
 }
 
 fn check_policy(Evidence { policy, .. }: &Evidence) -> Option<TraceFinding> {
