@@ -15,7 +15,7 @@ In a model's trial of 0.4.0, a container that had run for 2 s stayed as an offli
 The default lease is 2 minutes and is renewed every 40 s. The cost is that such a node stops forwarding after 80 to 120 s without a controller. It is not removed for an outage of
 the controllers, because the replicated clock stops.
 
-The removal trusts that the node has stopped, as `node remove` does after a clean stop. Otherwise each container would leave a change open for as long as one of its peers is offline.
+The removal at first trusted that the node has stopped. [That was wrong](bugs/removal-trusts-a-clean-stop.md), so each container leaves a change open for as long as one of its peers is offline.
 
 The lease belongs to the token and not to the settings, whose API type refuses unknown fields in clients of 0.4.0.
 

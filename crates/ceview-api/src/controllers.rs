@@ -150,4 +150,15 @@ pub struct SavedAuthority {
     /// The hosts of the controllers' API addresses, which `trust_anchor` permits.
     #[serde(default)]
     pub hosts: Vec<String>,
+    /// Controllers before release 0.6.0 omit it.
+    pub outdated_nodes: Option<OutdatedNodes>,
+}
+
+/// The nodes that may still trust a retired authority, because they have not confirmed its retirement.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OutdatedNodes {
+    pub total_count: usize,
+    pub live_count: usize,
+    /// The first 100.
+    pub names: Vec<String>,
 }

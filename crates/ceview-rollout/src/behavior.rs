@@ -122,6 +122,18 @@ pub enum Behavior {
     ReopenedSkips,
     /// Two offline nodes get an admission barrier before they are peered ahead of use (R9).
     UnpeeredBarriers,
+    /// Ends [`Self::TrustedStops`]: every removal waits for each peer that may accept the node's key (R8).
+    UntrustedStops,
+    /// The hold of a mass cut-off counts the silent nodes that later waves will wait for (R18).
+    UnsentWaves,
+    /// A rotation waits for the retirement of each of its keys, also if it has no wave for that (R12).
+    SharedRetirements,
+    /// A process with another lock replaces a connected one only if that does not answer a probe (R34).
+    ProcessProbes,
+    /// A generation follows the retirement of an authority, so that the nodes acknowledge it.
+    TrustGenerations,
+    /// A node that has acknowledged the drop of a peering owes no confirmation of that peer's key (R12).
+    DroppedConfirmers,
 }
 
 impl Behavior {

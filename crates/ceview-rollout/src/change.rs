@@ -15,7 +15,7 @@ use smol_str::SmolStr;
 
 pub(crate) use self::deadlines::{Deadlines, NO_DEADLINE};
 pub(crate) use self::enforcement::Enforcements;
-pub(crate) use self::responsiveness::get_silence_start;
+pub(crate) use self::responsiveness::{get_response_timeout, get_silence_start};
 use crate::common::Common;
 use crate::invariant::ensure;
 use crate::{ClusterTime, InvariantError, PartName, Refusal};

@@ -138,6 +138,8 @@ pub enum Report {
     },
     /// The `OfferKeys` of several nodes. Only [`crate::group_reports`] produces it.
     KeyOffers(Box<crate::KeyOffers>),
+    /// A process that has just started with this lock has dialed while another one is connected (R34).
+    ProbeProcess(LockId),
 }
 
 impl Report {

@@ -23,7 +23,7 @@ pub enum Gate {
     ReopenedFlows,
     /// A node with a barrier receives no generation until its return is committed (R8).
     AdmissionBarrier,
-    /// Only a node that has stopped is removed without its offline peers (R8).
+    /// The removal of a node that has stopped waits for its offline peers too (R8).
     StoppedNode,
     /// `enforced` waits for the live nodes that lack an earlier rule change (P5).
     EnforcedBacklog,

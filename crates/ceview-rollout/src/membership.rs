@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 pub(crate) use self::failover::MAX_REPORT_INTERVAL;
+pub(crate) use self::instances::ProcessProbe;
 use self::instances::Recovery;
 pub(crate) use self::leases::compute_lease_end;
 pub(crate) use self::node::Membership;

@@ -35,6 +35,7 @@ mod policies;
 mod policy_cache;
 mod policy_history;
 mod preparation;
+mod process_probes;
 mod progress;
 mod ranges;
 mod relays;
@@ -50,6 +51,7 @@ mod skipped_changes;
 mod stages;
 mod sweep;
 mod tokens;
+mod trust_anchors;
 mod unenforced_flows;
 mod upgrade;
 mod waits;
@@ -161,6 +163,9 @@ pub struct Mesh {
     pending_cut_offs: Vec<pending_cut_offs::PendingCutOffs>,
     #[serde(with = "ceview_model::encoding::added")]
     former_access: crate::stages::FormerAccessLog,
+    /// Follows the newest description of the cluster that dropped a trust anchor.
+    #[serde(with = "ceview_model::encoding::added")]
+    trust_generation: Generation,
 }
 
 impl Mesh {

@@ -21,7 +21,7 @@ pub(crate) type RevokedPeers = BTreeSet<(ChangeId, NodeId)>;
 pub(crate) struct Revocations {
     open: OpenRevocations,
     revoked_peers: RevokedPeers,
-    /// The revocations whose node had stopped, and is not assumed to be hostile.
+    /// The revocations of state version 6 whose node had stopped, and is not assumed to be hostile.
     #[serde(with = "ceview_model::encoding::added")]
     stopped: BTreeSet<ChangeId>,
     /// The peers that may accept the keys of a revoked gateway's devices, each with the generation

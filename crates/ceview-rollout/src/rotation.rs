@@ -86,6 +86,19 @@ impl Rotation {
         self.iter_unswitched().chain([&self.switched, &self.confirmed])
     }
 
+    /// Counts `node_count` nodes whose old keys the next generation retires, although it is no wave of
+    /// this rotation. The rotation waits for it as for one.
+    fn record_retirement(&mut self, node_count: u64, common: &Common) {
+        self.retired_count += node_count;
+        let generation = common.generations.get_next_generation();
+        if node_count > 0
+            && common.version.supports(Behavior::SharedRetirements)
+            && self.retire_waves.last() != Some(&generation)
+        {
+            self.retire_waves.push(generation);
+        }
+    }
+
     /// A node that starts accepting joins the newest accept wave.
     fn insert(&mut self, node_id: NodeId, phase: &KeyPhase) {
         let set = match phase {

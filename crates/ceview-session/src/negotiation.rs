@@ -124,6 +124,9 @@ impl Negotiation {
             Admission::Return(node_id) => {
                 NegotiationStep::Commit(BatchItem::Report(node_id, Report::Return))
             }
+            Admission::Probe(node_id, lock_id) => {
+                NegotiationStep::Commit(BatchItem::Report(node_id, Report::ProbeProcess(lock_id)))
+            }
             Admission::Enroll(enrollment) => {
                 NegotiationStep::Commit(BatchItem::Enrollment(Box::new(enrollment)))
             }

@@ -3,11 +3,11 @@
 use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts, State};
 use ceview_api::controllers::{
-    ClusterStatus, JoinRequest, JoinResponse, RemoveControllerRequest, RotateAuthorityRequest,
-    SavedAuthority,
+    ClusterStatus, JoinRequest, JoinResponse, OutdatedNodes, RemoveControllerRequest,
+    RotateAuthorityRequest, SavedAuthority,
 };
 use ceview_api::{MAX_BODY_BYTES, ProblemCode};
-use ceview_rollout::{Action, Command, Request};
+use ceview_rollout::{Action, Command, Mesh, NodeState, Request};
 use utoipa_axum::routes;
 
 use super::auth::Caller;
@@ -190,7 +190,21 @@ async fn get_authority(caller: Caller, State(api): State<Api>) -> JsonResult<Sav
         name: authority.get_name().into(),
         trust_anchor: Some(ceview_api::encode_pem(&[anchor])),
         hosts: hosts.iter().map(|host| host.to_str().into()).collect(),
+        outdated_nodes: Some(list_outdated_nodes(
+            &api.read_state(),
+            &authority.get_trust_anchors(),
+        )),
     }))
+}
+
+fn list_outdated_nodes(mesh: &Mesh, trust_anchors: &[Vec<u8>]) -> OutdatedNodes {
+    const MAX_NAME_COUNT: usize = 100;
+    let nodes = Vec::from_iter(mesh.iter_nodes_with_retired_anchors(trust_anchors));
+    OutdatedNodes {
+        total_count: nodes.len(),
+        live_count: nodes.iter().filter(|it| it.get_state(mesh.now()) == NodeState::Live).count(),
+        names: nodes.iter().take(MAX_NAME_COUNT).map(|node| node.name().to_string()).collect(),
+    }
 }
 
 /// Replace the certificate authority and every controller's certificates

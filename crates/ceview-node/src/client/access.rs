@@ -11,6 +11,8 @@ use crate::Millis;
 
 /// The node's clock may run this much slower than a controller's: 1 part in 100.
 const DRIFT_DIVISOR: u64 = 100;
+/// The time that a lease request and the delivery of a grant may take together.
+const MAX_DELIVERY_MS: u64 = 1000;
 
 /// When the node's lease clock read `boot_ms`, the controllers' clocks had not passed `clocks`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +42,16 @@ impl ClockAnchor {
         let drift_ms = self.get_lead_ms(grant) / DRIFT_DIVISOR;
         let remaining_ms = grant.get_remaining_ms(self.clocks).saturating_sub(drift_ms);
         remaining_ms.saturating_add_signed(self.boot_ms)
+    }
+
+    /// An anchor from before `grant` ends it early. If only by the drift, the nodes spread their renewals.
+    /// Any time without a majority since the anchor adds to that without a bound, and allows no delay.
+    fn compute_max_renewal_delay(self, grant: &AccessGrant, now: Millis) -> u64 {
+        let remaining_ms = self.compute_end(grant).saturating_sub(now);
+        let tolerance_ms = self.get_lead_ms(grant) / DRIFT_DIVISOR + MAX_DELIVERY_MS;
+        let is_accurate =
+            u128::from(remaining_ms) + u128::from(tolerance_ms) >= grant.duration.as_millis();
+        if is_accurate { remaining_ms / 4 } else { 0 }
     }
 }
 
@@ -80,9 +92,8 @@ impl ControlClient {
                 return knowledge == ClockKnowledge::NoLease;
             };
             let end = anchor.compute_end(grant);
-            // An older anchor ends the grant early, by the drift and by any time without a majority.
             if anchor.get_lead_ms(grant) > 0 {
-                let max_delay_ms = end.saturating_sub(now) / 4;
+                let max_delay_ms = anchor.compute_max_renewal_delay(grant, now);
                 self.lease.renew_by(now + self.config.seed % (max_delay_ms + 1));
             }
             ends.extend((now < end).then_some(end));

@@ -66,7 +66,7 @@ fn list_overdue_candidates(
 
 /// A controller's failure shows only after [`MAX_REPORT_INTERVAL`], so no node is judged sooner.
 /// The delays of a proxy that is too fast for its nodes to leave it must not add up to a cut-off.
-pub(super) fn get_response_timeout(node: &Node, common: &Common) -> Duration {
+pub(crate) fn get_response_timeout(node: &Node, common: &Common) -> Duration {
     let proxy_delay = node.path.proxy_id.map(|_| get_min_silence(common));
     get_min_timeout(common).max(proxy_delay.unwrap_or_default())
 }

@@ -29,6 +29,19 @@ pub(crate) struct Instances {
     /// The node is revoked, and `current` says that it has discarded its lease.
     #[serde(with = "ceview_model::encoding::added")]
     has_stopped: bool,
+    /// The last probe of the connected process.
+    #[serde(with = "ceview_model::encoding::added")]
+    probe: Option<Box<ProcessProbe>>,
+}
+
+/// Tells a reboot from an exact copy: only beside a copy can the connected process still answer (R34).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ProcessProbe {
+    /// That of the process which waits for the result.
+    pub lock_id: LockId,
+    /// Changes nothing. Its acknowledgement is the answer.
+    pub generation: Generation,
+    pub timeout_at: ClusterTime,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,6 +57,10 @@ impl Instances {
 
     pub fn lock_id(&self) -> LockId {
         self.lock_id
+    }
+
+    pub fn probe(&self) -> Option<&ProcessProbe> {
+        self.probe.as_deref()
     }
 
     /// Returns whether an earlier or a suspected instance is recorded, even if its lease has ended.

@@ -329,9 +329,12 @@ impl Mesh {
         }
         // The wall clock keeps versions increasing across a restore from an old backup.
         cluster.version = (cluster.version + 1).max(self.common.clock.unix_ms());
-        self.cluster = Arc::new(cluster);
+        let previous = std::mem::replace(&mut self.cluster, Arc::new(cluster));
         let notice = Notice::Cluster(self.cluster.clone());
         observer.notify_all(&self.common.members.list_members(), notice);
+        if previous.trust_anchors.iter().any(|it| !self.cluster.trust_anchors.contains(it)) {
+            self.publish_trust_generation(observer);
+        }
         true
     }
 

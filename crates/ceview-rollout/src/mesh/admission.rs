@@ -7,6 +7,7 @@ use ceview_model::{
     Capability, Head, IdentityKey, KeyChain, LockId, MembershipStamp, NodeId, Release, Update,
 };
 
+use super::process_probes::ProbeState;
 use crate::generations::{PreparedReplay, Replay};
 use crate::{
     Enrollment, Gate, MergeCache, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync,
@@ -36,6 +37,8 @@ pub enum Admission {
     Resync { node_id: NodeId, resync: Box<Resync>, message: ControllerMessage },
     /// Commit [`Report::Return`] for the node, then ask again.
     Return(NodeId),
+    /// Commit [`Report::ProbeProcess`] for the node, then ask again.
+    Probe(NodeId, LockId),
     /// Send the message, pass the answer to [`AdmissionRequest::handle_key_chain`], then ask again.
     RequestKeyChain(ControllerMessage),
     /// Final only if this replica is up to date. Otherwise catch up, then ask again (R4).
@@ -102,7 +105,13 @@ impl AdmissionRequest {
             return Admission::Reject(Rejection::DifferentHistory(head.generation));
         }
         let instance = self.hello.instance;
-        let superseded_lock = self.get_superseded_lock(mesh, node);
+        let superseded_lock = match mesh.get_probe_state(node, &self.hello) {
+            ProbeState::Unanswered => self.get_superseded_lock(mesh, node),
+            ProbeState::Required => return Admission::Probe(node_id, self.hello.lock_id),
+            // The node dials again, and keeps a stored lease meanwhile.
+            ProbeState::Pending => return Admission::Reject(Rejection::Unavailable),
+            ProbeState::Answered => self.hello.lock_id,
+        };
         let is_duplicate = mesh.is_duplicate(node, instance, superseded_lock);
         // The first refusal goes through a resync, whose entry logs the event.
         if is_duplicate && !node.instances.is_duplicate_event_due(mesh.now()) {
@@ -331,7 +340,10 @@ impl AdmissionRequest {
         // The version of a lost history can be higher, if its clock was ahead.
         let has_lost_history = self.hello.head.is_some_and(|head| head.epoch < mesh.head().epoch);
         if has_lost_history || known < (mesh.cluster.version, mesh.cluster.membership.is_some()) {
-            output.messages.push(ControllerMessage::Cluster(mesh.cluster.clone()));
+            // The acknowledgement of the view has to prove that the node has dropped a retired anchor.
+            let precedes_view = self.hello.head.is_some() && mesh.lacks_trust_generation(node.id());
+            let index = if precedes_view && !has_lost_history { 1 } else { output.messages.len() };
+            output.messages.insert(index, ControllerMessage::Cluster(mesh.cluster.clone()));
         }
         let session = Session::new(
             (node, mesh.common.members.get_ack_state(node.id())),

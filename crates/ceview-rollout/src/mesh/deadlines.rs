@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ceview_model::{ChangeId, Generation, NodeId, Operation};
+use ceview_model::{ChangeId, Generation, LegacyState, NodeId, Operation};
 use roaring::RoaringBitmap;
 
 use super::SWEEP_INTERVAL;
@@ -12,8 +12,8 @@ use crate::generations::Draft;
 use crate::node_map::iter_ids;
 use crate::rule_change::OpenFlowIndex;
 use crate::{
-    Action, Change, ChangeKind, ClusterTime, CutOffReason, EventKind, Gate, Mesh, Node, NodeState,
-    Observer, PendingResponse, ResponseKind, format_duration,
+    Action, Behavior, Change, ChangeKind, ClusterTime, CutOffReason, EventKind, Gate, Mesh, Node,
+    NodeState, Observer, PendingResponse, ResponseKind, format_duration,
 };
 
 /// A deadline that would cut off more nodes than this, and over half the fleet, needs approval.
@@ -229,7 +229,52 @@ impl Mesh {
                 || self.common.members.get_failover_end(node, now) >= now
         };
         failing.extend(awaited.iter().filter(is_silent));
+        if self.common.version.supports(Behavior::UnsentWaves) {
+            let members = &self.common.members;
+            let silent =
+                ((members.active() - members.connected()) | &sweep.unresponsive) & members.active();
+            let recipients = self.select_unsent_recipients(change, &silent, &late);
+            failing.extend(recipients.iter().filter(is_silent));
+        }
         (late, failing.len())
+    }
+
+    /// Returns those of the `silent` nodes for which `change` will wait in a wave that it has not sent.
+    /// It is about to cut off the `late` ones.
+    fn select_unsent_recipients(
+        &self,
+        change: &Change,
+        silent: &RoaringBitmap,
+        late: &RoaringBitmap,
+    ) -> RoaringBitmap {
+        let mut owners = RoaringBitmap::new();
+        match change.kind {
+            ChangeKind::KeyRotation => {
+                let [keyless, unswitched] = self.rotations.list_unswitched_nodes(change.id);
+                // A node that is cut off without new keys gives its peers nothing to confirm.
+                owners = (keyless - late) | unswitched;
+            }
+            ChangeKind::Renumber => owners = self.get_open_renumber().list_unswitched_nodes(),
+            ChangeKind::Adoption => {
+                owners = self.adoption.machines() - self.adoption.get_nodes(LegacyState::Switched);
+                if let Some(adoption) = &self.adoption.change {
+                    owners -= adoption.select_staged(&owners)
+                        & self.adoption.get_nodes(LegacyState::Filtering);
+                }
+            }
+            ChangeKind::Policy | ChangeKind::Revocation | ChangeKind::Access => {}
+        }
+        owners &= self.common.members.active();
+        let mut recipients = &owners & silent;
+        let iter_peers = |index| self.iter_peers(NodeId(index)).map(|peer| peer.0);
+        // Peerings are symmetric, so this reads those of the smaller set.
+        if owners.len() < silent.len() {
+            recipients.extend(owners.iter().flat_map(iter_peers).filter(|&it| silent.contains(it)));
+        } else {
+            let is_peered = |&index: &u32| iter_peers(index).any(|peer| owners.contains(peer));
+            recipients.extend(silent.iter().filter(is_peered));
+        }
+        recipients
     }
 
     /// Takes those of `candidates` out of `ends` for which change `id` awaits only an earlier instance,

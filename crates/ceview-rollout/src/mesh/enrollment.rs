@@ -234,8 +234,16 @@ impl Mesh {
                 match self.find_node(name) {
                     Ok(node) if token.ephemeral_lease.is_some() => {
                         self.validate_ephemeral_claim(node, hash, &identity, selected_names)?;
-                        self.validate_queued_retags(node.id(), &identity)?;
-                        self.replace_node(node.id(), enrollment, observer)
+                        // The successor gets only what the token grants. Rules may select the
+                        // predecessor's address, or a site that an operator gave it.
+                        let predecessor_id = node.id();
+                        let addresses = self.choose_addresses(&identity.name, None, allocators)?;
+                        let actor = format!("token {}", hash.to_id()).into();
+                        let description = format!("replace {name}");
+                        let deadline = Some(crate::change::NO_DEADLINE);
+                        self.remove_member(predecessor_id, &actor, description, deadline, observer);
+                        self.record_automatic_address(self.common.members.get_next_id());
+                        self.insert_reserved(Arc::new(identity), addresses)
                     }
                     Ok(node) => {
                         let node_id = validate_claim(node, &identity)?;

@@ -209,6 +209,20 @@ impl Mesh {
             self.rotations.remove_pending_confirmation(first, second, &self.common);
             self.rotations.remove_pending_confirmation(second, first, &self.common);
         }
+        if self.common.version.supports(Behavior::DroppedConfirmers)
+            && !self.rotations.open().is_empty()
+        {
+            // An end that has applied the drop has no session with the other, and confirms nothing.
+            for ((first, second), generation) in dropped {
+                for (owner, end) in [(first, second), (second, first)] {
+                    if self.get_acked(end) >= generation
+                        && self.rotations.awaits_confirmation(owner, end, &self.common)
+                    {
+                        self.rotations.remove_pending_confirmation(owner, end, &self.common);
+                    }
+                }
+            }
+        }
     }
 
     pub(super) fn reconcile_peerings(&mut self, observer: &mut dyn Observer) {

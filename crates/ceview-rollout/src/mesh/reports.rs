@@ -111,6 +111,9 @@ impl Mesh {
                     self.common.members.set_status(node_id, status.clone())
                 }
                 &Report::Lock(lock_id) => self.common.members.record_lock(node_id, lock_id, now),
+                &Report::ProbeProcess(lock_id) => {
+                    self.draft_process_probe(&mut peerings.draft, node_id, lock_id)
+                }
                 Report::Gateway { token_hash, status } => {
                     self.record_gateway_status(node_id, **token_hash, status, observer)
                 }

@@ -103,18 +103,17 @@ impl Mesh {
         id
     }
 
-    /// Returns whether the member `node_id` has given up its lease, or is ephemeral and has lost it, and no
-    /// copy or old disk of it can hold one. An operator revokes a node that may be hostile, which can lie about that.
+    /// Returns whether the member `node_id` has given up its lease, no copy or old disk of it can hold
+    /// one, and the state version trusts that. Only version 6 does: the node's key outlasts its lease.
     fn has_stopped_cleanly(&self, node_id: NodeId) -> bool {
         let (node, now) = (&self.common.members[node_id], self.now());
         self.common.version.supports(Behavior::TrustedStops)
             && node.is_member()
             && !self.may_use_old_mesh(node_id)
             && node.membership != Membership::CutOff(CutOffReason::ConfirmedDown)
-            && Gate::StoppedNode.is_open(
-                (node.lease.is_released || node.ephemeral_lease.is_some())
-                    && !self.common.members.may_enforce_older(node_id, Generation(u64::MAX), now),
-            )
+            && node.lease.is_released
+            && !self.common.members.may_enforce_older(node_id, Generation(u64::MAX), now)
+            && Gate::StoppedNode.is_open(!self.common.version.supports(Behavior::UntrustedStops))
     }
 
     /// Returns the removed node whose unique name is `name`, or else one that was called `name` and

@@ -1,5 +1,7 @@
 //! Says how far a renumber is, and what it waits for.
 
+use roaring::RoaringBitmap;
+
 use super::Renumber;
 use crate::common::Common;
 use crate::{Hold, PendingResponse, ResponseKind, StepProgress};
@@ -44,6 +46,11 @@ impl Renumber {
             responses.iter_mut().for_each(|response| response.late_since = None);
         }
         responses
+    }
+
+    /// Returns the nodes that will switch without the operator.
+    pub fn list_unswitched_nodes(&self) -> RoaringBitmap {
+        self.holds.exclude_held(&self.unswitched)
     }
 
     pub fn awaits_approval(&self) -> bool {

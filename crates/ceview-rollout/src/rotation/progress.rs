@@ -126,6 +126,14 @@ impl Rotations {
         ends & common.members.reachable()
     }
 
+    /// Returns the nodes of rotation `id` that have yet to offer keys, and those between that and their switch.
+    pub fn list_unswitched_nodes(&self, id: ChangeId) -> [RoaringBitmap; 2] {
+        let rotation = &self.open[&id];
+        let keyless = &rotation.queued | &rotation.generating;
+        let others = rotation.iter_unswitched().union() - &keyless;
+        [keyless, others]
+    }
+
     /// Returns the nodes that an open rotation has yet to ask for new keys.
     pub fn list_queued_nodes(&self) -> RoaringBitmap {
         self.open.values().map(|rotation| &rotation.queued).union()

@@ -141,7 +141,7 @@ impl Rotations {
         }
         if held_keys.contains(&new_keys.identity) {
             // The node retired its old keys in a history that the controllers lost (R21).
-            self.get_rotation_mut(rotation).retired_count += 1;
+            self.get_rotation_mut(rotation).record_retirement(1, common);
             self.set_keys(node_id, NodeKeys::new(new_keys, common.now()));
         } else {
             let request = common.generations.get_next_generation();

@@ -82,7 +82,7 @@ impl Rotations {
                 rotation.queued.insert(node_id.0);
                 rotation.taken_over.insert(node_id.0);
             }
-            Some(rotation) => rotation.retired_count += 1,
+            Some(rotation) => rotation.record_retirement(1, common),
             None => {}
         }
         if !displaced.is_empty() {

@@ -201,7 +201,7 @@ impl Rotations {
         rotation.retired_count += nodes.len();
         for (_, later) in self.edit_open().range_mut(id..).skip(1) {
             let finished = &later.covered & &later.queued & &nodes;
-            later.retired_count += finished.len();
+            later.record_retirement(finished.len(), common);
             later.queued -= finished;
         }
         Some(Draft::from_step(&common.peerings, &nodes, |node_id| {

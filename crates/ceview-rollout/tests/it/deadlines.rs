@@ -407,3 +407,24 @@ fn a_node_that_leaves_a_delayed_replica_gets_its_grace_period() {
     fleet.run_for(2 * SECOND);
     assert_eq!(list_cut_off(&fleet, id), ["scanner-1"]);
 }
+
+#[test]
+fn the_hold_of_a_mass_cut_off_counts_the_nodes_of_unsent_waves() {
+    let offline_names = Vec::from_iter(
+        (0..120).map(|index| format!("{}-{index}", if index < 40 { "server" } else { "scanner" })),
+    );
+    let mut fleet = Fleet::new(&Vec::from_iter(offline_names.iter().map(String::as_str)));
+    fleet.enroll("server-hub").unwrap();
+    fleet.apply_grants(&[("tag:scanner", "server-hub", "tcp:22")]);
+    offline_names[40..].iter().for_each(|name| fleet.request_peering(name, "server-hub"));
+    offline_names.iter().for_each(|name| fleet.take_offline(name));
+    fleet.run_for(15 * SECOND);
+
+    // The scanners owe nothing until the hub has offered its keys and switched.
+    fleet.freeze("server-hub");
+    let selection = NodeSelection::Tag("tag:server".into());
+    let id = fleet.submit(Action::RotateKeys { selection, deadline: Some(Duration::ZERO) });
+    fleet.run_for(2 * SECOND);
+    assert!(list_cut_off(&fleet, id).is_empty());
+    assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::CutOffApproval));
+}

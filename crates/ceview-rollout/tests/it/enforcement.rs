@@ -187,3 +187,14 @@ fn nodes_of_a_stalled_replica_are_offline_only_after_they_could_have_moved() {
     run_with_replica(&mut fleet, Some(other), SECOND);
     assert!(is_enforced(&fleet, id));
 }
+
+#[test]
+#[should_panic(expected = "a live node lacks the added flow")]
+fn a_complete_rule_change_is_in_force_on_every_live_node() {
+    let mut fleet = Fleet::new_site();
+    fleet.freeze("server-1");
+    let id = fleet.apply_grants(&[("tag:scanner", "tag:server", "*")]);
+    fleet.run_for(3 * SECOND);
+    assert_eq!(fleet.get_node_state("server-1"), NodeState::Live);
+    assert_ne!(fleet.get_state(id), ChangeState::Complete, "a live node lacks the added flow");
+}

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ceview_model::{Identity, NodeRecord};
 use ceview_rollout::ChangeState::{Complete, Enforced};
 use ceview_rollout::*;
 
@@ -29,7 +30,7 @@ fn release_lease(fleet: &mut Fleet, name: &str) {
 }
 
 #[test]
-fn a_stopped_node_is_removed_without_waiting_for_its_offline_peer() {
+fn a_stopped_node_is_removed_and_that_completes_once_its_offline_peer_knows() {
     let (mut fleet, _) = build_fleet();
     fleet.take_offline("server-1");
     ["scanner-2", "scanner-3"].iter().for_each(|name| release_lease(&mut fleet, name));
@@ -38,7 +39,11 @@ fn a_stopped_node_is_removed_without_waiting_for_its_offline_peer() {
     assert!(fleet.mesh.find_node("scanner-3").is_err());
     let removal = fleet.mesh.iter_changes().next_back().unwrap();
     assert_eq!(removal.description, "remove the ephemeral node scanner-3, which has stopped");
-    assert_eq!(removal.state, Complete);
+    let id = removal.id;
+    assert_eq!((removal.state, fleet.list_awaited(id)), (Enforced, vec!["server-1"]));
+    fleet.bring_online("server-1");
+    fleet.run_for(SECOND);
+    assert_eq!(fleet.get_state(id), Complete);
 }
 
 #[test]
@@ -124,4 +129,22 @@ fn a_removed_node_is_kept_for_as_long_as_a_dry_run_counts_its_flows() {
     release_lease(&mut fleet, "scanner-3");
     fleet.run_for(4 * LEASE);
     assert_eq!(fleet.mesh.iter_former_ephemeral_nodes().count(), 1);
+}
+
+#[test]
+fn a_successor_inherits_neither_the_address_nor_the_site() {
+    let (mut fleet, token_hash) = build_fleet();
+    let NodeRecord { id, identity, addresses, .. } = fleet.get_record("scanner-3").clone();
+    let moved = Identity { site: Some("north".into()), ..Identity::clone(&identity) };
+    let mut request =
+        fleet.make_policy_request(&[(&addresses.active().to_string(), "tag:server", "tcp:22")]);
+    request.retags = vec![moved];
+    fleet.submit(Action::ApplyPolicy(request));
+    assert!(fleet.get_record("scanner-3").identity.site.is_some());
+
+    fleet.take_offline("scanner-3");
+    assert_ne!(fleet.enroll_with("scanner-3", token_hash).unwrap(), id);
+    let successor = fleet.get_record("scanner-3");
+    assert_ne!(successor.addresses, addresses);
+    assert_eq!(successor.identity, identity);
 }

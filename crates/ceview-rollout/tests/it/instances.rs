@@ -81,6 +81,14 @@ fn finish_admission(fleet: &mut Fleet, request: &AdmissionRequest) -> Result<(),
             fleet.load_snapshot("server");
             Ok(())
         }
+        // The connected process has lost its power, and does not answer.
+        Admission::Probe(_, lock_id) => {
+            fleet.freeze("server");
+            fleet.report("server", Report::ProbeProcess(lock_id));
+            assert_eq!(finish_admission(fleet, request), Err(Rejection::Unavailable));
+            fleet.run_for(fleet.mesh.settings().step_timeout);
+            finish_admission(fleet, request)
+        }
         Admission::Reject(rejection) => Err(rejection),
         _ => panic!("{admission:?}"),
     }

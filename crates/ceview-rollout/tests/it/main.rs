@@ -31,6 +31,7 @@ mod sites;
 mod stages;
 mod stored_entries;
 mod stored_format;
+mod trust_anchors;
 mod unseen_changes;
 mod waits;
 mod waves;

@@ -319,38 +319,26 @@ fn a_wait_for_suspected_disks_is_provisional_and_names_no_current_instance() {
 }
 
 #[test]
-fn only_the_removal_of_a_cleanly_stopped_node_needs_no_offline_peer() {
+fn a_removal_waits_for_an_offline_peer_however_the_node_has_stopped() {
     type Prepare = fn(&mut Fleet);
-    let test_cases: [(&str, Prepare, ChangeState); 5] = [
-        ("stopped", |fleet| release_lease(fleet, "scanner-1"), ChangeState::Complete),
-        ("silent", |fleet| fleet.take_offline("scanner-1"), ChangeState::Enforced),
-        (
-            "confirmed down",
-            |fleet| {
-                fleet.take_offline("scanner-1");
-                fleet.operate(Action::ConfirmDown("scanner-1".into())).unwrap();
-            },
-            ChangeState::Enforced,
-        ),
-        (
-            "revoked",
-            |fleet| {
-                release_lease(fleet, "scanner-1");
-                fleet.submit(Action::Revoke("scanner-1".into()));
-            },
-            ChangeState::Enforced,
-        ),
-        (
-            "can start offline",
-            |fleet| {
-                fleet.edit_settings(|it| it.offline_start_tags = ["tag:scanner".into()].into());
-                fleet.bring_online("scanner-1");
-                release_lease(fleet, "scanner-1");
-            },
-            ChangeState::Enforced,
-        ),
+    let test_cases: [(&str, Prepare); 5] = [
+        ("stopped", |fleet| release_lease(fleet, "scanner-1")),
+        ("silent", |fleet| fleet.take_offline("scanner-1")),
+        ("confirmed down", |fleet| {
+            fleet.take_offline("scanner-1");
+            fleet.operate(Action::ConfirmDown("scanner-1".into())).unwrap();
+        }),
+        ("revoked", |fleet| {
+            release_lease(fleet, "scanner-1");
+            fleet.submit(Action::Revoke("scanner-1".into()));
+        }),
+        ("can start offline", |fleet| {
+            fleet.edit_settings(|it| it.offline_start_tags = ["tag:scanner".into()].into());
+            fleet.bring_online("scanner-1");
+            release_lease(fleet, "scanner-1");
+        }),
     ];
-    for (name, prepare, expected_state) in test_cases {
+    for (name, prepare) in test_cases {
         for is_replaced in [false, true] {
             let mut fleet = Fleet::new_site();
             fleet.take_offline("server-1");
@@ -363,10 +351,17 @@ fn only_the_removal_of_a_cleanly_stopped_node_needs_no_offline_peer() {
                 fleet.submit(Action::Remove("scanner-1".into()));
             }
             let id = fleet.mesh.iter_changes().next_back().unwrap().id;
-            assert_eq!(fleet.get_state(id), expected_state, "{name} is_replaced={is_replaced}");
+            assert_eq!(
+                fleet.get_state(id),
+                ChangeState::Enforced,
+                "{name} is_replaced={is_replaced}"
+            );
             let next = allow_ports(&mut fleet, &[22, 80, 443]);
             let has_flows = !fleet.mesh.get_progress(next).open_flows.is_empty();
-            assert_eq!(has_flows, expected_state != ChangeState::Complete, "{name}");
+            assert!(has_flows, "{name}");
+            fleet.bring_online("server-1");
+            fleet.run_for(Duration::from_secs(1));
+            assert_eq!(fleet.get_state(id), ChangeState::Complete, "{name}");
         }
     }
 }

@@ -306,3 +306,42 @@ fn entries_take_linear_time_in_the_waiting_rotations() {
     println!("durations={durations:?}");
     assert!(durations[1] < durations[0] * FACTOR * 8, "durations={durations:?}");
 }
+
+#[test]
+fn a_rotation_needs_no_confirmation_from_a_node_that_has_dropped_the_owner() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("server-1");
+    let selection = NodeSelection::Node("scanner-1".into());
+    let id = fleet.submit(Action::RotateKeys { selection, deadline: None });
+    fleet.run_for(Duration::from_secs(3));
+    fleet.take_offline("scanner-1");
+    fleet.apply_grants(&[]);
+    fleet.run_for(Duration::from_secs(3));
+    assert_eq!(fleet.list_awaited(id), ["server-1"]);
+    fleet.bring_online("server-1");
+    fleet.run_for(Duration::from_secs(3));
+    assert!(fleet.get_view("server-1").peers.is_empty());
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+}
+
+#[test]
+fn a_rotation_that_shares_the_keys_of_an_earlier_one_waits_for_their_retirement() {
+    let mut fleet = Fleet::new_site();
+    ["server-1", "scanner-2"].iter().for_each(|name| fleet.take_offline(name));
+    let selection = || NodeSelection::Node("server-1".into());
+    let [aborted, earlier, later] = [(); 3]
+        .map(|()| fleet.submit(Action::RotateKeys { selection: selection(), deadline: None }));
+    fleet.operate(Action::Abort(aborted)).unwrap();
+    fleet.bring_online("server-1");
+    fleet.run_for(Duration::from_secs(5));
+    assert_eq!(fleet.list_awaited(later), ["scanner-2"]);
+
+    fleet.freeze("scanner-1");
+    fleet.bring_online("scanner-2");
+    fleet.run_for(Duration::from_secs(3));
+    assert!(matches!(fleet.get_record("server-1").keys, Keys::Single(_)));
+    assert_eq!([earlier, later].map(|id| fleet.get_state(id)), [ChangeState::Enforced; 2]);
+    assert_eq!(fleet.list_awaited(later), ["scanner-1"]);
+    fleet.bring_online("scanner-1");
+    assert_eq!([earlier, later].map(|id| fleet.get_state(id)), [ChangeState::Complete; 2]);
+}

@@ -237,7 +237,7 @@ impl State {
 
     /// Checks that the connection of `slot` displaces no copy that is connected and forwarding.
     fn connect_beside_copies(&mut self, slot: Slot) -> Result<()> {
-        // A controller takes an exact copy for a new connection of the same machine, and closes the old one.
+        // An exact copy replaces a connection that has failed without the controller's knowledge.
         if let Some(copy) = self.find_exact_copy(slot) {
             self.agents[copy].get_mut().session = None;
             self.budget.displacements -= 1;

@@ -47,7 +47,7 @@ struct Member {
     joined: Generation,
     /// The newest version that started before the node was revoked.
     last_version: usize,
-    /// The node was a member after the last entry, and had released its lease.
+    /// The node was a member after the last entry, and had released its lease before state version 7.
     has_released_lease: bool,
     /// It was removed in that state, so its removal claims only that it runs no more.
     is_removed_after_stop: bool,
@@ -377,7 +377,8 @@ impl Oracle {
             member.is_active &= node.is_some_and(|node| node.is_active());
             if let Some(node) = node.filter(|node| node.is_member()) {
                 member.last_version = last_version;
-                member.has_released_lease = node.lease.is_released;
+                member.has_released_lease = node.lease.is_released
+                    && !mesh.format_version().supports(ceview_rollout::Behavior::UntrustedStops);
             } else {
                 member.is_removed_after_stop |= std::mem::take(&mut member.has_released_lease)
                     && mesh.iter_removed_nodes().any(|removed| removed.id() == node_id);

@@ -91,6 +91,7 @@ fn time_without_a_majority_neither_lengthens_nor_shortens_a_grant() {
         simulation.run_for(MINUTE)
     };
     run_to_expiry(stop_controllers, |_| Ok(())).unwrap();
+    run_to_expiry(stop_controllers, |simulation| set_site_isolated(simulation, true)).unwrap();
     // The restarted nodes get leases from a replicated clock that has lost 40 s.
     run_to_expiry(
         |_| Ok(()),

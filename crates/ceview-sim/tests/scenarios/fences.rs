@@ -79,7 +79,7 @@ fn count_duplicate_events(simulation: &Simulation) -> usize {
 }
 
 #[test]
-fn one_of_two_connected_exact_copies_is_refused_until_the_other_is_offline() -> Result<()> {
+fn an_exact_copy_is_refused_until_its_original_is_offline() -> Result<()> {
     for allows_offline_start in [false, true] {
         let tags = allows_offline_start.then(|| ["tag:t0".into(), "tag:t1".into()].into());
         let offline_start_tags = tags.unwrap_or_default();
@@ -92,20 +92,17 @@ fn one_of_two_connected_exact_copies_is_refused_until_the_other_is_offline() -> 
         simulation.clone_machine_exactly(SERVER, CLONE_DURATION_MS);
         simulation.run_for(5 * SECOND)?;
         let is_refused = |it: &Machine| it.rejection == Some(Rejection::Duplicate);
-        let expects_clone = is_refused(&simulation.machines[SERVER]);
-        // The refusal outlasts the fence, which ends after one lease.
+        assert!(!is_refused(&simulation.machines[SERVER]));
+        // The refusal outlasts a lease.
         for _ in 0..18 {
-            check_replies(&mut simulation, expects_clone)?;
+            check_replies(&mut simulation, false)?;
         }
-        assert_ne!(is_refused(simulation.get_newest_clone().unwrap()), expects_clone);
+        assert!(is_refused(simulation.get_newest_clone().unwrap()));
         assert_eq!(count_duplicate_events(&simulation), 1);
 
-        match expects_clone {
-            true => simulation.get_newest_clone().unwrap().block_control(u64::MAX),
-            false => simulation.machines[SERVER].block_control(u64::MAX),
-        }
+        simulation.machines[SERVER].block_control(u64::MAX);
         simulation.run_for(2 * MINUTE)?;
-        check_replies(&mut simulation, !expects_clone)?;
+        check_replies(&mut simulation, true)?;
     }
     Ok(())
 }

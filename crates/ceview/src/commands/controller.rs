@@ -6,7 +6,7 @@ mod upgrade;
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use ceview_api::Client;
@@ -18,6 +18,7 @@ use serde_json::json;
 pub use self::status::fetch_config;
 use self::status::refresh_config;
 use crate::exit::Failure;
+use crate::operator::format::format_quantity;
 use crate::operator::output_file::validate_output_path;
 use crate::options::GlobalOptions;
 use crate::output::{note, print_result};
@@ -102,10 +103,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
             Ok("rotated the authority; `ceview controller retire-ca` ends the trust in the old one"
                 .into())
         }),
-        Command::RetireCa => administer(options, async |client| {
-            client.retire_previous_authorities().await?;
-            Ok("only the current authority is trusted".into())
-        }),
+        Command::RetireCa => administer(options, retire_authorities),
         Command::TrustAnchor => options.run_with_client(async |client| {
             let authority = client.get_authority().await?;
             let anchor = authority.trust_anchor.clone().ok_or_else(|| {
@@ -144,6 +142,36 @@ fn administer(
         status::try_refresh_config(client, options).await;
         print_result(options.json, &json!({ "message": message }), |_| message.clone())
     })
+}
+
+/// Retires the earlier authorities, waits for the live nodes, and names the nodes that still trust one.
+async fn retire_authorities(client: &Client) -> Result<String> {
+    const POLL_INTERVAL: Duration = Duration::from_millis(200);
+    client.retire_previous_authorities().await?;
+    // By then, a node that owes an acknowledgement is offline.
+    let deadline = Instant::now() + ceview_model::control::ANSWER_TIMEOUT;
+    let nodes = loop {
+        let Some(nodes) = client.get_authority().await?.outdated_nodes else {
+            return Ok("the controllers trust only the current authority; a node that is offline \
+                       still trusts a retired one until it connects"
+                .into());
+        };
+        if nodes.live_count == 0 || Instant::now() >= deadline {
+            break nodes;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    if nodes.total_count == 0 {
+        return Ok("only the current authority is trusted".into());
+    }
+    let suffix = if nodes.names.len() < nodes.total_count { ", ..." } else { "" };
+    Ok(format!(
+        "the controllers trust only the current authority, but {} may still trust a retired one: \
+         {}{suffix}\nuntil such a node connects, whoever has a retired key can pose as its \
+         controller; run `ceview controller retire-ca` again to check",
+        format_quantity(nodes.total_count as u64, "node"),
+        nodes.names.join(", "),
+    ))
 }
 
 /// A mistyped name must not destroy a file such as the operator's, which may hold the only token.

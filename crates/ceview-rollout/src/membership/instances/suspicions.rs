@@ -4,7 +4,7 @@
 
 use ceview_model::{Generation, LockId, NodeId};
 
-use super::EarlierInstance;
+use super::{EarlierInstance, ProcessProbe};
 use crate::membership::leases::compute_lease_end;
 use crate::membership::{Members, Node};
 use crate::{Behavior, ClusterTime, FormatVersion, Gate, Settings};
@@ -17,9 +17,14 @@ impl Members {
     /// and did not release its lease, the machine has crashed or has been copied with its identifiers.
     pub fn record_lock(&mut self, node_id: NodeId, lock_id: LockId, now: ClusterTime) {
         let previous = std::mem::replace(&mut self.nodes[node_id].instances.lock_id, lock_id);
+        self.nodes[node_id].instances.probe = None;
         if ![LockId::default(), lock_id].contains(&previous) {
             self.suspect_current_instance(node_id, now);
         }
+    }
+
+    pub fn record_probe(&mut self, node_id: NodeId, probe: ProcessProbe) {
+        self.nodes[node_id].instances.probe = Some(Box::new(probe));
     }
 
     /// Records that an exact copy of the current instance of `node_id` may use its lease.

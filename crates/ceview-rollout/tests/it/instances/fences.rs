@@ -88,6 +88,8 @@ fn build_site_with_exact_copy() -> (Fleet, [FencingToken; 2]) {
         request_token(&mut fleet)
     });
     assert_eq!(report_fence(&mut fleet, Some(tokens[1])), Some(tokens[1]));
+    // The scripted nodes get endpoints only with a snapshot.
+    fleet.load_snapshot("scanner");
     (fleet, tokens)
 }
 
@@ -144,4 +146,30 @@ fn state_version_5_admits_a_superseded_process() {
     fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V5);
     assert_eq!(connect_with_history(&mut fleet, 1, LeaseHistory::Refused), Ok(()));
     assert_eq!(count_duplicate_events(&fleet), 0);
+}
+
+#[test]
+fn an_exact_copy_is_refused_if_the_connected_process_answers_its_probe() {
+    let mut fleet = build_site_with_scanner(Capabilities::SUPPORTED);
+    connect_with_history(&mut fleet, 1, LeaseHistory::Empty).unwrap();
+    for lock_id in [2, 3] {
+        let hello = Hello { head: Some(fleet.get_view("server").head), ..build_hello(1, lock_id) };
+        let request = AdmissionRequest::new(hello, get_server_keys(0).identity);
+        let Admission::Probe(_, probed_lock) = request.admit(&fleet.mesh, REPLICA) else {
+            panic!("lock_id={lock_id} causes no probe");
+        };
+        fleet.report("server", Report::ProbeProcess(probed_lock));
+        fleet.run_for(SETTLE_TIME);
+        for history in [LeaseHistory::Empty, LeaseHistory::Refused] {
+            let outcome = connect_with_history(&mut fleet, lock_id, history);
+            assert_eq!(outcome, Err(Rejection::Duplicate));
+        }
+    }
+    assert_eq!(count_duplicate_events(&fleet), 1);
+    assert_eq!(
+        fleet.mesh.find_node("server").unwrap().get_earlier_lease_end(fleet.mesh.now()),
+        None
+    );
+    fleet.take_offline("server");
+    assert_eq!(connect_with_history(&mut fleet, 3, LeaseHistory::Refused), Ok(()));
 }
