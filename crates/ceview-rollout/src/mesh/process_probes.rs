@@ -5,7 +5,7 @@
 //! the new process is a duplicate.
 
 use ceview_model::control::Hello;
-use ceview_model::{Generation, LeaseHistory, LockId, NodeId, Operation};
+use ceview_model::{LeaseHistory, LockId, NodeId, Operation};
 
 use crate::change::get_response_timeout;
 use crate::generations::Draft;
@@ -23,11 +23,6 @@ pub(super) enum ProbeState {
 }
 
 impl Mesh {
-    /// Returns the generation of the last probe of `node`, until another process has connected.
-    pub fn get_probe_generation(&self, node: &Node) -> Option<Generation> {
-        node.instances.probe().map(|probe| probe.generation)
-    }
-
     pub(super) fn get_probe_state(&self, node: &Node, hello: &Hello) -> ProbeState {
         // A fence orders a process that has had a lease.
         match hello.lease_history == LeaseHistory::Empty && node.instances.accepts(hello.instance) {

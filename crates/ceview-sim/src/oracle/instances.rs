@@ -1,6 +1,6 @@
 //! Tells apart the copies of a node (R28), and the nodes that run a lost history (R21).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use ceview_model::{ChangeId, Generation, InstanceId, NodeId};
@@ -13,8 +13,6 @@ use super::RunningNode;
 pub(super) struct Instances {
     current: BTreeMap<NodeId, InstanceId>,
     acked: BTreeMap<(NodeId, InstanceId), Generation>,
-    /// The generations that probed a node's process (R34).
-    probes: BTreeSet<(NodeId, Generation)>,
     /// The nodes that have started from an old disk with a lease, each with the newest generation at that time.
     pub old_disks: BTreeMap<NodeId, Generation>,
 }
@@ -22,7 +20,6 @@ pub(super) struct Instances {
 impl Instances {
     pub fn follow_mesh(&mut self, mesh: &Mesh) {
         for node in mesh.iter_nodes() {
-            self.probes.extend(mesh.get_probe_generation(node).map(|it| (node.id(), it)));
             let instance = mesh.get_instance(node);
             // A new instance has acknowledged nothing in the entry that makes it the current one.
             if self.current.insert(node.id(), instance) == Some(instance) {
@@ -53,14 +50,9 @@ impl Instances {
             true => self.acked.get(&(node_id, node.client.instance())).copied(),
             false => mesh.get_node(node_id).map(|state| mesh.get_acked(state.id())),
         };
-        let mut acked = acked.unwrap_or_default();
-        // A probe changes nothing, and an exact copy acknowledges the one that its original has missed.
-        while acked > node.view.head.generation && self.probes.contains(&(node_id, acked)) {
-            acked.0 -= 1;
-        }
         match self.is_behind_earlier_process(node) {
-            true => acked.min(node.view.head.generation),
-            false => acked,
+            true => acked.unwrap_or_default().min(node.view.head.generation),
+            false => acked.unwrap_or_default(),
         }
     }
 }

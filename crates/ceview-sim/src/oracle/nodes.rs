@@ -48,6 +48,15 @@ pub(crate) fn is_member(mesh: &Mesh, record: &NodeRecord) -> bool {
     mesh.get_node(record.id).is_some_and(|node| node.is_member())
 }
 
+/// Returns whether another process runs the instance of `node`, and the controllers suspect one. The
+/// acknowledged generation may then be that of the other process (R33).
+fn has_exact_copy(mesh: &Mesh, node: &RunningNode, nodes: &[RunningNode]) -> bool {
+    let identify = |it: &RunningNode| (it.view.local.id, it.client.instance());
+    let state = mesh.get_node(node.view.local.id);
+    state.is_some_and(|it| it.get_earlier_lease_end(mesh.now()).is_some())
+        && nodes.iter().filter(|other| identify(other) == identify(node)).count() > 1
+}
+
 /// Checks R2: `view` equals the `projection` of its generation. Endpoints belong to no generation.
 pub(crate) fn check_projection(view: &NodeView, projection: &NodeView) -> Result<()> {
     let records = [view, projection].map(|view| view.peers.values().map(|peer| &peer.record));
@@ -69,7 +78,7 @@ impl Oracle {
             || nodes.iter().filter(|node| node.is_forwarding && !self.runs_lost_history(node));
         let mut flows_by_node: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for node in forwarding() {
-            self.check_forwarding_node(mesh, node)?;
+            self.check_forwarding_node(mesh, node, has_exact_copy(mesh, node, nodes))?;
             for other in forwarding() {
                 if let (Some(remote), Some(local)) = (node.get_peer(other), other.get_peer(node)) {
                     let other_id = other.view.local.id;
@@ -118,14 +127,19 @@ impl Oracle {
         Ok(())
     }
 
-    fn check_forwarding_node(&self, mesh: &Mesh, node: &RunningNode) -> Result<()> {
+    fn check_forwarding_node(
+        &self,
+        mesh: &Mesh,
+        node: &RunningNode,
+        has_exact_copy: bool,
+    ) -> Result<()> {
         let (view, name) = (node.view, &node.view.local.identity.name);
         let Some(state) = mesh.get_node(view.local.id) else {
             bail!("R17: {name} forwards after it was deleted");
         };
         let (generation, acked) = (view.head.generation, self.instances.get_acked(mesh, node));
         ensure!(
-            acked <= generation,
+            acked <= generation || has_exact_copy,
             "P5: {name} forwards at generation={generation} after acked={acked}"
         );
         let own_version = self.get_version_at(generation);
