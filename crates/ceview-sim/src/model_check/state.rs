@@ -188,11 +188,11 @@ impl State {
                 Admission::Return(node_id) => {
                     self.commit_reports(vec![(node_id, Report::Return)])?
                 }
-                // `connect_beside_copies` has ended the probed session, so its replica times out.
-                Admission::Probe(node_id, lock_id) => self.commit_reports(vec![
-                    (node_id, Report::ProbeProcess(lock_id)),
-                    (node_id, Report::Offline),
-                ])?,
+                // `connect_beside_copies` has ended the other session, and its replica reports that. The
+                // generation of a probe would make the original resync, which hides `Gate::LatestLease`.
+                Admission::Probe(node_id, _) => {
+                    self.commit_reports(vec![(node_id, Report::Offline)])?
+                }
                 Admission::Enroll(enrollment) => {
                     drop(self.commit(Command::Enroll(vec![enrollment]), None)?)
                 }
