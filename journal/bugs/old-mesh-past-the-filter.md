@@ -10,7 +10,7 @@
   The agent's packet sockets are the only way past it. While the node observes, the table is absent, and the other rules no longer restrict what arrives there,
   so an observing hub also forwards to a LAN behind a spoke.
 - **Cost.** Those flows end at `ceview adopt`, and the dry run does not list them.
-- **Tests.** `a_filtering_node_passes_nothing_at_its_other_addresses`, `an_observing_hub_forwards_to_a_network_behind_a_spoke`.
+- **Tests.** `a_filtering_node_passes_nothing_at_its_other_addresses`, `observing_nodes_reach_and_list_a_network_behind_a_spoke`.
 
 ## The host's own firewall
 

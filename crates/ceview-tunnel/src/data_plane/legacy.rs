@@ -3,18 +3,20 @@
 //! A peer has one filter for both paths, so a flow notices no switch. The old mesh authenticates a
 //! packet's source address, which therefore selects the peer.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Instant;
 
-use ceview_model::{LegacyFlow, LegacyReport, LegacyState, NodeId, NodeView, PairPath, TCP};
+use ceview_model::{
+    LegacyFlow, LegacyReport, LegacyState, NodeId, NodeRecord, NodeView, PairPath, TCP,
+};
 
 use super::fallbacks::Fallbacks;
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{Direction, FilterContext};
-use crate::packet::Packet;
+use crate::packet::{Packet, Payload, Segment, SegmentKind, build_rejection, write_reset};
 use crate::packet_queue::{PacketQueue, QUEUE_TIMEOUT};
 use crate::tunnel::{Tunnel, TunnelContext};
-use crate::{DropReason, HashMap};
+use crate::{DropReason, Event, FlowRefusal, HashMap, RefusalReason};
 
 #[derive(Default)]
 pub(super) struct LegacyPath {
@@ -81,6 +83,13 @@ impl DataPlane {
         if !self.can_forward(view) {
             return Err(DropReason::NotForwarding);
         }
+        if view.local.addresses.contains(packet.source)
+            && !view.local.addresses.contains(packet.destination)
+        {
+            // The kernel has sent it itself, to a network behind a peer.
+            self.observe_packet(context, Direction::Outbound, &packet);
+            return Ok(());
+        }
         if !local.is_on_old_mesh() || !view.local.addresses.contains(packet.destination) {
             return Err(DropReason::IngressDenied);
         }
@@ -90,9 +99,16 @@ impl DataPlane {
         }
         let peer_id = self.directory.find_by_address(packet.source);
         let Some((&peer_id, peer)) = peer_id.and_then(|id| view.peers.get_key_value(&id)) else {
+            if self.peerings.find_refusal(packet.source, now).is_some() {
+                self.reset_denied_connection(context, None, &packet, bytes);
+                return Err(DropReason::IngressDenied);
+            }
             return self.wait_for_record(context, packet.source, bytes, expires_at);
         };
         if !local.accepts_legacy_packets(peer.record.legacy) {
+            return Err(DropReason::IngressDenied);
+        }
+        if self.reset_denied_connection(context, Some(&peer.record), &packet, bytes) {
             return Err(DropReason::IngressDenied);
         }
         let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(&self.shared));
@@ -106,6 +122,48 @@ impl DataPlane {
         self.redeliver_packet(context, peer_id, bytes, expires_at);
         self.poll_peer_if_needed(context, peer_id);
         Ok(())
+    }
+
+    /// Resets both ends of the connection of the inbound `packet`, if the node has passed it without a filter
+    /// entry and the rules deny it. `peer` is `None` for an unrelated machine. Returns whether it has.
+    fn reset_denied_connection(
+        &self,
+        context: &mut Context<'_>,
+        peer: Option<&NodeRecord>,
+        packet: &Packet,
+        bytes: &[u8],
+    ) -> bool {
+        let Payload::Segment(segment @ Segment { kind: SegmentKind::Tcp(tcp), .. }) =
+            packet.payload
+        else {
+            return false;
+        };
+        let (view, now, untracked) = (context.view, context.now, &self.flow_store.untracked);
+        let local = SocketAddrV4::new(packet.destination, segment.destination_port as u16);
+        let remote = SocketAddrV4::new(packet.source, segment.source_port as u16);
+        let state = peer.and_then(|it| self.peers.get(&it.id));
+        if tcp.is_opening()
+            || state.is_some_and(|it| it.filter.tracker.has_open_connection((local, remote), now))
+        {
+            return false;
+        }
+        let is_denied =
+            untracked.find_passed_initiator((local, remote), now).is_some_and(|initiator| {
+                peer.is_none_or(|peer| {
+                    !FilterContext::new(view, peer, &self.rule_version, untracked, now)
+                        .allows_connection(initiator, (local, remote))
+                })
+            });
+        if is_denied {
+            let reason = RefusalReason::DeniedByPolicy;
+            let refusal = FlowRefusal { protocol: TCP, local, remote, reason };
+            write_reset(context.output, &refusal, tcp.sequence, tcp.acknowledgment.unwrap_or(0));
+            context.output.events.push(Event::FlowRefused(refusal));
+            if let Some((_, answer)) = build_rejection(packet, bytes, reason) {
+                context.output.append_legacy_packet(&answer);
+            }
+        }
+        is_denied
     }
 
     fn poll_peer_if_needed(&mut self, context: &mut Context<'_>, peer_id: NodeId) {
@@ -122,9 +180,6 @@ impl DataPlane {
         bytes: &[u8],
         expires_at: Instant,
     ) -> Result<(), DropReason> {
-        if self.peerings.find_refusal(source, context.now).is_some() {
-            return Err(DropReason::IngressDenied);
-        }
         self.peerings.request(context, source).ok_or(DropReason::NoSession)?;
         let queue = self.legacy.get_or_insert_default().waiting.entry(source).or_default();
         queue.push(&self.queue_budget, bytes, expires_at).then_some(()).ok_or(DropReason::NoSession)

@@ -126,6 +126,13 @@ impl UntrackedConnections {
         is_new.then(|| (ports.to_ends(addresses), initiator))
     }
 
+    /// Returns who has opened the TCP connection between `ends`, if the machine has had it without a filter.
+    pub fn find_passed_initiator(&self, ends: FlowEnds, now: Instant) -> Option<Direction> {
+        let (ports, addresses) = FlowPorts::split_ends(TCP, ends);
+        self.find_initiator(ends)
+            .or_else(|| self.find_observed_initiator(addresses.remote, ports, now))
+    }
+
     pub(super) fn find_observed_initiator(
         &self,
         remote: Ipv4Addr,

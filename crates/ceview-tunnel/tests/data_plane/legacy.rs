@@ -1,12 +1,13 @@
 //! The path through an old mesh (R35).
 
+use ceview_model::control::PeeringRefusal;
 use ceview_model::{LegacyFlow, LegacyReport, LegacyState, NodeId, Operation, Rule, TCP, UDP};
 use ceview_tunnel::Event;
 use etherparse::Icmpv4Type;
 use etherparse::icmpv4::DestUnreachableHeader;
 
 use crate::filter::{BOTH, build_client_segment, build_server_segment, get_client, get_server};
-use crate::support::packets::{build_icmp, build_tcp, build_udp};
+use crate::support::packets::{build_icmp, build_tcp, build_udp, parse_reset};
 use crate::support::{Network, build_rule, millis, seconds};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -202,4 +203,45 @@ fn filtering_hub_sends_errors_only_about_what_it_forwards() {
         network.send(1, &error);
         assert_eq!(network[1].legacy_outbox.contains(&error), is_sent, "destination={destination}");
     }
+}
+
+#[test]
+fn filtering_resets_a_denied_connection_that_has_no_filter_entry() {
+    for is_related in [true, false] {
+        let mut network = create_network(&[], LegacyState::Observing, false);
+        open_connection(&mut network);
+        set_state(&mut network, BOTH, LegacyState::Filtering);
+        assert!(!is_accepted(&mut network, 1, &build_client_segment()));
+        match is_related {
+            true => network.add_peer(1, 0),
+            false => network.call(1, |data_plane, context| {
+                data_plane.handle_peering_refusal(
+                    context,
+                    get_client().0,
+                    PeeringRefusal::DeniedByPolicy,
+                )
+            }),
+        }
+        for packets in [network[1].take_packets(), network[1].legacy_outbox.clone()] {
+            assert!(packets.iter().any(|it| parse_reset(it).is_some()), "is_related={is_related}");
+        }
+    }
+}
+
+/// A known issue: the disk has no record of a UDP flow with a machine that is no peer.
+#[test]
+#[should_panic(expected = "the stream has lost its initiator")]
+fn observed_udp_flow_keeps_its_initiator_through_a_restart() {
+    let mut network =
+        create_network(&[build_rule(0, 1, UDP, Some(22))], LegacyState::Observing, false);
+    let request = build_udp(get_client(), get_server(), b"subscribe");
+    assert_eq!(transfer_packet(&mut network, 0, &request), Delivery::Legacy);
+    network.restart(1);
+    network[1].data_plane.expect_legacy_interface();
+    let stream = build_udp(get_server(), get_client(), b"stream");
+    assert_eq!(transfer_packet(&mut network, 1, &stream), Delivery::Legacy);
+    BOTH.iter().for_each(|&index| network.add_peer(index, 1 - index));
+    set_state(&mut network, BOTH, LegacyState::Filtering);
+    let delivery = transfer_packet(&mut network, 1, &stream);
+    assert_eq!(delivery, Delivery::Legacy, "the stream has lost its initiator");
 }

@@ -500,7 +500,7 @@ fn the_first_start_needs_a_host_firewall_that_treats_both_interfaces_alike() {
 
 #[test]
 #[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
-fn an_observing_hub_forwards_to_a_network_behind_a_spoke() {
+fn observing_nodes_reach_and_list_a_network_behind_a_spoke() {
     let OldMesh { machines: [hub, north, south], testbed, sites: _sites } = &start_old_mesh();
     let [hub_key, south_key] = [hub, south].map(|it| it.run("wg show $WG public-key"));
     south.run("ip address add 192.168.7.7/32 dev lo");
@@ -512,6 +512,16 @@ fn an_observing_hub_forwards_to_a_network_behind_a_spoke() {
     }
     let _agent = hub.start_agent(testbed, &[]);
     wait_for_echo(&north.namespace, "192.168.7.7:7");
+    north.run("echo 1 | tee /proc/sys/net/ipv4/conf/*/rp_filter");
+    let _agent = north.start_agent(testbed, &[]);
+    wait_for_echo(&north.namespace, "192.168.7.7:7");
+    let _service = south.namespace.run(|| UdpSocket::bind("0.0.0.0:514")).unwrap();
+    north
+        .namespace
+        .run(|| UdpSocket::bind("0.0.0.0:0")?.send_to(b"log", "192.168.7.7:514"))
+        .unwrap();
+    let flow = json!({"source": "north", "destination": "192.168.7.7", "service": "udp:514"});
+    wait_until(|| get_status(testbed), |it| it["denied_flows"].as_array().unwrap().contains(&flow));
 }
 
 #[test]
@@ -536,4 +546,34 @@ fn impact_and_usage_include_the_machines_without_an_agent() {
     assert!(testbed.run_refused(&format!("{command} 0")).contains("would end connections in use"));
     assert!(testbed.run_refused(&format!("{command} 100")).contains("neither end reported"));
     assert_eq!(testbed.run_json("policy usage")["rules"][0]["observed_ms"], 0);
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn an_idle_connection_of_a_container_survives_the_first_start_and_the_filter() {
+    let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    let container = Namespace::create();
+    north.run(&format!(
+        "echo 1 > /proc/sys/net/ipv4/ip_forward && ip link add name docker0 up type bridge &&
+         ip address add 172.17.0.1/16 dev docker0 &&
+         ip link add name veth0 up master docker0 type veth peer name eth0 netns {} &&
+         nft 'add table ip docker; add chain ip docker out {{ type nat hook postrouting priority 100; }}
+              add rule ip docker out ip saddr 172.17.0.0/16 oifname != docker0 masquerade'",
+        container.get_path()
+    ));
+    run_tool(
+        &container,
+        "ip address add 172.17.0.2/16 dev eth0 && ip link set eth0 up && ip route add default via 172.17.0.1",
+    );
+    let policy =
+        json!({"grants": [{"src": ["tag:north-gateway"], "dst": ["*"], "ip": ["tcp:7000"]}]});
+    testbed.cluster.apply_policy(&policy.to_string(), "complete");
+    let listener = south.namespace.run(|| TcpListener::bind("0.0.0.0:7000")).unwrap();
+    let client = container.run(|| connect_tcp((south.address, 7000)));
+    let (server, _) = listener.accept().unwrap();
+    // The container is silent until it has received something.
+    std::thread::spawn(move || std::io::copy(&mut &client, &mut &client));
+    let _agent = north.start_agent(testbed, &[]);
+    testbed.run_json("adopt --staged");
+    exchange_echo(&server).unwrap();
 }

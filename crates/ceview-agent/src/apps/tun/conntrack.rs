@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 
-use netlink_packet_core::DefaultNla;
+use netlink_packet_core::{DefaultNla, Emitable, NLA_F_NESTED, NLM_F_CREATE, NLM_F_EXCL};
 use netlink_packet_netfilter::conntrack::{
     ConntrackAttribute, ConntrackMessage, IPTuple, ProtoInfo, ProtoInfoTCP, ProtoTuple, Status,
     Tuple,
@@ -17,6 +17,11 @@ use netlink_sys::protocols::NETLINK_NETFILTER;
 use super::netlink::{dump_objects, ignore_absence, send_request};
 use super::sockets::Connection;
 
+const CTA_NAT_SRC: u16 = 6;
+const CTA_NAT_V4_MINIP: u16 = 1;
+const CTA_NAT_PROTO: u16 = 3;
+const CTA_PROTONAT_PORT_MIN: u16 = 1;
+const CTA_PROTOINFO_TCP_FLAGS: [u16; 2] = [4, 5];
 const CTA_STATUS_MASK: u16 = 26;
 const IP_CT_TCP_FLAG_BE_LIBERAL: u8 = 8;
 
@@ -68,6 +73,102 @@ pub fn delete_source_translations(addresses: &BTreeSet<Ipv4Addr>) -> io::Result<
         ignore_absence(send_request(NETLINK_NETFILTER, request, 0))?;
     }
     Ok(())
+}
+
+/// The tracked connections that containers have opened from one of the machine's addresses.
+pub struct Masquerades(Vec<Vec<ConntrackAttribute>>);
+
+impl Masquerades {
+    pub fn list_entries(addresses: &BTreeSet<Ipv4Addr>) -> Self {
+        let is_selected = |Entry { inbound, outbound, .. }| {
+            addresses.contains(outbound.local.ip()) && inbound.local == outbound.remote
+        };
+        Self(
+            dump_entries(Status::SrcNat)
+                .filter(|it| parse_entry(it).is_some_and(is_selected))
+                .collect(),
+        )
+    }
+
+    /// Replaces each entry by one with the same translation that is bound to no interface. The kernel deletes a
+    /// masqueraded connection when its route changes, and then resets it at the server's next segment.
+    pub fn unbind_entries(self) -> io::Result<()> {
+        use ConntrackAttribute::*;
+        for mut attributes in self.0 {
+            let Some(Entry { outbound: Connection { local, .. }, .. }) = parse_entry(&attributes)
+            else {
+                continue;
+            };
+            let original =
+                attributes.iter().filter(|it| matches!(it, CtaTupleOrig(_))).cloned().collect();
+            ignore_absence(send_request(
+                NETLINK_NETFILTER,
+                build_request(ConntrackMessage::Delete(original)),
+                0,
+            ))?;
+            let mut reply = None;
+            attributes.retain_mut(|attribute| match attribute {
+                CtaTupleOrig(tuple) => {
+                    reply = Some(CtaTupleReply(reverse_tuple(tuple)));
+                    true
+                }
+                CtaProtoInfo(infos) => {
+                    infos.iter_mut().for_each(disable_window_check);
+                    true
+                }
+                other => matches!(other, CtaTimeout(_) | CtaMark(_)),
+            });
+            let port = nest_attributes(
+                CTA_NAT_PROTO,
+                &[DefaultNla::new(CTA_PROTONAT_PORT_MIN, local.port().to_be_bytes().into())],
+            );
+            let address = DefaultNla::new(CTA_NAT_V4_MINIP, local.ip().octets().into());
+            attributes.extend(reply);
+            attributes.push(Other(nest_attributes(CTA_NAT_SRC, &[address, port])));
+            let request = build_request(ConntrackMessage::New(attributes));
+            match send_request(NETLINK_NETFILTER, request, NLM_F_CREATE | NLM_F_EXCL) {
+                // The container has sent a segment meanwhile.
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A new entry does not know the sequence numbers.
+fn disable_window_check(info: &mut ProtoInfo) {
+    if let ProtoInfo::TCP(fields) = info {
+        fields.retain(|field| matches!(field, ProtoInfoTCP::State(_)));
+        let build_flags = |kind| DefaultNla::new(kind, vec![IP_CT_TCP_FLAG_BE_LIBERAL; 2]);
+        fields.extend(CTA_PROTOINFO_TCP_FLAGS.map(build_flags).map(ProtoInfoTCP::Other));
+    }
+}
+
+fn reverse_tuple(tuple: &[Tuple]) -> Vec<Tuple> {
+    use {IPTuple::*, ProtoTuple::*};
+    let reverse_address = |address: &IPTuple| match *address {
+        SourceAddress(it) => DestinationAddress(it),
+        DestinationAddress(it) => SourceAddress(it),
+        ref other => other.clone(),
+    };
+    let reverse_port = |port: &ProtoTuple| match *port {
+        SourcePort(it) => DestinationPort(it),
+        DestinationPort(it) => SourcePort(it),
+        ref other => other.clone(),
+    };
+    let reverse_part = |part: &Tuple| match part {
+        Tuple::Ip(addresses) => Tuple::Ip(addresses.iter().map(reverse_address).collect()),
+        Tuple::Proto(ports) => Tuple::Proto(ports.iter().map(reverse_port).collect()),
+        other => other.clone(),
+    };
+    tuple.iter().map(reverse_part).collect()
+}
+
+fn nest_attributes(kind: u16, attributes: &[DefaultNla]) -> DefaultNla {
+    let mut bytes = vec![0; attributes.buffer_len()];
+    attributes.emit(&mut bytes);
+    DefaultNla::new(kind | NLA_F_NESTED, bytes)
 }
 
 fn build_request(message: ConntrackMessage) -> NetfilterMessage {

@@ -14,13 +14,13 @@ use super::boot::BootRecord;
 use super::bypass::get_dns_port;
 use super::collisions::{Collisions, describe_collision};
 use super::conntrack::{
-    delete_source_translations, list_connection_origins, list_masqueraded_connections,
+    Masquerades, delete_source_translations, list_connection_origins, list_masqueraded_connections,
     list_published_connections,
 };
 use super::firewall::{Firewall, build_legacy_ruleset};
 use super::ingress::IngressFilter;
 use super::legacy_link::{LegacyLink, LegacyLinkStatus};
-use super::links::{LinkRoles, list_links};
+use super::links::{LinkRoles, list_links, set_loose_reverse_path_filter};
 use super::local_flows::LocalFlows;
 use super::nftables::Table;
 use super::plan::{AddressSpace, Configuration};
@@ -172,6 +172,11 @@ impl Interface {
         if !is_range_in_use {
             self.protect_addresses(&addresses, &expected, &collisions, links)?;
         }
+        // The new routes make the kernel forget the connections of containers, and who has opened them.
+        let origins =
+            Vec::from_iter(is_range_in_use.then(list_connection_origins).into_iter().flatten());
+        let masquerades =
+            is_range_in_use.then(|| Masquerades::list_entries(&machine.legacy_addresses));
         let result = self.routing.apply_difference(installed, &expected);
         result.context("cannot edit addresses and routes")?;
         // The routes that closed the ranges under an earlier name would precede these.
@@ -179,12 +184,15 @@ impl Interface {
         if is_range_in_use || addresses != expected.addresses {
             self.protect_addresses(&expected.addresses, &expected, &collisions, links)?;
         }
+        if let Some(Err(error)) = masquerades.map(Masquerades::unbind_entries) {
+            tracing::warn!(%error, "cannot keep the conntrack entries of the containers' connections");
+        }
         abort_lost_connections(installed, &expected);
         let deleted = installed.addresses.difference(&expected.addresses).copied();
         self.deleted_addresses.extend(deleted.filter(|&it| !is_underlay_address(dependencies, it)));
         let bindings = list_bindings().context("cannot list sockets")?;
         let mut inherited_connections = (!self.has_listed_connections)
-            .then(|| list_host_connections(&expected.addresses))
+            .then(|| list_host_connections(&expected.addresses, origins))
             .transpose()
             .context("cannot list the connections")?;
         if self.legacy_link.is_some() && installed.addresses.is_empty() {
@@ -238,6 +246,10 @@ impl Interface {
         };
         if let Some(obstacle) = obstacle {
             return Err(AddressInUse(format!("--legacy-interface {name} {obstacle}").into()).into());
+        }
+        if !self.has_applied_snapshot {
+            // The routes to the networks behind peers use the old interface, and their replies this one.
+            set_loose_reverse_path_filter(self.index).context("cannot set rp_filter")?;
         }
         if let Some(index) = self.routing.legacy_index {
             link.attach_sockets(index, address).context("cannot bind to --legacy-interface")?;
@@ -430,10 +442,16 @@ fn is_underlay_address(dependencies: &[Dependency], address: Ipv4Addr) -> bool {
     dependencies.contains(&Dependency { kind: DependencyKind::Endpoint, network: address.into() })
 }
 
-/// Lists the TCP connections on `addresses`, including those of containers.
-fn list_host_connections(addresses: &BTreeSet<Ipv4Addr>) -> std::io::Result<HostConnections> {
+/// Lists the TCP connections on `addresses`, including those of containers. `earlier_origins` are from
+/// [`list_connection_origins`].
+fn list_host_connections(
+    addresses: &BTreeSet<Ipv4Addr>,
+    earlier_origins: Vec<(Connection, bool)>,
+) -> std::io::Result<HostConnections> {
     let sockets = list_open_connections()?.into_iter().map(|it| (it, None));
-    let tracked = list_connection_origins().map(|(it, is_inbound)| (it, Some(is_inbound)));
+    let tracked = list_connection_origins()
+        .chain(earlier_origins)
+        .map(|(it, is_inbound)| (it, Some(is_inbound)));
     let own = sockets.chain(tracked).filter(|(it, _)| addresses.contains(it.local.ip()));
     Ok(HostConnections {
         connections: own.map(|(it, is_inbound)| ((it.local, it.remote), is_inbound)).collect(),

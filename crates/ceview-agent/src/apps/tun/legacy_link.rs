@@ -18,7 +18,8 @@ use socket2::{Domain, SockFilter, Socket, Type};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::firewall::IPV4_DESTINATION_OFFSET;
+use super::firewall::{IPV4_DESTINATION_OFFSET, IPV4_SOURCE_OFFSET};
+use super::rules::SOCKET_MARK;
 use crate::packet_socket::{ReceiveBuffers, set_packet_option};
 use crate::reload::gate::read_batch_item;
 use crate::reload::{Descriptor, Descriptors};
@@ -73,8 +74,8 @@ impl LegacyLink {
     pub fn open(name: &str) -> io::Result<Self> {
         let receiver = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?;
         set_packet_option(&receiver, libc::PACKET_VNET_HDR, &1)?;
-        set_packet_option(&receiver, libc::PACKET_IGNORE_OUTGOING, &1)?;
         let sender = Socket::new(Domain::PACKET, Type::DGRAM.nonblocking(), None)?;
+        sender.set_mark(SOCKET_MARK)?;
         // In a user namespace the buffers keep their default size.
         let _ = setsockopt(&receiver, RcvBufForce, &SOCKET_BUFFER_SIZE);
         let _ = setsockopt(&sender, SndBufForce, &SOCKET_BUFFER_SIZE);
@@ -109,7 +110,8 @@ impl LegacyLink {
         })
     }
 
-    /// Receives the packets for `address` on the interface `index`, and sends on that interface.
+    /// Receives the packets for `address` on the interface `index`, and sends on that interface. It also
+    /// gets a copy of what the kernel sends there from `address`, to the networks behind peers.
     pub fn attach_sockets(&self, index: u32, address: Ipv4Addr) -> io::Result<()> {
         if *self.attachment.lock() == Some((index, address)) {
             return Ok(());
@@ -117,14 +119,21 @@ impl LegacyLink {
         let load = |size, offset: i32| {
             SockFilter::new((BPF_LD | size | BPF_ABS) as u16, 0, 0, offset.cast_unsigned())
         };
-        let require =
-            |value, skip_count| SockFilter::new((BPF_JMP | BPF_JEQ) as u16, 0, skip_count, value);
+        let compare = |value, equal_skip_count, other_skip_count| {
+            SockFilter::new((BPF_JMP | BPF_JEQ) as u16, equal_skip_count, other_skip_count, value)
+        };
         let accept_bytes = |count| SockFilter::new(BPF_RET as u16, 0, 0, count);
         self.receiver.get_ref().attach_filter(&[
             load(BPF_H, libc::SKF_AD_OFF + libc::SKF_AD_PROTOCOL),
-            require(libc::ETH_P_IP.cast_unsigned(), 3),
+            compare(libc::ETH_P_IP.cast_unsigned(), 0, 9),
+            load(BPF_W, libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE),
+            compare(libc::PACKET_OUTGOING.into(), 2, 0),
             load(BPF_W, IPV4_DESTINATION_OFFSET as i32),
-            require(address.to_bits(), 1),
+            compare(address.to_bits(), 4, 5),
+            load(BPF_W, libc::SKF_AD_OFF + libc::SKF_AD_MARK),
+            compare(SOCKET_MARK, 3, 0),
+            load(BPF_W, IPV4_SOURCE_OFFSET as i32),
+            compare(address.to_bits(), 0, 1),
             accept_bytes(u32::MAX),
             accept_bytes(0),
         ])?;

@@ -6,7 +6,8 @@ use std::net::Ipv4Addr;
 
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::link::{
-    LinkAttribute, LinkFlags, LinkHeader, LinkLayerType, LinkMessage,
+    AfSpecInet, AfSpecUnspec, InetDevConf, LinkAttribute, LinkFlags, LinkHeader, LinkLayerType,
+    LinkMessage,
 };
 use netlink_sys::protocols::NETLINK_ROUTE;
 
@@ -77,6 +78,17 @@ fn parse_link(RawMessage(bytes): &RawMessage) -> Option<Link> {
         mtu: find_number(libc::IFLA_MTU),
         max_segment_count: find_number(libc::IFLA_GSO_MAX_SEGS),
     })
+}
+
+/// Makes the interface `index` accept a source whose route uses another one. The kernel takes the higher of this
+/// mode and that of `all`.
+pub fn set_loose_reverse_path_filter(index: u32) -> io::Result<()> {
+    const LOOSE_MODE: i32 = 2;
+    let (mut link, mut settings) = (LinkMessage::default(), InetDevConf::default());
+    (link.header.index, settings.rp_filter) = (index, LOOSE_MODE);
+    let settings = AfSpecUnspec::Inet(vec![AfSpecInet::DevConfRequest(settings)]);
+    link.attributes.push(LinkAttribute::AfSpecUnspec(vec![settings]));
+    send_request(NETLINK_ROUTE, Message::SetLink(link), 0)
 }
 
 impl Link {

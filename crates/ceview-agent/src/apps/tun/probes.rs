@@ -121,7 +121,8 @@ fn build_probe(Connection { local, remote }: Connection, probe: Probe) -> Vec<u8
     let builder = builder.tcp(remote.port(), local.port(), 0, 0);
     let builder = match probe {
         Probe::Syn => builder.syn(),
-        Probe::SynAck => builder.syn().ack(0),
+        // With 0, an entry that conntrack has got over netlink would take it for the answer to a SYN.
+        Probe::SynAck => builder.syn().ack(1),
         Probe::Ack => builder.ack(0),
     };
     builder.write(&mut bytes, &[]).expect("a vector takes any write");
