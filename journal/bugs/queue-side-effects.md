@@ -14,3 +14,6 @@
 
 **Cost.** After a move, a merge of a fresh read cannot add the vacated address until the next rule change. Applying the whole file still can.
 Some aborts need the later changes aborted first.
+
+A model reviewer found that an aborted group member survived in a later change which altered the group's grant, because only compiled rules were compared. The texts'
+elements are now compared too (`an_abort_is_refused_while_a_later_change_keeps_its_group_member`).

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, Generation, Identity, NodeId, Rule};
+use ceview_policy::ElementDelta;
 
 use crate::events::{format_examples, format_quantity};
 use crate::membership::Membership;
 use crate::parts::PartSet;
-use crate::policy_store::QueuedRuleChange;
+use crate::policy_store::{PolicyStore, QueuedRuleChange};
 use crate::rule_change::{QueueContext, RuleStart, StageEffect};
 use crate::{
     Action, ChangeKind, ChangeState, ClusterTime, Gate, Mesh, Observer, PartName, PolicyBasis,
@@ -197,6 +198,13 @@ impl Mesh {
         let Ok(change) = self.get_change(id) else { return Ok(None) };
         let Ok(()) = self.check_part_exists(&change.part) else { return Ok(None) };
         let store = self.get_store(&change.part);
+        let refuse = |message: String| {
+            Refusal::conflict(message).with_help(format!(
+                "first abort the later changes, newest first, starting with `ceview change abort {}`; \
+                 then submit them again",
+                store.get_saved().0
+            ))
+        };
         let mut queue = store.queue().iter().skip_while(|queued| queued.id != id);
         let Some(delta) = queue.next().and_then(|queued| queued.rules.as_deref()) else {
             return Ok(None);
@@ -216,12 +224,14 @@ impl Mesh {
                 version.id, version.actor
             )
         };
-        match heirs.iter().find(|(version, _)| version.actor != actor) {
+        if let Some(heir) = heirs.iter().find(|(version, _)| version.actor != actor) {
+            return Err(refuse(describe(heir)));
+        }
+        match find_text_heir(store, id, actor) {
             None => Ok(heirs.first().map(describe)),
-            Some(heir) => Err(Refusal::conflict(describe(heir)).with_help(format!(
-                "first abort the later changes, newest first, starting with `ceview change abort {}`; \
-                 then submit them again",
-                store.get_saved().0
+            Some(version) => Err(refuse(format!(
+                "the queued change {} by {} builds on change {id}, and keeps an edit of its text",
+                version.id, version.actor
             ))),
         }
     }
@@ -446,4 +456,23 @@ fn describe_request(request: &PolicyRequest, rule_count: Option<usize>) -> Strin
     };
     let parts: Vec<_> = rules.into_iter().chain(retags).collect();
     if parts.is_empty() { "keep the policy".into() } else { parts.join(" and ") }
+}
+
+/// Returns the first version of another operator than `actor` after the queued change `id`, if it keeps
+/// an edit of that change's text. Such an edit, like a group's member, can outlast the rules that it gave.
+fn find_text_heir<'a>(
+    store: &'a PolicyStore,
+    id: ChangeId,
+    actor: &str,
+) -> Option<&'a PolicyVersion> {
+    let iter_versions =
+        || store.queue().iter().filter(|it| it.rules.is_some()).map(|it| &*it.version);
+    let previous = iter_versions().take_while(|it| it.id != id).last();
+    let mut versions = iter_versions();
+    let aborted = versions.find(|it| it.id == id)?;
+    let heir = versions.find(|it| it.actor != actor)?;
+    let build_text = |version: &PolicyVersion| store.texts().build_text(version.text);
+    let base = previous.map_or_else(|| store.current().text.clone(), build_text);
+    let [own, kept] = [aborted, heir].map(|it| ElementDelta::compute(&base, &build_text(it)));
+    (own.added.intersects(&kept.added) || own.removed.intersects(&kept.removed)).then_some(heir)
 }

@@ -93,6 +93,26 @@ fn own_later_edit_hides_no_abort_by_another_operator() {
 }
 
 #[test]
+fn an_abort_is_refused_while_a_later_change_keeps_its_group_member() {
+    let render = |members: &[&str], port: u16| {
+        let grant = format!(r#"{{"src": ["group:ops"], "dst": ["*"], "ip": ["tcp:{port}"]}}"#);
+        format!(r#"{{"groups": {{"group:ops": {members:?}}}, "grants": [{grant}]}}"#)
+    };
+    let (before, after) = (&["ada@example.com"][..], &["ada@example.com", "eve@example.com"][..]);
+    for (later_members, is_refused) in [(after, true), (before, false)] {
+        let mut fleet = Fleet::new_site();
+        apply_text(&mut fleet, "ada", &render_grants("1"));
+        fleet.run_for(std::time::Duration::from_secs(2));
+        ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+        apply_text(&mut fleet, "ada", &render(before, 8000));
+        let id = apply_text(&mut fleet, "ada", &render(after, 8000));
+        assert_eq!(fleet.get_state(id), ChangeState::Queued);
+        apply_text(&mut fleet, "bo", &render(later_members, 9000));
+        assert_eq!(fleet.mesh.check_inherited_edits(id, "ada").is_err(), is_refused);
+    }
+}
+
+#[test]
 fn altered_form_of_a_removed_grant_is_a_conflict() {
     let render = |grants: &[[&str; 3]]| {
         let grants = grants.iter().map(|[source, destination, service]| {
