@@ -20,3 +20,6 @@
   Redirecting the packets back to the old interface with `tc` would have kept only inbound rules, and only until the retirement.
 - **Cost.** It also refuses harmless differences, such as a hub's `-A FORWARD -i wg0 -j ACCEPT` without a copy.
 - **Test.** `the_first_start_needs_a_host_firewall_that_treats_both_interfaces_alike`.
+
+A model reviewer found that the check refused rules that treat both interfaces alike: two negations, and the rules for each pair of interfaces that firewalld 2
+generates. It now also accepts a chain in which the two are alike as the input and as the output interface (`rules_for_each_pair_of_interfaces_are_alike_unless_one_is_missing`).

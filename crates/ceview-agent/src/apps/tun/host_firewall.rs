@@ -42,6 +42,29 @@ fn group_rules(rules: &[[AppliedRule; 2]], index: usize) -> Vec<BTreeSet<&Applie
     groups.map(|group| group.iter().copied().collect()).collect()
 }
 
+/// Returns whether the two interfaces get the same rules as the input (`is_input`) or the output one,
+/// whichever the other interface of a packet is.
+fn has_same_rules_as(rules: &[[AppliedRule; 2]], is_input: bool) -> bool {
+    let list_results = |rule: &AppliedRule, is_input| {
+        Vec::from_iter(rule.interface_tests.iter().filter(|it| it.0 == is_input).map(|it| it.1))
+    };
+    let [first, second] = [0, 1].map(|index| {
+        let applied =
+            rules.iter().filter(|it| !list_results(&it[index], is_input).contains(&false));
+        Vec::from_iter(applied.map(|it| {
+            let other_results = it.each_ref().map(|rule| list_results(rule, !is_input));
+            (other_results, &it[index].matches, &it[index].verdict)
+        }))
+    });
+    first == second
+}
+
+/// Either each rule has a copy for the other interface, or the interfaces are alike in both directions.
+fn treats_interfaces_alike(rules: &[[AppliedRule; 2]]) -> bool {
+    group_rules(rules, 0) == group_rules(rules, 1)
+        || has_same_rules_as(rules, true) && has_same_rules_as(rules, false)
+}
+
 /// Fails if the interface `name` does not carry the old mesh yet, and the host's firewall would treat its
 /// packets otherwise than those of `legacy_name`. It changes nothing.
 pub(crate) fn check_host_firewall(name: &str, legacy_name: &str) -> anyhow::Result<()> {
@@ -57,7 +80,7 @@ pub(crate) fn check_host_firewall(name: &str, legacy_name: &str) -> anyhow::Resu
     let mut chains =
         nftables::read_chains(&identities).context("cannot read the nftables rules")?;
     chains.extend(iptables::read_tables(&identities).context("cannot read the iptables rules")?);
-    chains.retain(|_, rules| group_rules(rules, 0) != group_rules(rules, 1));
+    chains.retain(|_, rules| !treats_interfaces_alike(rules));
     anyhow::ensure!(
         chains.is_empty(),
         "the host's firewall treats {legacy_name} and {name} differently in {}, and --legacy-interface moves \
@@ -66,4 +89,49 @@ pub(crate) fn check_host_firewall(name: &str, legacy_name: &str) -> anyhow::Resu
         Vec::from_iter(chains.into_keys()).join(", ")
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each test has its direction, a name, and whether it is inverted.
+    fn build_rule(tests: &[(bool, &str, bool)], verdict: u8) -> [AppliedRule; 2] {
+        let names = ["wg0", "ceview0"];
+        names.map(|own| AppliedRule {
+            interface_tests: Vec::from_iter(
+                tests
+                    .iter()
+                    .map(|&(is_input, name, is_inverted)| (is_input, (name == own) != is_inverted)),
+            ),
+            matches: tests
+                .iter()
+                .filter(|it| !names.contains(&it.1))
+                .map(|it| it.1.into())
+                .collect(),
+            verdict: vec![verdict],
+        })
+    }
+
+    #[test]
+    fn rules_for_each_pair_of_interfaces_are_alike_unless_one_is_missing() {
+        let names = ["eth0", "wg0", "ceview0"];
+        let pairs = names.into_iter().flat_map(|input| names.map(|output| [input, output]));
+        let mut rules = Vec::from_iter(pairs.flat_map(|[input, output]| {
+            [1, 2].map(|it| build_rule(&[(true, input, false), (false, output, false)], it))
+        }));
+        assert!(treats_interfaces_alike(&rules));
+        for index in 2..rules.len() {
+            let removed = rules.remove(index);
+            assert!(!treats_interfaces_alike(&rules), "index={index}");
+            rules.insert(index, removed);
+        }
+    }
+
+    #[test]
+    fn a_rule_that_excludes_interfaces_is_alike_only_if_it_excludes_both() {
+        let tests = [(true, "wg0", true), (true, "ceview0", true)];
+        assert!(treats_interfaces_alike(&[build_rule(&tests, 1)]));
+        assert!(!treats_interfaces_alike(&[build_rule(&tests[..1], 1)]));
+    }
 }
