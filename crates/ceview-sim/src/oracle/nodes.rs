@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
-use ceview_model::{Addresses, Keys, NodeId, NodeRecord, NodeView, UDP};
+use ceview_model::{Addresses, Generation, Keys, NodeId, NodeRecord, NodeView, UDP};
 use ceview_node::ControlClient;
 use ceview_rollout::{Mesh, NodeState, OpenFlow};
 
@@ -48,13 +48,14 @@ pub(crate) fn is_member(mesh: &Mesh, record: &NodeRecord) -> bool {
     mesh.get_node(record.id).is_some_and(|node| node.is_member())
 }
 
-/// Returns whether another process runs the instance of `node`, and the controllers suspect one. The
-/// acknowledged generation may then be that of the other process (R33).
-fn has_exact_copy(mesh: &Mesh, node: &RunningNode, nodes: &[RunningNode]) -> bool {
+/// Returns the newest generation of the processes that run the instance of `node`, if the controllers
+/// suspect a copy, and otherwise that of `node`. Any of them may have sent the acknowledgement (R33).
+fn find_newest_copy(mesh: &Mesh, node: &RunningNode, nodes: &[RunningNode]) -> Generation {
     let identify = |it: &RunningNode| (it.view.local.id, it.client.instance());
     let state = mesh.get_node(node.view.local.id);
-    state.is_some_and(|it| it.get_earlier_lease_end(mesh.now()).is_some())
-        && nodes.iter().filter(|other| identify(other) == identify(node)).count() > 1
+    let is_suspected = state.is_some_and(|it| it.get_earlier_lease_end(mesh.now()).is_some());
+    let copies = nodes.iter().filter(|other| is_suspected && identify(other) == identify(node));
+    copies.map(|it| it.view.head.generation).fold(node.view.head.generation, Ord::max)
 }
 
 /// Checks R2: `view` equals the `projection` of its generation. Endpoints belong to no generation.
@@ -78,7 +79,7 @@ impl Oracle {
             || nodes.iter().filter(|node| node.is_forwarding && !self.runs_lost_history(node));
         let mut flows_by_node: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for node in forwarding() {
-            self.check_forwarding_node(mesh, node, has_exact_copy(mesh, node, nodes))?;
+            self.check_forwarding_node(mesh, node, find_newest_copy(mesh, node, nodes))?;
             for other in forwarding() {
                 if let (Some(remote), Some(local)) = (node.get_peer(other), other.get_peer(node)) {
                     let other_id = other.view.local.id;
@@ -131,7 +132,7 @@ impl Oracle {
         &self,
         mesh: &Mesh,
         node: &RunningNode,
-        has_exact_copy: bool,
+        newest_copy: Generation,
     ) -> Result<()> {
         let (view, name) = (node.view, &node.view.local.identity.name);
         let Some(state) = mesh.get_node(view.local.id) else {
@@ -139,7 +140,7 @@ impl Oracle {
         };
         let (generation, acked) = (view.head.generation, self.instances.get_acked(mesh, node));
         ensure!(
-            acked <= generation || has_exact_copy,
+            acked <= newest_copy,
             "P5: {name} forwards at generation={generation} after acked={acked}"
         );
         let own_version = self.get_version_at(generation);
