@@ -21,6 +21,8 @@ Static x86-64 with glibc, stripped, with link-time optimization. The source grew
 | AWS-LC optimized for size too, which drops 0.7 MB of AES for AVX-512 that nothing calls | 10.2 |
 | `opt-level = "z"` | 9.9 |
 | no unwind tables, and identical functions folded | 9.0 |
+| the same, with the source of 0.6.0 | 10.01 |
+| packed relocations, which need glibc 2.36 on the build machine | 9.6 |
 
 `-C force-unwind-tables=no` left 1.1 MB of tables, so a linker script discards them. The aarch64 build has 6.9 MB. The armv7 build had 9.7 MB when it was
 last made, with the settings of the first row. What these settings cost in throughput and in handshakes is not measured.
