@@ -158,7 +158,7 @@ pub enum Event {
     },
     Cost(Box<Cost>),
     /// `effect` occurred on `node_count` control-only nodes, on the last one at the time of this event
-    /// and on the first at most 1 ms earlier. Their last fault ended `live_for` ago, if they had one.
+    /// and on the first at most 1 ms earlier. They returned from their last fault `live_for` ago, if they had one.
     ControlOnlyApplied {
         effect: ControlOnlyEffect,
         live_for: Option<Duration>,

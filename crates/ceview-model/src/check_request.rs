@@ -28,7 +28,8 @@ pub enum CheckCause {
 pub struct ConnectionCheckRequest {
     /// The recovery epoch and the replicated clock. A node ignores all but the newest check request.
     pub time: (u64, u64),
-    /// The index of the sender in [`crate::control::ClusterInfo::controllers`].
+    /// The index of the sender in [`crate::control::ClusterInfo::controllers`], which the node dials first.
+    /// A sender at its limit of connections names another controller.
     pub sender_index: u16,
     pub cause: CheckCause,
 }

@@ -30,6 +30,9 @@ use crate::{
 /// A node that owes an `Ack` and has reported no error is offline after this much silence, whatever
 /// its heartbeat timeout.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest time between the dials of a node that controllers refuse, and so its longest wait in
+/// a controller's queue (R31).
+pub const MAX_DIAL_DELAY: Duration = Duration::from_secs(32);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum NodeMessage {

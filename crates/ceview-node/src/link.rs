@@ -53,6 +53,9 @@ const MAX_PROXIED_BACKOFF: Duration = Duration::from_millis(50);
 /// How long suspended flows wait for an answer through a proxy. The rest of the 2 s that P3 allows
 /// is for a direct dial, the request and a tunnel's handshake.
 const SUSPENDED_FLOW_PROXY_TIMEOUT: Duration = Duration::from_millis(200);
+/// A dial that waits at a controller which is known to work keeps its position for this long, whichever
+/// other controllers send check requests.
+const MIN_QUEUE_TIME: Duration = Duration::from_secs(4);
 const REVOKED_DIAL_INTERVAL: Duration = Duration::from_secs(3600);
 
 struct OpenConnection {
@@ -87,6 +90,10 @@ struct Dial {
     started_at: Instant,
     /// When a node without a working connection gives up on the proxy.
     deadline: Option<Instant>,
+    /// Until when a direct dial waits in the controller's queue, in place of the throttle's delay.
+    queue_deadline: Option<Instant>,
+    /// A check request has named the first target.
+    is_target_working: bool,
     /// The dial continues although the open connection works.
     is_move: bool,
     is_enrollment: bool,
@@ -309,6 +316,8 @@ impl ControlLink {
             DialFailure::Refused | DialFailure::Interrupted | DialFailure::UntrustedCertificate => {
                 FailureKind::Refused
             }
+            // The wait in a queue says nothing about the path.
+            DialFailure::HandshakeTimeout if dial.queue_deadline.is_some() => FailureKind::Refused,
             DialFailure::HandshakeTimeout => {
                 self.stalled_at = Some(now);
                 self.handshake_timeout =
@@ -352,7 +361,8 @@ impl ControlLink {
         if !(dial.is_move && self.open.is_some()) {
             let (dialer, jitter) = (self.describe_dialer(client), self.random.random());
             if was_accepted {
-                self.throttle.record_refusal(dialer, jitter, now);
+                let ends_at = dial.queue_deadline.or(self.throttle.predict_end(dialer, jitter, now));
+                self.throttle.record_refusal(ends_at, now);
             } else if failure == DialFailure::Unreachable && !self.config.is_metered {
                 self.throttle.record_silence(dialer, jitter, now);
             }
@@ -390,7 +400,8 @@ impl ControlLink {
         if open.proxy.is_some() {
             self.first_proxies.record_accepted_connection(now);
         } else if kind == FailureKind::Refused && !open.liveness.is_welcomed() {
-            self.throttle.record_refusal(self.describe_dialer(client), self.random.random(), now);
+            let ends_at = self.predict_throttle_end(client, now);
+            self.throttle.record_refusal(ends_at, now);
         }
         let path = match (open.proxy, open.controller) {
             (Some(proxy), _) => format!("proxy={}", proxy.address),
@@ -507,7 +518,7 @@ impl ControlLink {
     pub fn begin_suspension(&mut self, client: &mut ControlClient, now: Instant) {
         self.throttle.permit_dial();
         self.suspension_deadline.get_or_insert(now + SUSPENDED_FLOW_PROXY_TIMEOUT);
-        self.cancel_dial(|dial| dial.is_proxied());
+        self.cancel_dial(|dial| dial.is_proxied() || dial.queue_deadline.is_some());
         self.check_connection(client, now);
     }
 
@@ -561,8 +572,13 @@ impl ControlLink {
         } else if !is_waiting_at_proxy {
             // A dial that is this old is probably waiting for the controller that failed.
             self.cancel_dial(|dial| {
-                Some(&dial.targets[0].address) != sender
-                    && now >= dial.started_at + MIN_HANDSHAKE_TIMEOUT / 2
+                let is_from_target = Some(&dial.targets[0].address) == sender;
+                dial.is_target_working |= is_from_target;
+                let min_age = match dial.is_target_working && dial.queue_deadline.is_some() {
+                    true => MIN_QUEUE_TIME,
+                    false => MIN_HANDSHAKE_TIMEOUT / 2,
+                };
+                !is_from_target && now >= dial.started_at + min_age
             });
         }
         self.controllers.prefer_controller(sender);
@@ -629,6 +645,10 @@ impl ControlLink {
         })
     }
 
+    fn predict_throttle_end(&mut self, client: &ControlClient, now: Instant) -> Option<Instant> {
+        self.throttle.predict_end(self.describe_dialer(client), self.random.random(), now)
+    }
+
     fn get_dial_time(&self, client: &ControlClient) -> Option<Instant> {
         let mut dials_at = self.dials_at.filter(|_| self.dial.is_none() && !self.is_paused)?;
         if let Some(ends_at) = self.throttle.get_end()
@@ -666,6 +686,7 @@ impl ControlLink {
         // A move has no hurry, and a failed race would make the node avoid only one of its proxies.
         proxies.truncate(if is_working { 1 } else { MAX_RACING_PROXY_COUNT });
         let first_dial = self.poll_first_dial(client, deadline, now);
+        let is_target_working = self.controllers.has_preference();
         let (targets, kind, deadline) = match (self.move_target.take(), first_dial) {
             (Some(address), _) => {
                 (vec![DialTarget { address, delay: Duration::ZERO }], DialKind::Controllers, None)
@@ -699,17 +720,24 @@ impl ControlLink {
         let tls_key = keys.identity_key;
         let is_enrollment = client.view().is_none();
         let can_wait = deadline.is_some() && (is_enrollment || throttled_deadline.is_some());
+        // A node with proxies waits there, and needs a direct dial to bound what a proxy delays.
+        let may_queue = self.throttle.has_refusals()
+            && !(is_move || self.has_proxies() || self.suspension_deadline.is_some());
+        let queue_deadline = may_queue.then(|| self.predict_throttle_end(client, now)).flatten();
+        let can_wait = can_wait || queue_deadline.is_some();
         self.dial = Some(Dial {
             targets: targets.clone(),
             kind,
             tls_key,
             started_at: now,
             deadline,
+            queue_deadline,
+            is_target_working,
             is_move,
             is_enrollment,
         });
-        // Until its deadline, a dial through a proxy keeps its position in the controller's queue.
-        let queue_timeout = deadline.map_or(Duration::ZERO, |time| time - now);
+        // Until its deadline, a dial keeps its position in the controller's queue.
+        let queue_timeout = deadline.or(queue_deadline).map_or(Duration::ZERO, |time| time - now);
         let handshake_timeout = self.handshake_timeout.max(queue_timeout);
         if self.has_stalled
             && self.is_stalled(now)

@@ -15,7 +15,7 @@ const PEEK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub enum ClientKind {
     /// Also any client that is none of the others, whose handshake then fails.
     Node,
-    /// A node behind a proxy that can wait for its turn.
+    /// A node that can wait for its turn.
     QueuedNode,
     Relay,
     Proxy,

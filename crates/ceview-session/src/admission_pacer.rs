@@ -27,19 +27,28 @@ const SMOOTHING_TIME: Duration = Duration::from_millis(200);
 const MAX_BURST: f64 = 256.0;
 /// While there is a queue, an unused allowance lasts only this long.
 const CONGESTED_BURST_TIME: Duration = Duration::from_millis(50);
-/// The nodes of a failed controller get this much at once. Their rule changes wait meanwhile.
-const FAILOVER_BURST: f64 = 2048.0;
+/// The nodes of a failed controller get this much at once, and so do those that have waited for this
+/// replica's recovery. Their rule changes wait meanwhile.
+const FAILOVER_BURST: f64 = 4096.0;
+/// What is left of the burst after a recovery expires after this time.
+const RECOVERY_BURST_TIME: Duration = Duration::from_secs(4);
 
 /// What each uplink with sessions adds to the interval of all proxies' pings. A ping costs three packets.
 const PING_INTERVAL_PER_UPLINK: Duration = Duration::from_micros(700);
 const CONGESTED_PING_FACTOR: u32 = 4;
 const CONGESTION_MEMORY: Duration = Duration::from_secs(3);
+/// The time constant of the share of time with a queue. A failover causes a shorter queue, and must
+/// not slow down the check requests and pings that complete it.
+const CONGESTION_SMOOTHING_TIME: Duration = Duration::from_millis(500);
+const MIN_CONGESTED_SHARE: f64 = 0.5;
 
 /// What the pings between the controllers show.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct InterfaceState {
     pub is_congested: bool,
     pub failed_controller_count: usize,
+    /// When the replica's batches last started to commit.
+    pub recovered_at: Option<Instant>,
 }
 
 /// The caller calls [`Self::poll_allowance`] every [`Self::INTERVAL`].
@@ -51,8 +60,10 @@ pub struct AdmissionPacer {
     used_rate: f64,
     allowance: f64,
     failed_controller_count: usize,
+    recovered_at: Option<Instant>,
     polled_at: Instant,
     decreased_at: Option<Instant>,
+    congested_share: f64,
     congested_at: Option<Instant>,
 }
 
@@ -66,8 +77,10 @@ impl AdmissionPacer {
             used_rate: 0.0,
             allowance: 0.0,
             failed_controller_count: 0,
+            recovered_at: None,
             polled_at: now,
             decreased_at: None,
+            congested_share: 0.0,
             congested_at: None,
         }
     }
@@ -88,7 +101,11 @@ impl AdmissionPacer {
         let used_count = (self.allowance.floor() - unused_count as f64).max(0.0);
         self.used_rate += (used_count - self.used_rate * seconds) / SMOOTHING_TIME.as_secs_f64();
         self.allowance -= used_count;
-        self.congested_at = state.is_congested.then_some(now).or(self.congested_at);
+        self.congested_share += (f64::from(state.is_congested) - self.congested_share) * seconds
+            / CONGESTION_SMOOTHING_TIME.as_secs_f64();
+        if self.congested_share > MIN_CONGESTED_SHARE {
+            self.congested_at = Some(now);
+        }
         if !state.is_congested {
             self.increase_rate(seconds);
         } else if self.used_rate > MIN_RATE {
@@ -102,9 +119,13 @@ impl AdmissionPacer {
         self.allowance = (self.allowance + self.rate * seconds).min(limit);
         let previous_count =
             std::mem::replace(&mut self.failed_controller_count, state.failed_controller_count);
-        if state.failed_controller_count > previous_count && !state.is_congested {
+        let has_recovered =
+            std::mem::replace(&mut self.recovered_at, state.recovered_at) < state.recovered_at;
+        let is_recovering = self.recovered_at.is_some_and(|at| now < at + RECOVERY_BURST_TIME);
+        if (state.failed_controller_count > previous_count || has_recovered) && !state.is_congested
+        {
             self.allowance = FAILOVER_BURST;
-        } else if state.failed_controller_count == 0 {
+        } else if state.failed_controller_count == 0 && !is_recovering {
             self.allowance = self.allowance.min(MAX_BURST);
         }
         self.allowance as usize
@@ -117,7 +138,7 @@ impl AdmissionPacer {
         PING_INTERVAL_PER_UPLINK.mul_f64(active_uplink_count as f64) * factor
     }
 
-    /// Returns whether the interface has had a queue in the last few seconds.
+    /// Returns whether the interface has had a lasting queue in the last few seconds.
     pub fn was_congested(&self, now: Instant) -> bool {
         self.congested_at.is_some_and(|time| now < time + CONGESTION_MEMORY)
     }
@@ -164,7 +185,7 @@ mod tests {
         let (mut pacer, mut in_flight) = (AdmissionPacer::new(start), VecDeque::from([0.0; 50]));
         let (mut total, mut queue, mut max_queue) = (0.0, 0.0_f64, 0.0_f64);
         for index in 1..=6000 {
-            let state = InterfaceState { is_congested: queue > 0.02, failed_controller_count: 0 };
+            let state = InterfaceState { is_congested: queue > 0.02, ..Default::default() };
             let count = pacer.poll_allowance(0, state, start + STEP * index) as f64;
             in_flight.push_back(count);
             queue =
@@ -189,14 +210,27 @@ mod tests {
         let mut poll = |is_congested, failed_controller_count, step_count| {
             for _ in 0..step_count {
                 now += STEP;
-                let state = InterfaceState { is_congested, failed_controller_count };
+                let state = InterfaceState { is_congested, failed_controller_count, recovered_at: None };
                 allowance = pacer.poll_allowance(allowance, state, now);
             }
             (allowance, pacer.get_ping_interval(500, now).as_millis())
         };
         assert_eq!(poll(true, 0, 500), (25, 1400));
         assert_eq!(poll(false, 0, 500), (256, 350));
-        assert_eq!(poll(false, 1, 10), (2048, 350));
+        assert_eq!(poll(false, 1, 10), (4096, 350));
         assert_eq!(poll(false, 0, 1), (256, 350));
+        assert_eq!(poll(true, 0, 20).1, 350, "a queue of 200 ms has slowed down the pings");
+        assert_eq!(poll(true, 0, 20).1, 1400);
+    }
+
+    #[test]
+    fn a_replica_that_has_recovered_has_a_burst_for_a_few_seconds() {
+        let start = Instant::now();
+        let (mut pacer, mut allowance) = (AdmissionPacer::new(start), 0);
+        let state = InterfaceState { recovered_at: Some(start), ..Default::default() };
+        for (second, expected) in [(0, 4096), (3, 4096), (5, 256)] {
+            allowance = pacer.poll_allowance(allowance, state, start + Duration::from_secs(second));
+            assert_eq!(allowance, expected, "second={second}");
+        }
     }
 }

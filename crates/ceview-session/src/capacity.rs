@@ -2,6 +2,9 @@
 
 use std::cmp::Reverse;
 
+/// A controller with at most one in this many connections free refuses sessions, or soon will.
+const NEARLY_FULL_DIVISOR: u64 = 8;
+
 /// The connections of one controller that answers.
 #[derive(Clone, Copy, Debug)]
 pub struct ConnectionLoad {
@@ -10,6 +13,14 @@ pub struct ConnectionLoad {
     pub is_voter: bool,
     /// `None` if all controllers are near each other.
     pub region: Option<u8>,
+}
+
+impl ConnectionLoad {
+    /// Returns how many further connections the controller takes, unless it is nearly full.
+    pub fn count_free_connections(&self) -> Option<u64> {
+        let count = self.max_connection_count.saturating_sub(self.connection_count);
+        (count > self.max_connection_count / NEARLY_FULL_DIVISOR).then_some(count)
+    }
 }
 
 /// Returns how many connections would find no controller after the worst failure that leaves a

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use ceview_model::{CheckCause, ConnectionCheckRequest, Endpoints, Generation, NodeId};
 use ceview_rollout::{ChangeKind, Mesh, Node, ReplicaId, Settings};
+use foldhash::HashSet;
 
 use crate::Health;
 use crate::batcher::MAX_BATCH_INTERVAL;
@@ -109,6 +110,8 @@ pub struct CheckRequester {
     silent_proxies: Vec<NodeId>,
     /// The longest recent delay with which a controller has applied an entry.
     apply_delay: Duration,
+    /// The address of the controller that check requests name in place of this one.
+    referral: Option<String>,
     /// For each of `CLOSED_SESSION_DELAYS_MS`: when to check which node.
     closed_sessions: [VecDeque<(Instant, NodeId)>; CLOSED_SESSION_DELAYS_MS.len()],
 }
@@ -126,6 +129,7 @@ impl CheckRequester {
             ack_checks: Default::default(),
             silent_proxies: Vec::new(),
             apply_delay: Duration::ZERO,
+            referral: None,
             closed_sessions: Default::default(),
         }
     }
@@ -134,6 +138,19 @@ impl CheckRequester {
     /// that shows load and no failure, and check requests would add moves to the load.
     pub fn record_apply_delay(&mut self, delay: Duration) {
         self.apply_delay = delay.max(self.apply_delay.saturating_sub(Self::INTERVAL / 2));
+    }
+
+    /// Takes the address of a controller with free connections, which can be this one, if this replica has
+    /// recently refused nodes for lack of them. Those nodes are in a long backoff, and the relay of
+    /// a controller that has just started cannot reach them.
+    pub fn set_referral(&mut self, address: Option<String>, now: Instant) {
+        if self.referral.is_none() && address.is_some() {
+            self.rounds.insert(None, schedule_round(0, now));
+            let own = Some(self.replica);
+            let others = self.rounds.iter_mut().filter(|(target, _)| **target != own);
+            others.for_each(|(_, round)| *round = schedule_round(0, now));
+        }
+        self.referral = address;
     }
 
     /// Requests a check from the nodes whose sessions `proxy_id` carries to this replica.
@@ -199,8 +216,14 @@ impl CheckRequester {
                     Some(silent_index) => CheckCause::Silence(silent_index),
                     None => CheckCause::Recovery,
                 };
+                // The nodes of a proxy that has moved are following it, and would use up the limit.
+                let moved_proxies = match is_proxied && is_shared && index == first_index {
+                    true => self.list_working_proxies(mesh),
+                    false => HashSet::default(),
+                };
                 let nodes = (mesh.iter_nodes().chain(mesh.iter_removed_nodes()))
                     .filter(|it| it.replica == target && it.path.proxy_id.is_some() == is_proxied)
+                    .filter(|it| it.path.proxy_id.is_none_or(|id| !moved_proxies.contains(&id)))
                     .filter(|node| !is_shared || self.is_sender(node, index));
                 check_requests.extend(self.build_check_requests(mesh, cause, nodes));
             }
@@ -304,14 +327,21 @@ impl CheckRequester {
         }
     }
 
+    fn is_reporting(&self, replica: ReplicaId) -> bool {
+        replica == self.replica || !self.rounds.contains_key(&Some(replica))
+    }
+
+    /// Lists the proxies that carry a session to a reporting replica.
+    fn list_working_proxies(&self, mesh: &Mesh) -> HashSet<NodeId> {
+        let nodes = mesh.iter_nodes().filter(|it| it.replica.is_some_and(|it| self.is_reporting(it)));
+        nodes.filter_map(|node| node.path.proxy_id).collect()
+    }
+
     /// The reporting replicas share the nodes, differently in each round. A node's own replica may be
     /// the one that it cannot reach, so that one sends only if it is alone. All of them send to a node
     /// behind a NAT, which passes only some relays' datagrams.
     fn is_sender(&self, node: &Node, round_index: usize) -> bool {
-        let is_reporting = |&&replica: &&ReplicaId| {
-            replica == self.replica || !self.rounds.contains_key(&Some(replica))
-        };
-        let reporting = self.last_batches.keys().filter(is_reporting);
+        let reporting = self.last_batches.keys().filter(|&&replica| self.is_reporting(replica));
         let mut senders = reporting.filter(|&&replica| Some(replica) != node.replica);
         let index = (node.id().0 as usize + round_index).checked_rem(senders.clone().count());
         node.endpoints.relay.is_some()
@@ -324,7 +354,10 @@ impl CheckRequester {
         cause: CheckCause,
         nodes: impl Iterator<Item = &'a Node>,
     ) -> Vec<AddressedCheckRequest> {
-        let Some(sender_index) = find_index(mesh, self.replica) else { return Vec::new() };
+        let controllers = &mesh.cluster().controllers;
+        let referral = controllers.iter().position(|it| Some(it) == self.referral.as_ref());
+        let referral = referral.and_then(|index| u16::try_from(index).ok());
+        let Some(sender_index) = referral.or(find_index(mesh, self.replica)) else { return Vec::new() };
         let check_request =
             ConnectionCheckRequest { time: (mesh.head().epoch, mesh.now().0), sender_index, cause };
         // A revoked node no longer dials, and a restore may have lost the confirmation of its stop.

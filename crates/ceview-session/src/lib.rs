@@ -23,6 +23,7 @@ mod proxy_watch;
 mod queue_timer;
 mod redirects;
 mod route;
+mod turn_queue;
 mod uplink_moves;
 mod work_limit;
 
@@ -43,5 +44,6 @@ pub use proxy_watch::{ProxyWatch, UplinkEnd};
 pub use queue_timer::QueueTimer;
 pub use redirects::Redirects;
 pub use route::{ProxyRoute, Route};
+pub use turn_queue::{TurnKind, TurnQueue};
 pub use uplink_moves::UplinkBalancer;
 pub use work_limit::{ApplyDelay, WorkLimit};

@@ -10,6 +10,8 @@ use crate::{ProxyDirectory, ProxyRoute, Redirects};
 /// A ping that is this late makes the replica send check requests to the proxy's nodes.
 const PING_TOLERANCE: Duration = Duration::from_millis(200);
 const MIN_CHECK_REQUEST_INTERVAL: Duration = Duration::from_secs(5);
+/// Check requests can be lost, so they are sent this often in that interval while the silence lasts.
+const MAX_ROUND_COUNT: u32 = 3;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -26,8 +28,8 @@ pub enum UplinkEnd {
 pub struct ProxyWatch {
     route: ProxyRoute,
     checks_at: Instant,
-    /// The earliest time of the next check requests.
-    check_requests_at: Instant,
+    /// When the last series of check requests started, and its rounds so far.
+    rounds: Option<(Instant, u32)>,
     ping_tolerance: Duration,
 }
 
@@ -37,7 +39,7 @@ impl ProxyWatch {
         Self {
             route,
             checks_at: now + MAX_CHECK_INTERVAL,
-            check_requests_at: now,
+            rounds: None,
             ping_tolerance: PING_TOLERANCE,
         }
     }
@@ -73,9 +75,13 @@ impl ProxyWatch {
             + self.ping_tolerance;
         let latest = now + MAX_CHECK_INTERVAL;
         self.checks_at = if due_at > now { due_at.min(latest) } else { latest };
-        let is_silent = has_sessions && now >= due_at.max(self.check_requests_at);
+        self.rounds.take_if(|(started_at, _)| now >= *started_at + MIN_CHECK_REQUEST_INTERVAL);
+        let is_round_due = self.rounds.is_none_or(|(started_at, count)| {
+            count < MAX_ROUND_COUNT && remote.last_received_at < started_at
+        });
+        let is_silent = has_sessions && now >= due_at && is_round_due;
         if is_silent {
-            self.check_requests_at = now + MIN_CHECK_REQUEST_INTERVAL;
+            self.rounds.get_or_insert((now, 0)).1 += 1;
         }
         Ok(is_silent.then_some(node_id))
     }

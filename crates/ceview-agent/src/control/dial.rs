@@ -30,8 +30,8 @@ const AUXILIARY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A relay's handshake with full segments gets this time, besides its two round trips, before a dial
 /// with minimal segments competes with it.
 const SEGMENT_FALLBACK_DELAY: Duration = Duration::from_millis(300);
-/// The handshakes that a host has in progress with one controller. More would only wait in the
-/// controller's queue until they time out.
+/// The handshakes of one [`DialPurpose`] that a host has in progress with one controller. More would only
+/// wait in the controller's queue until they time out.
 const MAX_HANDSHAKE_COUNT: usize = 96;
 
 #[derive(Debug, thiserror::Error)]
@@ -54,11 +54,27 @@ impl DialError {
     }
 }
 
+/// Each has its own queue at a controller, so none waits for another's slots here.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum DialPurpose {
+    Session,
+    QueuedSession,
+    Uplink,
+    Relay,
+}
+
+/// Limits a host's handshakes with one address.
+struct HandshakeSlots {
+    permits: Arc<Semaphore>,
+    /// When the last handshake of a session succeeded.
+    succeeded_at: Mutex<Option<tokio::time::Instant>>,
+}
+
 /// What the dials of one host share.
 pub struct Dialer {
     budget: CryptoBudget,
     connector: Mutex<Option<(Vec<Vec<u8>>, NodeConnector)>>,
-    handshake_slots: Mutex<HashMap<SocketAddr, Arc<Semaphore>>>,
+    handshake_slots: Mutex<HashMap<(SocketAddr, DialPurpose), Arc<HandshakeSlots>>>,
 }
 
 pub struct Dialed {
@@ -75,7 +91,7 @@ struct TcpConnection {
     stream: Box<dyn ByteStream>,
     remote: SocketAddr,
     round_trip_time: Duration,
-    _slot: OwnedSemaphorePermit,
+    slot: (OwnedSemaphorePermit, Arc<HandshakeSlots>),
 }
 
 /// What a node needs to dial any controller, proxy or relay.
@@ -100,7 +116,7 @@ impl NodeDialer {
         request: DialRequest,
     ) -> Result<Box<Dialed>, (usize, DialError)> {
         let (target_index, tcp) = Box::pin(self.race_targets(&request)).await?;
-        let TcpConnection { stream, remote, round_trip_time, _slot } = tcp;
+        let TcpConnection { stream, remote, round_trip_time, slot } = tcp;
         let handshake = async {
             let local = stream.get_local_address()?;
             let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
@@ -113,6 +129,7 @@ impl NodeDialer {
                 }
             };
             let controller = self.dialer.run_handshake(handshake_timeout, handshake).await?;
+            *slot.1.succeeded_at.lock() = Some(tokio::time::Instant::now());
             let tls_key = request.keys.identity_key;
             Ok(Box::new(Dialed {
                 controller,
@@ -132,7 +149,8 @@ impl NodeDialer {
         address: &str,
         keys: &KeyPair,
     ) -> Result<(impl AsyncRead + AsyncWrite + use<>, Duration), DialError> {
-        let tcp = self.connect_any_family(address, AUXILIARY_HANDSHAKE_TIMEOUT).await?;
+        let connect = |remote| self.connect_tcp(remote, DialPurpose::Uplink);
+        let tcp = self.connect_any_family(address, AUXILIARY_HANDSHAKE_TIMEOUT, connect).await?;
         let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
         let identity = create_identity(keys);
         let handshake = connector.connect_as_proxy(tcp.stream, &identity);
@@ -148,7 +166,7 @@ impl NodeDialer {
     /// Completes a TLS handshake with a controller through the proxy at `remote`. The key is a new
     /// one and no `Hello` follows, so the node's session is not affected.
     pub async fn probe_proxy(&self, remote: SocketAddr) -> Result<(), DialError> {
-        let tcp = self.connect_tcp(remote).await?;
+        let tcp = self.connect_tcp(remote, DialPurpose::Session).await?;
         let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
         let identity = IdentityKeyPair::from_seed(rand::random());
         let handshake = connector.connect(tcp.stream, &identity);
@@ -162,7 +180,7 @@ impl NodeDialer {
         &self,
         remote: SocketAddr,
     ) -> Result<RelayStream<Box<dyn ByteStream>>, DialError> {
-        let tcp = self.connect_tcp(remote).await?;
+        let tcp = self.connect_tcp(remote, DialPurpose::Relay).await?;
         let handshake = RelayStream::connect(tcp.stream, &self.cluster);
         self.dialer.run_handshake(get_auxiliary_timeout(tcp.round_trip_time), handshake).await
     }
@@ -183,7 +201,7 @@ impl NodeDialer {
         if remote.is_ipv6() || self.segment_size == SegmentSize::Minimal {
             return dial_without_probe(self.clone()).await;
         }
-        let TcpConnection { stream, round_trip_time, _slot, .. } = self.connect_tcp(remote).await?;
+        let TcpConnection { stream, round_trip_time, slot: _slot, .. } = self.connect_tcp(remote, DialPurpose::Relay).await?;
         let handshake = async {
             let mut stream = RelayStream::connect(stream, &self.cluster).await?;
             stream.probe_segments(first_frame).await.map(|()| stream)
@@ -202,15 +220,23 @@ impl NodeDialer {
         }
     }
 
-    /// Starts each target after its delay, or at once when another has failed.
+    /// Starts each target after its delay, or at once when another has failed. The delay restarts while the
+    /// first target completes the handshakes of the host's other nodes, because it then works.
     async fn race_targets(
         &self,
         request: &DialRequest,
     ) -> Result<(usize, TcpConnection), (usize, DialError)> {
-        let (started_at, targets) = (tokio::time::Instant::now(), &request.targets);
+        let (mut started_at, targets) = (tokio::time::Instant::now(), &request.targets);
+        let purpose =
+            if request.can_wait { DialPurpose::QueuedSession } else { DialPurpose::Session };
+        let first_remote = Mutex::new(None);
         let connect = async |index: usize| {
-            let result =
-                self.connect_any_family(&targets[index].address, request.handshake_timeout);
+            let connect_tcp = |remote| {
+                first_remote.lock().get_or_insert(remote);
+                self.connect_tcp(remote, purpose)
+            };
+            let address = &targets[index].address;
+            let result = self.connect_any_family(address, request.handshake_timeout, connect_tcp);
             result.await.map(|tcp| (index, tcp)).map_err(|error| (index, error))
         };
         let (mut attempts, mut next_index) = (FuturesUnordered::from_iter([connect(0)]), 1);
@@ -224,7 +250,16 @@ impl NodeDialer {
                     Err((_, DialError::Timeout)) => {}
                     Err(error) => failure = error,
                 },
-                () = sleep_until(started_at + delay.unwrap_or_default()), if delay.is_some() => {}
+                () = sleep_until(started_at + delay.unwrap_or_default()), if delay.is_some() => {
+                    let remote = first_remote.lock().filter(|_| next_index == 1);
+                    let slots = remote.map(|it| self.dialer.get_handshake_slots(it, purpose));
+                    let busy_slots = slots.filter(|it| it.permits.available_permits() == 0);
+                    let succeeded_at = busy_slots.and_then(|it| *it.succeeded_at.lock());
+                    if let Some(time) = succeeded_at.filter(|&time| time > started_at) {
+                        started_at = time;
+                        continue;
+                    }
+                }
             }
             if delay.is_some() {
                 attempts.push(connect(next_index));
@@ -235,30 +270,34 @@ impl NodeDialer {
     }
 
     /// A lookup that exceeds `lookup_timeout` continues, and serves a later dial.
-    async fn connect_any_family(
+    async fn connect_any_family<F: Future<Output = Result<TcpConnection, DialError>>>(
         &self,
         address: &str,
         lookup_timeout: Duration,
+        connect: impl Fn(SocketAddr) -> F,
     ) -> Result<TcpConnection, DialError> {
         let resolve = timeout(lookup_timeout, self.resolve_addresses(address));
         let remotes = resolve.await.map_err(|_| DialError::Timeout)??;
-        let connect = |remote| self.connect_tcp(remote);
         connect_any_address(remotes, connect, DialError::is_no_route).await
     }
 
-    async fn connect_tcp(&self, remote: SocketAddr) -> Result<TcpConnection, DialError> {
+    async fn connect_tcp(
+        &self,
+        remote: SocketAddr,
+        purpose: DialPurpose,
+    ) -> Result<TcpConnection, DialError> {
         let route = timeout(MIN_CONNECT_TIMEOUT, self.platform.wait_for_route(remote));
         route.await.map_err(|_| DialError::Timeout)?;
-        let slot =
-            timeout(MIN_CONNECT_TIMEOUT, self.dialer.get_handshake_slots(remote).acquire_owned());
-        let _slot = slot.await.ok().and_then(Result::ok).ok_or(DialError::Busy)?;
+        let slots = self.dialer.get_handshake_slots(remote, purpose);
+        let permit = timeout(MIN_CONNECT_TIMEOUT, slots.permits.clone().acquire_owned());
+        let slot = (permit.await.ok().and_then(Result::ok).ok_or(DialError::Busy)?, slots);
         let started_at = Instant::now();
         let (platform, source, segment_size) =
             (self.platform.clone(), self.source, self.segment_size);
         let connect = async move { platform.connect_tcp(source, remote, segment_size).await };
         let stream =
             self.connect_timer.run_connect(Box::pin(connect)).await.ok_or(DialError::Timeout)??;
-        Ok(TcpConnection { stream, remote, round_trip_time: started_at.elapsed(), _slot })
+        Ok(TcpConnection { stream, remote, round_trip_time: started_at.elapsed(), slot })
     }
 
     /// Returns the addresses in a random order that starts with IPv4, whose headers cost a metered
@@ -305,10 +344,14 @@ impl Dialer {
         Ok(connector)
     }
 
-    fn get_handshake_slots(&self, remote: SocketAddr) -> Arc<Semaphore> {
+    fn get_handshake_slots(&self, remote: SocketAddr, purpose: DialPurpose) -> Arc<HandshakeSlots> {
         let mut slots = self.handshake_slots.lock();
-        slots.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
-        slots.entry(remote).or_insert_with(|| Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT))).clone()
+        slots.retain(|_, it| Arc::strong_count(it) > 1);
+        let create_slots = || {
+            let permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+            Arc::new(HandshakeSlots { permits, succeeded_at: Mutex::default() })
+        };
+        slots.entry((remote, purpose)).or_insert_with(create_slots).clone()
     }
 }
 
@@ -377,7 +420,7 @@ mod tests {
         };
         let mut dial = Box::pin(node.dial_relay(remote));
         assert!(futures::poll!(&mut dial).is_pending());
-        let free_count = node.dialer.get_handshake_slots(remote).available_permits();
+        let free_count = node.dialer.get_handshake_slots(remote, DialPurpose::Relay).permits.available_permits();
         assert_eq!(free_count, MAX_HANDSHAKE_COUNT);
         assert!(matches!(dial.await, Err(DialError::Timeout)));
     }

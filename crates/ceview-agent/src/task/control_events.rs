@@ -58,7 +58,11 @@ impl NodeTask {
     pub(super) fn run_link_actions(&mut self) {
         while let Some(action) = self.node.poll_link_action() {
             match action {
-                LinkAction::Dial(request) => self.control.start_dial(*request),
+                LinkAction::Dial(request) => {
+                    let (node, target) = (&self.config.name, &request.targets[0].address);
+                    tracing::debug!(%node, %target, can_wait = request.can_wait, "dialing");
+                    self.control.start_dial(*request)
+                }
                 LinkAction::CancelDial => self.control.cancel_dial(),
                 LinkAction::Close => {
                     self.control.close_connection();
@@ -155,13 +159,18 @@ impl NodeTask {
                     self.drain_inbox(turn);
                 }
             }
-            ControlEvent::Disconnected(cause) => self.node.handle_disconnect(&cause, now),
+            ControlEvent::Disconnected(cause) => {
+                tracing::debug!(node = %self.config.name, %cause, "disconnected");
+                self.node.handle_disconnect(&cause, now)
+            }
             ControlEvent::Dialed(dialed) => {
+                tracing::debug!(node = %self.config.name, remote = %dialed.remote, "dialed");
                 self.control.open_connection(*dialed, &mut self.node, now);
                 self.update_second_address(turn);
                 self.mark_disconnected();
             }
             ControlEvent::DialFailed { target_index, failure, cause } => {
+                tracing::debug!(node = %self.config.name, ?failure, "dial failed");
                 self.node.handle_dial_failure(target_index, failure, &cause, now)
             }
             ControlEvent::ProxyRetryDue => self.start_proxy(),
@@ -211,6 +220,7 @@ impl NodeTask {
     }
 
     fn handle_welcome(&mut self, incarnation: u32) {
+        tracing::debug!(node = %self.config.name, "admitted");
         self.is_connected = true;
         self.has_cut_off_notice = false;
         // A first connection through a proxy can precede the lookup of the controller's name.

@@ -12,7 +12,7 @@ use crate::{Action, ChangeState, ControlOnlyEffect, ControlOnlySummary, Event, T
 struct Batch {
     time: Timestamp,
     effect: ControlOnlyEffect,
-    /// The end of their last fault.
+    /// The start of their first session after their last fault.
     live_since: Timestamp,
     node_count: u64,
 }

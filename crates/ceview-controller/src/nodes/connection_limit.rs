@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ceview_model::control::MAX_DIAL_DELAY;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 /// File descriptors that node connections leave for Raft, storage and the API.
 const RESERVED_FILE_COUNT: usize = 256 + crate::api::MAX_CONNECTION_COUNT;
@@ -14,12 +15,17 @@ const UPLINK_HEADROOM_DIVISOR: usize = 32;
 /// Below the reserve that relay connections give up for control connections.
 const MAX_UPLINK_HEADROOM: usize = 512;
 const MAX_SILENT_COUNT: usize = 8192;
+/// At most one in this many connections waits for a session with a long timeout. None is authenticated.
+const QUEUED_SESSION_DIVISOR: usize = 4;
+const MAX_QUEUED_SESSION_COUNT: usize = 65_536;
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct ConnectionLimit {
     permits: Arc<Semaphore>,
     max_connection_count: usize,
+    queue_permits: Semaphore,
     warns_at: Mutex<Instant>,
+    refused_at: Mutex<Option<Instant>>,
 }
 
 impl ConnectionLimit {
@@ -27,7 +33,11 @@ impl ConnectionLimit {
         let max_connection_count =
             file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 2);
         let permits = Arc::new(Semaphore::new(max_connection_count));
-        Self { permits, max_connection_count, warns_at: Mutex::new(Instant::now()) }
+        let queue_permits = Semaphore::new(
+            (max_connection_count / QUEUED_SESSION_DIVISOR).min(MAX_QUEUED_SESSION_COUNT),
+        );
+        let (warns_at, refused_at) = (Instant::now().into(), Mutex::default());
+        Self { permits, max_connection_count, queue_permits, warns_at, refused_at }
     }
 
     /// Returns how many of the connections may be waiting for their ClientHello.
@@ -40,7 +50,7 @@ impl ConnectionLimit {
     }
 
     pub fn acquire_permit(&self) -> Option<OwnedSemaphorePermit> {
-        self.permits.clone().try_acquire_owned().inspect_err(|_| self.log_refusal()).ok()
+        self.permits.clone().try_acquire_owned().inspect_err(|_| self.record_refusal()).ok()
     }
 
     /// Returns whether a connection that holds a permit may keep it as a node's own session.
@@ -49,13 +59,24 @@ impl ConnectionLimit {
             (self.max_connection_count / UPLINK_HEADROOM_DIVISOR).min(MAX_UPLINK_HEADROOM);
         let is_admitted = self.permits.available_permits() >= headroom;
         if !is_admitted {
-            self.log_refusal();
+            self.record_refusal();
         }
         is_admitted
     }
 
-    fn log_refusal(&self) {
+    /// Returns a permit for a connection that waits for its session with a long timeout.
+    pub fn acquire_queue_permit(&self) -> Option<SemaphorePermit<'_>> {
+        self.queue_permits.try_acquire().ok().filter(|_| self.admit_direct_session())
+    }
+
+    /// Returns whether a node that was refused at the limit may still delay its next dial.
+    pub fn has_throttled_nodes(&self) -> bool {
+        self.refused_at.lock().is_some_and(|time| time.elapsed() < MAX_DIAL_DELAY)
+    }
+
+    fn record_refusal(&self) {
         let (mut warns_at, now) = (self.warns_at.lock(), Instant::now());
+        *self.refused_at.lock() = Some(now);
         if now >= *warns_at {
             *warns_at = now + WARNING_INTERVAL;
             tracing::warn!(

@@ -6,8 +6,9 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use ceview_session::{AdmissionPacer, InterfaceState};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use ceview_session::{AdmissionPacer, Health, InterfaceState, TurnKind, TurnQueue};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use crate::live_count::LiveCount;
 use crate::raft::Replica;
@@ -15,11 +16,28 @@ use crate::raft::Replica;
 /// The nodes that have had their turn and are not admitted yet. More would only wait for their
 /// commits, where no pacer could slow them down any longer.
 const MAX_PENDING_COUNT: usize = 256;
+/// The same for direct sessions, until their first decision. The rest of the handshake permits stays
+/// free for failovers.
+const MAX_PENDING_DIRECT_COUNT: usize = super::MAX_HANDSHAKE_COUNT / 2;
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+struct DirectTurns {
+    /// Zero while `queue` has a waiter.
+    allowance: usize,
+    queue: TurnQueue<oneshot::Sender<()>>,
+}
+
+impl DirectTurns {
+    fn wake_waiters(&mut self) {
+        self.allowance = self.queue.grant_turns(self.allowance, |waiter| waiter.send(()).is_ok());
+    }
+}
 
 pub struct HandshakeTurns {
     /// Follows this controller's own interface.
-    direct: Semaphore,
+    direct: Mutex<DirectTurns>,
+    pending_direct: Semaphore,
     /// Follows all controllers' interfaces, because an admitted node also queries the others' relays.
     proxied: Semaphore,
     pending: Semaphore,
@@ -32,7 +50,8 @@ pub struct HandshakeTurns {
 impl Default for HandshakeTurns {
     fn default() -> Self {
         Self {
-            direct: Semaphore::new(0),
+            direct: Mutex::default(),
+            pending_direct: Semaphore::new(MAX_PENDING_DIRECT_COUNT),
             proxied: Semaphore::new(0),
             pending: Semaphore::new(MAX_PENDING_COUNT),
             active_uplink_count: LiveCount::default(),
@@ -43,9 +62,21 @@ impl Default for HandshakeTurns {
 }
 
 impl HandshakeTurns {
-    /// For a node's own connection, its connection to the relay, or a proxy's uplink.
-    pub async fn wait_for_direct_turn(&self) {
-        self.direct.acquire().await.expect("it is never closed").forget();
+    /// For a node's own connection, its connection to the relay, or an uplink. The caller holds the
+    /// result as long as its handshake permit.
+    pub async fn wait_for_direct_turn(&self, kind: TurnKind) -> Option<SemaphorePermit<'_>> {
+        let pending = match kind {
+            TurnKind::QueuedSession => self.pending_direct.acquire().await.ok(),
+            TurnKind::Uplink | TurnKind::Relay | TurnKind::Session => None,
+        };
+        let (waiter, turn) = oneshot::channel();
+        {
+            let mut direct = self.direct.lock();
+            direct.queue.push_waiter(kind, waiter);
+            direct.wake_waiters();
+        }
+        turn.await.expect("the queue drops only a waiter that has left");
+        pending
     }
 
     /// The caller holds the result until the node is admitted. It is `None` if the node has left.
@@ -69,22 +100,30 @@ impl HandshakeTurns {
     }
 
     /// Never returns.
-    pub async fn grant_turns(&self, replica: &Replica) {
+    pub async fn grant_turns(&self, replica: &Replica, get_health: impl Fn() -> Health) {
         let mut warns_at = Instant::now();
         let [mut direct, mut proxied] = [warns_at; 2].map(AdmissionPacer::new);
+        let mut traces_at = warns_at;
         loop {
             let (queues, now) = (replica.describe_queues(), Instant::now());
-            for (pacer, turns, is_congested) in [
-                (&mut direct, &self.direct, queues.has_own_queue),
-                (&mut proxied, &self.proxied, queues.has_any_queue),
-            ] {
-                let failed_controller_count = queues.failed_controller_count;
-                let state = InterfaceState { is_congested, failed_controller_count };
-                turns.add_permits(pacer.poll_allowance(
-                    turns.forget_permits(usize::MAX),
-                    state,
-                    now,
-                ));
+            let failed_controller_count = queues.failed_controller_count;
+            let recovered_at = match get_health() {
+                Health::Committing { since } => Some(since),
+                Health::Stalled => None,
+            };
+            {
+                let (mut turns, is_congested) = (self.direct.lock(), queues.has_own_queue);
+                let state = InterfaceState { is_congested, failed_controller_count, recovered_at };
+                turns.allowance = direct.poll_allowance(turns.allowance, state, now);
+                turns.wake_waiters();
+            }
+            let is_congested = queues.has_any_queue;
+            let state = InterfaceState { is_congested, failed_controller_count, recovered_at: None };
+            let unused_count = self.proxied.forget_permits(usize::MAX);
+            self.proxied.add_permits(proxied.poll_allowance(unused_count, state, now));
+            if now >= traces_at {
+                traces_at = now + Duration::from_millis(200);
+                tracing::debug!(direct = direct.get_rate().round(), left = self.direct.lock().allowance, proxied = proxied.get_rate().round(), left2 = self.proxied.available_permits(), own = queues.has_own_queue, any = queues.has_any_queue, failed = queues.failed_controller_count, "TRACE pacer");
             }
             let interval = direct.get_ping_interval(self.active_uplink_count.get_count(), now);
             self.ping_interval_ms.store(interval.as_millis() as u64, Ordering::Relaxed);

@@ -19,15 +19,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
+use ceview_model::control::MAX_DIAL_DELAY;
 use ceview_proto::{ClientKind, NodeAcceptor, StreamStatistics};
 use ceview_rollout::ReplicaId;
 use ceview_session::{
     CheckRequestLimit, CheckRequester, ChunkStore, Health, ProxyDirectory, Redirects, Route,
+    TurnKind,
 };
 use parking_lot::{Mutex, RwLock};
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::handshake_limit::HandshakeLimit;
@@ -42,9 +45,9 @@ use handshake_turns::HandshakeTurns;
 use replays::Replays;
 use uplink_threads::UplinkThreads;
 
-/// Admission control (R13): further clients wait in the order of their ClientHellos.
-const MAX_HANDSHAKE_COUNT: usize = 512;
-/// These cost fewer packets, and wait longer for each other's round trips.
+/// Admission control (R13): further clients wait in the order of their ClientHellos. A handshake over a
+/// cellular link holds its permit for a quarter of a second, so this allows 8,000 of those a second.
+const MAX_HANDSHAKE_COUNT: usize = 2048;
 const MAX_PROXIED_HANDSHAKE_COUNT: usize = 2048;
 /// The admissions that wait in the committer's queue, where they delay the reports of connected nodes.
 const MAX_PENDING_COMMIT_COUNT: usize = 2048;
@@ -133,7 +136,9 @@ pub(crate) async fn serve(
     let state = server.state.clone();
     tasks.spawn(async move { state.fan_out.run_timer(&state.performance).await });
     let pacing = server.clone();
-    tasks.spawn(async move { pacing.handshake_turns.grant_turns(&pacing.replica).await });
+    tasks.spawn(async move {
+        pacing.handshake_turns.grant_turns(&pacing.replica, || pacing.committer.get_health()).await
+    });
     tasks.spawn(survey_nodes(server.clone()));
     tasks.spawn(send_check_requests(server.clone()));
     tasks.spawn(accept_connections(listener, server));
@@ -178,6 +183,9 @@ async fn send_check_requests(server: Arc<Server>) {
             .lock()
             .drain(..)
             .for_each(|id| check_requester.record_closed_session(id, now));
+        let has_throttled_nodes = server.connections.has_throttled_nodes();
+        let referral = has_throttled_nodes.then(|| server.replica.find_least_loaded_controller());
+        check_requester.set_referral(referral.flatten(), now);
         let failed = server.replica.list_failed_controllers();
         // A round for the nodes of a silent replica takes seconds, in which no entry could be applied.
         let mesh = server.state.try_read().map(|mesh| ceview_rollout::Mesh::clone(&mesh));
@@ -210,6 +218,25 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
     }
 }
 
+/// Keeps the connection of a node that can wait, until this replica commits and has a turn for it. That
+/// costs no packet, whereas a refused node would have to guess when to dial again (R31).
+async fn wait_in_session_queue<'a>(
+    server: &'a Server,
+    socket: &TcpStream,
+) -> Option<Option<SemaphorePermit<'a>>> {
+    let _permit = server.connections.acquire_queue_permit()?;
+    let turn = async {
+        server.committer.watch_health().wait_for(|&it| it != Health::Stalled).await.ok()?;
+        Some(server.handshake_turns.wait_for_direct_turn(TurnKind::QueuedSession).await)
+    };
+    tokio::select! {
+        biased;
+        // The unread ClientHello keeps the socket readable. This interest ends only when the node closes it.
+        _ = socket.ready(Interest::PRIORITY) => None,
+        turn = timeout(MAX_DIAL_DELAY, turn) => turn.ok()?,
+    }
+}
+
 async fn serve_client(
     server: Arc<Server>,
     socket: TcpStream,
@@ -218,17 +245,25 @@ async fn serve_client(
 ) {
     let kind = Box::pin(server.handshakes.wait_for_client_hello(&socket));
     let (Some(kind), Ok(())) = (kind.await, socket.set_nodelay(true)) else { return };
-    let turn_timeout = match kind {
-        ClientKind::Node | ClientKind::QueuedNode => MAX_CLIENT_HELLO_AGE,
-        ClientKind::Proxy | ClientKind::Relay | ClientKind::RelayUplink => AUXILIARY_TURN_TIMEOUT,
-    };
-    let wait_for_turn = || timeout(turn_timeout, server.handshake_turns.wait_for_direct_turn());
     // The relay needs no majority.
     let is_refused =
         || kind != ClientKind::Relay && server.committer.get_health() == Health::Stalled;
-    if is_refused() || Box::pin(wait_for_turn()).await.is_err() {
-        return;
-    }
+    let turns = &server.handshake_turns;
+    let wait_for_turn = async |kind, limit| match is_refused() {
+        true => None,
+        false => timeout(limit, turns.wait_for_direct_turn(kind)).await.ok(),
+    };
+    let turn = async {
+        match kind {
+            ClientKind::Node => wait_for_turn(TurnKind::Session, MAX_CLIENT_HELLO_AGE).await,
+            ClientKind::QueuedNode => wait_in_session_queue(&server, &socket).await,
+            ClientKind::Relay => wait_for_turn(TurnKind::Relay, AUXILIARY_TURN_TIMEOUT).await,
+            ClientKind::Proxy | ClientKind::RelayUplink => {
+                wait_for_turn(TurnKind::Uplink, AUXILIARY_TURN_TIMEOUT).await
+            }
+        }
+    };
+    let Some(turn) = Box::pin(turn).await else { return };
     let mut handshake_permit = None;
     if kind != ClientKind::Relay {
         handshake_permit = Box::pin(server.handshakes.acquire_permit(address.ip())).await;
@@ -241,8 +276,7 @@ async fn serve_client(
             server.relay.listener.adopt_connection(socket, address, connection_permit)
         }
         _ if handshake_permit.is_none() || is_refused() => {}
-        ClientKind::Node | ClientKind::QueuedNode
-            if is_stale() || !server.connections.admit_direct_session() => {}
+        ClientKind::Node if is_stale() || !server.connections.admit_direct_session() => {}
         ClientKind::Node | ClientKind::QueuedNode => {
             let _guard = server.direct_count.create_guard();
             let route = Route { remote_address: address.ip().to_canonical(), proxy: None };
@@ -250,12 +284,13 @@ async fn serve_client(
                 &server,
                 socket,
                 route,
-                (handshake_permit, ()),
+                ((handshake_permit, turn), ()),
                 Some(connection_permit),
             )
             .await
         }
         ClientKind::RelayUplink => {
+            let server = server.clone();
             let Ok(socket) = socket.into_std() else { return };
             server.relay.runtime.clone().spawn(async move {
                 let Server { state, replica, acceptor, committer, .. } = &*server;
@@ -269,6 +304,7 @@ async fn serve_client(
             });
         }
         ClientKind::Proxy => {
+            let server = server.clone();
             let (Ok(socket), Ok(thread)) =
                 (socket.into_std(), server.uplink_threads.select_thread())
             else {

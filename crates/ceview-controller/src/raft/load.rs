@@ -64,8 +64,12 @@ impl Replica {
     pub fn describe_queues(&self) -> Queues {
         let health = self.peer_health.lock();
         let delays = health.list_queue_delays();
-        let late_count = delays.iter().filter(|&&delay| delay > MAX_QUEUE_DELAY).count();
-        let has_own_queue = 3 * late_count > 2 * delays.len();
+        let late_count = delays.iter().filter(|it| it.delay > MAX_QUEUE_DELAY).count();
+        // A controller that has failed says nothing about this one's interface, while another answers.
+        let silent_count = delays.iter().filter(|it| it.is_silent).count();
+        let excluded_count = if silent_count < delays.len() { silent_count } else { 0 };
+        let has_own_queue =
+            3 * late_count.saturating_sub(excluded_count) > 2 * (delays.len() - excluded_count);
         Queues {
             has_own_queue,
             has_any_queue: has_own_queue || late_count >= MIN_LATE_COUNT,
@@ -107,23 +111,36 @@ impl Replica {
         own_delay >= 2 * best_delay + MIN_LEADER_EXCESS
     }
 
-    /// Returns how many connections no controller could take after the worst failure that the
-    /// cluster otherwise survives.
-    pub fn count_excess_connections(&self) -> u64 {
+    /// Lists this controller and those that answer its pings, each with its address for nodes.
+    fn list_connection_loads(&self) -> Vec<(String, ConnectionLoad)> {
         let (membership, cluster) =
             (self.get_membership(), self.machine.get_shared_state().get_cluster_info());
         let describe = |(id, load): (super::ControllerId, Load)| {
             let address = &membership.get_node(&id)?.addresses.node_address;
             let index = cluster.controllers.iter().position(|it| it == address);
-            Some(ConnectionLoad {
+            let load = ConnectionLoad {
                 connection_count: load.connection_count,
                 max_connection_count: load.max_connection_count,
                 is_voter: membership.voter_ids().any(|voter| voter == id),
                 region: index.and_then(|index| cluster.regions.get(index).copied()),
-            })
+            };
+            Some((address.clone(), load))
         };
-        let loads = Vec::from_iter(self.list_loads().into_iter().filter_map(describe));
-        count_excess_connections(&loads, membership.voter_ids().count())
+        self.list_loads().into_iter().filter_map(describe).collect()
+    }
+
+    /// Returns the address of the controller with the most free connections, unless all are nearly full.
+    pub fn find_least_loaded_controller(&self) -> Option<String> {
+        let loads = self.list_connection_loads().into_iter();
+        let counts = loads.filter_map(|(address, it)| Some((it.count_free_connections()?, address)));
+        counts.max().map(|(_, address)| address)
+    }
+
+    /// Returns how many connections no controller could take after the worst failure that the
+    /// cluster otherwise survives.
+    pub fn count_excess_connections(&self) -> u64 {
+        let loads = Vec::from_iter(self.list_connection_loads().into_iter().map(|(_, load)| load));
+        count_excess_connections(&loads, self.get_membership().voter_ids().count())
     }
 
     pub(super) fn get_capacity_warning(&self) -> Option<String> {

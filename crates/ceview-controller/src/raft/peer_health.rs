@@ -35,6 +35,13 @@ pub struct Pong {
     pub load: Load,
 }
 
+/// How late a peer's answers are.
+pub struct QueueDelay {
+    pub delay: Duration,
+    /// The peer may have failed.
+    pub is_silent: bool,
+}
+
 struct Peer {
     pong: Pong,
     answered_at: Instant,
@@ -150,10 +157,12 @@ impl PeerHealth {
 
     /// Returns how late each peer's answers are. A peer that has been silent for a whole election
     /// timeout has failed, and does not count.
-    pub fn list_queue_delays(&self) -> Vec<Duration> {
+    pub fn list_queue_delays(&self) -> Vec<QueueDelay> {
         let peers = self.peers.values().filter(|peer| peer.silence < self.election_timeout);
-        let get_delay =
-            |it: &Peer| it.queue_delay + it.silence.saturating_sub(self.get_ping_interval());
+        let get_delay = |it: &Peer| QueueDelay {
+            delay: it.queue_delay + it.silence.saturating_sub(self.get_ping_interval()),
+            is_silent: self.is_silent(it),
+        };
         peers.map(get_delay).collect()
     }
 

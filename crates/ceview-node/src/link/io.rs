@@ -63,7 +63,7 @@ pub struct DialRequest {
     pub cluster: Arc<ClusterInfo>,
     pub keys: KeyPair,
     pub handshake_timeout: Duration,
-    /// The targets are proxies, and the node waits for its turn instead of dialing directly.
+    /// The node waits for its turn at the controller, behind those that cannot.
     pub can_wait: bool,
     /// The path may drop full TCP segments without an ICMP error.
     pub needs_minimal_segments: bool,

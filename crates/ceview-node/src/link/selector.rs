@@ -64,6 +64,10 @@ impl ControllerSelector {
         self.failed.clear();
     }
 
+    pub fn has_preference(&self) -> bool {
+        self.preferred.is_some()
+    }
+
     pub fn prefer_controller(&mut self, address: Option<&String>) {
         self.preferred = address.cloned();
     }

@@ -2,13 +2,14 @@
 //!
 //! A refused dial costs a controller about seven packets. If every node repeated it within 2 s, a
 //! large fleet would fill the controllers' interfaces, and they could never elect a leader again
-//! (`journal/start-without-a-storm.md`).
+//! (`journal/start-without-a-storm.md`). A node spends its delay in the queue of its proxy or of a
+//! controller, and so is admitted as soon as that is possible (`journal/admission-under-faults.md`).
 
 use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
+use ceview_model::control::MAX_DIAL_DELAY;
 
-const MAX_DELAY: Duration = Duration::from_secs(32);
 /// A node's longest delay grows by a second with this many lower IDs for each controller.
 const NODES_PER_SECOND: f64 = 128.0;
 /// The ordinary backoff covers delays up to this.
@@ -36,23 +37,28 @@ pub(super) struct DialThrottle {
 }
 
 impl DialThrottle {
-    /// `jitter` is from 0 to 1.
-    pub fn record_refusal(&mut self, dialer: Dialer, jitter: f64, now: Instant) {
-        self.refusal_count = self.refusal_count.saturating_add(1);
-        let first_refused_at = self.refused_at.map_or(now, |(first, _)| first);
-        self.refused_at = Some((first_refused_at, now));
+    /// Returns the end of the delay that a refusal would start now. `jitter` is from 0 to 1.
+    pub fn predict_end(&self, dialer: Dialer, jitter: f64, now: Instant) -> Option<Instant> {
         let max_delay = match dialer {
-            Dialer::Unenrolled => (now - first_refused_at).min(MAX_DELAY),
+            Dialer::Unenrolled => (now - self.get_first_refusal_time(now)).min(MAX_DIAL_DELAY),
             Dialer::Enrolled { node_id, controller_count, has_proxy } => {
                 let free_count = if has_proxy { 0 } else { FREE_FAILURE_COUNT };
-                compute_max_delay(
-                    node_id,
-                    controller_count,
-                    self.refusal_count.saturating_sub(free_count),
-                )
+                let count = self.refusal_count.saturating_add(1).saturating_sub(free_count);
+                compute_max_delay(node_id, controller_count, count)
             }
         };
-        self.start_delay(max_delay, jitter, now);
+        compute_end(max_delay, jitter, now)
+    }
+
+    /// `ends_at` is from [`Self::predict_end`]: at the start of a dial that could wait, and otherwise now.
+    pub fn record_refusal(&mut self, ends_at: Option<Instant>, now: Instant) {
+        self.refusal_count = self.refusal_count.saturating_add(1);
+        self.refused_at = Some((self.get_first_refusal_time(now), now));
+        self.ends_at = ends_at;
+    }
+
+    fn get_first_refusal_time(&self, now: Instant) -> Instant {
+        self.refused_at.map_or(now, |(first, _)| first)
     }
 
     /// Records a dial without an answer. When an outage of many nodes' links ends, those with a proxy
@@ -61,14 +67,14 @@ impl DialThrottle {
         if let Dialer::Enrolled { node_id, controller_count, has_proxy: true } = dialer {
             self.silence_count = self.silence_count.saturating_add(1);
             let count = self.silence_count.saturating_sub(FREE_FAILURE_COUNT) + self.refusal_count;
-            self.start_delay(compute_max_delay(node_id, controller_count, count), jitter, now);
+            self.ends_at = compute_end(compute_max_delay(node_id, controller_count, count), jitter, now);
         }
     }
 
     /// Records that a controller serves the node. A refusal outlasts a session through a proxy, because
     /// the same overload stalls that session again and again.
     pub fn record_service(&mut self, is_proxied: bool, now: Instant) {
-        let is_recent = self.refused_at.is_some_and(|(_, last)| now < last + 2 * MAX_DELAY);
+        let is_recent = self.refused_at.is_some_and(|(_, last)| now < last + 2 * MAX_DIAL_DELAY);
         self.silence_count = 0;
         if !(is_proxied && is_recent) {
             *self = Self::default();
@@ -78,10 +84,6 @@ impl DialThrottle {
     /// Records that a proxy is down, although the node's link works.
     pub fn record_proxy_outage(&mut self) {
         self.ends_at = self.ends_at.filter(|_| self.has_refusals());
-    }
-
-    fn start_delay(&mut self, max_delay: Duration, jitter: f64, now: Instant) {
-        self.ends_at = (max_delay > MIN_DELAY).then(|| now + max_delay.mul_f64(0.5 + jitter / 2.0));
     }
 
     pub fn has_refusals(&self) -> bool {
@@ -107,9 +109,13 @@ impl Dialer {
     }
 }
 
+fn compute_end(max_delay: Duration, jitter: f64, now: Instant) -> Option<Instant> {
+    (max_delay > MIN_DELAY).then(|| now + max_delay.mul_f64(0.5 + jitter / 2.0))
+}
+
 fn compute_max_delay(node_id: NodeId, controller_count: usize, failure_count: u32) -> Duration {
     let rank = f64::from(node_id.0) / controller_count.max(1) as f64;
-    let limit = Duration::from_secs_f64(rank / NODES_PER_SECOND).min(MAX_DELAY);
+    let limit = Duration::from_secs_f64(rank / NODES_PER_SECOND).min(MAX_DIAL_DELAY);
     match failure_count {
         0 => Duration::ZERO,
         1 => limit / 4,
@@ -127,7 +133,7 @@ mod tests {
         let (mut throttle, start) = (DialThrottle::default(), Instant::now());
         [0, 3, 6, 9, 12].map(|second| {
             let now = start + Duration::from_secs(second);
-            throttle.record_refusal(build_dialer(), 1.0, now);
+            throttle.record_refusal(throttle.predict_end(build_dialer(), 1.0, now), now);
             throttle.get_end().map_or(0, |time| (time - now).as_secs())
         })
     }
@@ -154,7 +160,7 @@ mod tests {
         for (is_proxied, second, is_kept) in [(true, 1, true), (false, 1, false), (true, 64, false)]
         {
             let (mut throttle, start) = (DialThrottle::default(), Instant::now());
-            throttle.record_refusal(dialer(), 1.0, start);
+            throttle.record_refusal(throttle.predict_end(dialer(), 1.0, start), start);
             throttle.record_proxy_outage();
             throttle.record_service(is_proxied, start + Duration::from_secs(second));
             assert_eq!(throttle.get_end().is_some(), is_kept, "is_proxied={is_proxied}");

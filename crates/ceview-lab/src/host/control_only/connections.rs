@@ -9,8 +9,9 @@ use anyhow::{Context, Result, ensure};
 use ceview_agent::platform::{ByteStream, Platform, SegmentSize};
 use ceview_proto::IdentityKeyPair;
 use ceview_proxy::{Role, Uplink};
+use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Shared;
@@ -24,6 +25,8 @@ pub const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this many failures in a row, any region will do.
 const MAX_NEARBY_ATTEMPT_COUNT: u32 = 3;
+/// The sessions of one proxy that are between a dial and their first view, as on a host of full agents.
+const MAX_ADMISSION_COUNT: usize = 96;
 
 /// An open uplink and its controller.
 pub type ActiveUplink = Option<(Uplink, SocketAddr)>;
@@ -32,6 +35,10 @@ pub struct Connections {
     pub shared: Arc<Shared>,
     platform: EmulatedPlatform,
     region: usize,
+    /// The controller whose connection has ended last.
+    failed_controller: Mutex<Option<SocketAddr>>,
+    /// For the nodes that cannot wait for their turn, and for those that can.
+    pub admissions: [Semaphore; 2],
     /// `None` for a node with a direct session.
     pub proxy: Option<Box<ProxyState>>,
 }
@@ -53,7 +60,10 @@ impl Connections {
         let region = uplink.region;
         let link = EmulatedLink::new(u32::MAX, uplink, shared.underlay.clone());
         let (platform, proxy) = (EmulatedPlatform::new(link.into()), has_proxy.then(Box::default));
-        let connections = Arc::new(Self { shared, platform, region, proxy });
+        let (failed_controller, admissions) =
+            (Mutex::default(), [MAX_ADMISSION_COUNT; 2].map(Semaphore::new));
+        let connections =
+            Arc::new(Self { shared, platform, region, failed_controller, admissions, proxy });
         if has_proxy {
             tokio::spawn(connections.clone().maintain_uplink());
         }
@@ -64,13 +74,20 @@ impl Connections {
         self.platform.link.count_open_connections();
     }
 
+    /// Makes the next dial avoid `controller`, unless it is the only one.
+    pub fn record_failure(&self, controller: SocketAddr) {
+        *self.failed_controller.lock() = Some(controller);
+    }
+
     /// Connects to a random one of the nearest controllers.
     pub async fn dial_controller(
         &self,
         failure_count: u32,
     ) -> Result<(Box<dyn ByteStream>, SocketAddr)> {
         let network = &self.shared.underlay.network;
-        let controllers = 0..network.placement.controller_count;
+        let (count, failed) = (network.placement.controller_count, self.failed_controller.lock().take());
+        let controllers = (0..count)
+            .filter(|&it| count == 1 || Some(network.get_controller_addresses(it).nodes) != failed);
         let get_delay = |&controller: &usize| network.get_controller_delay(self.region, controller);
         let min_delay = controllers.clone().map(|it| get_delay(&it)).min();
         let is_candidate = |it: &usize| {
@@ -80,7 +97,7 @@ impl Connections {
         let remote = network.get_controller_addresses(controller.context("no controller")?).nodes;
         let stream =
             self.platform.connect_tcp(self.shared.source_address, remote, SegmentSize::Full);
-        Ok((stream.await?, remote))
+        Ok((stream.await.inspect_err(|_| self.record_failure(remote))?, remote))
     }
 
     async fn maintain_uplink(self: Arc<Self>) {
@@ -89,8 +106,11 @@ impl Connections {
         loop {
             let Err(error) = self.run_uplink(proxy, &mut failure_count).await;
             tracing::debug!(%error, "a control-only proxy has no uplink");
-            proxy.uplink.send_if_modified(|uplink| uplink.take().is_some());
-            sleep(sample_backoff(failure_count)).await;
+            match proxy.uplink.send_replace(None) {
+                // A full agent has an uplink to another controller already.
+                Some((_, controller)) => self.record_failure(controller),
+                None => sleep(sample_backoff(failure_count)).await,
+            }
             failure_count += 1;
         }
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use ceview_checker::{Event, Timestamp};
+use ceview_checker::Event;
 use ceview_model::control::ClusterInfo;
 use ceview_proto::NodeConnector;
 use parking_lot::Mutex;
@@ -20,12 +20,12 @@ use tokio::time::Instant;
 
 use self::connections::Connections;
 use self::node::{ControlOnlyNode, NodeHandle};
-use self::recorder::EffectRecorder;
+use self::recorder::{EffectRecorder, NodeStatus};
 use super::emulation::Underlay;
 use super::messages::{ControlOnlySetup, HostRequest, Tally};
 
-/// The nodes of a process that are between a dial and their first view.
-const MAX_ADMISSION_COUNT: usize = 128;
+/// The new nodes of a process that are between a dial and their first view.
+const MAX_ENROLLMENT_COUNT: usize = 128;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Lets every other thread preempt the calling one, which runs all nodes of the process.
@@ -49,7 +49,7 @@ struct Shared {
     has_slow_heartbeats: bool,
     cluster: Arc<ClusterInfo>,
     connector: NodeConnector,
-    admissions: Semaphore,
+    enrollments: Semaphore,
     confirm_delay: Duration,
     effects: EffectRecorder,
     /// The zero of the nodes' millisecond clock.
@@ -83,7 +83,7 @@ impl ControlOnlyHost {
             source_address: setup.source_address,
             connector: NodeConnector::new(&trust_anchors)?,
             cluster: Arc::new(ClusterInfo { controllers, trust_anchors, ..Default::default() }),
-            admissions: Semaphore::new(MAX_ADMISSION_COUNT),
+            enrollments: Semaphore::new(MAX_ENROLLMENT_COUNT),
             confirm_delay: setup.confirm_delay,
             effects: EffectRecorder::default(),
             started_at: Instant::now(),
@@ -165,17 +165,14 @@ impl ControlOnlyHost {
             }
             HostRequest::StartFault { occurrence, nodes, .. } => {
                 for node in nodes.iter().filter_map(|index| self.nodes.get(index)) {
-                    node.edit_status(|status| status.fault_count += 1);
+                    node.edit_status(NodeStatus::record_fault);
                 }
                 self.faults.lock().insert(occurrence, nodes);
             }
             HostRequest::EndFault { occurrence, .. } => {
-                let (nodes, now) = (self.faults.lock().remove(&occurrence), Timestamp::now());
+                let nodes = self.faults.lock().remove(&occurrence);
                 for node in nodes.iter().flatten().filter_map(|index| self.nodes.get(index)) {
-                    node.edit_status(|status| {
-                        status.fault_count -= 1;
-                        status.fault_ended_at = Some(now);
-                    });
+                    node.edit_status(|status| status.fault_count -= 1);
                 }
             }
             HostRequest::BlockControllers(blocked) => {

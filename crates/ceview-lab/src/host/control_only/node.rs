@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_agent::platform::ByteStream;
-use ceview_checker::ControlOnlyEffect;
-use ceview_model::control::{ControllerMessage, IdentityProof, NodeMessage, PeerTarget, Rejection};
+use ceview_checker::{ControlOnlyEffect, Timestamp};
+use ceview_model::control::{ControllerMessage, IdentityProof, MAX_DIAL_DELAY, NodeMessage, PeerTarget, Rejection};
 use ceview_model::{
     Endpoints, Head, InstanceId, Keys, NodeId, Operation, ProxyListener, ViewChange, WireguardKey,
 };
@@ -151,7 +151,9 @@ impl ControlOnlyNode {
                     return;
                 }
             }
-            Box::pin(sleep(sample_backoff(failure_count))).await;
+            if failure_count > 0 {
+                Box::pin(sleep(sample_backoff(failure_count))).await;
+            }
         }
     }
 
@@ -185,7 +187,12 @@ impl ControlOnlyNode {
                 () = self.handle.has_edit.notified() => Ok(()),
                 Some(()) = OptionFuture::from(uplink_opened.as_mut()) => bail!("the uplink is open"),
             };
-            result.inspect_err(|_| self.handle.lock_status().lost_session_count += 1)?;
+            result.inspect_err(|_| {
+                self.handle.lock_status().lost_session_count += 1;
+                if !session.is_proxied {
+                    connections.record_failure(session.controller);
+                }
+            })?;
         }
     }
 
@@ -197,7 +204,12 @@ impl ControlOnlyNode {
             Some(proxy) => proxy.uplink.subscribe().wait_for(Option::is_some).await?.clone(),
             None => None,
         };
-        let _permit = connections.shared.admissions.acquire().await?;
+        // A full agent says so after an outage of its link, unless it has to dial a controller (R31).
+        let can_wait = self.handle.lock_status().is_returning && uplink.is_some();
+        let _permit = match self.client.view() {
+            None => connections.shared.enrollments.acquire().await?,
+            Some(_) => connections.admissions[usize::from(can_wait)].acquire().await?,
+        };
         let admit = async {
             let (transport, controller) = match uplink {
                 Some((uplink, controller)) => {
@@ -208,7 +220,7 @@ impl ControlOnlyNode {
                     (Either::Right(socket), controller)
                 }
             };
-            let mut session = self.start_session(transport, controller).await?;
+            let mut session = self.start_session(transport, controller, can_wait).await?;
             while !self.client.is_established() {
                 self.send_messages(&mut session);
                 let event = session.stream.next_event().await;
@@ -217,7 +229,7 @@ impl ControlOnlyNode {
             anyhow::Ok(session)
         };
         // Boxed, so that a node which waits for its turn does not hold the state of a handshake.
-        let mut session = timeout(DIAL_TIMEOUT, Box::pin(admit)).await??;
+        let mut session = timeout(if can_wait { MAX_DIAL_DELAY } else { DIAL_TIMEOUT }, Box::pin(admit)).await??;
         if self.is_proxy {
             // Without a public address, no full agent is offered this proxy.
             let lan_addresses = Vec::from_iter(Some(self.lan_address).filter(SocketAddr::is_ipv6));
@@ -233,14 +245,18 @@ impl ControlOnlyNode {
         &mut self,
         transport: Transport,
         controller: SocketAddr,
+        can_wait: bool,
     ) -> Result<Box<Session>> {
         self.store_state(self.get_clock_ms(Instant::now()));
         let keys = self.client.get_tls_keys().context("the node has no keys")?;
         let (tls_key, identity) =
             (keys.identity_key, IdentityKeyPair::from_seed(keys.secrets.identity));
         let is_proxied = matches!(transport, Either::Left(_));
-        let ConnectedController { stream, binding } =
-            self.connections.shared.connector.connect(transport, &identity).await?;
+        let connector = &self.connections.shared.connector;
+        let ConnectedController { stream, binding } = match can_wait {
+            true => connector.connect_in_turn(transport, &identity).await?,
+            false => connector.connect(transport, &identity).await?,
+        };
         let heartbeat_interval = match is_proxied && !self.connections.shared.has_slow_heartbeats {
             true => HeartbeatSettings::new(false).interval,
             false => self.heartbeat.interval + Duration::from_secs(1).mul_f64(rand::random()),
@@ -386,6 +402,7 @@ impl ControlOnlyNode {
 
     fn handle_client_event(&mut self, event: ClientEvent, now: Instant) {
         match event {
+            ClientEvent::Welcomed { .. } => self.handle.lock_status().record_welcome(Timestamp::now()),
             ClientEvent::ResyncRequired(_) => self.is_resyncing = true,
             ClientEvent::SnapshotApplied(change) => {
                 let head = self.client.view().map(|view| view.head).unwrap_or_default();
@@ -443,7 +460,7 @@ impl ControlOnlyNode {
     }
 
     fn record_effect(&self, effect: ControlOnlyEffect) {
-        let fault_ended_at = self.handle.lock_status().fault_ended_at;
-        self.connections.shared.effects.record_effect(effect, fault_ended_at);
+        let returned_at = self.handle.lock_status().returned_at;
+        self.connections.shared.effects.record_effect(effect, returned_at);
     }
 }

@@ -22,7 +22,10 @@ pub struct NodeStatus {
     pub open_peering_count: u64,
     /// The active faults. A node with any has no session.
     pub fault_count: u32,
-    pub fault_ended_at: Option<Timestamp>,
+    /// The node has had no session since its last fault, so no change waits for it.
+    pub is_returning: bool,
+    /// The start of its first session after its last fault.
+    pub returned_at: Option<Timestamp>,
     /// Sent and received.
     pub message_count: u64,
     /// The heartbeats whose answer was so late that a full agent would have dialed again.
@@ -34,6 +37,18 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    pub fn record_fault(&mut self) {
+        self.fault_count += 1;
+        self.is_returning = true;
+    }
+
+    /// Call when a controller has welcomed the node, before its backlog is applied.
+    pub fn record_welcome(&mut self, now: Timestamp) {
+        if self.fault_count == 0 && std::mem::take(&mut self.is_returning) {
+            self.returned_at = Some(now);
+        }
+    }
+
     /// Returns what the node lacks, unless it is under a fault.
     pub fn describe_wait(&self) -> Option<&'static str> {
         let causes = [
@@ -61,7 +76,7 @@ impl NodeStatus {
     }
 
     pub fn summarize(&self) -> ControlOnlySummary {
-        let is_undisturbed = self.fault_count == 0 && self.fault_ended_at.is_none();
+        let is_undisturbed = !self.is_returning && self.returned_at.is_none();
         ControlOnlySummary {
             node_count: 1,
             undisturbed_count: is_undisturbed.into(),
@@ -73,7 +88,7 @@ impl NodeStatus {
     }
 }
 
-/// An effect, the end of the nodes' last fault, and a millisecond.
+/// An effect, the millisecond of the nodes' last return, and that of the effect.
 type BatchKey = (ControlOnlyEffect, Option<i64>, i64);
 
 /// Has the latest time and the number of nodes of each batch.
@@ -81,17 +96,17 @@ type BatchKey = (ControlOnlyEffect, Option<i64>, i64);
 pub struct EffectRecorder(Mutex<HashMap<BatchKey, (Timestamp, u64)>>);
 
 impl EffectRecorder {
-    pub fn record_effect(&self, effect: ControlOnlyEffect, fault_ended_at: Option<Timestamp>) {
+    pub fn record_effect(&self, effect: ControlOnlyEffect, returned_at: Option<Timestamp>) {
         let now = Timestamp::now();
-        let key = (effect, fault_ended_at.map(|time| time.0), now.0 / 1000);
+        let key = (effect, returned_at.map(|time| time.0 / 1000), now.0 / 1000);
         let mut batches = self.0.lock();
         let (time, node_count) = batches.entry(key).or_insert((now, 0));
         (*time, *node_count) = (now.max(*time), *node_count + 1);
     }
 
     pub fn write_events(&self, history: &HistoryWriter) {
-        for (&(effect, fault_ended_at, _), &(time, node_count)) in self.0.lock().iter() {
-            let live_for = fault_ended_at.map(|ended_at| time.since(Timestamp(ended_at)));
+        for (&(effect, returned_at, _), &(time, node_count)) in self.0.lock().iter() {
+            let live_for = returned_at.map(|time_ms| time.since(Timestamp(time_ms * 1000)));
             history.record_at(time, Event::ControlOnlyApplied { effect, live_for, node_count });
         }
     }
