@@ -25,7 +25,7 @@ pub use self::io::{
 pub use self::liveness::HeartbeatSettings;
 pub(crate) use self::liveness::MessageKind;
 use self::liveness::{Liveness, PROXY_TIMEOUT};
-use self::proxies::{ProxySelector, list_staggered_targets};
+use self::proxies::ProxySelector;
 use self::selector::{ControllerSelector, end_race};
 use self::throttle::{DialThrottle, Dialer};
 pub use self::transfer::Transfer;
@@ -361,7 +361,8 @@ impl ControlLink {
         if !(dial.is_move && self.open.is_some()) {
             let (dialer, jitter) = (self.describe_dialer(client), self.random.random());
             if was_accepted {
-                let ends_at = dial.queue_deadline.or(self.throttle.predict_end(dialer, jitter, now));
+                let ends_at =
+                    dial.queue_deadline.or(self.throttle.predict_end(dialer, jitter, now));
                 self.throttle.record_refusal(ends_at, now);
             } else if failure == DialFailure::Unreachable && !self.config.is_metered {
                 self.throttle.record_silence(dialer, jitter, now);
@@ -396,6 +397,8 @@ impl ControlLink {
         let is_excused = open.proxy.is_some_and(|proxy| !self.proxies.record_close(proxy));
         if !is_excused || !open.is_stable(now) || kind == FailureKind::Unreachable {
             self.deprioritize_endpoint(&open, false, now);
+        } else {
+            self.proxies.moved_proxy = open.proxy;
         }
         if open.proxy.is_some() {
             self.first_proxies.record_accepted_connection(now);
@@ -692,11 +695,11 @@ impl ControlLink {
                 (vec![DialTarget { address, delay: Duration::ZERO }], DialKind::Controllers, None)
             }
             (None, Some((targets, deadline))) => (targets, DialKind::FirstProxies, Some(deadline)),
-            (None, None) if can_use_proxy && !proxies.is_empty() => {
-                let targets =
-                    list_staggered_targets(proxies.iter().map(|it| it.address.to_string()));
-                (targets, DialKind::OfferedProxies(proxies), deadline)
-            }
+            (None, None) if can_use_proxy && !proxies.is_empty() => (
+                self.proxies.list_targets(&mut proxies),
+                DialKind::OfferedProxies(proxies),
+                deadline,
+            ),
             (None, None) => {
                 let fallback = (self.config.fallback_controllers.iter())
                     .filter(|it| self.backoff.has_failures() && !cluster.controllers.contains(it));
@@ -714,6 +717,7 @@ impl ControlLink {
                 (targets, DialKind::Controllers, None)
             }
         };
+        self.proxies.moved_proxy = None;
         if targets.is_empty() {
             return self.stop_dialing();
         }

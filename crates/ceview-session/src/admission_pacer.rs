@@ -15,6 +15,8 @@ const MAX_UNUSED_RATE: f64 = 800.0;
 const FAST_GROWTH_PER_SECOND: f64 = 1.5;
 /// Applies above the rate to which the last queue has led.
 const SLOW_GROWTH_PER_SECOND: f64 = 1.12;
+/// After this long without a queue, that rate is out of date. Other load may have caused the queue.
+const SLOW_GROWTH_TIME: Duration = Duration::from_secs(3);
 const UNUSED_GROWTH_PER_SECOND: f64 = 1.25;
 const DECREASE_FACTOR: f64 = 0.7;
 /// Applies to the safe rate at each further decrease for one queue.
@@ -107,7 +109,7 @@ impl AdmissionPacer {
             self.congested_at = Some(now);
         }
         if !state.is_congested {
-            self.increase_rate(seconds);
+            self.increase_rate(seconds, now);
         } else if self.used_rate > MIN_RATE {
             // An idle replica has not caused the queue, and keeps no low rate from it.
             self.decrease_rate(now);
@@ -147,9 +149,10 @@ impl AdmissionPacer {
         self.decreased_at.is_some_and(|time| now < time + DECREASE_INTERVAL)
     }
 
-    fn increase_rate(&mut self, seconds: f64) {
+    fn increase_rate(&mut self, seconds: f64, now: Instant) {
+        let is_recent = self.decreased_at.is_some_and(|time| now < time + SLOW_GROWTH_TIME);
         let growth = match self.used_rate > self.rate / 2.0 {
-            true if self.rate < self.safe_rate => FAST_GROWTH_PER_SECOND,
+            true if self.rate < self.safe_rate || !is_recent => FAST_GROWTH_PER_SECOND,
             true => SLOW_GROWTH_PER_SECOND,
             false if self.rate < MAX_UNUSED_RATE => UNUSED_GROWTH_PER_SECOND,
             false => 1.0,
@@ -210,7 +213,8 @@ mod tests {
         let mut poll = |is_congested, failed_controller_count, step_count| {
             for _ in 0..step_count {
                 now += STEP;
-                let state = InterfaceState { is_congested, failed_controller_count, recovered_at: None };
+                let state =
+                    InterfaceState { is_congested, failed_controller_count, recovered_at: None };
                 allowance = pacer.poll_allowance(allowance, state, now);
             }
             (allowance, pacer.get_ping_interval(500, now).as_millis())

@@ -333,7 +333,8 @@ impl CheckRequester {
 
     /// Lists the proxies that carry a session to a reporting replica.
     fn list_working_proxies(&self, mesh: &Mesh) -> HashSet<NodeId> {
-        let nodes = mesh.iter_nodes().filter(|it| it.replica.is_some_and(|it| self.is_reporting(it)));
+        let nodes =
+            mesh.iter_nodes().filter(|it| it.replica.is_some_and(|it| self.is_reporting(it)));
         nodes.filter_map(|node| node.path.proxy_id).collect()
     }
 
@@ -357,7 +358,9 @@ impl CheckRequester {
         let controllers = &mesh.cluster().controllers;
         let referral = controllers.iter().position(|it| Some(it) == self.referral.as_ref());
         let referral = referral.and_then(|index| u16::try_from(index).ok());
-        let Some(sender_index) = referral.or(find_index(mesh, self.replica)) else { return Vec::new() };
+        let Some(sender_index) = referral.or(find_index(mesh, self.replica)) else {
+            return Vec::new();
+        };
         let check_request =
             ConnectionCheckRequest { time: (mesh.head().epoch, mesh.now().0), sender_index, cause };
         // A revoked node no longer dials, and a restore may have lost the confirmation of its stop.

@@ -201,7 +201,8 @@ impl NodeDialer {
         if remote.is_ipv6() || self.segment_size == SegmentSize::Minimal {
             return dial_without_probe(self.clone()).await;
         }
-        let TcpConnection { stream, round_trip_time, slot: _slot, .. } = self.connect_tcp(remote, DialPurpose::Relay).await?;
+        let TcpConnection { stream, round_trip_time, slot: _slot, .. } =
+            self.connect_tcp(remote, DialPurpose::Relay).await?;
         let handshake = async {
             let mut stream = RelayStream::connect(stream, &self.cluster).await?;
             stream.probe_segments(first_frame).await.map(|()| stream)
@@ -420,7 +421,8 @@ mod tests {
         };
         let mut dial = Box::pin(node.dial_relay(remote));
         assert!(futures::poll!(&mut dial).is_pending());
-        let free_count = node.dialer.get_handshake_slots(remote, DialPurpose::Relay).permits.available_permits();
+        let free_count =
+            node.dialer.get_handshake_slots(remote, DialPurpose::Relay).permits.available_permits();
         assert_eq!(free_count, MAX_HANDSHAKE_COUNT);
         assert!(matches!(dial.await, Err(DialError::Timeout)));
     }

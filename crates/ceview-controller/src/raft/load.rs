@@ -30,6 +30,8 @@ pub struct Queues {
     pub has_own_queue: bool,
     pub has_any_queue: bool,
     pub failed_controller_count: usize,
+    /// This one, and those that have answered within an election timeout.
+    pub controller_count: usize,
 }
 
 /// What a controller tells the others about its load.
@@ -73,6 +75,7 @@ impl Replica {
         Queues {
             has_own_queue,
             has_any_queue: has_own_queue || late_count >= MIN_LATE_COUNT,
+            controller_count: delays.len() + 1,
             failed_controller_count: health.iter_failed().count(),
         }
     }
@@ -132,7 +135,8 @@ impl Replica {
     /// Returns the address of the controller with the most free connections, unless all are nearly full.
     pub fn find_least_loaded_controller(&self) -> Option<String> {
         let loads = self.list_connection_loads().into_iter();
-        let counts = loads.filter_map(|(address, it)| Some((it.count_free_connections()?, address)));
+        let counts =
+            loads.filter_map(|(address, it)| Some((it.count_free_connections()?, address)));
         counts.max().map(|(_, address)| address)
     }
 

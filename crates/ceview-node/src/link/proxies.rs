@@ -19,6 +19,9 @@ const MAX_WITHDRAWN_COUNT: usize = 8;
 
 /// Each further proxy joins the race of a dial this much later.
 const FALLBACK_DELAY: Duration = Duration::from_millis(100);
+/// How much longer a proxy that has just changed controllers is dialed alone. The race ends with the first
+/// TCP connection, and another proxy may accept one although it has no uplink.
+const MOVED_PROXY_LEAD_TIME: Duration = Duration::from_millis(700);
 
 pub(super) fn list_staggered_targets(addresses: impl Iterator<Item = String>) -> Vec<DialTarget> {
     let build_target = |(index, address)| DialTarget { address, delay: FALLBACK_DELAY * index };
@@ -39,6 +42,8 @@ pub(super) struct ProxySelector {
     withdrawn: Vec<Entry>,
     /// The earliest time at which the node leaves a working connection for a proxy.
     moves_at: Option<Instant>,
+    /// The proxy that has closed the last session without being at fault, until the next dial.
+    pub moved_proxy: Option<ProxyCandidate>,
 }
 
 impl ProxySelector {
@@ -66,6 +71,25 @@ impl ProxySelector {
     ) -> Vec<ProxyCandidate> {
         let entries = self.iter_better(current).filter(|entry| entry.avoided_until <= Some(now));
         entries.map(|entry| entry.candidate).collect()
+    }
+
+    /// Puts the moved proxy first in `proxies`, and returns the targets of a dial to them. That proxy can
+    /// have left the offer, which has only a few of a site's.
+    pub fn list_targets(&mut self, proxies: &mut Vec<ProxyCandidate>) -> Vec<DialTarget> {
+        let moved_proxy = self.moved_proxy.take().filter(|&it| self.find_entry(it).is_some());
+        if let Some(proxy) = moved_proxy {
+            proxies.retain(|&it| it != proxy);
+            proxies.insert(0, proxy);
+        }
+        let mut targets = list_staggered_targets(proxies.iter().map(|it| it.address.to_string()));
+        if moved_proxy.is_some() {
+            targets[1..].iter_mut().for_each(|target| target.delay += MOVED_PROXY_LEAD_TIME);
+        }
+        targets
+    }
+
+    fn find_entry(&mut self, proxy: ProxyCandidate) -> Option<&mut Entry> {
+        self.entries.iter_mut().chain(&mut self.withdrawn).find(|it| it.candidate == proxy)
     }
 
     pub fn has_candidates(&self) -> bool {
@@ -101,7 +125,7 @@ impl ProxySelector {
         is_metered: bool,
         now: Instant,
     ) {
-        let Some(entry) = self.entries.iter_mut().find(|it| it.candidate == proxy) else { return };
+        let Some(entry) = self.find_entry(proxy) else { return };
         entry.failure_count +=
             u32::from(is_at_fault || entry.close_count > MAX_EXCUSED_CLOSE_COUNT);
         let limit = if is_metered { MAX_METERED_AVOIDANCE } else { MAX_AVOIDANCE };
@@ -111,7 +135,7 @@ impl ProxySelector {
 
     /// Counts a session that has ended, and returns whether `proxy` has ended too many.
     pub fn record_close(&mut self, proxy: ProxyCandidate) -> bool {
-        self.entries.iter_mut().find(|it| it.candidate == proxy).is_some_and(|entry| {
+        self.find_entry(proxy).is_some_and(|entry| {
             entry.close_count += 1;
             entry.close_count > MAX_EXCUSED_CLOSE_COUNT
         })
@@ -119,7 +143,7 @@ impl ProxySelector {
 
     /// Forgets the failures of a proxy that has served the node for longer than it was avoided.
     pub fn record_service(&mut self, proxy: ProxyCandidate, duration: Duration) {
-        let entry = self.entries.iter_mut().find(|it| it.candidate == proxy);
+        let entry = self.find_entry(proxy);
         if let Some(entry) = entry.filter(|_| duration >= MAX_AVOIDANCE) {
             (entry.failure_count, entry.close_count) = (0, 0);
         }

@@ -67,7 +67,8 @@ impl DialThrottle {
         if let Dialer::Enrolled { node_id, controller_count, has_proxy: true } = dialer {
             self.silence_count = self.silence_count.saturating_add(1);
             let count = self.silence_count.saturating_sub(FREE_FAILURE_COUNT) + self.refusal_count;
-            self.ends_at = compute_end(compute_max_delay(node_id, controller_count, count), jitter, now);
+            self.ends_at =
+                compute_end(compute_max_delay(node_id, controller_count, count), jitter, now);
         }
     }
 

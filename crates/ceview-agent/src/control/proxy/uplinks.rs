@@ -52,7 +52,12 @@ pub(super) async fn maintain_uplinks(
                 used_at = now;
             }
             let active = uplinks.advance(&credentials.borrow(), now).cloned();
-            shared.active.send_if_modified(|it| std::mem::replace(it, active) != *it);
+            if shared.active.send_if_modified(|it| std::mem::replace(it, active) != *it) {
+                let controller =
+                    uplinks.monitor.get_active_id().map(|it| &uplinks.slots[it].address);
+                let is_open = shared.active.borrow().is_some();
+                tracing::debug!(?controller, is_open, "changed the uplink");
+            }
             tokio::time::sleep(UplinkMonitor::<usize>::INTERVAL).await;
         }
         shared.active.send_replace(None);

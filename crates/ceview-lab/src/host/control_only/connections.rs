@@ -85,7 +85,8 @@ impl Connections {
         failure_count: u32,
     ) -> Result<(Box<dyn ByteStream>, SocketAddr)> {
         let network = &self.shared.underlay.network;
-        let (count, failed) = (network.placement.controller_count, self.failed_controller.lock().take());
+        let (count, failed) =
+            (network.placement.controller_count, self.failed_controller.lock().take());
         let controllers = (0..count)
             .filter(|&it| count == 1 || Some(network.get_controller_addresses(it).nodes) != failed);
         let get_delay = |&controller: &usize| network.get_controller_delay(self.region, controller);

@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ceview_agent::platform::ByteStream;
 use ceview_checker::{ControlOnlyEffect, Timestamp};
-use ceview_model::control::{ControllerMessage, IdentityProof, MAX_DIAL_DELAY, NodeMessage, PeerTarget, Rejection};
+use ceview_model::control::{
+    ControllerMessage, IdentityProof, MAX_DIAL_DELAY, NodeMessage, PeerTarget, Rejection,
+};
 use ceview_model::{
     Endpoints, Head, InstanceId, Keys, NodeId, Operation, ProxyListener, ViewChange, WireguardKey,
 };
@@ -229,7 +231,9 @@ impl ControlOnlyNode {
             anyhow::Ok(session)
         };
         // Boxed, so that a node which waits for its turn does not hold the state of a handshake.
-        let mut session = timeout(if can_wait { MAX_DIAL_DELAY } else { DIAL_TIMEOUT }, Box::pin(admit)).await??;
+        let mut session =
+            timeout(if can_wait { MAX_DIAL_DELAY } else { DIAL_TIMEOUT }, Box::pin(admit))
+                .await??;
         if self.is_proxy {
             // Without a public address, no full agent is offered this proxy.
             let lan_addresses = Vec::from_iter(Some(self.lan_address).filter(SocketAddr::is_ipv6));
@@ -402,7 +406,9 @@ impl ControlOnlyNode {
 
     fn handle_client_event(&mut self, event: ClientEvent, now: Instant) {
         match event {
-            ClientEvent::Welcomed { .. } => self.handle.lock_status().record_welcome(Timestamp::now()),
+            ClientEvent::Welcomed { .. } => {
+                self.handle.lock_status().record_welcome(Timestamp::now())
+            }
             ClientEvent::ResyncRequired(_) => self.is_resyncing = true,
             ClientEvent::SnapshotApplied(change) => {
                 let head = self.client.view().map(|view| view.head).unwrap_or_default();
