@@ -134,6 +134,10 @@ pub enum Behavior {
     TrustGenerations,
     /// A node that has acknowledged the drop of a peering owes no confirmation of that peer's key (R12).
     DroppedConfirmers,
+    /// A group without an active gateway waits for the one that its devices or its clients' files know.
+    ReservedGroups,
+    /// Gateways that do not hear each other on their LAN take no turns.
+    SplitLans,
 }
 
 impl Behavior {

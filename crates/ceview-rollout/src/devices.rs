@@ -68,6 +68,16 @@ pub struct Group {
     /// The gateways of which an earlier instance may still run nodes of the group (R28).
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) moved_gateways: BTreeSet<NodeId>,
+    /// While none is active: the last one that was, or else the one whose endpoint the clients' files have.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) preferred_gateway: Option<NodeId>,
+    /// The standbys that have heard no active gateway since one took over without having heard its
+    /// predecessor. Their LAN is split, so their claims wait while the active gateway is reachable.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) separated_gateways: BTreeSet<NodeId>,
+    /// A claim waits for another gateway. A new assignment makes its sender repeat it.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) has_waiting_claim: bool,
 }
 
 /// A node that has reported that it runs with `--gateway`.

@@ -24,7 +24,7 @@ use crate::{
 impl Mesh {
     /// Returns the `host:port` for the files of the clients that have `via`.
     pub fn find_client_endpoint(&self, via: &str) -> Option<&SmolStr> {
-        let gateway = match self.devices.groups.get(via)?.active_gateway {
+        let gateway = match self.find_group_owner(via) {
             Some(gateway_id) => self.devices.gateways.get(&gateway_id),
             None => {
                 self.devices.gateways.values().find(|it| it.selectors.iter().any(|it| it == via))

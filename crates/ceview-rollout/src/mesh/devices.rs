@@ -74,7 +74,8 @@ impl Mesh {
             staged.validate_via(via)?;
         }
         *self = staged;
-        self.reconcile_gateways(changed_groups, observer);
+        self.reconcile_gateways(changed_groups.clone(), observer);
+        changed_groups.iter().for_each(|via| self.choose_preferred_gateway(via));
         if !self.common.version.supports(Behavior::NamedImports) {
             return Ok(describe_import_counts(
                 [&node_names, &device_names, &rekeyed_names].map(Vec::len),

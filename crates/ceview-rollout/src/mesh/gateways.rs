@@ -1,5 +1,6 @@
 //! Decides which gateway is active for each group of devices, and tells the gateways.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -73,6 +74,7 @@ impl Mesh {
         self.confirm_gateway_stops(|gateway_id| gateway_id == node_id);
         for via in status.heard_groups.iter().filter_map(get_selector) {
             let group = &mut self.devices.groups[via];
+            group.separated_gateways.remove(&node_id);
             if group.active_gateway.is_some_and(|active| active != node_id)
                 && group.standby_gateways.insert(node_id)
             {
@@ -86,13 +88,15 @@ impl Mesh {
         for (index, via) in
             status.claimed_groups.iter().filter_map(|it| Some((it, get_selector(it)?)))
         {
-            let group = &self.devices.groups[via];
-            // An active gateway claims its own group if a standby may run a copy of its nodes.
-            if group.standby_gateways.contains(&node_id)
-                || group.active_gateway == Some(node_id)
-                || group.active_gateway.is_none() && group.standby_gateways.is_empty()
-            {
+            if self.admit_claim(via, node_id) {
+                let is_separated = self.common.version.supports(Behavior::SplitLans)
+                    && self.devices.groups[via].active_gateway.is_some_and(|it| it != node_id)
+                    && !status.heard_groups.contains(index);
                 self.set_active_gateway(via, Some(node_id));
+                let group = &mut self.devices.groups[via];
+                if is_separated {
+                    group.separated_gateways.clone_from(&group.standby_gateways);
+                }
                 self.devices.groups[via].has_inherited_keys =
                     status.mirrored_groups.contains(index);
                 let predicate = format!("is now the active gateway of the devices via {via}");
@@ -101,6 +105,78 @@ impl Mesh {
             }
         }
         self.revise_assignments(&changed_groups, BTreeSet::new(), observer);
+    }
+
+    /// Returns whether `node_id` may become the active gateway of `via` now.
+    fn admit_claim(&mut self, via: &SmolStr, node_id: NodeId) -> bool {
+        let group = &self.devices.groups[via];
+        let is_standby = group.standby_gateways.contains(&node_id);
+        let must_wait = match group.active_gateway {
+            // An active gateway claims its own group if a standby may run a copy of its nodes.
+            Some(active_id) if !is_standby => return active_id == node_id,
+            Some(_) => group.separated_gateways.contains(&node_id) && self.is_group_reserved(via),
+            None if !self.common.version.supports(Behavior::ReservedGroups) => {
+                return is_standby || group.standby_gateways.is_empty();
+            }
+            None if is_standby || group.key_holders.contains(&node_id) => false,
+            None => self.find_group_owner(via).is_some_and(|owner_id| {
+                let [owner, claimant] = [owner_id, node_id].map(|id| &self.devices.gateways[&id]);
+                group.key_holders.contains(&owner_id) || owner.endpoint != claimant.endpoint
+            }),
+        };
+        self.devices.groups[via].has_waiting_claim |= must_wait;
+        !must_wait
+    }
+
+    /// Returns the gateway that has `via`, or that the group waits for. That includes one that is cut
+    /// off, because another could be at a different site, or unreachable for the clients.
+    pub(super) fn find_group_owner(&self, via: &str) -> Option<NodeId> {
+        let group = self.devices.groups.get(via)?;
+        let mut candidates = group.standby_gateways.iter().chain(&group.preferred_gateway).copied();
+        group.active_gateway.or_else(|| {
+            candidates.find(|id| {
+                self.devices.gateways.get(id).is_some_and(|it| {
+                    !it.is_disabled
+                        && it.known_groups.iter().chain(&it.selectors).any(|it| it == via)
+                })
+            })
+        })
+    }
+
+    /// Returns whether a claim of `via` can have a gateway to wait for.
+    fn is_group_reserved(&self, via: &str) -> bool {
+        match self.devices.groups[via].active_gateway {
+            Some(gateway_id) => self.is_gateway_reachable(gateway_id),
+            None => self.find_group_owner(via).is_some(),
+        }
+    }
+
+    fn is_gateway_reachable(&self, gateway_id: NodeId) -> bool {
+        self.get_node(gateway_id).is_some_and(|node| node.is_reachable(self.now()))
+    }
+
+    /// Chooses the gateway for the files of the clients of `via`, unless the group has one.
+    pub(super) fn choose_preferred_gateway(&mut self, via: &SmolStr) {
+        let links = &self.devices.groups[via].devices;
+        if !self.common.version.supports(Behavior::ReservedGroups)
+            || !matches!(links.get_max(), Some((DeviceLink::Wireguard(_), _)))
+            || self.find_group_owner(via).is_some()
+        {
+            return;
+        }
+        let needs_lan = matches!(links.get_min(), Some((DeviceLink::Lan(_), _)));
+        let candidates = self.devices.gateways.iter().filter(|(_, it)| it.selectors.contains(via));
+        let preferred = candidates.max_by_key(|&(&id, gateway)| {
+            let is_active = |via| self.devices.groups[via].active_gateway == Some(id);
+            let is_routing = gateway.selectors.iter().any(is_active);
+            (
+                self.is_gateway_reachable(id),
+                needs_lan && gateway.lan.is_some(),
+                is_routing,
+                Reverse(id),
+            )
+        });
+        self.devices.groups[via].preferred_gateway = preferred.map(|(&id, _)| id);
     }
 
     /// Follows the revocation `id` of `node_id`, which may be a device or a gateway. A gateway may
@@ -156,6 +232,13 @@ impl Mesh {
             } else if selectors != gateway.selectors {
                 self.devices.gateways[&node_id].selectors = selectors;
                 reselected.insert(node_id);
+            }
+        }
+        let waiting = self.devices.groups.iter().filter(|(_, group)| group.has_waiting_claim);
+        for via in Vec::from_iter(waiting.map(|(via, _)| via.clone())) {
+            if !self.is_group_reserved(&via) {
+                self.devices.groups[&via].has_waiting_claim = false;
+                changed_groups.insert(via);
             }
         }
         self.revise_assignments(&changed_groups, reselected, observer);
@@ -235,6 +318,11 @@ impl Mesh {
         let group = &mut self.devices.groups[via];
         let previous = std::mem::replace(&mut group.active_gateway, gateway_id);
         (group.term, group.has_inherited_keys) = (term, false);
+        let is_reserved =
+            gateway_id.is_none() && self.common.version.supports(Behavior::ReservedGroups);
+        (group.preferred_gateway, group.has_waiting_claim) =
+            (previous.filter(|_| is_reserved), false);
+        group.separated_gateways.retain(|&id| gateway_id.is_some_and(|it| it != id));
         group.standby_gateways.extend(previous);
         group.standby_gateways.retain(|&standby| Some(standby) != gateway_id);
         group.unconfirmed_gateways.extend(previous);

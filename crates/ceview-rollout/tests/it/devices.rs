@@ -7,6 +7,7 @@ use ceview_rollout::*;
 
 use crate::fleet::{Fleet, make_keys};
 
+mod claims;
 mod clients;
 mod instances;
 mod renumbers;
