@@ -33,6 +33,7 @@ The controllers decide, so two gateways never both hold valid keys. The LAN only
   192.168.1.40, and the two would take over from each other for ever.
 - A standby claims only after a device has answered its ARP probe. Otherwise a gateway whose LAN cable is out, and whose uplink is another one,
   would take the group back.
+- The groups of one router address share that test, and [move together](bugs/groups-split-between-gateways.md).
 - A gateway that is revoked keeps its devices' private keys, and a node that is only cut off can resync. So those keys are replaced by hashes, for which
   nobody has a private key. That needs no check in the admission.
 

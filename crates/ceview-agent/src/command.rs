@@ -38,6 +38,9 @@ pub(crate) enum Command {
     ImportUdpFlows(Box<(ceview_tunnel::MirroredFlows, std::time::Instant)>),
     SetDeviceRoute(std::net::Ipv4Addr, ceview_model::DeviceRoute),
     SetControlPaused(bool),
+    SetLocalEndpoints(
+        std::sync::Arc<std::collections::BTreeMap<ceview_model::NodeId, std::net::SocketAddr>>,
+    ),
     HandleRouteChange,
     RequestHeartbeat,
     Freeze(crate::task::FreezeReply),

@@ -47,6 +47,9 @@ pub struct NodeConfig {
     pub awaits_route_check: bool,
     /// Dials no controller, because the node is a copy of one that another gateway may still run.
     pub is_control_paused: bool,
+    /// The timestamps of handshakes start here if the wall clock is behind, because another machine
+    /// may have used the node's keys.
+    pub min_handshake_unix_ms: u64,
     /// Receives the node's flow records. [`crate::run_agent`] sets it for `--flow-log`.
     pub flow_exporter: Option<Arc<crate::FlowExporter>>,
     pub hooks: Hooks,
@@ -73,6 +76,7 @@ impl NodeConfig {
             gateway_lease: None,
             awaits_route_check: false,
             is_control_paused: false,
+            min_handshake_unix_ms: 0,
             flow_exporter: None,
             hooks: Hooks::default(),
             platform: Arc::new(OperatingSystem),

@@ -175,6 +175,14 @@ impl NodeHandle {
         self.send_command(Command::SetDeviceRoute(address, route)).await;
     }
 
+    /// See [`Node::set_local_endpoints`].
+    pub(crate) async fn set_local_endpoints(
+        &self,
+        endpoints: Arc<std::collections::BTreeMap<NodeId, SocketAddr>>,
+    ) {
+        self.send_command(Command::SetLocalEndpoints(endpoints)).await;
+    }
+
     pub(crate) async fn set_control_paused(&self, is_paused: bool) {
         self.send_command(Command::SetControlPaused(is_paused)).await;
     }

@@ -218,7 +218,8 @@ impl Host {
             first_proxies: config.control_proxies.clone(),
             seed: rand::random(),
         };
-        let mut node = Node::new(client, link, Entropy::System, read_now(), read_clocks().unix_ms);
+        let unix_ms = read_clocks().unix_ms.max(config.min_handshake_unix_ms);
+        let mut node = Node::new(client, link, Entropy::System, read_now(), unix_ms);
         node.set_device(config.gateway_lease.is_some());
         node.set_route_check(config.awaits_route_check);
         node.set_former_exclusions(config.former_exclusions.clone(), read_now().instant);

@@ -1,7 +1,7 @@
 //! The tunnel's UDP socket, with batched receives and segmentation offload.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, UNIX_EPOCH};
@@ -24,6 +24,11 @@ pub trait DatagramSocket: Send + Sync {
 
     /// Sends without waiting, and returns the number of datagrams that the kernel refused.
     fn send_transmit(&self, transmit: Transmit<'_>) -> usize;
+
+    /// Like [`Self::send_transmit`], from the machine's address `source` while it has that.
+    fn send_transmit_from(&self, transmit: Transmit<'_>, _source: IpAddr) -> usize {
+        self.send_transmit(transmit)
+    }
 
     /// Switches between a small receive buffer and the usual one. Queued datagrams remain.
     fn limit_backlog(&self, is_limited: bool);
@@ -96,17 +101,26 @@ impl ReceiveBuffer {
     pub fn push_datagram(&mut self, source: SocketAddr, bytes: &[u8]) {
         let message = &mut self.messages[self.message_count];
         (message.addr, message.len, message.stride) = (source, bytes.len(), bytes.len());
-        message.timestamp = None;
+        (message.timestamp, message.dst_ip) = (None, None);
         self.bytes[self.message_count * MESSAGE_CAPACITY..][..bytes.len()].copy_from_slice(bytes);
         self.message_count += 1;
     }
 
     /// Iterates over the datagrams of the last receive, with their sources.
     pub fn iter_datagrams(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+        self.iter_addressed_datagrams().map(|(source, _, bytes)| (source, bytes))
+    }
+
+    /// Like [`Self::iter_datagrams`], with the local address that each was sent to.
+    pub fn iter_addressed_datagrams(
+        &self,
+    ) -> impl Iterator<Item = (SocketAddr, Option<IpAddr>, &[u8])> {
         let messages = self.messages[..self.message_count].iter();
         messages.zip(self.bytes.chunks(MESSAGE_CAPACITY)).flat_map(|(message, bytes)| {
             let source = to_canonical_address(message.addr);
-            bytes[..message.len].chunks(message.stride.max(1)).map(move |bytes| (source, bytes))
+            let local_ip = message.dst_ip.map(|ip| ip.to_canonical());
+            let datagrams = bytes[..message.len].chunks(message.stride.max(1));
+            datagrams.map(move |bytes| (source, local_ip, bytes))
         })
     }
 }
@@ -138,6 +152,22 @@ impl TunnelSocket {
         // SAFETY: `socket` owns its descriptor, and nothing replaces or closes it.
         let socket = unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?;
         Ok(Self { socket, state, local_address, neighbor_filter: NeighborFilter::default() })
+    }
+
+    /// Returns the number of datagrams that the kernel refused.
+    fn send_with_option(
+        &self,
+        transmit: Transmit<'_>,
+        option: Option<ControlMessage<'_>>,
+    ) -> usize {
+        let Transmit { destination, contents, segment_size } = transmit;
+        if !self.neighbor_filter.admit_send(&self.socket, destination.ip(), contents.len()) {
+            return transmit.iter_datagrams().count();
+        }
+        let (socket, destination) =
+            (self.socket.get_ref(), to_socket_family(destination, self.local_address));
+        let chunks = contents.chunks(segment_size * self.state.max_gso_segments());
+        chunks.map(|chunk| send_segments(socket, destination, chunk, segment_size, option)).sum()
     }
 }
 
@@ -181,15 +211,29 @@ impl DatagramSocket for TunnelSocket {
     }
 
     fn send_transmit(&self, transmit: Transmit<'_>) -> usize {
-        let Transmit { destination, contents, segment_size } = transmit;
-        if !self.neighbor_filter.admit_send(&self.socket, destination.ip(), contents.len()) {
-            return transmit.iter_datagrams().count();
+        self.send_with_option(transmit, None)
+    }
+
+    fn send_transmit_from(&self, transmit: Transmit<'_>, source: IpAddr) -> usize {
+        let refused_count = match source {
+            IpAddr::V4(ip) => {
+                let info = libc::in_pktinfo {
+                    ipi_ifindex: 0,
+                    ipi_spec_dst: libc::in_addr { s_addr: ip.to_bits().to_be() },
+                    ipi_addr: libc::in_addr { s_addr: 0 },
+                };
+                self.send_with_option(transmit, Some(ControlMessage::Ipv4PacketInfo(&info)))
+            }
+            IpAddr::V6(ip) => {
+                let ipi6_addr = libc::in6_addr { s6_addr: ip.octets() };
+                let info = libc::in6_pktinfo { ipi6_addr, ipi6_ifindex: 0 };
+                self.send_with_option(transmit, Some(ControlMessage::Ipv6PacketInfo(&info)))
+            }
+        };
+        match refused_count == transmit.iter_datagrams().count() {
+            true => self.send_transmit(transmit),
+            false => refused_count,
         }
-        let destination = to_socket_family(destination, self.local_address);
-        let chunks = contents.chunks(segment_size * self.state.max_gso_segments());
-        chunks
-            .map(|chunk| send_segments(self.socket.get_ref(), destination, chunk, segment_size))
-            .sum()
     }
 
     fn limit_backlog(&self, is_limited: bool) {
@@ -209,19 +253,32 @@ fn send_segments(
     destination: SocketAddr,
     contents: &[u8],
     segment_size: usize,
+    option: Option<ControlMessage<'_>>,
 ) -> usize {
-    let datagrams = contents.chunks(segment_size);
+    let (datagrams, address) = (contents.chunks(segment_size), SockaddrStorage::from(destination));
+    let send = |bytes, options: &[ControlMessage<'_>]| {
+        let slices = [IoSlice::new(bytes)];
+        sendmsg(socket.as_raw_fd(), &slices, options, MsgFlags::empty(), Some(&address))
+    };
     if datagrams.len() > 1 {
-        let (slices, address) = ([IoSlice::new(contents)], SockaddrStorage::from(destination));
         let segment_size = segment_size as u16;
-        let options = [ControlMessage::UdpGsoSegments(&segment_size)];
-        match sendmsg(socket.as_raw_fd(), &slices, &options, MsgFlags::empty(), Some(&address)) {
+        let segments = ControlMessage::UdpGsoSegments(&segment_size);
+        let result = match option {
+            Some(option) => send(contents, &[segments, option]),
+            None => send(contents, &[segments]),
+        };
+        match result {
             Ok(_) => return 0,
             Err(Errno::EIO | Errno::EINVAL) => {}
             Err(_) => return datagrams.len(),
         }
     }
-    datagrams.len() - datagrams.take_while(|it| socket.send_to(it, destination).is_ok()).count()
+    let count = datagrams.len();
+    let sent = datagrams.take_while(|&datagram| match option {
+        Some(option) => send(datagram, &[option]).is_ok(),
+        None => socket.send_to(datagram, destination).is_ok(),
+    });
+    count - sent.count()
 }
 
 /// Returns whether over three quarters of the receive buffer of `socket` are in use.
@@ -232,7 +289,7 @@ fn is_nearly_full(socket: &UdpSocket) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{IpAddr, Ipv4Addr};
+    use std::net::Ipv4Addr;
 
     use super::*;
 

@@ -30,9 +30,9 @@ pub struct AppArgs {
     /// Answer DNS queries for NAME and NAME.ceview.internal, on UDP and TCP
     #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     pub(super) dns: Option<SocketAddr>,
-    /// Forward local queries for other domains to this server; repeatable [default: the other
-    /// nameservers of /etc/resolv.conf, if that lists the agent]
-    #[arg(long, value_name = "IP[:PORT]", requires = "dns", value_parser = parse_nameserver)]
+    /// Forward queries for other domains, of --dns and of WireGuard clients, to this server;
+    /// repeatable [default: the other nameservers of /etc/resolv.conf; for --dns, only if that lists the agent]
+    #[arg(long, value_name = "IP[:PORT]", value_parser = parse_nameserver)]
     pub(crate) dns_upstream: Vec<SocketAddr>,
     /// Serve this node's /metrics on this address, over HTTP and without a token
     #[arg(long, alias = "metrics-listen", value_name = "ADDR", value_parser = parse_listen_address)]
@@ -82,7 +82,7 @@ impl AppArgs {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Transport {
+pub(crate) enum Transport {
     Tcp,
     Udp,
 }

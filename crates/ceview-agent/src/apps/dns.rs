@@ -199,6 +199,7 @@ pub(crate) async fn build_client_response(
     query: &[u8],
     directory: &impl Directory,
     upstream_servers: &[SocketAddr],
+    transport: Transport,
 ) -> Option<Vec<u8>> {
     let response = build_response(query, directory).await?;
     // This machine's nameserver could answer a bare label from the gateway's own view of the mesh.
@@ -212,7 +213,7 @@ pub(crate) async fn build_client_response(
         [] => upstream::list_system_servers(),
         servers => servers.to_vec(),
     };
-    Upstreams::Fixed(servers).forward_query(query, Transport::Udp).await.or(Some(response))
+    Upstreams::Fixed(servers).forward_query(query, transport).await.or(Some(response))
 }
 
 fn read_response_code(message: &[u8]) -> Option<ResponseCode> {
@@ -220,7 +221,7 @@ fn read_response_code(message: &[u8]) -> Option<ResponseCode> {
 }
 
 /// Frames `message` for TCP.
-fn add_length_prefix(message: &[u8]) -> Vec<u8> {
+pub(crate) fn add_length_prefix(message: &[u8]) -> Vec<u8> {
     [&(message.len() as u16).to_be_bytes()[..], message].concat()
 }
 

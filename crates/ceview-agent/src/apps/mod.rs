@@ -26,11 +26,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+pub(crate) use arguments::Transport;
 pub use arguments::{AppArgs, parse_listen_address};
 use ceview_proto::UdpListener;
 pub use ceview_stack::{Datagram, Stack, TcpListener, TcpStream, UdpSocket};
 pub(crate) use dns::build_response as build_dns_response;
-pub(crate) use dns::{Directory, DnsLink, build_client_response};
+pub(crate) use dns::{Directory, DnsLink, add_length_prefix, build_client_response};
 pub(crate) use forward::MAX_HANDSHAKE_DELAY;
 use futures::future::OptionFuture;
 pub use ping::{PingReply, PingRequest};
@@ -41,7 +42,7 @@ pub use target::{DOMAIN, parse_target};
 use tokio::task::JoinSet;
 pub use tun::{DEFAULT_INTERFACE_NAME, close_ranges, remove_interface};
 
-use self::arguments::{Expose, Forward, Transport};
+use self::arguments::{Expose, Forward};
 use self::credentials::Credentials;
 pub(crate) use self::drain::SuccessorLink;
 pub(crate) use self::handover::{AppsSnapshot, InheritedApps};

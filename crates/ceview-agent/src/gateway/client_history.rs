@@ -21,6 +21,8 @@ pub(super) struct ClientHistory {
     pub confirmed_keys: StoredMap<WireguardKey>,
     pub aliases: StoredMap<AliasRecord>,
     pub lineages: StoredMap<ClientLineage>,
+    /// See [`super::handshake_clock::HandshakeTime::issued_unix_ms`].
+    pub issued_unix_ms: StoredValue<u64>,
 }
 
 impl ClientHistory {
@@ -30,33 +32,39 @@ impl ClientHistory {
             aliases: StoredMap::load(directory.join("client-aliases.json")),
             confirmed_keys: StoredMap::load(directory.join("client-keys.json")),
             lineages: StoredMap::load(directory.join("client-lineages.json")),
+            issued_unix_ms: StoredValue::load(directory.join("client-timestamp.json")),
         }
     }
 }
 
-/// A value for each client, with a copy in a JSON file.
-pub(super) struct StoredMap<T> {
-    pub values: BTreeMap<NodeId, T>,
+/// A value for each client.
+pub(super) type StoredMap<T> = StoredValue<BTreeMap<NodeId, T>>;
+
+/// Has a copy of `values` in a JSON file.
+pub(super) struct StoredValue<T> {
+    pub values: T,
     /// The contents of the last write.
-    stored_values: BTreeMap<NodeId, T>,
+    stored_values: T,
     /// Those of the last write that has ended.
-    written_values: BTreeMap<NodeId, T>,
+    written_values: T,
     path: PathBuf,
     write_task: Option<JoinHandle<()>>,
 }
 
-impl<T: Clone + PartialEq + Serialize + DeserializeOwned> StoredMap<T> {
-    fn load(path: PathBuf) -> Self {
-        let bytes = std::fs::read(&path).unwrap_or_default();
-        let values: BTreeMap<NodeId, T> = serde_json::from_slice(&bytes).unwrap_or_default();
-        let (stored_values, written_values) = (values.clone(), values.clone());
-        Self { stored_values, written_values, values, path, write_task: None }
-    }
-
+impl<T: PartialEq> StoredMap<T> {
     /// Returns whether a write with this entry has ended. A failed one counts, so that a full disk
     /// stops no client.
     pub fn is_written(&self, node_id: NodeId, value: &T) -> bool {
         self.written_values.get(&node_id) == Some(value)
+    }
+}
+
+impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> StoredValue<T> {
+    fn load(path: PathBuf) -> Self {
+        let bytes = std::fs::read(&path).unwrap_or_default();
+        let values: T = serde_json::from_slice(&bytes).unwrap_or_default();
+        let (stored_values, written_values) = (values.clone(), values.clone());
+        Self { stored_values, written_values, values, path, write_task: None }
     }
 
     /// Starts to write `values` if they have changed, unless a write is in progress.

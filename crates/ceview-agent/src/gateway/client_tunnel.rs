@@ -2,7 +2,7 @@
 
 pub(super) mod snapshot;
 
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
 use ceview_model::{ClientConfig, ClientConfigs, WireguardKey};
@@ -21,8 +21,11 @@ pub(super) const REKEY_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The first retries come sooner than the specification's, because a takeover has 2 s.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// The initiations of an attempt's first 4 s.
+pub(super) const MAX_INITIATOR_COUNT: usize = 10;
 const MAX_EQUAL_TIMESTAMP_COUNT: usize = 8;
 const MAX_QUEUED_PACKET_COUNT: usize = 16;
+const UNKNOWN_SESSION_DELAY: Duration = Duration::from_secs(1);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Where a client's datagrams come from.
@@ -32,13 +35,23 @@ pub(super) enum ClientPath {
     Socket(SocketAddr),
     /// To the router address, through the LAN host with this MAC address.
     Lan(MacAddress, SocketAddrV4),
+    /// To the kernel socket, at this address of the machine. A client's firewall admits no other source.
+    SocketAt(SocketAddr, IpAddr),
 }
 
 impl ClientPath {
     pub fn get_address(self) -> SocketAddr {
         match self {
-            Self::Socket(address) => address,
+            Self::Socket(address) | Self::SocketAt(address, _) => address,
             Self::Lan(_, address) => address.into(),
+        }
+    }
+
+    /// Returns the path for another gateway, which lacks this machine's addresses.
+    pub fn without_local_address(self) -> Self {
+        match self {
+            Self::SocketAt(address, _) => Self::Socket(address),
+            Self::Socket(_) | Self::Lan(..) => self,
         }
     }
 }
@@ -56,8 +69,12 @@ struct Attempt {
     started_at: Instant,
     retry_at: Instant,
     count: u32,
-    /// The last two initiations. A response can take longer than a retry.
-    initiators: [Option<Initiator>; 2],
+    /// When the last initiation was due.
+    sent_at: Instant,
+    /// Exceeds the round trip, once a response has arrived after a retry.
+    min_interval: Duration,
+    /// The unanswered initiations with their `sent_at`, oldest first.
+    initiators: Vec<(Initiator, Instant)>,
 }
 
 #[derive(Default)]
@@ -145,7 +162,7 @@ impl ClientTunnel {
     }
 
     pub fn find_initiator(&self, index: SessionIndex) -> Option<&Initiator> {
-        let mut initiators = self.attempt.as_ref()?.initiators.iter().flatten();
+        let mut initiators = self.attempt.as_ref()?.initiators.iter().map(|it| &it.0);
         initiators.find(|initiator| initiator.get_initiation().sender_index == index)
     }
 
@@ -176,22 +193,25 @@ impl ClientTunnel {
         Some(response)
     }
 
-    /// Starts the session that `initiator` has opened.
+    /// Starts the session that `initiator` has opened. A client replaces an unused session at its next
+    /// initiation, so the attempt continues if a later one is unanswered.
     pub fn accept_response(&mut self, initiator: &Initiator, cipher: Cipher, now: Instant) {
         let (local_index, (_, key)) =
             (initiator.get_initiation().sender_index, initiator.get_static_keys());
-        if self.find_initiator(local_index).is_some() && self.configs.iter().any(|it| it.key == key)
-        {
-            self.use_session(Session {
-                cipher,
-                local_index,
-                key,
-                created_at: now,
-                is_initiator: true,
-            });
-            // The client sends nothing on the session until it has received on it.
-            (self.keepalive_at, self.received_at) = (Some(now), Some(now));
-        }
+        let is_answered = |it: &(Initiator, _)| it.0.get_initiation().sender_index == local_index;
+        let index = self.attempt.as_ref().and_then(|it| it.initiators.iter().position(is_answered));
+        let Some(index) = index.filter(|_| self.configs.iter().any(|it| it.key == key)) else {
+            return;
+        };
+        let Some(mut attempt) = self.attempt.take() else { return };
+        self.use_session(Session { cipher, local_index, key, created_at: now, is_initiator: true });
+        // The client sends nothing on the session until it has received on it.
+        (self.keepalive_at, self.received_at) = (Some(now), Some(now));
+        attempt.min_interval = 2 * (now - attempt.initiators[index].1);
+        attempt.retry_at = attempt.retry_at.max(attempt.sent_at + attempt.min_interval);
+        attempt.initiators.drain(..=index);
+        attempt.initiators.retain(|it| it.0.get_static_keys().1 == key);
+        self.attempt = Some(attempt).filter(|it| !it.initiators.is_empty());
     }
 
     fn use_session(&mut self, session: Session) {
@@ -280,13 +300,22 @@ impl ClientTunnel {
 
     /// A client notices a lost session only after 15 s, so a gateway that starts has to open one.
     pub fn request_session(&mut self, now: Instant) {
-        let initiators = Default::default();
         self.attempt.get_or_insert(Attempt {
             started_at: now,
             retry_at: now,
             count: 0,
-            initiators,
+            sent_at: now,
+            min_interval: Duration::ZERO,
+            initiators: Vec::new(),
         });
+    }
+
+    /// Follows a datagram from [`Self::path`] on a session that this gateway lacks, such as one that a
+    /// former gateway has opened. Anyone can forge that, so it counts only while the client is silent.
+    pub fn handle_unknown_session(&mut self, now: Instant) {
+        if self.received_at.is_none_or(|time| now >= time + UNKNOWN_SESSION_DELAY) {
+            self.request_session(now);
+        }
     }
 
     /// Returns the file for which an initiation is due. The caller answers with [`Self::add_initiator`].
@@ -298,15 +327,19 @@ impl ClientTunnel {
         self.attempt.take_if(|it| self.path.is_none() || now >= it.started_at + REKEY_ATTEMPT_TIME);
         let attempt = self.attempt.as_mut().filter(|it| now >= it.retry_at)?;
         let interval = MIN_RETRY_INTERVAL * (1 << (attempt.count / 4).min(5));
-        (attempt.retry_at, attempt.count) = (now + interval.min(REKEY_TIMEOUT), attempt.count + 1);
+        attempt.retry_at = now + interval.max(attempt.min_interval).min(REKEY_TIMEOUT);
+        (attempt.sent_at, attempt.count) = (now, attempt.count + 1);
         // The client may have loaded its next file just as the last gateway failed.
         let mut configs = self.configs.iter();
         if attempt.count % 2 == 1 { configs.next() } else { configs.next_back() }.cloned()
     }
 
     pub fn add_initiator(&mut self, initiator: Initiator) {
-        if let Some(Attempt { initiators, .. }) = &mut self.attempt {
-            initiators[1] = initiators[0].replace(initiator);
+        if let Some(Attempt { initiators, sent_at, .. }) = &mut self.attempt {
+            if initiators.len() == MAX_INITIATOR_COUNT {
+                initiators.remove(0);
+            }
+            initiators.push((initiator, *sent_at));
         }
     }
 }

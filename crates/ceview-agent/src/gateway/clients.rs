@@ -1,12 +1,12 @@
 //! Ends the tunnels of the stock WireGuard clients that this gateway is active for.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use ceview_model::{ClientConfigs, GatewaySecret, NodeId, WireguardKey};
 use ceview_tunnel::Transmit;
@@ -17,9 +17,11 @@ use ceview_wireguard::{
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio_util::sync::CancellationToken;
 
-use super::client_tunnel::{ClientPath, ClientTunnel, REKEY_TIMEOUT};
+use super::client_tunnel::{ClientPath, ClientTunnel, MAX_INITIATOR_COUNT, REKEY_TIMEOUT};
 use super::device::Device;
+use super::handshake_clock::{HandshakeClock, HandshakeTime};
 use super::lan::Lan;
+use crate::clock::read_clocks;
 use crate::platform::{DatagramSocket, ReceiveBuffer};
 
 const TIMER_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,6 +29,7 @@ const HANDSHAKE_QUEUE_LENGTH: usize = 4096;
 /// With more waiting handshakes, an initiation needs a cookie.
 const LOADED_HANDSHAKE_COUNT: usize = 512;
 const MAX_DEFERRED_COUNT: usize = 256;
+const MAX_UNKNOWN_SOURCE_COUNT: usize = 4096;
 /// One system call sends at most this many datagrams, and fewer bytes than an IP packet holds.
 const MAX_SEGMENT_COUNT: usize = 48;
 const MAX_TRANSMIT_SIZE: usize = 65_000;
@@ -57,6 +60,9 @@ impl ClientSockets {
         match (path, &self.socket, &self.lan) {
             (ClientPath::Socket(destination), Some(socket), _) => {
                 socket.send_transmit(Transmit { destination, contents, segment_size });
+            }
+            (ClientPath::SocketAt(destination, source), Some(socket), _) => {
+                socket.send_transmit_from(Transmit { destination, contents, segment_size }, source);
             }
             (ClientPath::Lan(mac, address), _, Some(lan)) => {
                 lan.send_datagrams(self.port, (mac, address), contents, segment_size)
@@ -138,8 +144,9 @@ struct ClientTable {
 
 pub(super) struct ClientServer {
     pub sockets: Arc<ClientSockets>,
-    /// Cleared while another gateway answers at the router address. Only replies are sent then.
-    pub is_serving: AtomicBool,
+    clock: Mutex<HandshakeClock>,
+    /// The senders of datagrams on unknown sessions since the last poll of the timers.
+    unknown_session_sources: Mutex<HashSet<SocketAddr>>,
     table: RwLock<ClientTable>,
     by_index: RwLock<HashMap<SessionIndex, Weak<Client>>>,
     /// The newest initiations with an unknown key. A client can load its file before the assignment
@@ -157,7 +164,8 @@ impl ClientServer {
         let (handshakes, receiver) = sync_channel(HANDSHAKE_QUEUE_LENGTH);
         let server = Arc::new(Self {
             sockets: Arc::new(sockets),
-            is_serving: AtomicBool::new(true),
+            clock: Mutex::default(),
+            unknown_session_sources: Mutex::default(),
             table: RwLock::default(),
             by_index: RwLock::default(),
             deferred: Mutex::default(),
@@ -246,6 +254,16 @@ impl ClientServer {
         }
     }
 
+    /// Reads the clock from which this gateway and its devices' nodes take their handshakes' timestamps.
+    pub fn read_clock(&self) -> HandshakeTime {
+        self.clock.lock().read_time(Instant::now(), read_clocks().unix_ms)
+    }
+
+    /// See [`HandshakeClock::advance_to`].
+    pub fn advance_clock(&self, time: HandshakeTime) {
+        self.clock.lock().advance_to(time, Instant::now());
+    }
+
     pub fn get_client(&self, node_id: NodeId) -> Option<Arc<Client>> {
         self.table.read().by_id.get(&node_id).cloned()
     }
@@ -263,8 +281,12 @@ impl ClientServer {
         loop {
             let receive = std::future::poll_fn(|context| socket.poll_receive(context, &mut buffer));
             let ((), _permit) = crate::reload::gate::read_input(receive).await;
-            let datagrams = buffer.iter_datagrams();
-            self.handle_datagrams(datagrams.map(|(source, it)| (ClientPath::Socket(source), it)));
+            self.handle_datagrams(buffer.iter_addressed_datagrams().map(
+                |(source, local_ip, it)| {
+                    let path = local_ip.map(|ip| ClientPath::SocketAt(source, ip));
+                    (path.unwrap_or(ClientPath::Socket(source)), it)
+                },
+            ));
             tokio::task::coop::consume_budget().await;
         }
     }
@@ -315,7 +337,12 @@ impl ClientServer {
             static SCRATCH: RefCell<Vec<Vec<u8>>> = RefCell::default();
         }
         let (Some(client), now) = (self.find_client(index), Instant::now()) else {
-            return messages.for_each(drop);
+            let source = messages.last().map(|(path, ..)| path.get_address());
+            let mut sources = self.unknown_session_sources.lock();
+            if sources.len() < MAX_UNKNOWN_SOURCE_COUNT {
+                sources.extend(source);
+            }
+            return;
         };
         SCRATCH.with_borrow_mut(|buffers| {
             let (mut tunnel, mut count) = (client.tunnel.lock(), 0);
@@ -413,8 +440,8 @@ impl ClientServer {
 
     fn poll_timers(&self) {
         let clients = Vec::from_iter(self.table.read().by_id.values().cloned());
-        // A client has up to three sessions and two initiations.
-        if self.by_index.read().len() > 8 * clients.len() {
+        // A client has up to three sessions, besides its initiations.
+        if self.by_index.read().len() > (6 + MAX_INITIATOR_COUNT) * clients.len() {
             let entries = self.by_index.read().clone().into_iter();
             let is_used = |(index, client): &(_, Weak<Client>)| {
                 client.upgrade().is_some_and(|it| it.tunnel.lock().has_index(*index))
@@ -422,7 +449,16 @@ impl ClientServer {
             // Only this thread inserts, so the copy is current.
             *self.by_index.write() = entries.filter(is_used).collect();
         }
-        for client in clients.iter().take_while(|_| self.is_serving.load(Ordering::Relaxed)) {
+        let addresses = std::mem::take(&mut *self.unknown_session_sources.lock());
+        let is_routing =
+            || self.sockets.lan.as_ref().is_none_or(|it| it.is_routing(Instant::now()));
+        for client in clients.iter().take_while(|_| is_routing()) {
+            if !addresses.is_empty()
+                && let mut tunnel = client.tunnel.lock()
+                && tunnel.path.is_some_and(|path| addresses.contains(&path.get_address()))
+            {
+                tunnel.handle_unknown_session(Instant::now());
+            }
             client.send_due_packets(Instant::now());
             self.send_due_initiation(client);
         }
@@ -431,7 +467,8 @@ impl ClientServer {
     fn send_due_initiation(&self, client: &Arc<Client>) -> Option<()> {
         let config = client.tunnel.lock().poll_initiation(Instant::now())?;
         let key = self.table.read().gateway_keys.get(&config.gateway_secret).cloned()?;
-        let timestamp = Timestamp::from_unix_time(UNIX_EPOCH.elapsed().ok()?);
+        let unix_ms = self.clock.lock().issue_time(Instant::now(), read_clocks().unix_ms);
+        let timestamp = Timestamp::from_unix_time(Duration::from_millis(unix_ms));
         let index = self.allocate_index(client);
         let initiator =
             Initiator::new(&key, config.key, index, timestamp, &EphemeralSource::System)?;

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use ceview_model::{CLIENT_ADDRESS, CLIENT_DNS_ADDRESS};
 use ceview_node::Node;
-use ceview_tunnel::{AddressAliases, AliasRecord, DeviceMapping};
+use ceview_tunnel::{AddressAliases, AliasRecord, DEFAULT_MTU, DeviceMapping};
 use etherparse::{
     Icmpv4Type, Ipv4HeaderSlice, NetSlice, PacketBuilder, SlicedPacket, TransportSlice,
 };
@@ -14,21 +14,19 @@ use hickory_proto::op::ResponseCode;
 use ipnet::Ipv4Net;
 use parking_lot::Mutex;
 use smol_str::SmolStr;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use super::clients::Client;
+use super::fragmentation::fragment_packet;
 use super::lan::TIME_TO_LIVE;
 use super::mirror::InheritedFlows;
+use super::nameserver::{DNS_PORT, Nameserver};
 use super::neighbor::Neighbor;
 use super::route_check::RouteCheck;
-use crate::apps::{Directory, build_client_response, build_dns_response};
+use crate::apps::Directory;
 use crate::clock::read_now;
 use crate::log_limit::log_limited;
 use crate::{NodeHandle, PacketBatch, PacketSender, PortEvent, SharedLease};
-
-const DNS_PORT: u16 = 53;
-/// A query waits while its peering is set up.
-const MAX_PENDING_QUERY_COUNT: usize = 32;
 
 pub(super) enum LastHop {
     Lan(Neighbor),
@@ -42,22 +40,38 @@ pub(crate) struct Device {
     sender: PacketSender,
     pub mapping: Mutex<DeviceMapping>,
     pub(super) route_check: watch::Sender<RouteCheck>,
-    query_permits: Arc<Semaphore>,
+    pub(super) nameserver: Nameserver,
 }
 
 impl LastHop {
     /// Returns the addresses of the gateway and of the device.
-    fn get_addresses(&self) -> (Ipv4Addr, Ipv4Addr) {
+    pub fn get_addresses(&self) -> (Ipv4Addr, Ipv4Addr) {
         match self {
             Self::Lan(neighbor) => (neighbor.lan.router_address, neighbor.address),
             Self::Client(..) => (CLIENT_DNS_ADDRESS, CLIENT_ADDRESS),
         }
     }
 
-    fn send_packets(&self, packets: &PacketBatch, rewrite: impl FnMut(&mut [u8]) -> Option<()>) {
+    pub fn send_packets(
+        &self,
+        packets: &PacketBatch,
+        mut rewrite: impl FnMut(&mut [u8]) -> Option<()>,
+    ) {
         match self {
             Self::Lan(neighbor) => neighbor.send_packets(packets, rewrite),
-            Self::Client(client, _) => client.send_packets(packets.iter(), rewrite),
+            Self::Client(client, _) if packets.iter().all(|it| it.len() <= DEFAULT_MTU) => {
+                client.send_packets(packets.iter(), rewrite)
+            }
+            // A client's file has that MTU, and a LAN device or a nameserver can send more.
+            Self::Client(client, _) => {
+                let mut fragments = PacketBatch::default();
+                for mut packet in packets.iter().map(<[u8]>::to_vec) {
+                    if rewrite(&mut packet).is_some() {
+                        fragment_packet(&packet, DEFAULT_MTU, |it| fragments.push(it));
+                    }
+                }
+                client.send_packets(fragments.iter(), |_| Some(()));
+            }
         }
     }
 }
@@ -78,7 +92,7 @@ impl Device {
             node,
             mapping: Mutex::new(mapping),
             route_check: watch::Sender::default(),
-            query_permits: Arc::new(Semaphore::new(MAX_PENDING_QUERY_COUNT)),
+            nameserver: Nameserver::default(),
         }
     }
 
@@ -191,29 +205,19 @@ impl Device {
         else {
             return None;
         };
-        let (source, destination) = self.last_hop.get_addresses();
-        let (builder, mut reply) =
-            (PacketBuilder::ipv4(source.octets(), destination.octets(), TIME_TO_LIVE), Vec::new());
         match transport? {
             TransportSlice::Udp(udp) if udp.destination_port() == DNS_PORT => {
-                let permit = self.query_permits.clone().try_acquire_owned().ok()?;
-                let (device, query, port) =
-                    (self.clone(), udp.payload().to_vec(), udp.source_port());
-                tokio::spawn(async move {
-                    let response = match &device.last_hop {
-                        LastHop::Lan(_) => build_dns_response(&query, &*device).await?,
-                        LastHop::Client(_, servers) => {
-                            build_client_response(&query, &*device, servers).await?
-                        }
-                    };
-                    builder.udp(DNS_PORT, port).write(&mut reply, &response).ok()?;
-                    device.last_hop.send_packets(&reply[..].into(), |_| Some(()));
-                    drop(permit);
-                    Some(())
-                });
+                self.handle_dns_datagram(udp.payload().to_vec(), udp.source_port())
+            }
+            TransportSlice::Tcp(tcp) if tcp.destination_port() == DNS_PORT => {
+                self.handle_dns_segment(packet.to_vec())
             }
             TransportSlice::Icmpv4(icmp) => {
                 let Icmpv4Type::EchoRequest(echo) = icmp.icmp_type() else { return None };
+                let (source, destination) = self.last_hop.get_addresses();
+                let builder =
+                    PacketBuilder::ipv4(source.octets(), destination.octets(), TIME_TO_LIVE);
+                let mut reply = Vec::new();
                 builder
                     .icmpv4_echo_reply(echo.id, echo.seq)
                     .write(&mut reply, icmp.payload())

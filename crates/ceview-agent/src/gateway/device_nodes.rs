@@ -2,9 +2,9 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ceview_model::{DeviceLink, NodeId, format_device_name, parse_device_name};
 use ceview_node::{KeyPair, SecretKeys, StoredNode};
@@ -25,6 +25,7 @@ use crate::{AgentError, DiskImage, Host, NodeConfig};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
+const ENDPOINT_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum StopMode {
@@ -75,14 +76,46 @@ pub(super) struct DeviceNodes {
     running: BTreeMap<NodeId, RunningNode>,
     /// The nodes that are stopped, and may have keys on disk.
     suspended: BTreeSet<NodeId>,
+    /// What the running nodes have been told about each other.
+    local_endpoints: Arc<BTreeMap<NodeId, SocketAddr>>,
+    shares_endpoints_at: Instant,
 }
 
 impl DeviceNodes {
     pub fn new(context: DeviceContext) -> Self {
         let names = context.host.list_stored_names();
         let suspended = names.iter().filter_map(|name| parse_device_name(name)).collect();
-        let (inherited_flows, running) = Default::default();
-        Self { context: Arc::new(context), inherited_flows, running, suspended }
+        let (inherited_flows, running, local_endpoints) = Default::default();
+        let (context, shares_endpoints_at) = (Arc::new(context), Instant::now());
+        Self { context, inherited_flows, running, suspended, local_endpoints, shares_endpoints_at }
+    }
+
+    pub fn is_running(&self, node_id: NodeId) -> bool {
+        self.running.contains_key(&node_id)
+    }
+
+    /// Tells the nodes where the others listen. Without a controller, they know only the endpoints on
+    /// the last gateway.
+    pub async fn share_local_endpoints(&mut self) {
+        if Instant::now() < self.shares_endpoints_at {
+            return;
+        }
+        let devices = self.running.keys().filter_map(|&id| Some((id, self.get_device(id)?)));
+        let devices = Vec::from_iter(devices);
+        let endpoints = BTreeMap::from_iter(devices.iter().map(|(node_id, device)| {
+            let mut address = device.node.listen_address();
+            if address.ip().is_unspecified() {
+                address.set_ip(Ipv4Addr::LOCALHOST.into());
+            }
+            (*node_id, address)
+        }));
+        if endpoints != *self.local_endpoints {
+            self.local_endpoints = Arc::new(endpoints);
+            let endpoints = &self.local_endpoints;
+            join_all(devices.iter().map(|it| it.1.node.set_local_endpoints(endpoints.clone())))
+                .await;
+        }
+        self.shares_endpoints_at = Instant::now() + ENDPOINT_INTERVAL;
     }
 
     pub fn get_device(&self, node_id: NodeId) -> Option<Arc<Device>> {
@@ -118,6 +151,7 @@ impl DeviceNodes {
         aliases: Option<AliasRecord>,
     ) {
         self.suspended.remove(&node_id);
+        self.local_endpoints = Arc::default();
         self.running.entry(node_id).or_insert_with(|| {
             let (stop, stop_receiver) = oneshot::channel();
             let (device_sender, device) = watch::channel(None);
@@ -276,6 +310,7 @@ impl DeviceRunner {
             name: name.clone(),
             awaits_route_check: matches!(last_hop, LastHop::Lan(_)),
             is_control_paused,
+            min_handshake_unix_ms: clients.read_clock().unix_ms,
             ..config.borrow().clone()
         };
         let gateway_lease = config.gateway_lease.clone().unwrap_or_default();

@@ -18,6 +18,16 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TICK_COUNT: u32 = 3;
 /// After this many, it claims the group.
 const SILENT_TICK_COUNT: u32 = 6;
+/// Devices must have answered in this many of those ticks, because a link that has just returned has
+/// not had a beacon yet.
+const ANSWERED_TICK_COUNT: u32 = 3;
+/// Their answers stop counting after this many ticks without one.
+const ANSWER_TIMEOUT_TICK_COUNT: u32 = 30;
+/// The groups of one router address need one gateway, because they share its MAC address. One of two
+/// that both route claims the other's groups after this many ticks.
+const SPLIT_TICK_COUNT: u32 = 3;
+/// A standby leaves a group without a gateway to the one that routes, for this many ticks.
+const VACANT_TICK_COUNT: u32 = 10;
 /// It also claims a group whose gateway has had no responsive controller for longer than a redial takes.
 const DISCONNECTED_TICK_COUNT: u32 = 50;
 /// Before that, it tests its own connection, because the two gateways can share the failed uplink.
@@ -44,9 +54,21 @@ struct GroupState {
     uplink_tick_count: u32,
     /// This standby runs a copy of the nodes, without a controller.
     runs_copy: bool,
-    /// A device has sent ARP during the silence, so this gateway's own link works.
-    has_heard_device: bool,
-    next_probe_index: usize,
+    /// The ticks of the silence in which a device has sent ARP, so that this gateway's own link worked.
+    answered_tick_count: u32,
+    /// The consecutive ticks in which this gateway also routed, and outranked the active one.
+    split_tick_count: u32,
+}
+
+/// The test of this gateway's link, which all groups share.
+#[derive(Default)]
+struct LinkProbes {
+    next_index: usize,
+    /// The last host that has answered.
+    responder: Option<Ipv4Addr>,
+    /// A host has answered since the last tick.
+    has_answer: bool,
+    unanswered_tick_count: u32,
 }
 
 #[derive(Default)]
@@ -62,6 +84,10 @@ pub(super) struct Election {
     isolated_tick_count: u32,
     uplink_hold_tick_count: u32,
     is_heartbeat_due: bool,
+    /// Present while the active gateway of a group is silent.
+    probes: Option<LinkProbes>,
+    /// Counts down from the last beacon for a group that this gateway lacks.
+    foreign_tick_count: u32,
     /// LAN hosts that can answer a probe for a group of WireGuard clients.
     pub neighbors: Vec<Ipv4Addr>,
 }
@@ -104,6 +130,11 @@ impl Election {
     /// Returns whether this gateway answers for the router address.
     pub fn is_routing(&self) -> bool {
         self.iter_groups().any(|(group, state)| self.is_serving(group, state))
+    }
+
+    /// Returns whether another gateway answers for the router address, and this one does not.
+    pub fn is_other_gateway_routing(&self) -> bool {
+        !self.is_routing() && self.states.iter().any(|it| it.silent_tick_count < SILENT_TICK_COUNT)
     }
 
     /// A gateway without a controller learns of a takeover only from the beacons of its successor.
@@ -161,6 +192,7 @@ impl Election {
     pub fn handle_beacon(&mut self, beacon: &Beacon) {
         let mut groups = self.assignment.groups.iter().zip(&mut self.states);
         let Some((group, state)) = groups.find(|(group, _)| group.via == beacon.via) else {
+            self.foreign_tick_count = SILENT_TICK_COUNT;
             return;
         };
         // A restore undoes the later terms of its lost history, and keeps the term of its backup.
@@ -170,7 +202,7 @@ impl Election {
             Ordering::Greater => true,
         };
         if is_current && Some(beacon.gateway_id) != self.gateway_id {
-            (state.silent_tick_count, state.has_heard_device) = (0, false);
+            (state.silent_tick_count, state.answered_tick_count) = (0, 0);
             if Some(beacon.gateway_id) == group.active_gateway {
                 state.active_beacon = Some(beacon.clone());
             }
@@ -181,12 +213,67 @@ impl Election {
     }
 
     pub fn handle_arp_sender(&mut self, address: Ipv4Addr) {
-        for (group, state) in self.assignment.groups.iter().zip(&mut self.states) {
-            let link = DeviceLink::Lan(address);
-            state.has_heard_device |= state.silent_tick_count >= PROBE_TICK_COUNT
-                && (!group.clients.is_empty()
-                    || group.devices.binary_search_by_key(&link, |&(_, link)| link).is_ok());
+        let Some(probes) = &mut self.probes else { return };
+        let link = DeviceLink::Lan(address);
+        if self.assignment.groups.iter().any(|group| {
+            !group.clients.is_empty()
+                || group.devices.binary_search_by_key(&link, |&(_, link)| link).is_ok()
+        }) {
+            probes.has_answer = true;
+            probes.responder = Some(address).filter(|it| !it.is_unspecified()).or(probes.responder);
         }
+    }
+
+    /// Returns whether this gateway has to take the groups of `other_id`, if both route. That is the one
+    /// with a group that the other cannot take, or else the one with the newest term.
+    fn outranks_gateway(&self, other_id: NodeId) -> bool {
+        let own_groups = || {
+            let served = self.iter_groups().filter(|(group, state)| self.is_serving(group, state));
+            served.map(|(group, _)| group).filter(|it| it.active_gateway == self.gateway_id)
+        };
+        let others = self.assignment.groups.iter().filter(|it| it.active_gateway == Some(other_id));
+        self.foreign_tick_count == 0
+            && (own_groups().any(|group| group.gateways.iter().all(|it| it.0 != other_id))
+                || own_groups().map(|it| it.term).max() > others.map(|it| it.term).max())
+    }
+
+    /// Counts the answers of the last tick, and returns the hosts to probe in this one. It probes each
+    /// host at the full rate once and then one in each tick, unless the last responder has answered.
+    fn take_probes(&mut self) -> Vec<Ipv4Addr> {
+        let (has_answer, has_expired) = self.probes.as_mut().map_or((false, false), |probes| {
+            let has_answer = std::mem::take(&mut probes.has_answer);
+            probes.unanswered_tick_count =
+                if has_answer { 0 } else { probes.unanswered_tick_count.saturating_add(1) };
+            (has_answer, probes.unanswered_tick_count >= ANSWER_TIMEOUT_TICK_COUNT)
+        });
+        let (groups, mut is_probing) = (&self.assignment.groups, false);
+        for (group, state) in groups.iter().zip(&mut self.states) {
+            let is_silent = group.active_gateway != self.gateway_id
+                && !state.runs_copy
+                && state.silent_tick_count >= PROBE_TICK_COUNT;
+            let is_answered = has_answer && is_silent && state.silent_tick_count > PROBE_TICK_COUNT;
+            state.answered_tick_count = match has_expired {
+                true => 0,
+                false => state.answered_tick_count.saturating_add(is_answered.into()),
+            };
+            is_probing |= is_silent;
+        }
+        self.probes = is_probing.then(|| self.probes.take().unwrap_or_default());
+        let Some(probes) = &mut self.probes else { return Vec::new() };
+        if let Some(responder) = probes.responder.filter(|_| has_answer) {
+            return vec![responder];
+        }
+        let devices = groups.iter().flat_map(|it| &it.devices).filter_map(|it| match it.1 {
+            DeviceLink::Lan(address) => Some(address),
+            DeviceLink::Wireguard(_) => None,
+        });
+        let has_clients = groups.iter().any(|group| !group.clients.is_empty());
+        let neighbors = self.neighbors.iter().copied().filter(|_| has_clients);
+        let (start, hosts) = (probes.next_index, Vec::from_iter(neighbors.chain(devices)));
+        probes.next_index += hosts.len().saturating_sub(start).clamp(1, MAX_PROBES_PER_TICK);
+        let indexes = (start..probes.next_index).filter_map(|it| it.checked_rem(hosts.len()));
+        let hosts = indexes.map(|index| hosts[index]).filter(|&it| Some(it) != probes.responder);
+        hosts.chain(probes.responder).collect()
     }
 
     pub fn handle_tick(&mut self, input: TickInput) -> TickOutput {
@@ -219,12 +306,17 @@ impl Election {
                 && is_connected;
             self.is_heartbeat_due |= group.active_gateway != self.gateway_id
                 && state.disconnected_tick_count == HEARTBEAT_TICK_COUNT;
-            if group.active_gateway != self.gateway_id
-                && !state.runs_copy
-                && state.silent_tick_count >= PROBE_TICK_COUNT
-            {
-                output.probes.extend(state.take_probes(group, &self.neighbors));
-            }
+        }
+        output.probes = self.take_probes();
+        self.foreign_tick_count = self.foreign_tick_count.saturating_sub(1);
+        for index in 0..self.states.len() {
+            let active_id = self.assignment.groups[index].active_gateway;
+            let is_split = is_connected
+                && !is_uplink_down
+                && self.states[index].hears_active()
+                && active_id.is_some_and(|it| self.outranks_gateway(it));
+            let count = &mut self.states[index].split_tick_count;
+            *count = if is_split { count.saturating_add(1) } else { 0 };
         }
         for (group, state) in
             self.iter_groups().filter(|(group, state)| self.is_serving(group, state))
@@ -249,6 +341,7 @@ impl Election {
 
     pub fn build_status(&self) -> GatewayStatus {
         let mut status = GatewayStatus { revision: self.assignment.revision, ..Default::default() };
+        let is_standby = !self.is_routing() && self.states.iter().any(GroupState::hears_active);
         for ((group, state), index) in self.iter_groups().zip(0..) {
             let has_failed = state.runs_copy
                 || state.has_lost_active()
@@ -256,9 +349,11 @@ impl Election {
                     && (state.uplink_tick_count >= UPLINK_TICK_COUNT
                         || state.disconnected_tick_count >= DISCONNECTED_TICK_COUNT
                             && self.connected_tick_count >= CONNECTED_TICK_COUNT);
-            let is_claimed = group
-                .active_gateway
-                .is_none_or(|active| Some(active) != self.gateway_id && has_failed);
+            let is_claimed = match group.active_gateway {
+                None => !is_standby || state.silent_tick_count >= VACANT_TICK_COUNT,
+                active if active == self.gateway_id => false,
+                Some(_) => has_failed || state.split_tick_count >= SPLIT_TICK_COUNT,
+            };
             status.heard_groups.extend(state.active_beacon.is_some().then_some(index));
             status.claimed_groups.extend(is_claimed.then_some(index));
         }
@@ -277,28 +372,16 @@ impl GroupState {
     }
 
     fn has_lost_active(&self) -> bool {
-        self.silent_tick_count >= SILENT_TICK_COUNT && self.has_heard_device
+        self.silent_tick_count >= SILENT_TICK_COUNT
+            && self.answered_tick_count >= ANSWERED_TICK_COUNT
+    }
+
+    fn hears_active(&self) -> bool {
+        self.active_beacon.is_some() && self.silent_tick_count < PROBE_TICK_COUNT
     }
 
     fn is_active_uplink_down(&self) -> bool {
         self.active_beacon.as_ref().is_some_and(|beacon| beacon.is_uplink_down)
-    }
-
-    /// Probes each host at the full rate once, and then one host in each tick.
-    fn take_probes(&mut self, group: &DeviceGroup, neighbors: &[Ipv4Addr]) -> Vec<Ipv4Addr> {
-        if self.silent_tick_count == PROBE_TICK_COUNT {
-            self.next_probe_index = 0;
-        }
-        let devices = group.devices.iter().filter_map(|(_, link)| match *link {
-            DeviceLink::Lan(address) => Some(address),
-            DeviceLink::Wireguard(_) => None,
-        });
-        let neighbors = neighbors.iter().copied().filter(|_| !group.clients.is_empty());
-        let (start, hosts) = (self.next_probe_index, Vec::from_iter(neighbors.chain(devices)));
-        let count = hosts.len().saturating_sub(start).clamp(1, MAX_PROBES_PER_TICK);
-        self.next_probe_index += if self.has_heard_device { 0 } else { count };
-        let indexes = (start..self.next_probe_index).filter_map(|it| it.checked_rem(hosts.len()));
-        indexes.map(|index| hosts[index]).collect()
     }
 }
 

@@ -104,8 +104,15 @@ mod tests {
             ((2, 10, false, false), HandoverAction::Grant),
         ] {
             let (via, term, mirror_version, needs_copies) = ("tag:a".into(), 1, 0, true);
-            let request =
-                SyncRequest { via, term, sequence, mirror_version, needs_copies, has_copies };
+            let request = SyncRequest {
+                via,
+                term,
+                sequence,
+                mirror_version,
+                needs_copies,
+                has_copies,
+                handshake_time: Default::default(),
+            };
             let action =
                 handover.handle_request(WireguardKey([standby; 32]), &request, is_connected);
             assert_eq!(action, expected, "standby={standby} sequence={sequence}");

@@ -7,16 +7,20 @@ use std::cell::RefCell;
 use std::io::{self, IoSlice, Read};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4Header, UdpHeader};
 use ipnet::Ipv4Net;
 use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_int};
-use nix::sys::socket::{LinkAddr, SockaddrLike, SockaddrStorage, getsockname};
+use nix::net::if_::InterfaceFlags;
+use nix::sys::socket::{LinkAddr, MsgFlags, SockaddrLike, SockaddrStorage, getsockname, recv};
+use parking_lot::Mutex;
 use socket2::{Domain, SockFilter, Socket, Type};
 use tun_rs::{GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN, VirtioNetHdr};
 
+use super::fragmentation::fragment_packet;
 use super::frames::{BEACON_ETHER_TYPE, BEACON_MAC, MacAddress, derive_router_mac};
 use crate::PacketBatch;
 use crate::packet_socket::{
@@ -26,6 +30,8 @@ use crate::packet_socket::{
 /// Bounds the time until a thread notices that the gateway has stopped, or that a tick is due.
 const READ_TIMEOUT: Duration = Duration::from_millis(20);
 const SOCKET_BUFFER_SIZE: usize = 4 << 20;
+/// Every IPv4 host accepts this size.
+const MIN_MTU: usize = 576;
 const GSO_UDP_TYPE: u8 = 5;
 const NEEDS_CHECKSUM_FLAG: u8 = 1;
 pub(super) const TIME_TO_LIVE: u8 = 64;
@@ -38,12 +44,16 @@ pub(super) struct Lan {
     control_socket: Socket,
     /// IPv4 to `router_mac`, each frame behind an offload header.
     data_socket: Socket,
+    /// Another gateway has `router_mac`. A frame from it would draw the devices' frames to this port.
+    is_superseded: AtomicBool,
+    /// Renewed by each tick, so that a gateway that resumes from a pause first reads the beacons.
+    routes_until: Mutex<Option<Instant>>,
 }
 
 impl Lan {
     /// Opens the interface whose subnet has `router_address`.
     pub fn open(router_address: Ipv4Addr) -> anyhow::Result<Self> {
-        let (network, link) = find_interface(router_address)?;
+        let (network, link) = find_interface(router_address, None)?;
         let router_mac = derive_router_mac(router_address);
         let load = |size, offset| SockFilter::new((BPF_LD | size | BPF_ABS) as u16, 0, 0, offset);
         let jump = |value, if_equal, otherwise| {
@@ -80,7 +90,7 @@ impl Lan {
         };
         let (control_socket, data_socket) =
             open_sockets().context("cannot open a packet socket, which needs CAP_NET_RAW")?;
-        let lan = Self { router_address, router_mac, network, control_socket, data_socket };
+        let lan = Self::from_sockets(router_address, network, [control_socket, data_socket]);
         lan.attach_sockets(&link)?;
         Ok(lan)
     }
@@ -92,24 +102,62 @@ impl Lan {
         [control_socket, data_socket]: [Socket; 2],
     ) -> Self {
         let router_mac = derive_router_mac(router_address);
-        Self { router_address, router_mac, network, control_socket, data_socket }
+        let (is_superseded, routes_until) = Default::default();
+        Self {
+            router_address,
+            router_mac,
+            network,
+            control_socket,
+            data_socket,
+            is_superseded,
+            routes_until,
+        }
+    }
+
+    pub fn set_superseded(&self, is_superseded: bool) {
+        self.is_superseded.store(is_superseded, Ordering::Relaxed);
+    }
+
+    pub fn set_routing_deadline(&self, deadline: Option<Instant>) {
+        *self.routes_until.lock() = deadline;
+    }
+
+    /// Returns whether a recent tick has found that this gateway answers for the router address.
+    pub fn is_routing(&self, now: Instant) -> bool {
+        self.routes_until.lock().is_some_and(|deadline| now < deadline)
     }
 
     pub fn get_sockets(&self) -> [&Socket; 2] {
         [&self.control_socket, &self.data_socket]
     }
 
-    fn attach_sockets(&self, link: &LinkAddr) -> io::Result<()> {
-        attach_socket(&self.data_socket, link, (libc::PACKET_MR_UNICAST, self.router_mac))?;
-        attach_socket(&self.control_socket, link, (libc::PACKET_MR_MULTICAST, BEACON_MAC))
+    fn list_memberships(&self) -> [(&Socket, (c_int, MacAddress)); 2] {
+        [
+            (&self.data_socket, (libc::PACKET_MR_UNICAST, self.router_mac)),
+            (&self.control_socket, (libc::PACKET_MR_MULTICAST, BEACON_MAC)),
+        ]
     }
 
-    /// Follows an interface that was deleted and created again, as a bridge or a VLAN can be.
+    fn attach_sockets(&self, link: &LinkAddr) -> io::Result<()> {
+        let mut memberships = self.list_memberships().into_iter();
+        memberships.try_for_each(|(socket, membership)| attach_socket(socket, link, membership))
+    }
+
+    /// Follows the LAN's subnet to another interface, or to one that was deleted and created again.
     pub fn reattach_sockets(&self) -> anyhow::Result<()> {
-        if self.get_link().is_none() {
-            self.attach_sockets(&find_interface(self.router_address)?.1)?;
+        let current = self.get_link();
+        let (network, link) = find_interface(self.router_address, current.map(|it| it.ifindex()))?;
+        if let Some(current) = current {
+            // A wider subnet of another network can contain the router address while the LAN has none.
+            if current.ifindex() == link.ifindex() || network != self.network {
+                return Ok(());
+            }
+            for (socket, membership) in self.list_memberships() {
+                let request = build_membership(&current, membership);
+                let _ = set_packet_option(socket, libc::PACKET_DROP_MEMBERSHIP, &request);
+            }
         }
-        Ok(())
+        Ok(self.attach_sockets(&link)?)
     }
 
     /// Returns this machine's own address on the LAN, which DHCP can change.
@@ -132,11 +180,24 @@ impl Lan {
 
     /// Drops `frame` if the interface is down or its queue is full.
     pub fn send_control_frame(&self, frame: &[u8]) {
-        let _ = self.control_socket.send_with_flags(frame, libc::MSG_DONTWAIT);
+        let is_from_router = frame.get(6..12) == Some(&self.router_mac);
+        if !(is_from_router && self.is_superseded.load(Ordering::Relaxed)) {
+            let _ = self.control_socket.send_with_flags(frame, libc::MSG_DONTWAIT);
+        }
     }
 
     pub fn send_packet(&self, destination: MacAddress, packet: &[u8]) {
-        let _ = self.send_frame(&[0; VIRTIO_NET_HDR_LEN], destination, [packet, &[]]);
+        self.send_or_fragment(&[0; VIRTIO_NET_HDR_LEN], destination, packet);
+    }
+
+    /// A device at another site can send packets that exceed this LAN's MTU.
+    fn send_or_fragment(&self, offload: &[u8], destination: MacAddress, packet: &[u8]) {
+        let result = self.send_frame(offload, destination, [packet, &[]]);
+        if result.is_err_and(|error| error.raw_os_error() == Some(libc::EMSGSIZE)) {
+            fragment_packet(packet, MIN_MTU, |fragment| {
+                let _ = self.send_frame(&[0; VIRTIO_NET_HDR_LEN], destination, [fragment, &[]]);
+            });
+        }
     }
 
     /// Sends `contents` from `source_port` of the router address, in datagrams of `segment_size` bytes.
@@ -218,7 +279,7 @@ impl Lan {
                 for buffer in merge_packets(table, &mut buffers[..count], false) {
                     let (offload, packet) = buffer.split_at_mut(VIRTIO_NET_HDR_LEN);
                     if shift_offsets(offload).is_ok() {
-                        let _ = self.send_frame(offload, destination, [packet, &[]]);
+                        self.send_or_fragment(offload, destination, packet);
                     }
                 }
             }
@@ -232,6 +293,9 @@ impl Lan {
         destination: MacAddress,
         parts: [&[u8]; 2],
     ) -> io::Result<usize> {
+        if self.is_superseded.load(Ordering::Relaxed) {
+            return Ok(0);
+        }
         let (source, ether_type) = (self.router_mac, EtherType::IPV4);
         let header = Ethernet2Header { source, destination, ether_type }.to_bytes();
         let parts = [offload, &header, parts[0], parts[1]].map(IoSlice::new);
@@ -241,6 +305,12 @@ impl Lan {
     /// Returns `None` after [`READ_TIMEOUT`], and when the interface goes down.
     pub fn receive_control_frame<'a>(&self, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
         (&self.control_socket).read(buffer).ok().map(|length| &buffer[..length])
+    }
+
+    /// Like [`Self::receive_control_frame`], without waiting.
+    pub fn try_receive_control_frame<'a>(&self, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+        let length = recv(self.control_socket.as_raw_fd(), buffer, MsgFlags::MSG_DONTWAIT).ok()?;
+        buffer.get(..length)
     }
 
     /// Reads one frame, and returns its source and the IPv4 packets that its sender or the kernel has merged in it,
@@ -266,30 +336,40 @@ fn shift_offsets(offload: &mut [u8]) -> io::Result<()> {
     header.encode(offload)
 }
 
-fn find_interface(router_address: Ipv4Addr) -> anyhow::Result<(Ipv4Net, LinkAddr)> {
+/// Of the interfaces in one subnet, it prefers one with a carrier, and then that with `current_index`.
+fn find_interface(
+    router_address: Ipv4Addr,
+    current_index: Option<usize>,
+) -> anyhow::Result<(Ipv4Net, LinkAddr)> {
     let entries = Vec::from_iter(nix::ifaddrs::getifaddrs()?);
     let subnets = entries.iter().filter_map(|entry| {
         let [address, netmask] = [entry.address?, entry.netmask?];
         let (address, netmask) = (address.as_sockaddr_in()?.ip(), netmask.as_sockaddr_in()?.ip());
-        Some((Ipv4Net::with_netmask(address, netmask).ok()?, entry.interface_name.as_str()))
+        // A secondary address can have a label such as eth0:1.
+        let name = entry.interface_name.split(':').next()?;
+        let is_running = entry.flags.contains(InterfaceFlags::IFF_RUNNING);
+        Some((Ipv4Net::with_netmask(address, netmask).ok()?, name, is_running))
     });
-    if let Some((_, name)) = subnets.clone().find(|(subnet, _)| subnet.addr() == router_address) {
+    if let Some((_, name, _)) = subnets.clone().find(|it| it.0.addr() == router_address) {
         bail!("the interface {name} has this address; choose an unused address of its subnet");
     }
-    let subnets = subnets.filter(|(subnet, _)| subnet.contains(&router_address));
-    let (subnet, label) = subnets
-        .max_by_key(|(subnet, _)| subnet.prefix_len())
+    let find_link = |name: &str| {
+        let entries = entries.iter().filter(|entry| entry.interface_name == name);
+        (entries.filter_map(|entry| entry.address?.as_link_addr().copied()))
+            .find(|link| link.hatype() == libc::ARPHRD_ETHER)
+    };
+    let (subnet, name, _) = (subnets.filter(|it| it.0.contains(&router_address)))
+        .max_by_key(|&(subnet, name, is_running)| {
+            let is_current = find_link(name).is_some_and(|it| Some(it.ifindex()) == current_index);
+            (subnet.prefix_len(), is_running, is_current)
+        })
         .context("no interface has a subnet with this address; choose an unused one of the LAN")?;
     ensure!(
         ![subnet.network(), subnet.broadcast()].contains(&router_address),
         "no host of {} can have this address",
         subnet.trunc()
     );
-    // A secondary address can have a label such as eth0:1.
-    let name = label.split(':').next().unwrap_or(label);
-    let entries = entries.iter().filter(|entry| entry.interface_name == name);
-    let link = (entries.filter_map(|entry| entry.address?.as_link_addr().copied()))
-        .find(|link| link.hatype() == libc::ARPHRD_ETHER)
+    let link = find_link(name)
         .with_context(|| format!("the interface {name} is not an Ethernet interface"))?;
     Ok((subnet.trunc(), link))
 }
@@ -306,12 +386,10 @@ fn open_socket(filter: &[SockFilter]) -> io::Result<Socket> {
     Ok(socket)
 }
 
-/// Binds `socket` to `link`, and makes that interface receive the frames for `mac`.
-fn attach_socket(
-    socket: &Socket,
+fn build_membership(
     link: &LinkAddr,
     (membership_type, mac): (c_int, MacAddress),
-) -> io::Result<()> {
+) -> libc::packet_mreq {
     let mut membership = libc::packet_mreq {
         mr_ifindex: link.ifindex() as c_int,
         mr_type: membership_type as u16,
@@ -319,7 +397,16 @@ fn attach_socket(
         mr_address: [0; 8],
     };
     membership.mr_address[..mac.len()].copy_from_slice(&mac);
-    set_packet_option(socket, libc::PACKET_ADD_MEMBERSHIP, &membership)?;
+    membership
+}
+
+/// Binds `socket` to `link`, and makes that interface receive the frames for the MAC address in `membership`.
+fn attach_socket(
+    socket: &Socket,
+    link: &LinkAddr,
+    membership: (c_int, MacAddress),
+) -> io::Result<()> {
+    set_packet_option(socket, libc::PACKET_ADD_MEMBERSHIP, &build_membership(link, membership))?;
     let address =
         libc::sockaddr_ll { sll_protocol: (libc::ETH_P_ALL as u16).to_be(), ..*link.as_ref() };
     // SAFETY: the pointer is that of an initialized `sockaddr_ll`, which has the size of `LinkAddr`.

@@ -1,8 +1,8 @@
 //! What a standby fetches from the active gateway of a group (`journal/gateway-failover.md`).
 //!
 //! It always has a mirror: the devices' private keys, so that a peer without a controller accepts it
-//! after a takeover, their UDP flows, and the clients' endpoints, aliases and confirmed keys.
-//! While neither gateway has a controller, it also has a
+//! after a takeover, their UDP flows, the time of their handshakes, and the clients' endpoints, aliases
+//! and confirmed keys. While neither gateway has a controller, it also has a
 //! copy of each node with its view and lease, with which it can take over by itself.
 
 use std::collections::BTreeMap;
@@ -25,7 +25,9 @@ use tokio::time::timeout;
 
 use super::channel::{Channel, HANDSHAKE_TIMEOUT, MAX_REQUEST_SIZE, MAX_RESPONSE_SIZE};
 use super::client_tunnel::ClientPath;
+use super::clients::ClientServer;
 use super::election::Election;
+use super::handshake_clock::HandshakeTime;
 use super::{GatewayHandle, SupervisorRequest};
 use crate::clock::read_clocks;
 use crate::platform::{ByteStream, Platform, StreamListener};
@@ -81,6 +83,8 @@ pub(super) struct SyncRequest {
     pub needs_copies: bool,
     /// False also promises that the standby will use no copies from an earlier response.
     pub has_copies: bool,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub handshake_time: HandshakeTime,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -90,6 +94,8 @@ pub(super) struct SyncResponse {
     pub copies: Option<NodeCopies>,
     /// The active gateway has a controller again, and waits for the standby to discard its copies.
     pub revokes_copies: bool,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub handshake_time: HandshakeTime,
 }
 
 /// What a standby has of one group in one term.
@@ -153,6 +159,7 @@ pub(super) struct MirrorClient {
     /// That of the active gateway, which changes when its process restarts.
     pub active_key: tokio::sync::watch::Receiver<Option<WireguardKey>>,
     pub election: Arc<Mutex<Election>>,
+    pub clients: Arc<ClientServer>,
     pub platform: Arc<dyn Platform>,
     pub state: Arc<Mutex<StandbyState>>,
 }
@@ -182,16 +189,24 @@ impl MirrorClient {
                 state => state.copies.is_some(),
             };
             let (via, term) = (self.via.clone(), self.term);
-            let request =
-                SyncRequest { via, term, sequence, mirror_version, needs_copies, has_copies };
+            let request = SyncRequest {
+                via,
+                term,
+                sequence,
+                mirror_version,
+                needs_copies,
+                has_copies,
+                handshake_time: self.clients.read_clock(),
+            };
             let asked_at = read_clocks();
             let flows_exported_at = Instant::now().checked_sub(EXPORT_INTERVAL);
             let exchange = async {
                 channel.send_message(&request).await?;
                 channel.receive_message(MAX_RESPONSE_SIZE).await
             };
-            let SyncResponse { mirror, mut copies, revokes_copies } =
+            let SyncResponse { mirror, mut copies, revokes_copies, handshake_time } =
                 timeout(RESPONSE_TIMEOUT, exchange).await??;
+            self.clients.advance_clock(handshake_time);
             for (_, header, _) in copies.iter_mut().flat_map(|it| &mut it.nodes) {
                 header.lease = header.lease.map(|lease| lease.import(asked_at));
             }

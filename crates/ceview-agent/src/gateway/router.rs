@@ -1,10 +1,9 @@
-//! The two threads that read the LAN. They are not tasks, so that the handshakes of a thousand
+//! The threads that read the LAN. They are not tasks, so that the handshakes of a thousand
 //! starting nodes cannot delay a beacon and cause another takeover.
 
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use etherparse::{ArpEthIpv4Packet, ArpOperation, IpNumber, Ipv4HeaderSlice, Ipv4Slice, UdpSlice};
@@ -24,6 +23,11 @@ use crate::packet_socket::ReceiveBuffers;
 
 /// The gateway counts as disconnected this long after its node last said otherwise.
 const CONNECTED_TIMEOUT: Duration = Duration::from_secs(1);
+/// A gateway opens no session with a client if its last tick is older than this.
+const ROUTING_TIMEOUT: Duration = Duration::from_millis(300);
+const REATTACH_INTERVAL: Duration = Duration::from_millis(500);
+/// Bounds the delay of a tick in a flood of ARP packets.
+const MAX_BACKLOG_FRAME_COUNT: usize = 4096;
 
 type ThreadMain = fn(&Router, &CancellationToken);
 
@@ -58,8 +62,11 @@ impl Router {
             devices: RwLock::default(),
             connected_at: Mutex::default(),
         });
-        let threads: [(_, ThreadMain); 2] =
-            [("gateway-control", Self::run_control_loop), ("gateway-data", Self::run_data_loop)];
+        let threads: [(_, ThreadMain); 3] = [
+            ("gateway-control", Self::run_control_loop),
+            ("gateway-data", Self::run_data_loop),
+            ("gateway-link", Self::run_interface_loop),
+        ];
         for (name, run) in threads {
             let (router, stop, runtime) = (router.clone(), stop.clone(), Handle::current());
             std::thread::Builder::new().name(name.into()).spawn(move || {
@@ -123,36 +130,55 @@ impl Router {
     fn run_control_loop(&self, stop: &CancellationToken) {
         let (mut buffer, mut next_tick_at) = ([0; 512], Instant::now());
         while !stop.is_cancelled() {
-            match self.lan.receive_control_frame(&mut buffer).and_then(ControlFrame::parse) {
-                Some(ControlFrame::Arp(packet)) => self.handle_arp(&packet),
-                Some(ControlFrame::Beacon { beacon, source }) => {
-                    self.handle_beacon(&beacon, source)
-                }
-                None => {}
+            self.lan.receive_control_frame(&mut buffer).inspect(|it| self.handle_control_frame(it));
+            if Instant::now() < next_tick_at {
+                continue;
+            }
+            // After a pause, the queue can have the beacons of a successor.
+            for _ in 0..MAX_BACKLOG_FRAME_COUNT {
+                let Some(frame) = self.lan.try_receive_control_frame(&mut buffer) else { break };
+                self.handle_control_frame(frame);
             }
             let now = Instant::now();
-            if now >= next_tick_at {
-                next_tick_at = (next_tick_at + TICK_INTERVAL).max(now + TICK_INTERVAL / 2);
-                self.handle_tick(now);
-            }
+            next_tick_at = (next_tick_at + TICK_INTERVAL).max(now + TICK_INTERVAL / 2);
+            self.handle_tick(now);
         }
     }
 
-    fn handle_tick(&self, now: Instant) {
-        if let Err(error) = self.lan.reattach_sockets() {
-            log_limited!(
-                warn,
-                "the interface of --gateway {} is gone: {error:#}",
-                self.lan.router_address
-            );
+    /// Has a thread of its own, because listing the interfaces can wait long for a lock in the kernel.
+    fn run_interface_loop(&self, stop: &CancellationToken) {
+        while !stop.is_cancelled() {
+            if let Err(error) = self.lan.reattach_sockets() {
+                let address = self.lan.router_address;
+                log_limited!(warn, "the interface of --gateway {address} is gone: {error:#}");
+            }
+            std::thread::sleep(REATTACH_INTERVAL);
         }
+    }
+
+    fn handle_control_frame(&self, frame: &[u8]) {
+        match ControlFrame::parse(frame) {
+            Some(ControlFrame::Arp(packet)) => self.handle_arp(&packet),
+            Some(ControlFrame::Beacon { beacon, source }) => self.handle_beacon(&beacon, source),
+            None => {}
+        }
+    }
+
+    /// Lets a gateway that has become active send before its next tick.
+    pub fn follow_role(&self) {
+        let election = self.election.lock();
+        self.lan.set_superseded(election.is_other_gateway_routing());
+    }
+
+    fn handle_tick(&self, now: Instant) {
         let is_connected = self.connected_at.lock().is_some_and(|it| now < it + CONNECTED_TIMEOUT);
         let host_address = self.lan.find_host_address().unwrap_or(Ipv4Addr::UNSPECIFIED);
         let channel_address = SocketAddrV4::new(host_address, self.channel_port);
         let input = TickInput { is_connected, uplink: self.uplink.get_state(now), channel_address };
         let mut election = self.election.lock();
         let output = election.handle_tick(input);
-        self.clients.is_serving.store(election.is_routing(), Ordering::Relaxed);
+        self.lan.set_routing_deadline(election.is_routing().then_some(now + ROUTING_TIMEOUT));
+        self.lan.set_superseded(election.is_other_gateway_routing());
         drop(election);
         // A beacon also tells the switches at which port the router's MAC address is.
         for beacon in &output.beacons {
@@ -170,7 +196,8 @@ impl Router {
             (self.election.lock(), self.lan.router_address, &beacon.via);
         if source == self.lan.router_mac {
             election.handle_beacon(beacon);
-            if election.is_routing_other_group(via) {
+            self.lan.set_superseded(election.is_other_gateway_routing());
+            if election.is_routing_other_group(via) && !election.has_group(via) {
                 log_limited!(warn, %address, ?via, "another gateway routes other devices at this --gateway address; give the devices of one address the same via");
             }
         } else if election.has_group(via) {

@@ -31,6 +31,7 @@ use super::client_tunnel::ClientPath;
 use super::device_nodes::{DeviceContext, DeviceNodes};
 use super::election::Election;
 use super::handover::Handover;
+use super::handshake_clock::HandshakeTime;
 use super::state::{GatewayState, GroupReport, GroupRole, describe_device};
 use super::uplink::Uplink;
 use crate::NodeHandle;
@@ -74,9 +75,14 @@ impl Supervisor {
         endpoint: SmolStr,
     ) -> Self {
         let directory = context.host.data_directory();
+        let client_history = ClientHistory::load(directory);
+        let issued_unix_ms = client_history.issued_unix_ms.values;
+        context
+            .clients
+            .advance_clock(HandshakeTime { unix_ms: issued_unix_ms + 1, issued_unix_ms });
         Self {
             has_stored_handover: directory.join(standbys::HANDOVER_FILE_NAME).exists(),
-            client_history: ClientHistory::load(directory),
+            client_history,
             node,
             nodes: DeviceNodes::new(context),
             election,
@@ -125,6 +131,7 @@ impl Supervisor {
         self.store_confirmed_keys();
         self.client_history.confirmed_keys.flush().await;
         self.client_history.paths.flush().await;
+        self.client_history.issued_unix_ms.flush().await;
         self.store_client_lineages();
         self.client_history.lineages.flush().await;
     }
@@ -186,6 +193,9 @@ impl Supervisor {
             self.set_assignment(assignment.map(|it| it.1)).await;
         }
         self.follow_election().await;
+        if self.groups.values().any(GroupState::runs_copies) {
+            self.nodes.share_local_endpoints().await;
+        }
         self.store_confirmed_keys();
         self.release_client_packets();
         if self.election.lock().take_heartbeat_request() {
@@ -227,9 +237,7 @@ impl Supervisor {
             {
                 status.claimed_groups.push(index);
             }
-            if context.router.is_none()
-                && matches!(group.devices[..], [(_, DeviceLink::Lan(_)), ..])
-            {
+            if context.router.is_none() && group.clients.is_empty() {
                 status.claimed_groups.retain(|&it| it != index);
             }
             status.mirrored_groups.extend(state.has_mirror().then_some(index));
@@ -256,7 +264,7 @@ impl Supervisor {
         }
     }
 
-    /// Keeps the clients' endpoints for the next process, which has to open their sessions.
+    /// Keeps the clients' endpoints and the newest timestamp for the next process, which has to open their sessions.
     fn store_client_paths(&mut self) {
         let context = self.nodes.context.clone();
         if let Some(router) = &context.router
@@ -265,7 +273,7 @@ impl Supervisor {
             let paths = self.groups.values().flat_map(GroupState::list_mirrored_paths);
             let clients = paths.filter_map(|(_, path)| match path {
                 ClientPath::Lan(_, address) => Some(*address.ip()),
-                ClientPath::Socket(_) => None,
+                ClientPath::Socket(_) | ClientPath::SocketAt(..) => None,
             });
             let mut neighbors = router.lan.list_neighbors();
             neighbors.extend(clients.filter(|address| router.lan.network.contains(address)));
@@ -276,6 +284,8 @@ impl Supervisor {
             self.client_history.paths.values = paths;
         }
         self.client_history.paths.start_write();
+        self.client_history.issued_unix_ms.values = context.clients.read_clock().issued_unix_ms;
+        self.client_history.issued_unix_ms.start_write();
     }
 
     fn store_client_aliases(&mut self) {
@@ -340,6 +350,9 @@ impl Supervisor {
             groups.push(GroupReport { via, device_count, role, error, has_silent_standby });
             for &(node_id, link) in group.devices.iter().take_while(|_| state.is_carried()) {
                 let cause = match self.can_reach(link) {
+                    true if self.is_link_taken(node_id, link) => {
+                        "another device of this gateway has its lan_address"
+                    }
                     true => "its node is not running",
                     false => "its lan_address is not a host of this gateway's LAN",
                 };

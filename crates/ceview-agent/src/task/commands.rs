@@ -106,6 +106,10 @@ impl NodeTask {
             Command::SetControlPaused(is_paused) => {
                 self.node.set_control_paused(is_paused, turn.now.instant)
             }
+            Command::SetLocalEndpoints(endpoints) => {
+                self.node.set_local_endpoints(&endpoints, turn.now, turn.output);
+                self.flush_output(turn);
+            }
             Command::HandleRouteChange => self.handle_route_change(turn),
             Command::RequestHeartbeat => self.node.request_heartbeat(crate::clock::read_now()),
             Command::ShutDown => {

@@ -1,7 +1,11 @@
 //! Copies a device's node for a standby gateway (`journal/gateway-failover.md`).
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
 use ceview_model::control::Hello;
-use ceview_model::{Generation, InstanceId};
+use ceview_model::{Generation, InstanceId, NodeId};
 
 use super::ControlClient;
 use crate::{Checkpoint, ClockReading, Header, KeyPair, StoredNode};
@@ -27,6 +31,23 @@ impl ControlClient {
         let newest = &others[others.len().saturating_sub(MAX_INHERITED_KEY_COUNT - 1)..];
         let pairs = std::iter::once(oldest).chain(newest).cloned();
         Some(pairs.map(|pair| KeyPair { chain: Default::default(), ..pair }).collect())
+    }
+
+    /// Makes each of `endpoints` the only direct one of its peer, and returns the peers that had others.
+    pub(crate) fn override_endpoints(
+        &mut self,
+        endpoints: &BTreeMap<NodeId, SocketAddr>,
+    ) -> Vec<NodeId> {
+        let Some(Checkpoint { view, .. }) = &mut self.state else { return Vec::new() };
+        let changes = Vec::from_iter(view.peers.iter().filter_map(|(&peer_id, peer)| {
+            Some((peer_id, *endpoints.get(&peer_id).filter(|&&it| peer.endpoints.direct != [it])?))
+        }));
+        for (peer_id, address) in &changes {
+            if let Some(peer) = view.peers.get_mut(peer_id) {
+                Arc::make_mut(&mut peer.endpoints).direct = vec![*address];
+            }
+        }
+        changes.into_iter().map(|(peer_id, _)| peer_id).collect()
     }
 
     /// Returns the keys, the lease and the view with which another machine continues as this instance.

@@ -1,12 +1,17 @@
 //! A gateway's messages on the control connection.
 
-use std::net::Ipv4Addr;
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Instant;
 
 use ceview_model::control::NodeMessage;
-use ceview_model::{DeviceRoute, GatewayAssignment, GatewayReport};
+use ceview_model::{DeviceRoute, GatewayAssignment, GatewayReport, NodeId};
+use ceview_tunnel::Output;
 
 use super::Node;
+use crate::suspend::Now;
+use crate::to_millis;
 
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct GatewayState {
@@ -26,8 +31,29 @@ impl Node {
     }
 
     /// While paused, the node forwards without a control connection, and so acknowledges nothing.
-    pub fn set_control_paused(&mut self, is_paused: bool, now: std::time::Instant) {
+    pub fn set_control_paused(&mut self, is_paused: bool, now: Instant) {
         self.link.set_paused(&mut self.client, is_paused, now);
+    }
+
+    /// Returns the timestamp that a handshake has at `now`.
+    pub fn get_handshake_unix_ms(&self, now: Instant) -> u64 {
+        let (instant, unix_time) = self.wall_clock;
+        let issued = self.data_plane.as_ref().map(|plane| plane.get_timestamp_high_water());
+        to_millis((unix_time + (now - instant)).max(issued.unwrap_or_default()))
+    }
+
+    /// Replaces the endpoints of the peers that are devices of the same gateway, until a controller
+    /// sends newer ones.
+    pub fn set_local_endpoints(
+        &mut self,
+        endpoints: &BTreeMap<NodeId, SocketAddr>,
+        now: Now,
+        output: &mut Output,
+    ) {
+        let peer_ids = self.client.override_endpoints(endpoints);
+        self.run_data_plane(now, output, |plane, context| {
+            peer_ids.into_iter().for_each(|it| plane.handle_endpoints_change(context, it))
+        });
     }
 
     /// Makes the node report in each renumber whether its LAN device routes its new address (R25).

@@ -15,6 +15,9 @@ use crate::exit::Failure;
 const FILES_PER_NODE: u64 = 2;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("nameserver").multiple(true)
+    .args(["dns", "router_address", "wireguard_endpoint"]))]
+#[command(group = clap::ArgGroup::new("upstream").arg("dns_upstream").requires("nameserver"))]
 pub struct Arguments {
     /// Where the node keeps its keys and rules; created if it is missing
     #[arg(long = "data-dir", env = "CEVIEW_DATA_DIR", value_name = "DIR")]

@@ -42,7 +42,7 @@ impl StockClient {
         Self { namespace, directory, interface: format!("cv{:08x}", rand::random::<u32>()) }
     }
 
-    fn get_path(&self, name: &str) -> PathBuf {
+    pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }
 
@@ -74,6 +74,10 @@ impl StockClient {
         run_tool(&self.namespace, &script);
     }
 
+    pub fn show_interface(&self, field: &str) -> String {
+        run_tool(&self.namespace, &format!("wg show {} {field}", self.interface))
+    }
+
     /// Runs `ceview node COMMAND`, which writes the file `name`.
     pub fn write_file(&self, testbed: &Testbed, command: &str, name: &str) {
         testbed
@@ -81,7 +85,7 @@ impl StockClient {
     }
 
     /// Uses the nameserver and the search domain that `wg-quick` has set.
-    fn resolve_name(&self, name: &str) -> Ipv4Addr {
+    pub fn resolve_name(&self, name: &str) -> Ipv4Addr {
         let settings = std::fs::read_to_string(self.get_path("dns")).unwrap();
         let ["nameserver", server, "search", domain] =
             Vec::from_iter(settings.split_whitespace())[..]

@@ -26,7 +26,7 @@ const PRINTER_ADDRESS: &str = "192.168.1.40";
 /// The LAN 192.168.0.0/21 behind a NAT. Every site has that prefix.
 pub struct Site {
     pub router: Namespace,
-    gateway_tag: String,
+    pub gateway_tag: String,
 }
 
 pub struct Gateway {

@@ -11,6 +11,7 @@ mod devices;
 mod doctor;
 mod exclusions;
 mod flow_log;
+mod gateway_faults;
 mod host_programs;
 mod host_routes;
 mod http_proxy;

@@ -229,3 +229,49 @@ async fn an_initiation_that_precedes_its_key_is_answered_when_the_key_arrives() 
     set_configs(build_configs(Some(1), Some(2)));
     wait_for_answer(2);
 }
+
+/// Returns when the gateway has a session that the client has too, if the client's responses take
+/// `round_trip` and the one with `lost_index` is lost. A stock client keeps only its newest response's session.
+fn measure_handshake_time(round_trip: Duration, lost_index: Option<u8>) -> Option<Duration> {
+    let (mut tunnel, start) = (ClientTunnel::new(Some(PATH), None), Instant::now());
+    tunnel.set_configs(build_configs(Some(1), None));
+    tunnel.request_session(start);
+    let (gateway, source) = (PrivateKey::from_bytes(SECRET.0), EphemeralSource::System);
+    let (mut responses, mut count) = (std::collections::VecDeque::new(), 0);
+    for elapsed in (0..1000).map(|step| step * Duration::from_millis(10)) {
+        let now = start + elapsed;
+        if let Some(config) = tunnel.poll_initiation(now) {
+            let (index, timestamp) = (SessionIndex([count; 4]), Timestamp::default());
+            let initiator =
+                Initiator::new(&gateway, config.key, index, timestamp, &source).unwrap();
+            let responder =
+                Responder::new(&get_key(1), initiator.get_initiation(), &source).unwrap();
+            let response = responder.into_session(index).0;
+            responses.extend((Some(count) != lost_index).then_some((now + round_trip, response)));
+            tunnel.add_initiator(initiator);
+            count += 1;
+        }
+        while let Some((_, response)) = responses.pop_front_if(|it| it.0 <= now) {
+            if let Some(initiator) = tunnel.find_initiator(response.body.receiver_index).cloned() {
+                tunnel.accept_response(&initiator, initiator.accept_response(&response)?, now);
+            }
+        }
+        let index = tunnel.sessions[CURRENT].as_ref().map(|it| it.local_index);
+        if index == Some(SessionIndex([count - 1; 4])) {
+            return Some(elapsed);
+        }
+    }
+    None
+}
+
+#[test]
+fn a_distant_client_gets_the_session_of_the_last_initiation() {
+    for round_trip in [100, 300, 700, 1500].map(Duration::from_millis) {
+        let elapsed = measure_handshake_time(round_trip, None);
+        assert!(elapsed.is_some_and(|it| it <= 2 * round_trip), "{round_trip:?}: {elapsed:?}");
+        for lost_index in 0..6 {
+            let elapsed = measure_handshake_time(round_trip, Some(lost_index));
+            assert!(elapsed.is_some(), "round_trip={round_trip:?} lost_index={lost_index}");
+        }
+    }
+}

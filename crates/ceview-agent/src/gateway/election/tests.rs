@@ -167,3 +167,81 @@ fn a_standby_that_rejoins_a_restored_cluster_first_claims_nothing() {
     }
     assert!(!is_claiming(&standby));
 }
+
+/// Runs one tick of `standby`, in which the printer answers its probes if `is_link_up`.
+fn run_probe_tick(standby: &mut Election, is_link_up: bool) {
+    let probes = standby.handle_tick(build_input(true)).probes;
+    if is_link_up && probes.contains(&PRINTER) {
+        standby.handle_arp_sender(PRINTER);
+    }
+}
+
+#[test]
+fn a_standby_whose_link_returns_listens_for_beacons_before_it_claims() {
+    let [mut active, mut standby] = [1, 2].map(|id| start_election(id, Some(1), 5));
+    deliver_beacons(&mut active, true, &mut standby);
+    (0..2 * SILENT_TICK_COUNT).for_each(|_| run_probe_tick(&mut standby, false));
+    // The link returns just before a tick, and the first beacon is late.
+    standby.handle_arp_sender(PRINTER);
+    for _ in 0..2 {
+        assert!(!is_claiming(&standby));
+        run_probe_tick(&mut standby, true);
+    }
+    assert!(!is_claiming(&standby));
+    run_probe_tick(&mut standby, true);
+    assert!(is_claiming(&standby));
+}
+
+/// Each of `groups` has its `via`, its active gateway and its term. Only `tag:a` has the printer.
+fn start_election_of_groups(gateway_id: u32, groups: &[(&str, Option<u32>, u64)]) -> Election {
+    let template = start_election(gateway_id, None, 0).assignment.groups[0].clone();
+    let groups = groups.iter().map(|&(via, active_id, term)| {
+        let address = if via == "tag:a" { PRINTER } else { Ipv4Addr::new(192, 168, 1, 41) };
+        let (active_gateway, devices) =
+            (active_id.map(NodeId), vec![(NodeId(9), DeviceLink::Lan(address))]);
+        DeviceGroup { via: via.into(), active_gateway, term, devices, ..template.clone() }
+    });
+    let (mut election, groups) = (Election::default(), groups.collect());
+    election.set_assignment(
+        Some(NodeId(gateway_id)),
+        Arc::new(GatewayAssignment { revision: 1, groups }),
+    );
+    election
+}
+
+fn exchange_beacons([first, second]: &mut [Election; 2], tick_count: u32) -> [Vec<u32>; 2] {
+    for _ in 0..tick_count {
+        deliver_beacons(first, true, second);
+        deliver_beacons(second, true, first);
+    }
+    [first, second].map(|it| it.build_status().claimed_groups)
+}
+
+#[test]
+fn an_answer_from_one_group_lets_a_standby_claim_all() {
+    let mut standby = start_election_of_groups(2, &[("tag:a", Some(1), 5), ("tag:b", Some(1), 6)]);
+    (0..SILENT_TICK_COUNT).for_each(|_| run_probe_tick(&mut standby, true));
+    assert_eq!(standby.build_status().claimed_groups, [0, 1]);
+}
+
+#[test]
+fn one_of_two_gateways_that_route_at_one_address_claims_the_groups_of_the_other() {
+    let groups = [("tag:a", Some(1), 5), ("tag:b", Some(2), 6)];
+    let mut elections = [1, 2].map(|id| start_election_of_groups(id, &groups));
+    assert_eq!(exchange_beacons(&mut elections, SILENT_TICK_COUNT), [vec![], vec![0]]);
+
+    // Only gateway 1 can have `tag:c`, so it has to take the others despite its older terms.
+    let mut elections = [&[groups[0], groups[1], ("tag:c", Some(1), 4)][..], &groups]
+        .map(|groups| start_election_of_groups(if groups.len() == 3 { 1 } else { 2 }, groups));
+    Arc::make_mut(&mut elections[0].assignment).groups[2].gateways.truncate(1);
+    assert_eq!(exchange_beacons(&mut elections, SILENT_TICK_COUNT), [vec![1], vec![]]);
+}
+
+#[test]
+fn a_standby_leaves_a_new_group_to_the_gateway_that_routes() {
+    let groups = [("tag:a", Some(1), 5), ("tag:b", None, 0)];
+    let mut elections = [1, 2].map(|id| start_election_of_groups(id, &groups));
+    assert_eq!(exchange_beacons(&mut elections, 1), [vec![1], vec![]]);
+    // That gateway may lack the group.
+    assert_eq!(exchange_beacons(&mut elections, 20), [vec![1], vec![1]]);
+}

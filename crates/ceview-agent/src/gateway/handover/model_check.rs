@@ -56,7 +56,15 @@ impl State {
         };
         let key = if defect == Some(Mutation::AnonymousRequests) { 0 } else { standby as u8 };
         let (via, term, mirror_version, needs_copies) = ("tag:a".into(), 1, 0, true);
-        let request = SyncRequest { via, term, sequence, mirror_version, needs_copies, has_copies };
+        let request = SyncRequest {
+            via,
+            term,
+            sequence,
+            mirror_version,
+            needs_copies,
+            has_copies,
+            handshake_time: Default::default(),
+        };
         let response =
             match self.handover.handle_request(WireguardKey([key; 32]), &request, is_connected) {
                 HandoverAction::Grant => Some(true),

@@ -54,6 +54,10 @@ impl GroupState {
         }
     }
 
+    pub fn runs_copies(&self) -> bool {
+        matches!(self.role, Role::Standby { .. }) && self.is_carried()
+    }
+
     pub fn has_mirror(&self) -> bool {
         match &self.role {
             Role::Active { mirror: (_, mirror), .. } => !mirror.keys.is_empty(),
@@ -115,6 +119,7 @@ impl Supervisor {
             election.epoch = *self.nodes.context.epoch.borrow();
             election.set_assignment(gateway_id, assignment.clone().unwrap_or_default());
         }
+        self.nodes.context.router.iter().for_each(|router| router.follow_role());
         self.assignment = assignment.clone();
         let mut previous = std::mem::take(&mut self.groups);
         let Some(assignment) = assignment else {
@@ -202,6 +207,7 @@ impl Supervisor {
                 key: self.channel_key.clone(),
                 active_key: active_key.subscribe(),
                 election: self.election.clone(),
+                clients: self.nodes.context.clients.clone(),
                 platform: self.nodes.context.config.borrow().platform.clone(),
                 state: Arc::clone(&state),
             };
@@ -228,6 +234,15 @@ impl Supervisor {
         lan.is_some_and(|lan| lan.network.contains(&address) && address != lan.router_address)
     }
 
+    /// Returns whether a device other than `node_id` runs with `link`.
+    pub(super) fn is_link_taken(&self, node_id: NodeId, link: DeviceLink) -> bool {
+        self.iter_groups().any(|(group, _)| {
+            let index = group.devices.binary_search_by_key(&link, |it| it.1);
+            let owner = index.ok().map(|index| group.devices[index].0);
+            owner.is_some_and(|owner| owner != node_id && self.nodes.is_running(owner))
+        })
+    }
+
     /// Starts the missing nodes of the groups that this gateway is active for.
     pub(super) fn start_nodes(
         &mut self,
@@ -236,10 +251,12 @@ impl Supervisor {
         let groups = self.iter_groups().filter(|(_, state)| {
             matches!(state.role, Role::Active { handover: Handover::None, .. })
         });
+        // Of two groups' devices with one LAN address, the running one keeps it, or else the older one.
+        let mut devices = Vec::from_iter(groups.flat_map(|(group, _)| group.devices.clone()));
+        devices.sort_by_key(|&(node_id, _)| (!self.nodes.is_running(node_id), node_id));
         let mut links = BTreeSet::new();
-        let (devices, skipped): (Vec<_>, Vec<_>) = (groups
-            .flat_map(|(group, _)| group.devices.clone()))
-        .partition(|&(_, link)| self.can_reach(link) && links.insert(link));
+        let (devices, skipped): (Vec<_>, Vec<_>) =
+            devices.into_iter().partition(|&(_, link)| self.can_reach(link) && links.insert(link));
         if let Some((_, example)) = skipped.first() {
             tracing::warn!(
                 count = skipped.len(),

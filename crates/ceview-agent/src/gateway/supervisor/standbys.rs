@@ -13,6 +13,7 @@ use super::groups::{GroupState, Role};
 use crate::clock::read_clocks;
 use crate::gateway::device_nodes::{NodeOrigin, StopMode};
 use crate::gateway::handover::{Handover, HandoverAction};
+use crate::gateway::handshake_clock::HandshakeTime;
 use crate::gateway::mirror::{EXPORT_INTERVAL, Mirror, NodeCopies, SyncRequest, SyncResponse};
 use crate::log_limit::log_limited;
 
@@ -50,6 +51,8 @@ impl Supervisor {
         let (version, mirror) = self.update_mirror(group).await?;
         response.mirror = (*version != request.mirror_version).then(|| (*version, mirror.clone()));
         let sent = (*version, mirror.confirmed_keys.clone());
+        self.nodes.context.clients.advance_clock(request.handshake_time);
+        response.handshake_time = self.nodes.context.clients.read_clock();
         if let Role::Active { followers, .. } = &mut self.groups.get_mut(&group.via)?.role {
             followers.record_request(key, request.mirror_version, sent, Instant::now());
         }
@@ -82,10 +85,14 @@ impl Supervisor {
         if Instant::now() >= *reads_keys_at && *handover != Handover::Lost {
             let now = Instant::now();
             *reads_keys_at = now + EXPORT_INTERVAL;
-            let read_node =
-                move |it: &Node| it.client().export_keys().zip(it.export_udp_flows(now));
+            let read_node = move |it: &Node| {
+                let unix_ms = it.get_handshake_unix_ms(now);
+                Some((it.client().export_keys()?, it.export_udp_flows(now)?, unix_ms))
+            };
             let exports = group.devices.iter().map(async |&(node_id, _)| {
-                let (keys, flows) = nodes.get_device(node_id)?.node.read_node(read_node).await??;
+                let device = nodes.get_device(node_id)?;
+                let (keys, flows, unix_ms) = device.node.read_node(read_node).await??;
+                nodes.context.clients.advance_clock(HandshakeTime { unix_ms, issued_unix_ms: 0 });
                 Some(((node_id, keys), (node_id, flows)))
             });
             let (keys, flows) = join_all(exports).await.into_iter().flatten().unzip();
@@ -98,7 +105,11 @@ impl Supervisor {
                 std::mem::replace(&mut mirror.aliases, aliases.collect()) != mirror.aliases;
         }
         let get_path = |node_id| nodes.context.clients.get_client(node_id)?.tunnel.lock().path;
-        let paths = group.clients.iter().filter_map(|&(id, _)| Some((id, get_path(id)?))).collect();
+        let paths = group
+            .clients
+            .iter()
+            .filter_map(|&(id, _)| Some((id, get_path(id)?.without_local_address())))
+            .collect();
         is_changed |= std::mem::replace(&mut mirror.paths, paths) != mirror.paths;
         let get_key = |id| nodes.context.clients.get_client(id)?.tunnel.lock().get_confirmed_key();
         let keys = group.clients.iter().filter_map(|&(id, _)| Some((id, get_key(id)?))).collect();
@@ -169,6 +180,7 @@ impl Supervisor {
         tracing::warn!(via = %group.via, node_count = copies.nodes.len(), "taking over without a controller");
         *clients = std::mem::take(&mut copies.clients);
         self.election.lock().start_copy(&group.via);
+        self.nodes.context.router.iter().for_each(|router| router.follow_role());
         self.update_clients();
         let links = BTreeMap::from_iter(group.devices.iter().copied());
         for (node_id, disk) in copies.into_disks() {

@@ -1,0 +1,424 @@
+//! Gateways whose LAN, clock or process misbehaves (`docs/devices.md`, `docs/wireguard-clients.md`).
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use crate::app_support::{IO_TIMEOUT, MAX_GAP};
+use crate::clients::StockClient;
+use crate::devices::{
+    Gateway, Site, block_controller, build_policy, connect_udp, exchange_datagram,
+    get_echo_address, run_tool, start_server, wait_for_gateways, wait_for_new_connections,
+};
+use crate::nat_support::{Namespace, run_script};
+use crate::support::{exchange_echo, send_signal, wait_until};
+use crate::tun_support::{Host, Testbed};
+use crate::wait_for_echo;
+
+/// A site without a gateway, and a server. The rules allow everything.
+struct Fixture {
+    server: Host,
+    site: Site,
+    testbed: Testbed,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let mut testbed = Testbed::start();
+        let server = start_server(&mut testbed);
+        testbed.cluster.apply_policy(&build_policy(&["*"]), "complete");
+        Self { server, site: Site::create("north", 101), testbed }
+    }
+
+    fn add_device(&self, name: &str, via: &str, address: &str) -> Namespace {
+        self.testbed.run_json(&format!(
+            "node add {name} --tag printer --via {via} --lan-address {address}"
+        ));
+        self.site.add_device_host(address)
+    }
+
+    fn add_printer_and_camera(&self) -> [Namespace; 2] {
+        [("printer", "192.168.1.40"), ("camera", "192.168.1.41")]
+            .map(|(name, address)| self.add_device(name, &self.site.gateway_tag, address))
+    }
+
+    /// Adds the client `scanner` to a running gateway, and connects it.
+    fn add_scanner(&self) -> StockClient {
+        let scanner = StockClient::new(self.site.add_host("192.168.1.50"));
+        let command = format!("add scanner --tag printer --via {}", self.site.gateway_tag);
+        scanner.write_file(&self.testbed, &command, "file");
+        wait_until(|| self.testbed.cluster.get_node("scanner"), |it| it["state"] == "live");
+        scanner.load_file("file");
+        scanner.connect("server");
+        scanner
+    }
+
+    fn add_first_gateway(&self, options: &[&str]) -> Gateway {
+        self.site.add_gateway_with(&self.testbed, "first", "192.168.1.11", options)
+    }
+
+    fn add_standby(&self) -> Gateway {
+        let second = self.site.add_gateway(&self.testbed, "second", "192.168.1.12");
+        second.wait_for_role("standby");
+        second
+    }
+
+    fn get_echo_address(&self, name: &str) -> SocketAddr {
+        get_echo_address(&self.testbed, name)
+    }
+
+    fn wait_for_server_connection(&self, name: &str) {
+        wait_for_new_connections(&self.server.namespace, &[self.get_echo_address(name)]);
+    }
+
+    fn count_activations(&self) -> usize {
+        let events = self.testbed.run_json("events --limit 1000");
+        events.as_array().unwrap().iter().filter(|it| it["kind"] == "gateway_activated").count()
+    }
+}
+
+#[track_caller]
+fn assert_within_max_gap(action: impl FnOnce()) {
+    let started_at = Instant::now();
+    action();
+    assert!(started_at.elapsed() < MAX_GAP, "elapsed={:?}", started_at.elapsed());
+}
+
+/// Restarts `gateway` with a wall clock that is shifted by `offset`, such as `-60`, in seconds.
+fn restart_with_clock_offset(gateway: &mut Gateway, offset: &str) {
+    let library = run_tool(&gateway.namespace, "faketime -m -f +0 printenv LD_PRELOAD");
+    let variables = [
+        ("LD_PRELOAD", library.trim()),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+        ("NO_FAKE_STAT", "1"),
+        ("FAKETIME", offset),
+    ];
+    variables.iter().for_each(|(name, value)| gateway.agent.set_variable(name, Path::new(value)));
+    stop_and_restart(gateway);
+}
+
+fn stop_and_restart(gateway: &mut Gateway) {
+    send_signal(gateway.agent.get_pid(), Signal::TERM);
+    gateway.agent.wait_for_exit();
+    gateway.power_on();
+    gateway.agent.wait_until_forwarding();
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_gateway_follows_its_lan_address_to_another_interface() {
+    let fixture = Fixture::start();
+    let _devices = fixture.add_printer_and_camera();
+    let first = fixture.add_first_gateway(&[]);
+    wait_for_gateways(&fixture.testbed, "printer", "first", &[]);
+    fixture.wait_for_server_connection("printer");
+    let path = first.namespace.get_path();
+    let script =
+        format!("ip link add name spare up master lan type veth peer name eth1 netns {path}");
+    fixture.site.router.run(|| run_script(&script));
+    first.namespace.run(|| {
+        run_script(
+            "ip address flush dev eth0; ip link set eth0 down
+             ip address add 192.168.1.11/21 dev eth1; ip link set eth1 up
+             ip route add default via 192.168.1.1",
+        )
+    });
+    fixture.site.router.run(|| run_script("ip neighbor flush all"));
+    fixture.wait_for_server_connection("printer");
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_full_size_datagram_reaches_a_client_and_a_lan_with_a_smaller_mtu() {
+    let fixture = Fixture::start();
+    let [_printer, camera] = fixture.add_printer_and_camera();
+    let _first = fixture.add_first_gateway(&[]);
+    let _scanner = fixture.add_scanner();
+    let south = Site::create("south", 102);
+    let remote_printer = south.add_printer(&fixture.testbed, "remote");
+    let gateway = south.add_gateway(&fixture.testbed, "south", "192.168.1.11");
+    for host in [&gateway.namespace, &remote_printer] {
+        host.run(|| run_script("ip link set eth0 mtu 1400"));
+    }
+    wait_for_gateways(&fixture.testbed, "remote", "south", &[]);
+    for name in ["scanner", "remote"] {
+        let address = fixture.get_echo_address(name);
+        wait_for_echo(&camera, &address.to_string());
+        let socket = connect_udp(&camera, address);
+        // This one fills the camera's MTU and has the DF bit. The next one has fragments.
+        socket.send(&[7; 1472]).unwrap();
+        assert_eq!(socket.recv(&mut [0; 1500]).ok(), Some(1472), "name={name}");
+        exchange_datagram(&socket);
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_device_keeps_its_lan_address_if_another_group_has_a_duplicate() {
+    let fixture = Fixture::start();
+    let mut first = fixture.add_first_gateway(&[]);
+    let _printer = fixture.add_device("printer", "first", "192.168.1.40");
+    wait_for_gateways(&fixture.testbed, "printer", "first", &[]);
+    let stream =
+        wait_for_echo(&fixture.server.namespace, &fixture.get_echo_address("printer").to_string());
+    let via = &fixture.site.gateway_tag;
+    fixture.testbed.run_json(&format!("node add duplicate --via {via} --lan-address 192.168.1.40"));
+    let wait_for_devices = |gateway: &Gateway, count: usize| {
+        let count_devices =
+            |it: &serde_json::Value| it["gateway"]["devices"].as_array().map(Vec::len);
+        gateway.agent.wait_for_status(|it| count_devices(it) == Some(count));
+    };
+    wait_for_devices(&first, 2);
+    exchange_echo(&stream).unwrap();
+    stop_and_restart(&mut first);
+    fixture.wait_for_server_connection("printer");
+    fixture.testbed.run_json("node remove duplicate");
+    wait_for_devices(&first, 1);
+    fixture.wait_for_server_connection("printer");
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_gateway_sends_from_the_address_that_its_client_has_dialed() {
+    let fixture = Fixture::start();
+    let mut first = fixture.add_first_gateway(&["--wireguard-endpoint", "vpn.example.com:51820"]);
+    first.namespace.run(|| run_script("ip address add 192.168.1.13/21 dev eth0"));
+    let scanner = StockClient::new(fixture.site.add_host("192.168.1.50"));
+    let command = format!("add scanner --tag printer --via {}", fixture.site.gateway_tag);
+    scanner.write_file(&fixture.testbed, &command, "file");
+    wait_for_gateways(&fixture.testbed, "scanner", "first", &[]);
+    scanner.write_file(&fixture.testbed, "config scanner", "file");
+    let text = std::fs::read_to_string(scanner.get_path("file")).unwrap();
+    std::fs::write(scanner.get_path("file"), text.replace("vpn.example.com", "192.168.1.13"))
+        .unwrap();
+    scanner.namespace.run(|| {
+        run_script(
+            "nft 'add table ip client
+                  add chain ip client input { type filter hook input priority 0; }
+                  add rule ip client input ip saddr 192.168.1.11 drop'",
+        )
+    });
+    scanner.load_file("file");
+    scanner.connect("server");
+    // The restarted gateway opens the session.
+    stop_and_restart(&mut first);
+    wait_for_gateways(&fixture.testbed, "scanner", "first", &[]);
+    assert_within_max_gap(|| fixture.wait_for_server_connection("scanner"));
+}
+
+/// Returns a query for the A records of `example.com`.
+fn build_query(id: u16) -> Vec<u8> {
+    [&id.to_be_bytes()[..], b"\x01\0\0\x01\0\0\0\0\0\0\x07example\x03com\0\0\x01\0\x01"].concat()
+}
+
+fn build_answer(query: &[u8], record_count: u16) -> Vec<u8> {
+    let records = b"\xc0\x0c\0\x01\0\x01\0\0\0\x01\0\x04\xc0\0\x02\x63".repeat(record_count.into());
+    let header = [&query[..2], b"\x81\x80\0\x01", &record_count.to_be_bytes(), &[0; 4]].concat();
+    [&header, &query[12..], &records].concat()
+}
+
+fn write_message(mut stream: &TcpStream, message: &[u8]) {
+    stream.write_all(&[&(message.len() as u16).to_be_bytes(), message].concat()).unwrap();
+}
+
+fn read_message(mut stream: &TcpStream) -> Vec<u8> {
+    let length = u16::from_be_bytes(crate::app_support::read_array(stream).unwrap());
+    let mut message = vec![0; length.into()];
+    stream.read_exact(&mut message).unwrap();
+    message
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_client_gets_dns_answers_to_a_burst_and_long_ones_over_udp_and_tcp() {
+    const BURST_LENGTH: u16 = 100;
+    let fixture = Fixture::start();
+    let gateway = fixture.add_first_gateway(&["--dns-upstream", "127.0.0.1:54"]);
+    let scanner = fixture.add_scanner();
+    let upstream = gateway.namespace.run(|| UdpSocket::bind("127.0.0.1:54")).unwrap();
+    upstream.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+    let server = "198.18.0.1:53".parse().unwrap();
+    let (socket, mut buffer) = (connect_udp(&scanner.namespace, server), [0; 4096]);
+    for (query_count, record_count) in [(BURST_LENGTH, 1), (1, 200)] {
+        (0..query_count).for_each(|id| _ = socket.send(&build_query(id)).unwrap());
+        // The upstream answers none until it has all.
+        let queries = Vec::from_iter((0..query_count).map(|_| {
+            let (length, source) = upstream.recv_from(&mut buffer).unwrap();
+            (buffer[..length].to_vec(), source)
+        }));
+        for (query, source) in queries {
+            let answer = build_answer(&query, record_count);
+            upstream.send_to(&answer, source).unwrap();
+            let length = socket.recv(&mut buffer).unwrap();
+            assert_eq!(buffer[..length], answer);
+        }
+    }
+
+    let listener = gateway.namespace.run(|| TcpListener::bind("127.0.0.1:54")).unwrap();
+    let stream = scanner.namespace.run(|| TcpStream::connect_timeout(&server, IO_TIMEOUT)).unwrap();
+    stream.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+    for id in [1, 2] {
+        write_message(&stream, &build_query(id));
+        let (upstream, _) = listener.accept().unwrap();
+        write_message(&upstream, &build_answer(&read_message(&upstream), 3000));
+        assert_eq!(read_message(&stream), build_answer(&build_query(id), 3000));
+    }
+    let answer = run_tool(&scanner.namespace, "dig +short +tcp @198.18.0.1 server");
+    assert_eq!(answer.trim(), scanner.resolve_name("server").to_string());
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick, dig and faketime"]
+fn a_client_and_an_offline_peer_get_sessions_from_a_gateway_whose_clock_is_behind() {
+    let fixture = Fixture::start();
+    let mut first = fixture.add_first_gateway(&[]);
+    let _scanner = fixture.add_scanner();
+    let _devices = fixture.add_printer_and_camera();
+    wait_for_gateways(&fixture.testbed, "printer", "first", &[]);
+    fixture.wait_for_server_connection("printer");
+    // A gateway that starts opens the sessions, with the timestamps of its clock.
+    stop_and_restart(&mut first);
+    wait_for_gateways(&fixture.testbed, "scanner", "first", &[]);
+    fixture.wait_for_server_connection("scanner");
+    let mut second = fixture.add_standby();
+    restart_with_clock_offset(&mut second, "-60");
+    second.wait_for_role("standby");
+    let addresses = ["scanner", "printer"].map(|name| fixture.get_echo_address(name));
+    block_controller(1);
+    first.power_off();
+    assert_within_max_gap(|| wait_for_new_connections(&fixture.server.namespace, &addresses));
+
+    crate::devices::unblock_controller();
+    stop_and_restart(&mut second);
+    wait_for_gateways(&fixture.testbed, "scanner", "second", &["first"]);
+    assert_within_max_gap(|| wait_for_new_connections(&fixture.server.namespace, &addresses[..1]));
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_client_gets_its_session_back_from_a_former_gateway_that_has_resumed() {
+    let fixture = Fixture::start();
+    let first = fixture.add_first_gateway(&[]);
+    let scanner = fixture.add_scanner();
+    let second = fixture.add_standby();
+    // Nothing answers this datagram, so the gateway is due to open a new session after 15 s.
+    let _receiver = scanner.namespace.run(|| UdpSocket::bind("0.0.0.0:9001")).unwrap();
+    let address = fixture.get_echo_address("scanner");
+    let sender = connect_udp(&fixture.server.namespace, (address.ip(), 9001).into());
+    for _ in 0..20 {
+        sender.send(b"unanswered").unwrap();
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    send_signal(first.agent.get_pid(), Signal::STOP);
+    // As in a paused virtual machine, no beacon and no assignment waits for the process.
+    first.namespace.run(|| run_script("ip route delete default"));
+    let script = "nft 'add table bridge pause
+                       add chain bridge pause forward { type filter hook forward priority 0; }
+                       add rule bridge pause forward oifname port1.11 ether type 0x88b5 drop'";
+    fixture.site.router.run(|| run_script(script));
+    second.wait_for_role("active");
+    std::thread::sleep(Duration::from_secs(16));
+    let server_address = fixture.get_echo_address("server");
+    wait_for_new_connections(&scanner.namespace, &[server_address]);
+    let read_handshake = || scanner.show_interface("latest-handshakes");
+    let handshake = read_handshake();
+    send_signal(first.agent.get_pid(), Signal::CONT);
+    wait_until(read_handshake, |it| *it != handshake);
+    fixture.site.router.run(|| run_script("nft delete table bridge pause"));
+    assert_within_max_gap(|| wait_for_new_connections(&scanner.namespace, &[server_address]));
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn two_devices_reach_each_other_after_a_takeover_without_a_controller_or_a_relay() {
+    let fixture = Fixture::start();
+    let [printer, _camera] = fixture.add_printer_and_camera();
+    let [mut first, second] = fixture.site.add_gateway_pair(&fixture.testbed, "camera");
+    let address = fixture.get_echo_address("camera");
+    wait_for_new_connections(&printer, &[address]);
+    fixture.site.router.run(|| run_script("ip link set wan down"));
+    second.wait_for_role("standby_with_copies");
+    first.power_off();
+    assert_within_max_gap(|| wait_for_new_connections(&printer, &[address]));
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_udp_flow_to_a_retired_address_continues_after_a_takeover() {
+    let fixture = Fixture::start();
+    let [printer, _camera] = fixture.add_printer_and_camera();
+    let mut first = fixture.add_first_gateway(&[]);
+    wait_for_gateways(&fixture.testbed, "camera", "first", &[]);
+    let sockets = ["server", "camera"].map(|name| {
+        wait_for_new_connections(&printer, &[fixture.get_echo_address(name)]);
+        connect_udp(&printer, fixture.get_echo_address(name))
+    });
+    sockets.iter().for_each(exchange_datagram);
+    fixture.testbed.cluster.run_ok(&["settings", "set", "drain=1s"]);
+    fixture.testbed.cluster.submit_change(&["renumber", "100.64.0.0/16"], "complete");
+    sockets.iter().for_each(exchange_datagram);
+    // The standby starts now, so its first mirror has the flows.
+    let _second = fixture.add_standby();
+    first.power_off();
+    wait_for_new_connections(
+        &printer,
+        &["server", "camera"].map(|it| fixture.get_echo_address(it)),
+    );
+    sockets.iter().for_each(exchange_datagram);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_takeover_moves_a_group_whose_devices_are_off_with_the_others() {
+    let fixture = Fixture::start();
+    let _printer = fixture.add_device("printer", &fixture.site.gateway_tag, "192.168.1.40");
+    let [mut first, _second] = fixture.site.add_gateway_pair(&fixture.testbed, "printer");
+    for name in ["first", "second"] {
+        fixture.testbed.run_json(&format!("node tag {name} --add tag:cameras --wait complete"));
+    }
+    fixture.testbed.run_json("node add camera --via tag:cameras --lan-address 192.168.1.41");
+    wait_for_gateways(&fixture.testbed, "camera", "first", &["second"]);
+    first.power_off();
+    for name in ["printer", "camera"] {
+        wait_for_gateways(&fixture.testbed, name, "second", &["first"]);
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_split_lan_causes_at_most_two_takeovers_until_the_active_gateway_fails() {
+    let fixture = Fixture::start();
+    let _devices = fixture.add_printer_and_camera();
+    let [mut first, _second] = fixture.site.add_gateway_pair(&fixture.testbed, "camera");
+    fixture.site.router.run(|| {
+        run_script(
+            "ip link add name lan2 up type bridge; ip address add 192.168.1.1/32 dev lan2
+             ip link set dev lan2 address $(ip -brief link show lan | awk '{print $3}')
+             ip link set port1.12 master lan2; ip link set port1.41 master lan2
+             ip route add 192.168.1.12/32 dev lan2",
+        )
+    });
+    wait_until(|| fixture.count_activations(), |&count| count >= 3);
+    std::thread::sleep(2 * MAX_GAP);
+    assert_eq!(fixture.count_activations(), 3);
+    first.power_off();
+    wait_for_gateways(&fixture.testbed, "camera", "second", &["first"]);
+    fixture.wait_for_server_connection("camera");
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_gateway_without_a_lan_carries_the_clients_of_a_group_with_a_lan_device() {
+    let fixture = Fixture::start();
+    let _devices = fixture.add_printer_and_camera();
+    let token = fixture.testbed.cluster.create_token(&fixture.site.gateway_tag);
+    let options =
+        ["--listen", "0.0.0.0:0", "--token", &token, "--wireguard-endpoint", "192.168.1.11:51820"];
+    let namespace = fixture.site.add_host("192.168.1.11");
+    let gateway = namespace.run(|| fixture.testbed.cluster.spawn_agent("first", &options));
+    gateway.wait_for_status(|it| it["gateway"]["groups"][0].is_object());
+    fixture.add_scanner();
+}
