@@ -24,6 +24,9 @@ use self::run_queues::{Entry, RunQueues, Turn};
 /// A runner then yields, so that tokio polls sockets and timers and runs the applications' tasks.
 const TIME_SLICE: Duration = Duration::from_micros(500);
 
+/// A task that has more work stays at the front of a queue for this many turns.
+const CONSECUTIVE_TURN_COUNT: u16 = 2;
+
 /// A set of the reasons for which a task wakes, one bit each.
 pub type Events = u16;
 
@@ -32,7 +35,8 @@ pub trait Task: Send {
     /// The task has waited for a worker since `queued_at`.
     fn run_turn(&mut self, events: Events, queued_at: Instant) -> bool;
 
-    /// Returns for how many consecutive turns the task stays at the front of a queue.
+    /// Returns how many turns the task gets in one pass of a queue, of which [`CONSECUTIVE_TURN_COUNT`] follow
+    /// each other. Spreading them keeps a hub's datagrams from expiring in its socket during a long pass.
     fn get_weight(&self) -> u16;
 }
 
@@ -208,13 +212,15 @@ impl Slot {
             } else if class_state.position == Position::Absent {
                 class_state.position = Position::Queued;
                 let turn_count = class_state.turn_count;
-                let keeps_position = turn_count > 0 && turn_count < task.get_weight();
+                let keeps_position =
+                    turn_count > 0 && turn_count < task.get_weight().min(CONSECUTIVE_TURN_COUNT);
                 let (mut queue, item) = (self.queue.lock(), Work::Task(self.clone()));
                 match previous_queued_at.filter(|_| keeps_position) {
                     Some(queued_at) => queue.work.push_front(class, item, queued_at),
                     None => {
                         class_state.turn_count = 0;
-                        queue.work.push_back(class, item, Instant::now());
+                        let round_count = task.get_weight() / CONSECUTIVE_TURN_COUNT;
+                        queue.work.push_weighted(class, item, round_count.into(), Instant::now());
                     }
                 }
                 wake_idle_runner(queue);
