@@ -24,9 +24,6 @@ use self::run_queues::{Entry, RunQueues, Turn};
 /// A runner then yields, so that tokio polls sockets and timers and runs the applications' tasks.
 const TIME_SLICE: Duration = Duration::from_micros(500);
 
-/// A task that has more work stays at the front of a queue for this many turns.
-const CONSECUTIVE_TURN_COUNT: u16 = 2;
-
 /// A set of the reasons for which a task wakes, one bit each.
 pub type Events = u16;
 
@@ -35,8 +32,7 @@ pub trait Task: Send {
     /// The task has waited for a worker since `queued_at`.
     fn run_turn(&mut self, events: Events, queued_at: Instant) -> bool;
 
-    /// Returns how many turns the task gets in one pass of a queue, of which [`CONSECUTIVE_TURN_COUNT`] follow
-    /// each other. Spreading them keeps a hub's datagrams from expiring in its socket during a long pass.
+    /// Returns for how many consecutive turns the task stays at the front of a queue.
     fn get_weight(&self) -> u16;
 }
 
@@ -212,15 +208,13 @@ impl Slot {
             } else if class_state.position == Position::Absent {
                 class_state.position = Position::Queued;
                 let turn_count = class_state.turn_count;
-                let keeps_position =
-                    turn_count > 0 && turn_count < task.get_weight().min(CONSECUTIVE_TURN_COUNT);
+                let keeps_position = turn_count > 0 && turn_count < task.get_weight();
                 let (mut queue, item) = (self.queue.lock(), Work::Task(self.clone()));
                 match previous_queued_at.filter(|_| keeps_position) {
                     Some(queued_at) => queue.work.push_front(class, item, queued_at),
                     None => {
                         class_state.turn_count = 0;
-                        let round_count = task.get_weight() / CONSECUTIVE_TURN_COUNT;
-                        queue.work.push_weighted(class, item, round_count.into(), Instant::now());
+                        queue.work.push_back(class, item, Instant::now());
                     }
                 }
                 wake_idle_runner(queue);

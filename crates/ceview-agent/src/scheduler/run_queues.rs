@@ -94,15 +94,6 @@ impl<T> RunQueues<T> {
         self.queues[class as usize].push_back(Entry { item, queued_at });
     }
 
-    /// Queues `item` so that it comes up `round_count` times in a pass of the queue. It takes over the age
-    /// of the entry that it passes, because the front entry stands for the delay of the class.
-    pub fn push_weighted(&mut self, class: WorkClass, item: T, round_count: usize, now: Instant) {
-        let queue = &mut self.queues[class as usize];
-        let index = queue.len().div_ceil(round_count.max(1));
-        let queued_at = queue.get(index).map_or(now, |entry| entry.queued_at);
-        queue.insert(index, Entry { item, queued_at });
-    }
-
     pub fn push_front(&mut self, class: WorkClass, item: T, queued_at: Instant) {
         self.queues[class as usize].push_front(Entry { item, queued_at });
     }

@@ -32,7 +32,7 @@ async fn task_with_more_work_keeps_its_position_for_its_weight() {
     while names.len() < 8 {
         names.extend(turns.recv().await);
     }
-    assert_eq!(String::from_iter(names), "hhlhhlhh");
+    assert_eq!(String::from_iter(names), "hhhlhhhl");
 }
 
 /// Each class's event is raised again as soon as a turn has seen it, so events arrive while the
