@@ -303,7 +303,8 @@ impl ControlLink {
         let Some(dial) = self.dial.take() else { return };
         // A host whose link is down or full has no free slot. Its nodes have to return through their
         // proxies too, which takes a fifth of the packets.
-        let is_unanswered = failure == DialFailure::HostBusy && !dial.is_proxied() && self.has_proxies();
+        let is_unanswered =
+            failure == DialFailure::HostBusy && !dial.is_proxied() && self.has_proxies();
         let failure = if is_unanswered { DialFailure::Unreachable } else { failure };
         let kind = match failure {
             // The node has waited for its turn, and the next attempt does so again. At a first proxy,

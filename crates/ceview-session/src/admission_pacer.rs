@@ -15,8 +15,6 @@ const MAX_UNUSED_RATE: f64 = 800.0;
 const FAST_GROWTH_PER_SECOND: f64 = 1.5;
 /// Applies above the rate to which the last queue has led.
 const SLOW_GROWTH_PER_SECOND: f64 = 1.12;
-/// After this long without a queue, that rate is out of date. Other load may have caused the queue.
-const SLOW_GROWTH_TIME: Duration = Duration::from_secs(3);
 const UNUSED_GROWTH_PER_SECOND: f64 = 1.25;
 const DECREASE_FACTOR: f64 = 0.7;
 /// Applies to the safe rate at each further decrease for one queue.
@@ -29,20 +27,16 @@ const SMOOTHING_TIME: Duration = Duration::from_millis(200);
 const MAX_BURST: f64 = 256.0;
 /// While there is a queue, an unused allowance lasts only this long.
 const CONGESTED_BURST_TIME: Duration = Duration::from_millis(50);
-/// The nodes of a failed controller get this much at once, and so do those that have waited for this
-/// replica's recovery. Their rule changes wait meanwhile.
-const FAILOVER_BURST: f64 = 4096.0;
-/// What is left of the burst after a recovery expires after this time.
-const RECOVERY_BURST_TIME: Duration = Duration::from_secs(4);
+/// The nodes of a failed controller get this much at once. Their rule changes wait meanwhile.
+const FAILOVER_BURST: f64 = 2048.0;
+/// The least rate of a replica that has started to commit again, for which all its nodes may wait. A
+/// burst would cause a queue, and so a low rate for the rest (`journal/admission-under-faults.md`).
+const RECOVERY_RATE: f64 = 2000.0;
 
 /// What each uplink with sessions adds to the interval of all proxies' pings. A ping costs three packets.
 const PING_INTERVAL_PER_UPLINK: Duration = Duration::from_micros(700);
 const CONGESTED_PING_FACTOR: u32 = 4;
 const CONGESTION_MEMORY: Duration = Duration::from_secs(3);
-/// The time constant of the share of time with a queue. A failover causes a shorter queue, and must
-/// not slow down the check requests and pings that complete it.
-const CONGESTION_SMOOTHING_TIME: Duration = Duration::from_millis(500);
-const MIN_CONGESTED_SHARE: f64 = 0.5;
 
 /// What the pings between the controllers show.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,7 +59,6 @@ pub struct AdmissionPacer {
     recovered_at: Option<Instant>,
     polled_at: Instant,
     decreased_at: Option<Instant>,
-    congested_share: f64,
     congested_at: Option<Instant>,
 }
 
@@ -82,7 +75,6 @@ impl AdmissionPacer {
             recovered_at: None,
             polled_at: now,
             decreased_at: None,
-            congested_share: 0.0,
             congested_at: None,
         }
     }
@@ -103,13 +95,15 @@ impl AdmissionPacer {
         let used_count = (self.allowance.floor() - unused_count as f64).max(0.0);
         self.used_rate += (used_count - self.used_rate * seconds) / SMOOTHING_TIME.as_secs_f64();
         self.allowance -= used_count;
-        self.congested_share += (f64::from(state.is_congested) - self.congested_share) * seconds
-            / CONGESTION_SMOOTHING_TIME.as_secs_f64();
-        if self.congested_share > MIN_CONGESTED_SHARE {
-            self.congested_at = Some(now);
+        self.congested_at = state.is_congested.then_some(now).or(self.congested_at);
+        let has_recovered = self.recovered_at < state.recovered_at;
+        self.recovered_at = self.recovered_at.max(state.recovered_at);
+        // An overload can have caused the outage.
+        if has_recovered && !self.was_congested(now) {
+            (self.rate, self.safe_rate) = (self.rate.max(RECOVERY_RATE), f64::INFINITY);
         }
         if !state.is_congested {
-            self.increase_rate(seconds, now);
+            self.increase_rate(seconds);
         } else if self.used_rate > MIN_RATE {
             // An idle replica has not caused the queue, and keeps no low rate from it.
             self.decrease_rate(now);
@@ -121,13 +115,9 @@ impl AdmissionPacer {
         self.allowance = (self.allowance + self.rate * seconds).min(limit);
         let previous_count =
             std::mem::replace(&mut self.failed_controller_count, state.failed_controller_count);
-        let has_recovered =
-            std::mem::replace(&mut self.recovered_at, state.recovered_at) < state.recovered_at;
-        let is_recovering = self.recovered_at.is_some_and(|at| now < at + RECOVERY_BURST_TIME);
-        if (state.failed_controller_count > previous_count || has_recovered) && !state.is_congested
-        {
+        if state.failed_controller_count > previous_count && !state.is_congested {
             self.allowance = FAILOVER_BURST;
-        } else if state.failed_controller_count == 0 && !is_recovering {
+        } else if state.failed_controller_count == 0 {
             self.allowance = self.allowance.min(MAX_BURST);
         }
         self.allowance as usize
@@ -140,7 +130,7 @@ impl AdmissionPacer {
         PING_INTERVAL_PER_UPLINK.mul_f64(active_uplink_count as f64) * factor
     }
 
-    /// Returns whether the interface has had a lasting queue in the last few seconds.
+    /// Returns whether the interface has had a queue in the last few seconds.
     pub fn was_congested(&self, now: Instant) -> bool {
         self.congested_at.is_some_and(|time| now < time + CONGESTION_MEMORY)
     }
@@ -149,10 +139,9 @@ impl AdmissionPacer {
         self.decreased_at.is_some_and(|time| now < time + DECREASE_INTERVAL)
     }
 
-    fn increase_rate(&mut self, seconds: f64, now: Instant) {
-        let is_recent = self.decreased_at.is_some_and(|time| now < time + SLOW_GROWTH_TIME);
+    fn increase_rate(&mut self, seconds: f64) {
         let growth = match self.used_rate > self.rate / 2.0 {
-            true if self.rate < self.safe_rate || !is_recent => FAST_GROWTH_PER_SECOND,
+            true if self.rate < self.safe_rate => FAST_GROWTH_PER_SECOND,
             true => SLOW_GROWTH_PER_SECOND,
             false if self.rate < MAX_UNUSED_RATE => UNUSED_GROWTH_PER_SECOND,
             false => 1.0,
@@ -221,20 +210,23 @@ mod tests {
         };
         assert_eq!(poll(true, 0, 500), (25, 1400));
         assert_eq!(poll(false, 0, 500), (256, 350));
-        assert_eq!(poll(false, 1, 10), (4096, 350));
+        assert_eq!(poll(false, 1, 10), (2048, 350));
         assert_eq!(poll(false, 0, 1), (256, 350));
-        assert_eq!(poll(true, 0, 20).1, 350, "a queue of 200 ms has slowed down the pings");
-        assert_eq!(poll(true, 0, 20).1, 1400);
     }
 
     #[test]
-    fn a_replica_that_has_recovered_has_a_burst_for_a_few_seconds() {
-        let start = Instant::now();
-        let (mut pacer, mut allowance) = (AdmissionPacer::new(start), 0);
-        let state = InterfaceState { recovered_at: Some(start), ..Default::default() };
-        for (second, expected) in [(0, 4096), (3, 4096), (5, 256)] {
-            allowance = pacer.poll_allowance(allowance, state, start + Duration::from_secs(second));
-            assert_eq!(allowance, expected, "second={second}");
+    fn a_recovery_raises_the_rate_once_unless_there_was_a_queue() {
+        for (is_congested, expected_rate) in [(false, RECOVERY_RATE), (true, INITIAL_RATE)] {
+            let (start, state) = (Instant::now(), InterfaceState::default());
+            let mut pacer = AdmissionPacer::new(start);
+            let allowance =
+                pacer.poll_allowance(0, InterfaceState { is_congested, ..state }, start);
+            let recovered = InterfaceState { recovered_at: Some(start), ..state };
+            pacer.poll_allowance(allowance, recovered, start + STEP);
+            assert!((pacer.get_rate() / expected_rate - 1.0).abs() < 0.02, "pacer={pacer:?}");
+            pacer.rate = MIN_RATE;
+            pacer.poll_allowance(0, recovered, start + 2 * CONGESTION_MEMORY);
+            assert!(pacer.get_rate() < 2.0 * MIN_RATE, "pacer={pacer:?}");
         }
     }
 }

@@ -3,7 +3,6 @@
 //! A node behind a proxy needs one only if it says that it can wait. Any other would dial directly
 //! after a wait, which costs more packets.
 
-use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -14,11 +13,9 @@ use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use crate::live_count::LiveCount;
 use crate::raft::Replica;
 
-/// The nodes that have had their turn and are not admitted yet, at all controllers together. More would
-/// only wait for their commits, where no pacer could slow them down any longer.
-const MAX_TOTAL_PENDING_COUNT: usize = 4096;
-/// A controller's share, which is that of a cluster of 16 to one of 4.
-const PENDING_COUNTS: RangeInclusive<usize> = 256..=1024;
+/// The nodes that have had their turn and are not admitted yet. More would only wait for their
+/// commits, where no pacer could slow them down any longer.
+const MAX_PENDING_COUNT: usize = 256;
 /// The same for direct sessions, until their first decision. The rest of the handshake permits stays
 /// free for failovers.
 const MAX_PENDING_DIRECT_COUNT: usize = super::MAX_HANDSHAKE_COUNT / 2;
@@ -56,7 +53,7 @@ impl Default for HandshakeTurns {
             direct: Mutex::default(),
             pending_direct: Semaphore::new(MAX_PENDING_DIRECT_COUNT),
             proxied: Semaphore::new(0),
-            pending: Semaphore::new(0),
+            pending: Semaphore::new(MAX_PENDING_COUNT),
             active_uplink_count: LiveCount::default(),
             ping_interval_ms: AtomicU64::new(0),
             was_congested: AtomicBool::new(false),
@@ -106,15 +103,8 @@ impl HandshakeTurns {
     pub async fn grant_turns(&self, replica: &Replica, get_health: impl Fn() -> Health) {
         let mut warns_at = Instant::now();
         let [mut direct, mut proxied] = [warns_at; 2].map(AdmissionPacer::new);
-        let mut traces_at = warns_at;
-        let mut pending_limit = 0;
         loop {
             let (queues, now) = (replica.describe_queues(), Instant::now());
-            let share = (MAX_TOTAL_PENDING_COUNT / queues.controller_count)
-                .clamp(*PENDING_COUNTS.start(), *PENDING_COUNTS.end());
-            self.pending.add_permits(share.saturating_sub(pending_limit));
-            pending_limit = pending_limit.max(share)
-                - self.pending.forget_permits(pending_limit.saturating_sub(share));
             let failed_controller_count = queues.failed_controller_count;
             let recovered_at = match get_health() {
                 Health::Committing { since } => Some(since),
@@ -131,19 +121,6 @@ impl HandshakeTurns {
                 InterfaceState { is_congested, failed_controller_count, recovered_at: None };
             let unused_count = self.proxied.forget_permits(usize::MAX);
             self.proxied.add_permits(proxied.poll_allowance(unused_count, state, now));
-            if now >= traces_at {
-                traces_at = now + Duration::from_millis(200);
-                tracing::debug!(
-                    direct = direct.get_rate().round(),
-                    left = self.direct.lock().allowance,
-                    proxied = proxied.get_rate().round(),
-                    left2 = self.proxied.available_permits(),
-                    own = queues.has_own_queue,
-                    any = queues.has_any_queue,
-                    failed = queues.failed_controller_count,
-                    "TRACE pacer"
-                );
-            }
             let interval = direct.get_ping_interval(self.active_uplink_count.get_count(), now);
             self.ping_interval_ms.store(interval.as_millis() as u64, Ordering::Relaxed);
             self.was_congested.store(direct.was_congested(now), Ordering::Relaxed);

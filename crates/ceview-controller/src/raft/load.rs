@@ -30,8 +30,6 @@ pub struct Queues {
     pub has_own_queue: bool,
     pub has_any_queue: bool,
     pub failed_controller_count: usize,
-    /// This one, and those that have answered within an election timeout.
-    pub controller_count: usize,
 }
 
 /// What a controller tells the others about its load.
@@ -75,7 +73,6 @@ impl Replica {
         Queues {
             has_own_queue,
             has_any_queue: has_own_queue || late_count >= MIN_LATE_COUNT,
-            controller_count: delays.len() + 1,
             failed_controller_count: health.iter_failed().count(),
         }
     }
