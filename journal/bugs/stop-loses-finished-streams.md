@@ -34,7 +34,7 @@ A review then found [two silent losses](stop-mistakes-silence-for-idleness.md), 
 
 - A kernel or an older agent cannot report its writer's state. Its stream is received while its segments are full, for 20 s and 24 MiB at most. With an
   older agent, the writer can still see a clean end.
-- A local writer on another machine with a slow link looks like one that is still writing, and is cut off after 0.5 s of pauses.
+- A local writer on another machine with a slow link was cut off after 0.5 s of pauses. That was [fixed later](stop-cuts-slow-local-upload.md).
 
 **Tests.** In `applications.rs`: `an_upload_that_finishes_during_a_stop_is_delivered_or_reset` (was expected to fail),
 `stop_delivers_finished_streams_that_have_no_mesh_connection_yet`, `stop_delivers_finished_uploads_whose_readers_are_stalled`,

@@ -1044,15 +1044,14 @@ fn stream_that_ends_while_a_stop_waits_for_the_peer_is_delivered_or_logged() {
     assert!(received == upload || is_reported, "log={log}");
 }
 
-/// Pacing stands for a slow link from another machine, on which a finished writer looks idle.
-#[test]
-#[should_panic(expected = "the slow upload is incomplete")]
-fn stop_delivers_a_finished_upload_from_a_slow_local_link() {
+/// Stops the client's agent during a finished upload that the kernel paces, in bursts of 10 kB or more.
+/// Returns the length that has arrived, unless that is the whole upload, and the agent's log.
+fn stop_during_paced_upload(bytes_per_second: u32) -> (Option<usize>, String) {
     let mut mesh = Mesh::start(&["tcp:80"]);
     let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
     socket.set_tcp_mss(1000).unwrap();
     socket.set_send_buffer_size(200_000).unwrap();
-    let (descriptor, bytes_per_second) = (std::os::fd::AsRawFd::as_raw_fd(&socket), 1000_u32);
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(&socket);
     let (option, value) = (libc::SO_MAX_PACING_RATE, (&raw const bytes_per_second).cast());
     // SAFETY: the descriptor is open, and `value` points to 4 bytes.
     assert_eq!(unsafe { libc::setsockopt(descriptor, libc::SOL_SOCKET, option, value, 4) }, 0);
@@ -1064,7 +1063,22 @@ fn stop_delivers_a_finished_upload_from_a_slow_local_link() {
     let mut received = Vec::new();
     let _ = server.read_to_end(&mut received);
     assert!(mesh.client.wait_for_exit().success());
-    assert!(received == upload, "the slow upload is incomplete: length={}", received.len());
+    ((received != upload).then_some(received.len()), mesh.client.read_log())
+}
+
+#[test]
+fn stop_delivers_a_finished_upload_from_a_slow_local_link() {
+    assert_eq!(stop_during_paced_upload(20_000).0, None, "the slow upload is incomplete");
+}
+
+/// The bursts are 10 s apart, and a stop gives up after 5 s.
+#[test]
+fn stop_delivers_or_logs_a_finished_upload_whose_local_link_stalls() {
+    let (incomplete_length, log) = stop_during_paced_upload(1000);
+    assert!(
+        incomplete_length.is_none() || log.contains("the end of a stream is lost"),
+        "log={log}"
+    );
 }
 
 /// A limit of any proxy: no reset can follow both FINs.

@@ -32,10 +32,13 @@ pub(super) fn forward_client(
     reset_on_close(&client);
     let token = sockets.stop.connections.token();
     async move {
-        let has_input = || rustix::io::ioctl_fionread(&client).is_ok_and(|length| length > 0);
+        // The stream of a client on another machine can still be on its link.
+        let is_remote = client.peer_addr().is_ok_and(|it| !it.ip().to_canonical().is_loopback());
+        let may_have_input =
+            || is_remote || rustix::io::ioctl_fionread(&client).is_ok_and(|length| length > 0);
         let wait_for_limit = async {
             sockets.stop.is_stopping.cancelled().await;
-            if has_input() {
+            if may_have_input() {
                 sockets.stop.is_stalled.cancelled().await;
             }
         };
@@ -44,7 +47,7 @@ pub(super) fn forward_client(
             () = wait_for_limit => Err(io::Error::other("the agent stops")),
         };
         let mesh = result.inspect_err(|error| {
-            if sockets.stop.is_stopping.is_cancelled() && has_input() {
+            if sockets.stop.is_stopping.is_cancelled() && may_have_input() {
                 sockets.stop.report_loss(&target, format_args!("cannot connect: {error}"));
             }
         })?;

@@ -3,6 +3,7 @@
 mod endpoint;
 mod finish;
 mod handover;
+mod input_progress;
 mod stop;
 
 use std::io::{self, ErrorKind};

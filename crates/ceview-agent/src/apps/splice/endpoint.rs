@@ -14,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::SetOnce;
 
+use super::input_progress::ReceiveCounters;
 use super::reset_on_close;
 
 pub(super) const CHUNK_SIZE: usize = 64 << 10;
@@ -22,6 +23,9 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(120))
     .with_interval(Duration::from_secs(30))
     .with_retries(16);
+/// The kernel's shortest intervals. It sends the first probe at once if the connection has been silent.
+const STOP_KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(1)).with_interval(Duration::from_secs(1));
 /// The interval between two checks of a kernel's send queue doubles within this range.
 const DELIVERY_POLL_INTERVAL_RANGE: (Duration, Duration) =
     (Duration::from_millis(1), Duration::from_millis(200));
@@ -177,6 +181,34 @@ impl LocalStream {
 
     pub fn is_loopback(&self) -> bool {
         self.stream.peer_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback())
+    }
+
+    /// Makes the kernel probe the other end after each second of silence, or restores the usual interval.
+    pub fn set_probing(&self, is_probing: bool) {
+        let keepalive = if is_probing { &STOP_KEEPALIVE } else { &KEEPALIVE };
+        let _ = SockRef::from(&self.stream).set_tcp_keepalive(keepalive);
+    }
+
+    /// A counter that the kernel lacks is 0.
+    pub fn get_receive_counters(&self) -> ReceiveCounters {
+        // The start of `struct tcp_info` in `linux/tcp.h`, of which `libc` has too few fields.
+        let mut info = [0_u8; 160];
+        let (descriptor, mut length) = (self.stream.as_raw_fd(), info.len() as libc::socklen_t);
+        let value = info.as_mut_ptr().cast();
+        // SAFETY: the descriptor is open, and `value` points to `length` bytes.
+        unsafe {
+            libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, value, &raw mut length)
+        };
+        let read_u32 =
+            |offset: usize| u32::from_ne_bytes(std::array::from_fn(|it| info[offset + it]));
+        ReceiveCounters {
+            send_segment_length: read_u32(16),
+            segment_length: read_u32(20),
+            data_age: Duration::from_millis(read_u32(52).into()),
+            byte_count: u64::from_ne_bytes(std::array::from_fn(|it| info[128 + it])),
+            segment_count: read_u32(140),
+            data_segment_count: read_u32(152),
+        }
     }
 
     /// A FIN counts as data. The result stays the same after a failure.

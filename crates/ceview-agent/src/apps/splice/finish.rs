@@ -10,23 +10,18 @@ use std::time::Duration;
 
 use ceview_stack::{InboundState, StopNotice, TcpStream};
 use futures::FutureExt;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::endpoint::{CHUNK_SIZE, Endpoint, LocalStream};
 use super::handover::UndeliveredStream;
-use super::stop::{STALL_TIMEOUT, StopState};
+use super::input_progress::{InputProgress, MAX_LOOPBACK_PAUSE, POLL_INTERVAL, Pause};
+use super::stop::STALL_TIMEOUT;
 use super::{Backlog, DRAIN_TIMEOUT, MeshStream, deliver_output, discard_input};
 
-/// A local writer that sends nothing for this long has no data and no FIN in its buffers.
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A writer that leaves its connection empty this often is not sending from its buffers.
-const MAX_EMPTY_POLL_COUNT: usize = 25;
-/// A writer of whom this much was unread may have been blocked, and can need a retransmission timeout.
-const MIN_BLOCKED_LENGTH: usize = 16 << 10;
 /// Twice the largest default send buffer of Linux. A writer that sends more had not finished at the stop.
 const MAX_WRITER_BUFFER_LENGTH: usize = 8 << 20;
-/// Reading more than this of an undecided stream needs one of [`StopState::long_read_permits`].
+/// Reading more than this of an undecided stream needs one of [`super::StopState::long_read_permits`].
 const MAX_SHORT_READ_LENGTH: usize = 1 << 20;
 /// How long a stop waits for data whose writer gets a reset in any case.
 const INCOMPLETE_STREAM_TIMEOUT: Duration = Duration::from_millis(250);
@@ -118,7 +113,7 @@ impl OutputProgress {
     }
 }
 
-/// One connection's part of [`StopState::output_length`].
+/// One connection's part of [`super::StopState::output_length`].
 struct OutputShare<'a> {
     total_length: &'a AtomicUsize,
     length: usize,
@@ -172,13 +167,24 @@ pub(super) async fn finish_connection(
         if local.has_sent_fin() {
             let _ = timeout(INCOMPLETE_STREAM_TIMEOUT, local.wait_until_delivered()).await;
         }
-        read_input(stop, &local, &mut input).await
+        read_input(&mesh, &local, &mut input, has_lost_input).await
+    };
+    let is_input_settled = CancellationToken::new();
+    let mut share = OutputShare { total_length: &stop.output_length, length: 0 };
+    // Output would make a writer that has closed abort its stream, so only a slow one gets it meanwhile.
+    let receive_early = async {
+        sleep(2 * MAX_LOOPBACK_PAUSE).await;
+        receive_output(&mesh, &local, &mut output, &mut share, &is_input_settled).await;
+        let _ = output.write_to(&local).await;
+        std::future::pending().await
     };
     let writer = tokio::select! {
         biased;
         writer = find_writer_state => writer,
         writer = repeat_notice(stream, StopNotice::Stopping) => writer,
+        writer = receive_early => writer,
     };
+    local.set_probing(false);
     has_lost_input.fetch_or(!input.is_empty(), Ordering::Relaxed);
     // An idle writer can write and close until its reset, and then never sees that reset.
     let read_length = local.get_read_length();
@@ -206,8 +212,6 @@ pub(super) async fn finish_connection(
         stop.report_loss(peer, "the local writer had not finished when an agent stopped");
     }
 
-    let is_input_settled = CancellationToken::new();
-    let mut share = OutputShare { total_length: &stop.output_length, length: 0 };
     let send = send_input(&mesh, &mut input, writer).inspect(|_| is_input_settled.cancel());
     let receive = async {
         let Some(local) = &local else { return };
@@ -303,22 +307,31 @@ async fn repeat_notice<T>(stream: &TcpStream, notice: StopNotice) -> T {
 }
 
 /// Appends to `input` what the kernels hold of the stream from `local`, because its FIN can be behind that.
-async fn read_input(stop: &StopState, local: &LocalStream, input: &mut Backlog) -> WriterState {
-    let queued_length = local.get_unread_length();
-    // Off loopback, a window update takes time, and a segment can be lost without a full buffer.
-    let min_delayed_length = if local.is_loopback() { MIN_BLOCKED_LENGTH } else { 1 };
-    let (mut read_length, mut empty_poll_count, mut permit) = (0, 0, None);
+/// A slow stream is passed on to `mesh` meanwhile, so that the peer's stop sees it move.
+async fn read_input(
+    MeshStream { stream, stop, .. }: &MeshStream,
+    local: &LocalStream,
+    input: &mut Backlog,
+    has_lost_input: &AtomicBool,
+) -> WriterState {
+    let (queued_length, is_loopback) = (local.get_unread_length(), local.is_loopback());
+    let mut progress = InputProgress::new(local.get_receive_counters(), is_loopback);
+    local.set_probing(!is_loopback);
+    let (mut read_length, mut permit) = (0, None);
     loop {
         if !local.is_readable() {
-            let may_be_delayed = read_length >= min_delayed_length;
-            if empty_poll_count == MAX_EMPTY_POLL_COUNT {
-                return if may_be_delayed { WriterState::Paused } else { WriterState::Idle };
+            match progress.find_pause(read_length) {
+                Some(Pause::Idle) => return WriterState::Idle,
+                Some(Pause::Unconfirmed) => return WriterState::Paused,
+                None => {}
             }
-            empty_poll_count += 1;
-            sleep(POLL_INTERVAL).await;
-            if !may_be_delayed && !local.is_readable() {
-                return WriterState::Idle;
+            let poll_at = Instant::now() + POLL_INTERVAL;
+            if progress.is_slow() && !input.is_empty() {
+                has_lost_input.store(true, Ordering::Relaxed);
+                let _ = timeout_at(poll_at, input.write_to(stream)).await;
             }
+            sleep_until(poll_at).await;
+            progress.record_poll(local.get_receive_counters());
             continue;
         }
         if read_length > queued_length + MAX_WRITER_BUFFER_LENGTH && !local.has_received_fin() {
