@@ -59,6 +59,8 @@ pub enum Capability {
     LegacyStates = 59,
     /// Since 0.6.0: an agent answers `QueryDiagnostics`.
     Diagnostics = 61,
+    /// Since 0.6.0: an agent reads and clears the flag of a peer's datagram that is no reply.
+    UnsolicitedFlag = 62,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -94,6 +96,7 @@ impl Capabilities {
         .with(Capability::EphemeralEnds)
         .with(Capability::LegacyStates)
         .with(Capability::Diagnostics)
+        .with(Capability::UnsolicitedFlag)
         .with(Capability::RelayVersion2)
         .with(Capability::OptionalKeys);
 

@@ -70,6 +70,7 @@ fn every_flow_message_has_a_sample_that_decodes_to_the_same_value() {
     let decode = |bytes: &[u8]| FlowMessage::decode(&[&[2], bytes, &[0; 32]].concat());
     let ticket = crate::filter::Ticket { key: 300, lifetime_s: 5, contents: vec![8, 9] };
     let ends = ("10.0.0.1:300".parse().unwrap(), "10.0.0.2:7".parse().unwrap());
+    let flow = crate::filter::WireFlow::from_ends(ceview_model::TCP, ends);
     let samples: [(&[u8], _); _] = [
         (&[0], FlowMessage::RestartNotice),
         (&[1, 172, 2], FlowMessage::RestartAck { ticket_count: 300 }),
@@ -80,6 +81,7 @@ fn every_flow_message_has_a_sample_that_decodes_to_the_same_value() {
             &[5, 10, 0, 0, 1, 172, 2, 10, 0, 0, 2, 7, 1, 1, 10, 0, 0, 1],
             FlowMessage::InitiatorAnswer { ends, record: Some((true, *ends.0.ip())) },
         ),
+        (&[6, 1, 6, 172, 2, 7, 10, 0, 0, 1, 10, 0, 0, 2], FlowMessage::RevokedFlows(vec![flow])),
     ];
     for (bytes, expected) in &samples {
         assert_eq!(decode(bytes).as_ref(), Some(expected));

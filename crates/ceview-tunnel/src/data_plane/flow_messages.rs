@@ -3,7 +3,7 @@
 //! A node announces its restart. Its peer then probes their TCP connections, because the applications
 //! may be gone, and returns the node's tickets. The node of a device, which can have moved to another
 //! gateway, asks for the initiators of its connections, and so does a node that has lost its records.
-//! Release 0.4.0 takes these messages for keepalives.
+//! A node also reports the flows that its rules have revoked. Release 0.4.0 takes these messages for keepalives.
 
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
@@ -14,7 +14,10 @@ use serde::{Deserialize, Serialize};
 use super::initiator_queries::WaitingSegments;
 use super::{Context, DataPlane};
 use crate::HashMap;
-use crate::filter::{FlowEnds, FlowRecord, HeldTickets, Ticket, TicketKey, get_max_flow_count};
+use crate::filter::{
+    FlowEnds, FlowRecord, HeldTickets, Ticket, TicketKey, WireFlow, get_max_flow_count,
+};
+use crate::packet_queue::PacketQueue;
 use crate::time::{Backoff, Deadline};
 use crate::tunnel::TunnelContext;
 use crate::tunnel::message::FLOW_MESSAGE_PREFIX;
@@ -51,10 +54,12 @@ pub(crate) enum FlowMessage {
         ends: FlowEnds,
         record: Option<(bool, Ipv4Addr)>,
     },
+    /// The sender's rules no longer allow these flows, which are as the sender sees them.
+    RevokedFlows(Vec<WireFlow>),
 }
 
 impl FlowMessage {
-    fn encode(&self) -> Vec<u8> {
+    pub(super) fn encode(&self) -> Vec<u8> {
         postcard::to_vec(&(FLOW_MESSAGE_PREFIX, self)).expect("a vector takes any write")
     }
 
@@ -109,6 +114,11 @@ pub(super) struct PeerExchange {
     answered_at: Option<Instant>,
     tickets_due_at: Option<Instant>,
     pub waiting_segments: WaitingSegments,
+    /// Copies of the TCP segments that were sent while the tunnel was probing. They are sent again once it
+    /// has found a path, because their senders have backed off for as long as the outage has lasted (P3).
+    pub unanswered_segments: PacketQueue,
+    /// When the notice of a revoked flow was last repeated.
+    pub revocation_repeated_at: Option<Instant>,
 }
 
 impl DataPlane {
@@ -252,6 +262,11 @@ impl DataPlane {
             }
             FlowMessage::InitiatorAnswer { ends, record } => {
                 self.handle_initiator_answer(context, peer_id, ends, record)
+            }
+            FlowMessage::RevokedFlows(flows) => {
+                for flow in flows {
+                    state.filter.handle_peer_revocation(flow, now, context.output);
+                }
             }
             FlowMessage::Ticket(ticket) => {
                 let max_count = (get_max_flow_count(view) / FLOWS_PER_TICKET).min(MAX_TICKET_COUNT);

@@ -8,9 +8,9 @@ use ceview_wireguard::{Message, SessionIndex, TransportHeader};
 
 use super::flow_messages::FlowMessage;
 use super::{Context, DataPlane, PeerState};
-use crate::filter::{Denial, Direction, FilterContext};
+use crate::filter::{Denial, Direction, FilterContext, PacketRewrite};
 use crate::fragment::Fragment;
-use crate::packet::{Packet, Payload, build_rejection};
+use crate::packet::{Packet, Payload, build_rejection, set_unsolicited_flag};
 use crate::packet_queue::QUEUE_TIMEOUT;
 use crate::path::Path;
 use crate::relay::{Frame, Hop};
@@ -235,9 +235,13 @@ impl DataPlane {
             let (sample, is_denied) = ((Direction::Inbound, packet.length), verdict.is_err());
             log.record_filtered(view, &filter_context, sample, is_denied, packet.can_open_flow());
         }
-        let (addresses, remote_port) = match verdict {
-            Ok(translation) => translation,
-            Err(Denial::NotAllowed) => return record_drop(DropReason::IngressDenied),
+        let PacketRewrite { addresses, remote_port, .. } = match verdict {
+            Ok(rewrite) => rewrite,
+            Err(Denial::NotAllowed) => {
+                let result = record_drop(DropReason::IngressDenied);
+                self.answer_revoked_packet(context, peer_id, &packet);
+                return result;
+            }
             Err(Denial::Consumed) => return Ok(()),
             Err(Denial::UnknownInitiator(ends)) => {
                 if expires_at > now {
@@ -275,6 +279,9 @@ impl DataPlane {
                 return is_queued.then_some(()).ok_or(DropReason::OrphanFragment);
             }
         };
+        if packet.is_unsolicited {
+            set_unsolicited_flag(output.get_staged_packet(), false);
+        }
         if let Some(port) = remote_port {
             packet.translate_remote_port(output.get_staged_packet(), Direction::Inbound, port);
         }

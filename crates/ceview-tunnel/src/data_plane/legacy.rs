@@ -54,7 +54,7 @@ impl DataPlane {
     /// States that the driver sends [`crate::Output::iter_legacy_packets`] on an old mesh. The node
     /// then passes nothing until the controllers have given it a [`LegacyState`].
     pub fn expect_legacy_interface(&mut self) {
-        self.flow_store.untracked.observed.get_or_insert_default();
+        self.flow_store.enable_observation();
         self.legacy.get_or_insert_default();
     }
 

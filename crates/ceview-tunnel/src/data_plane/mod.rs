@@ -16,6 +16,7 @@ mod old_flows;
 mod outbound;
 mod refresh;
 mod retired_keys;
+mod revocation_notices;
 mod snapshot;
 mod stored_flows;
 mod suspension;

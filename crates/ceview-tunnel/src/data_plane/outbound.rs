@@ -13,13 +13,13 @@ use std::net::Ipv4Addr;
 use std::time::Instant;
 
 use ceview_model::control::PeeringRefusal;
-use ceview_model::{LegacyState, NodeId};
+use ceview_model::{Capability, LegacyState, NodeId, PairPath};
 
 use super::initiator_queries::get_ports;
 use super::legacy::send_on_path;
 use super::{Context, DataPlane, PeerState};
-use crate::filter::{AddressPair, Denial, Direction, FilterContext, FlowMatch};
-use crate::packet::{Packet, write_rejection};
+use crate::filter::{AddressPair, Denial, Direction, FilterContext, FlowMatch, PacketRewrite};
+use crate::packet::{Packet, set_unsolicited_flag, write_rejection};
 use crate::packet_queue::{PacketQueue, QUEUE_TIMEOUT, QueueBudget};
 use crate::tunnel::TunnelContext;
 use crate::{DropReason, RefusalReason};
@@ -268,8 +268,8 @@ impl DataPlane {
         if verdict == Err(Denial::NotAllowed) {
             record_packet(packet.length, true);
         }
-        let (AddressPair { local: source, remote: destination }, remote_port) = match verdict {
-            Ok(translation) => translation,
+        let PacketRewrite { addresses, remote_port, is_unsolicited } = match verdict {
+            Ok(rewrite) => rewrite,
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),
             Err(Denial::Consumed) => return Ok(()),
             Err(Denial::ConnectionGone) => {
@@ -298,8 +298,17 @@ impl DataPlane {
                 return Err(Failure::Refused(RefusalReason::AddressRetired));
             }
         };
-        let wire_bytes = if remote_port.is_some() || packet.needs_translation(source, destination) {
+        let AddressPair { local: source, remote: destination } = addresses;
+        let needs_flag = is_unsolicited
+            && peer.endpoints.capabilities.contains(Capability::UnsolicitedFlag)
+            && legacy_state.select_path(peer.record.legacy) == PairPath::Tunnel;
+        let needs_translation =
+            remote_port.is_some() || packet.needs_translation(source, destination);
+        let wire_bytes = if needs_translation || needs_flag {
             bytes.clone_into(&mut self.translation_buffer);
+            if needs_flag {
+                set_unsolicited_flag(&mut self.translation_buffer, true);
+            }
             if let Some(port) = remote_port {
                 packet.translate_remote_port(
                     &mut self.translation_buffer,
@@ -307,7 +316,9 @@ impl DataPlane {
                     port,
                 );
             }
-            packet.translate(&mut self.translation_buffer, source, destination);
+            if needs_translation {
+                packet.translate(&mut self.translation_buffer, source, destination);
+            }
             &self.translation_buffer
         } else {
             bytes
@@ -317,6 +328,10 @@ impl DataPlane {
         record_packet(if is_sent { packet.length } else { 0 }, false);
         if is_sent {
             shared.counters.sent_packet_count += 1;
+            if packet.is_retransmittable() && state.tunnel.is_probing() {
+                let segments = &mut state.exchange.get_or_insert_default().unanswered_segments;
+                segments.push(&self.queue_budget, bytes, expires_at);
+            }
         } else if !state.outbound.push(&self.queue_budget, bytes, expires_at) {
             return Err(Failure::Dropped(DropReason::NoSession));
         }

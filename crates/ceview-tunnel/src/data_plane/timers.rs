@@ -74,6 +74,7 @@ impl PeerState {
             self.exchange.as_ref().and_then(|it| it.waiting_segments.poll_timeout()),
         ];
         self.tunnel.needs_poll()
+            || self.exchange.as_ref().is_some_and(|it| !it.unanswered_segments.is_empty())
             || self.filter.tracker.has_changes()
             || self
                 .deadline
@@ -183,6 +184,14 @@ impl DataPlane {
             || peer.record.is_cut_off
             || !can_forward;
         let released = is_wait_over.then(|| state.outbound.take_packets());
+        let mut repeated = None;
+        if let Some(segments) = state.exchange.as_mut().map(|it| &mut it.unanswered_segments) {
+            segments.remove_expired(now);
+            if !state.tunnel.is_probing() {
+                repeated = Some(segments.take_packets()).filter(|_| state.tunnel.has_recovered());
+            }
+            deadline.record(segments.poll_timeout());
+        }
         let keepalives = state.filter.poll_keepalives(&mut deadline);
         deadline.record(state.filter.tracker.poll_timeout());
         deadline.record(state.outbound.poll_timeout());
@@ -194,7 +203,7 @@ impl DataPlane {
         if is_unused {
             self.remove_peer(context, peer_id);
         }
-        for packet in released.into_iter().flatten() {
+        for packet in repeated.into_iter().chain(released).flatten() {
             self.send_packet(context, &packet.bytes, packet.expires_at);
         }
         for keepalive in keepalives {
@@ -282,7 +291,8 @@ impl DataPlane {
         }
         let batch_start = sweep.remaining.len().saturating_sub(MAX_PEERS_PER_TIMEOUT);
         let mut probed_peers = Vec::new();
-        for peer_id in sweep.remaining.split_off(batch_start) {
+        let batch = sweep.remaining.split_off(batch_start);
+        for &peer_id in &batch {
             if let Some((state, peer)) = self.peers.get_mut(&peer_id).zip(view.peers.get(&peer_id))
             {
                 let untracked = &self.flow_store.untracked;
@@ -304,6 +314,8 @@ impl DataPlane {
         } else {
             *sweep = RevocationSweep::default();
         }
+        probed_peers
+            .extend(batch.into_iter().filter(|&it| self.report_revoked_connections(context, it)));
         probed_peers.into_iter().for_each(|peer_id| self.poll_peer(context, peer_id));
     }
 }

@@ -82,7 +82,12 @@ impl DataPlane {
                 {
                     self.remove_peer(context, previous.id)
                 }
-                (Some(previous), None) => self.suspend_flows(context, previous),
+                (Some(previous), None) => {
+                    self.suspend_flows(context, previous);
+                    if self.can_forward(view) {
+                        self.report_dropped_connections(context, previous);
+                    }
+                }
                 (None, Some(peer)) if self.resume_flows(context, peer) => {
                     resumed_peers.push(peer.id)
                 }

@@ -95,6 +95,10 @@ pub(super) struct Flow {
     /// `ceview trace` opened the flow, so it is no use of its rule.
     pub is_probe: bool,
     pub verdict: Verdict,
+    /// Whether the rules of `rule_version` let the peer open the flow, once a datagram has needed that.
+    pub is_inbound_allowed: Option<bool>,
+    /// The peer was sent a notice of the current revocation.
+    pub is_peer_notified: bool,
     /// The version under which `verdict` was computed, or 0 if that was in an earlier run.
     pub rule_version: u64,
     pub tcp: TcpState,
@@ -115,6 +119,8 @@ impl Flow {
             is_reversed: false,
             is_probe: false,
             verdict: Verdict::Allowed,
+            is_inbound_allowed: None,
+            is_peer_notified: false,
             rule_version: 0,
             tcp: TcpState::default(),
         }

@@ -42,6 +42,7 @@ pub(crate) use observed::ObservedSnapshot;
 pub(crate) use policy::{FilterContext, get_max_flow_count};
 pub use record::FlowClock;
 pub(crate) use record::{EncodedFlow, FlowRecord};
+pub(crate) use resets::WireFlow;
 pub(crate) use store::FlowStore;
 pub use store::{FlowWrite, StoredFlows};
 use tcp::LocalSocket;
@@ -107,6 +108,16 @@ pub(crate) enum Denial {
     OrphanFragment,
 }
 
+/// How a packet leaves the filter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct PacketRewrite {
+    pub addresses: AddressPair,
+    /// `None` if the port stays.
+    pub remote_port: Option<Port>,
+    /// The value of [`Packet::is_unsolicited`] for an outbound packet.
+    pub is_unsolicited: bool,
+}
+
 pub(crate) struct Filter {
     pub tracker: ConnectionTracker,
     /// The schedule of [`Self::poll_keepalives`], while a connection may need one.
@@ -118,8 +129,7 @@ impl Filter {
         Self { tracker: ConnectionTracker::new(hasher), keepalive_backoff: None }
     }
 
-    /// Decides whether `packet` passes, and returns the addresses with which it leaves the filter, and
-    /// its remote port if that changes.
+    /// Decides whether `packet` passes, and how.
     /// If an inbound packet shows that a flow is revoked, `output` gets the report.
     pub fn check_packet(
         &mut self,
@@ -127,7 +137,7 @@ impl Filter {
         output: &mut Output,
         direction: Direction,
         packet: &Packet,
-    ) -> Result<(AddressPair, Option<Port>), Denial> {
+    ) -> Result<PacketRewrite, Denial> {
         let (now, input) = (context.now, direction.get_addresses(packet));
         let input_ports =
             self.tracker.find_ports(now, direction, packet).ok_or(Denial::OrphanFragment)?;
@@ -148,9 +158,17 @@ impl Filter {
         let addresses = if let Payload::Segment(Segment { kind, .. }) = &packet.payload {
             let result = match flow {
                 Some(flow) => {
-                    let result =
-                        continue_flow(context, output, direction, ports, kind, input, flow);
-                    context.set_matched_flow(flow.initiator, ports, false);
+                    let is_false_reply = packet.is_unsolicited
+                        && (direction, kind) == (Direction::Inbound, &SegmentKind::Datagram)
+                        && flow.is_only_outbound(context, ports);
+                    let result = match is_false_reply {
+                        true => Err(Denial::NotAllowed),
+                        false => {
+                            continue_flow(context, output, direction, ports, kind, input, flow)
+                        }
+                    };
+                    let initiator = if is_false_reply { direction } else { flow.initiator };
+                    context.set_matched_flow(initiator, ports, false);
                     if let Some(index) = index.filter(|_| flow.needs_record(ports.protocol, now)) {
                         self.tracker.flows.update_record(ports, index, now);
                     }
@@ -176,7 +194,16 @@ impl Filter {
             Direction::Inbound => Some(ports).filter(|&ports| ports != input_ports),
             Direction::Outbound => self.tracker.aliases.find_wire_ports(addresses.wire, ports),
         };
-        Ok((addresses.get_output(direction), output_ports.map(|ports| ports.remote_port)))
+        // A new flow has index 0.
+        let is_unsolicited = direction == Direction::Outbound
+            && matches!(packet.payload, Payload::Segment(it) if it.kind == SegmentKind::Datagram)
+            && (self.tracker.flows.get_mut(ports).get_mut(index.unwrap_or(0)))
+                .is_some_and(|flow| flow.is_only_outbound(context, ports));
+        Ok(PacketRewrite {
+            addresses: addresses.get_output(direction),
+            remote_port: output_ports.map(|ports| ports.remote_port),
+            is_unsolicited,
+        })
     }
 
     /// Returns the initiator of the flow of a packet that has no entry, or `None` if the packet is the

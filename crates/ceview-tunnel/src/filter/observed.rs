@@ -4,9 +4,9 @@
 //! their initiators once the node filters.
 
 use std::net::Ipv4Addr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use ceview_model::{LegacyFlow, LegacyState, NodeRecord, TCP};
+use ceview_model::{ICMP, LegacyFlow, LegacyState, NodeRecord, TCP};
 
 use super::flow::{DATAGRAM_TIMEOUT, FlowEnds, FlowPorts};
 use super::{ConnectionTracker, Direction, FlowClock, UntrackedConnections};
@@ -15,6 +15,11 @@ use crate::{HashMap, HashSet};
 
 const MAX_FLOW_COUNT: usize = 1 << 17;
 const MAX_SERVICE_COUNT: usize = 1 << 16;
+/// A busy datagram flow is stored again this often, so a crash takes at most a third of its time.
+const RECORD_INTERVAL: Duration = Duration::from_secs(DATAGRAM_TIMEOUT.as_secs() / 3);
+
+/// The remote address of a flow, its ports, its initiator and the reading of a [`FlowClock`] at its last packet.
+pub(super) type ObservedRecord = (Ipv4Addr, FlowPorts, Direction, u64);
 
 #[derive(Default)]
 pub(crate) struct ObservedFlows {
@@ -22,11 +27,15 @@ pub(crate) struct ObservedFlows {
     flows: HashMap<(Ipv4Addr, FlowPorts), (Direction, Instant)>,
     /// Every service that was used since the start, up to [`MAX_SERVICE_COUNT`].
     pub services: HashSet<LegacyFlow>,
+    /// The datagram flows whose stored record is missing or outdated.
+    unsaved: HashSet<(Ipv4Addr, FlowPorts)>,
+    /// The start of the current [`RECORD_INTERVAL`]. A flow's first packet after it renews its record.
+    interval_start: Option<Instant>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct ObservedSnapshot {
-    flows: Vec<(Ipv4Addr, FlowPorts, Direction, u64)>,
+    flows: Vec<ObservedRecord>,
     services: Vec<LegacyFlow>,
 }
 
@@ -46,6 +55,36 @@ impl ObservedFlows {
             self.flows.insert((remote, ports), (initiator, clock.to_instant(used_at_ms, now)));
         }
         self.services.extend(snapshot.services);
+    }
+
+    /// Returns the records of the unexpired datagram flows, or only those that are unsaved.
+    pub(super) fn take_records(
+        &mut self,
+        is_snapshot: bool,
+        clock: FlowClock,
+        now: Instant,
+    ) -> Vec<ObservedRecord> {
+        let mut keys = Vec::from_iter(self.unsaved.drain());
+        if is_snapshot {
+            keys = self.flows.keys().copied().filter(|it| is_datagram_flow(it.1)).collect();
+        }
+        let build_record = |key @ (remote, ports)| {
+            let &(initiator, used_at) = self.flows.get(&key)?;
+            (now < used_at + DATAGRAM_TIMEOUT)
+                .then(|| (remote, ports, initiator, clock.to_millis(used_at)))
+        };
+        keys.into_iter().filter_map(build_record).collect()
+    }
+
+    /// Adds the flow of a `record` of an earlier run.
+    pub(super) fn restore_record(
+        &mut self,
+        record: ObservedRecord,
+        clock: FlowClock,
+        now: Instant,
+    ) {
+        let (remote, ports, initiator, used_at_ms) = record;
+        self.insert(remote, ports, initiator, clock.to_instant(used_at_ms, now));
     }
 
     pub fn may_lack_services(&self) -> bool {
@@ -74,9 +113,15 @@ impl ObservedFlows {
             let mut times = Vec::from_iter(self.flows.values().map(|&(_, used_at)| used_at));
             let (_, &mut median, _) = times.select_nth_unstable(MAX_FLOW_COUNT / 2);
             self.flows.retain(|_, &mut (_, used_at)| used_at > median);
+            self.unsaved.retain(|key| self.flows.contains_key(key));
         }
         let previous = self.flows.insert((remote, ports), (initiator, now));
         let is_new = previous.is_none_or(|(previous, _)| previous != initiator);
+        self.interval_start.take_if(|start| now >= *start + RECORD_INTERVAL);
+        let interval_start = *self.interval_start.get_or_insert(now);
+        if is_datagram_flow(ports) && (is_new || previous.is_some_and(|it| it.1 < interval_start)) {
+            self.unsaved.insert((remote, ports));
+        }
         if is_new && !self.may_lack_services() {
             let (is_inbound, port) =
                 (initiator == Direction::Inbound, ports.get_service_port(initiator));
@@ -84,6 +129,11 @@ impl ObservedFlows {
         }
         is_new
     }
+}
+
+/// [`UntrackedConnections`] stores the TCP connections, and an echo needs no record.
+fn is_datagram_flow(ports: FlowPorts) -> bool {
+    !matches!(ports.protocol, TCP | ICMP)
 }
 
 impl UntrackedConnections {

@@ -123,6 +123,9 @@ impl Flow {
     pub fn revalidate(&mut self, context: &FilterContext<'_>, ports: FlowPorts) -> bool {
         let (version, port) = (context.rule_version, ports.get_service_port(self.initiator));
         let previous = std::mem::replace(&mut self.rule_version, version.get_number());
+        if previous != version.get_number() {
+            self.is_inbound_allowed = None;
+        }
         if !version.is_verdict_current(previous, ports.protocol, port) {
             if context.allows(self.initiator, ports) {
                 // Allowing the flow again does not undo the reset that its application got.
@@ -133,6 +136,7 @@ impl Flow {
                 self.verdict = Verdict::Allowed;
             } else if self.verdict == Verdict::Allowed {
                 self.verdict = Verdict::Revoked { is_reported: false };
+                self.is_peer_notified = false;
                 self.expires_at = self.expires_at.min(context.now + REVOKED_TIMEOUT);
             }
         }
@@ -158,6 +162,17 @@ impl Flow {
             self.recorded_until = None;
         }
         is_allowed
+    }
+
+    /// Returns whether this node has opened the flow, and its rules would not let the peer open it.
+    ///
+    /// Two nodes can each have opened a flow that the other denies, because a source holds both versions
+    /// of a staged change (R38). Each would take the other's datagrams for replies.
+    pub fn is_only_outbound(&mut self, context: &FilterContext<'_>, ports: FlowPorts) -> bool {
+        self.revalidate(context, ports);
+        let allows_inbound = || context.allows(Direction::Inbound, ports);
+        self.initiator == Direction::Outbound
+            && !*self.is_inbound_allowed.get_or_insert_with(allows_inbound)
     }
 
     /// Marks a revocation as known to the local application. Returns whether it was unknown.

@@ -9,6 +9,7 @@ use ceview_model::{NodeId, NodeView, TCP};
 use serde::{Deserialize, Serialize};
 
 use super::flow::FlowEnds;
+use super::observed::{ObservedFlows, ObservedRecord};
 use super::record::{EncodedFlow, FlowClock, FlowRecord};
 use super::{ConnectionTracker, Direction, UntrackedConnections, previous_release};
 use crate::HashMap;
@@ -61,12 +62,15 @@ enum Entry<Record> {
     /// A record that has expired removes its flow.
     Flow(NodeId, Record),
     Untracked(FlowEnds, Direction),
+    /// Release 0.5.0 reads up to the first of these, so they are last in a snapshot.
+    Observed(ObservedRecord),
 }
 
 fn append_entry(bytes: &mut Vec<u8>, entry: Entry<FlowRecord>, clock: FlowClock) {
     let entry = match entry {
         Entry::Flow(peer_id, record) => Entry::Flow(peer_id, record.encode(clock)),
         Entry::Untracked(ends, initiator) => Entry::Untracked(ends, initiator),
+        Entry::Observed(record) => Entry::Observed(record),
     };
     postcard::to_extend(&entry, bytes).expect("a vector takes any write");
 }
@@ -80,9 +84,17 @@ pub(crate) struct FlowStore {
     unsaved: Option<Vec<Entry<FlowRecord>>>,
     /// How many more entries can be appended to the stored table.
     remaining_append_count: usize,
+    /// The observed flows of the last run, until the driver declares an interface of an old mesh.
+    stored_observed: Option<Box<ObservedFlows>>,
 }
 
 impl FlowStore {
+    /// Starts to keep the flows of an old mesh.
+    pub fn enable_observation(&mut self) {
+        let stored = self.stored_observed.take();
+        self.untracked.observed.get_or_insert_with(|| stored.unwrap_or_default());
+    }
+
     /// Returns the unexpired flows of `stored`, least recently used first. It reads up to a truncated
     /// entry, and ignores a table of another boot, epoch or node.
     pub fn read_flows(
@@ -109,6 +121,12 @@ impl FlowStore {
                     records.insert((peer_id, record.get_key()), record);
                 }
                 Entry::Untracked(ends, initiator) => self.untracked.insert(ends, initiator),
+                Entry::Observed(record) => {
+                    let observed = self.untracked.observed.as_mut();
+                    let observed =
+                        observed.unwrap_or_else(|| self.stored_observed.get_or_insert_default());
+                    observed.restore_record(record, clock, now);
+                }
             }
         }
         let mut flows = Vec::new();
@@ -145,6 +163,16 @@ impl FlowStore {
         }
     }
 
+    fn take_observed_records(
+        &mut self,
+        is_snapshot: bool,
+        clock: FlowClock,
+        now: Instant,
+    ) -> Vec<ObservedRecord> {
+        let observed = self.untracked.observed.as_mut();
+        observed.map(|it| it.take_records(is_snapshot, clock, now)).unwrap_or_default()
+    }
+
     /// Makes the next write replace the stored table.
     pub fn request_snapshot(&mut self) {
         self.unsaved = None;
@@ -159,6 +187,9 @@ impl FlowStore {
         now: Instant,
     ) -> Option<FlowWrite> {
         self.clock = Some(clock);
+        for record in self.take_observed_records(false, clock, now) {
+            self.queue_entry(Entry::Observed(record));
+        }
         let mut bytes = Vec::new();
         if let Some(entries) = self.unsaved.replace(Vec::new()) {
             entries.into_iter().for_each(|entry| append_entry(&mut bytes, entry, clock));
@@ -166,12 +197,13 @@ impl FlowStore {
         }
         postcard::to_extend(&Header::new(view, clock), &mut bytes)
             .expect("a vector takes any write");
+        let observed = self.take_observed_records(true, clock, now);
         let untracked = self.untracked.iter().map(|it| Entry::Untracked(it.0, it.1));
         let flows = trackers.flat_map(|(peer_id, tracker)| {
             tracker.iter_records(now).map(move |record| Entry::Flow(peer_id, record))
         });
         self.remaining_append_count = MIN_APPEND_LIMIT;
-        for entry in untracked.chain(flows) {
+        for entry in untracked.chain(flows).chain(observed.into_iter().map(Entry::Observed)) {
             append_entry(&mut bytes, entry, clock);
             self.remaining_append_count += 2;
         }

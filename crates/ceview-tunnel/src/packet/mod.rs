@@ -16,12 +16,17 @@ use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
 
 pub use address_aliases::{AddressAliases, AliasRecord};
 pub use device_mapping::{DeviceMapping, MappingSnapshot};
-pub(crate) use reject::{build_keepalive, build_rejection, write_rejection, write_reset};
+pub(crate) use reject::{
+    build_keepalive, build_rejection, write_rejection, write_reset, write_unreachable,
+};
+pub(crate) use translate::set_unsolicited_flag;
 
 use crate::MAX_PACKET_SIZE;
 
 const SCTP: u8 = 132;
 const ICMP_HEADER_LENGTH: usize = 8;
+/// The offset and the mask of the reserved flag of IPv4, which carries [`Packet::is_unsolicited`].
+const UNSOLICITED_FLAG: (usize, u8) = (6, 0x80);
 
 /// A port number, an ICMP echo identifier, or [`ECHO_PORT`].
 pub(crate) type Port = u32;
@@ -40,6 +45,9 @@ pub(crate) struct Packet {
     pub destination: Ipv4Addr,
     /// The identification field, if the packet is a fragment.
     pub fragment_id: Option<u16>,
+    /// The sender's rules do not let the receiver open this datagram's flow, so it is no reply. Only a
+    /// packet in a tunnel has the flag.
+    pub is_unsolicited: bool,
     pub payload: Payload,
 }
 
@@ -119,6 +127,14 @@ impl Packet {
         }
     }
 
+    /// Returns whether this is a whole TCP segment that its sender repeats until it is acknowledged.
+    pub fn is_retransmittable(&self) -> bool {
+        let Payload::Segment(Segment { kind: SegmentKind::Tcp(tcp), .. }) = self.payload else {
+            return false;
+        };
+        tcp.sequence_length > 0 && !tcp.is_reset && self.fragment_id.is_none()
+    }
+
     /// Returns `None` unless `bytes` starts with a complete unicast IPv4 packet.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let header = Ipv4HeaderSlice::from_slice(bytes).ok()?;
@@ -135,6 +151,7 @@ impl Packet {
             source: header.source_addr(),
             destination,
             fragment_id: header.is_fragmenting_payload().then(|| header.identification()),
+            is_unsolicited: bytes[UNSOLICITED_FLAG.0] & UNSOLICITED_FLAG.1 != 0,
             payload: parse_payload(&header, body)?,
         })
     }

@@ -65,6 +65,16 @@ pub(crate) fn write_reset(
     output.append_packet(&build_reset(flow, sequence, acknowledgment));
 }
 
+/// Writes the ICMP error that would answer an empty datagram from the local end of the UDP flow `flow`.
+pub(crate) fn write_unreachable(output: &mut Output, flow: &FlowRefusal) {
+    let builder =
+        PacketBuilder::ipv4(flow.local.ip().octets(), flow.remote.ip().octets(), TIME_TO_LIVE)
+            .udp(flow.local.port(), flow.remote.port());
+    let mut quote = Vec::with_capacity(builder.size(0));
+    builder.write(&mut quote, &[]).expect("an empty datagram fits in a packet");
+    output.append_packet(&build_unreachable(flow, &quote));
+}
+
 /// Returns a keepalive from `local`, whose next sequence number is `sequence`.
 /// A remote end that has closed answers it with a reset.
 pub(crate) fn build_keepalive(

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use ceview_model::{TCP, UDP};
 use etherparse::checksum::Sum16BitWords;
 
-use super::{ICMP_HEADER_LENGTH, Packet, Payload, Port};
+use super::{ICMP_HEADER_LENGTH, Packet, Payload, Port, UNSOLICITED_FLAG};
 use crate::filter::Direction;
 
 const DCCP: u8 = 33;
@@ -54,6 +54,16 @@ impl Packet {
             }
         }
     }
+}
+
+/// Sets [`Packet::is_unsolicited`] in the IPv4 packet `bytes`.
+pub(crate) fn set_unsolicited_flag(bytes: &mut [u8], is_unsolicited: bool) {
+    let (offset, mask) = UNSOLICITED_FLAG;
+    let previous = bytes[offset];
+    bytes[offset] = if is_unsolicited { previous | mask } else { previous & !mask };
+    let difference = Sum16BitWords::new().add_4bytes([!previous, 0xff, bytes[offset], 0]);
+    let checksum = Adjustment(difference).add_checksum(&bytes[10..12]).ones_complement();
+    bytes[10..12].copy_from_slice(&checksum.to_ne_bytes());
 }
 
 fn replace_addresses(header: &mut [u8], source: Ipv4Addr, destination: Ipv4Addr) -> Adjustment {

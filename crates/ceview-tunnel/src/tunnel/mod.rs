@@ -252,6 +252,14 @@ impl Tunnel {
         self.close(context.shared);
     }
 
+    /// Sends `plaintext` once to a peer that has left the view, if the tunnel has a session.
+    pub fn send_last_message(&mut self, context: &mut TunnelContext<'_, '_>, plaintext: &[u8]) {
+        if let Some((index, path)) = self.find_sending_index(context.node.now).zip(self.get_path())
+        {
+            self.sessions[index].send_plaintext(context, path, plaintext);
+        }
+    }
+
     /// Returns the session for outgoing packets: one that the peer has not lost, if possible a
     /// confirmed one, and of those the newest.
     fn find_sending_index(&self, now: Instant) -> Option<usize> {

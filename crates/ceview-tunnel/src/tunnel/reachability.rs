@@ -77,6 +77,8 @@ pub(super) struct Reachability {
     /// When a probe starts even without another packet.
     probes_at: Option<Instant>,
     probe: Option<Probe>,
+    /// The last probe needed several rounds or another path, so the packets during it were probably lost.
+    has_recovered: bool,
     /// When the relay is checked, because a packet is unanswered or an inbound stream has stalled.
     checks_relay_at: Option<Instant>,
     last_relayed_send_at: Option<Instant>,
@@ -143,6 +145,11 @@ impl Reachability {
 
     pub fn is_traffic_waiting(&self, now: Instant) -> bool {
         self.last_request_at.is_some_and(|at| now < at + QUEUE_TIMEOUT)
+    }
+
+    /// Returns whether unanswered traffic has started a probe.
+    pub fn is_probing(&self) -> bool {
+        self.probe.as_ref().is_some_and(|probe| !probe.is_background)
     }
 
     /// Returns whether the first round of a probe is unanswered.
@@ -277,6 +284,7 @@ impl Reachability {
         if let Some(probe) = self.probe.take().filter(|probe| !probe.is_background) {
             self.is_traffic_one_way =
                 probe.pings.round <= 1 && self.path == Some(path) && !has_relay_failed;
+            self.has_recovered = !self.is_traffic_one_way;
         }
     }
 
@@ -438,6 +446,16 @@ impl Reachability {
 }
 
 impl Tunnel {
+    /// Returns whether the path is in doubt, so that a packet which is sent now can be lost.
+    pub fn is_probing(&self) -> bool {
+        self.reachability.is_probing()
+    }
+
+    /// Returns whether the last probe has ended a loss of the path.
+    pub fn has_recovered(&self) -> bool {
+        self.reachability.has_recovered
+    }
+
     /// Tries all paths again, because an address of either end has changed.
     pub fn handle_path_change(&mut self, now: Instant) {
         self.schedule.expedite_retries();

@@ -222,10 +222,13 @@ fn an_end_that_skips_a_removal_probes_its_connection() {
             network.run_for(seconds(1));
             open_connection(&mut network);
             network[0].inbox.clear();
+            // The notice of the revocation is lost.
+            network.loss_rate = 1.0;
             for edit in &edits {
                 network.apply(1, vec![edit.clone()]);
                 network.run_for(seconds(1));
             }
+            network.loss_rate = 0.0;
             assert_eq!(parse_reset(&network[1].take_packets()[0]), Some((101, 501)));
             assert!(network[0].inbox.is_empty());
             for batch in edits.chunks(if is_backlog { 2 } else { 1 }) {
@@ -340,7 +343,11 @@ fn a_server_probes_a_client_that_has_forgotten_the_reset() {
     open_connection(&mut network);
     for rules in [&[][..], &rules] {
         network.set_rules(&[0], rules);
-        network.run_for(seconds(130));
+        // The notice of the revocation is lost.
+        for (loss_rate, duration) in [(1.0, seconds(1)), (0.0, seconds(129))] {
+            network.loss_rate = loss_rate;
+            network.run_for(duration);
+        }
     }
     BOTH.iter().for_each(|&index| network[index].inbox.clear());
     network.set_rules(&[1], &[]);
@@ -547,5 +554,103 @@ fn an_access_grant_admits_no_flow_from_an_agent_that_gets_no_grant() {
         assert_eq!(network.transfer(0, 1, &syn).contains(&syn), is_granted);
         let segment = build_client_segment();
         assert!(is_granted || !network.transfer(0, 1, &segment).contains(&segment));
+    }
+}
+
+/// In a staged change, a node holds its own version's rules as a destination, and both as a source.
+#[test]
+fn two_nodes_that_both_deny_a_staged_flow_exchange_no_datagrams() {
+    let [first, second] = [0, 1].map(get_old_address);
+    let build_pair = |ports: [u16; 2]| {
+        let (first, second) = ((first, ports[0]), (second, ports[1]));
+        (UDP, [build_udp(first, second, b"gossip"), build_udp(second, first, b"gossip")])
+    };
+    let raw_pair = (GRE, [build_raw(first, second, GRE), build_raw(second, first, GRE)]);
+    for (protocol, packets) in [build_pair([7946, 7946]), build_pair([1000, 2000]), raw_pair] {
+        let rules = [build_rule(0, 1, protocol, None), build_rule(1, 0, protocol, None)];
+        let mut network = create_network(&[]);
+        // The last case reverts a flow that was allowed.
+        for accepts in [[false, false], [false, true], [true, false], [true, true], [false, false]]
+        {
+            for index in [0, 1] {
+                let held = if accepts[index] { &rules[..] } else { &rules[index..=index] };
+                network.set_rules(&[index], held);
+            }
+            // The first round opens both entries, with datagrams that cross.
+            BOTH.iter().for_each(|&sender| network.send(sender, &packets[sender]));
+            network.run_for(millis(100));
+            let is_allowed = accepts.contains(&true);
+            for sender in [0, 1] {
+                let is_received =
+                    network[1 - sender].inbox.iter().any(|it| it.1 == packets[sender]);
+                assert_eq!(is_received, is_allowed, "accepts={accepts:?} sender={sender}");
+            }
+            for sender in [0, 1] {
+                let received = network.transfer(sender, 1 - sender, &packets[sender]);
+                assert_eq!(received.contains(&packets[sender]), is_allowed, "accepts={accepts:?}");
+            }
+        }
+    }
+}
+
+/// Node 0 keeps the rule, as without a controller.
+#[test]
+fn connection_is_reset_at_an_end_that_lacks_the_removal() {
+    for (is_peering_dropped, is_notice_lost) in [(false, false), (false, true), (true, false)] {
+        let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+        open_connection(&mut network);
+        network[0].inbox.clear();
+        network.loss_rate = if is_notice_lost { 1.0 } else { 0.0 };
+        network.set_rules(&[1], &[]);
+        if is_peering_dropped {
+            network.apply(1, vec![Operation::RemovePeer(NodeId(0))]);
+        }
+        network.run_for(millis(600));
+        if is_notice_lost {
+            network.loss_rate = 0.0;
+            assert!(network.transfer(0, 1, &build_client_segment()).is_empty());
+        }
+        let resets: Vec<_> = network[0].take_packets().iter().map(|it| parse_reset(it)).collect();
+        let case =
+            format!("is_peering_dropped={is_peering_dropped} is_notice_lost={is_notice_lost}");
+        assert_eq!(resets, [Some((501, 101))], "{case}");
+        assert_eq!(network[0].take_refusals(), [RefusalReason::DeniedByPolicy], "{case}");
+    }
+}
+
+#[test]
+fn datagram_gets_an_error_at_an_end_that_lacks_the_removal() {
+    let rules = [build_rule(0, 1, UDP, Some(22))];
+    let mut network = create_network(&rules);
+    let request = build_udp(get_client(), get_server(), b"");
+    assert_passes(&mut network, 0, &request);
+    network.set_rules(&[1], &[]);
+    (0..10).for_each(|_| network.send(0, &request));
+    network.run_for(millis(100));
+    let error = build_unreachable(&request, DestUnreachableHeader::FilterProhibited);
+    assert_eq!(network[0].take_packets(), [error.clone(), error]);
+    network.set_rules(&[1], &rules);
+    assert_passes(&mut network, 0, &request);
+}
+
+/// The sender's next retransmission would take as long again as the outage has.
+#[test]
+fn segment_that_was_lost_in_an_outage_is_repeated_if_it_is_still_allowed() {
+    for is_allowed in [true, false] {
+        let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+        open_connection(&mut network);
+        network.run_for(seconds(1));
+        let segment = build_tcp(get_client(), get_server(), "F", 101, Some(501));
+        network.loss_rate = 1.0;
+        for interval_ms in [260, 520, 520] {
+            assert!(network.transfer(0, 1, &segment).is_empty());
+            network.run_for(millis(interval_ms - 100));
+        }
+        if !is_allowed {
+            network.set_rules(&[0], &[]);
+        }
+        network.loss_rate = 0.0;
+        network.run_for(millis(600));
+        assert_eq!(network[1].take_packets().contains(&segment), is_allowed);
     }
 }

@@ -228,9 +228,8 @@ fn filtering_resets_a_denied_connection_that_has_no_filter_entry() {
     }
 }
 
-/// A known issue: the disk has no record of a UDP flow with a machine that is no peer.
+/// The other machine is no peer until after the restart.
 #[test]
-#[should_panic(expected = "the stream has lost its initiator")]
 fn observed_udp_flow_keeps_its_initiator_through_a_restart() {
     let mut network =
         create_network(&[build_rule(0, 1, UDP, Some(22))], LegacyState::Observing, false);
