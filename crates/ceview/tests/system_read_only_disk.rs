@@ -1,4 +1,4 @@
-//! An enrolled agent on a file system that has become read-only.
+//! An enrolled agent on a file system that has become read-only or full.
 
 mod support;
 
@@ -24,4 +24,28 @@ fn killed_agent_restarts_and_follows_rule_changes() {
     );
     assert!(node["error"].as_str().unwrap().contains("Read-only file system"), "{node}");
     wait_until(|| exchange_echo(&TcpStream::connect(forward)?), Result::is_ok).unwrap();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn agent_rotates_its_keys_on_a_disk_that_another_program_keeps_full() {
+    let cluster = Cluster::start(1);
+    let mut agent = cluster.start_agent("server", &[]);
+    agent.restart_after_mount(r#"cd "$0" && mount -t tmpfs -o size=16m none "$0" && cp -a . "$0""#);
+    let rotate_keys = || {
+        cluster.run_ok(&["key", "rotate", "--all", "--wait=complete", "--wait-timeout=30s"]);
+    };
+    rotate_keys();
+    let path = format!("/proc/{}/root{}/padding", agent.get_pid(), agent.data_directory.display());
+    let mut padding = std::fs::File::create(path).unwrap();
+    for first_port in [1000, 2000, 3000, 4000, 5000] {
+        let error = std::io::copy(&mut std::io::repeat(0), &mut padding).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+        let ports = (first_port..first_port + 1000).step_by(2).map(|port| format!("tcp:{port}"));
+        let grant = serde_json::json!({"src": ["*"], "dst": ["*"], "ip": Vec::from_iter(ports)});
+        cluster.apply_policy(&serde_json::json!({"grants": [grant]}).to_string(), "enforced");
+    }
+    std::io::copy(&mut std::io::repeat(0), &mut padding).unwrap_err();
+    rotate_keys();
+    assert_eq!(cluster.get_node("server")["state"], "live");
 }

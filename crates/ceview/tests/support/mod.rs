@@ -367,9 +367,14 @@ impl Agent {
 
     /// Restarts the agent in a mount namespace in which its data directory is read-only.
     pub fn restart_on_read_only_disk(&mut self) {
+        self.restart_after_mount(r#"mount --bind -o ro "$0" "$0""#);
+    }
+
+    /// Restarts the agent in a mount namespace, after `script` has run there with the data directory as `$0`.
+    pub fn restart_after_mount(&mut self, script: &str) {
         self.kill();
         let mut command = Command::new("unshare");
-        command.args(["--mount", "sh", "-c", r#"mount --bind -o ro "$0" "$0" && exec "$@""#]);
+        command.args(["--mount", "sh", "-c", &format!(r#"{script} && exec "$@""#)]);
         command.arg(&self.data_directory).arg(self.command.get_program());
         self.process = spawn_logged(command.args(self.command.get_args()), &self.data_directory);
     }
