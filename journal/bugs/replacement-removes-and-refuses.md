@@ -8,5 +8,4 @@ Found by a model tester on release 0.5.0, in a settled cluster of two voters.
 
 **Test.** `a_replacement_that_needs_the_consent_of_the_operator_removes_nothing`.
 
-**Open.** A controller that joins and never starts keeps a sole voter forming, until `controller remove ID`. The voter must not settle while that promotion
-can still commit, so a fix has to remove the absent controller by itself.
+The same tester's [abandoned join](abandoned-join-keeps-forming.md) has its own entry.

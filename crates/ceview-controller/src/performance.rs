@@ -19,8 +19,17 @@ const MAX_LONGEST_COUNT: usize = 64;
 const MAX_UNENFORCED_COUNT: usize = 64;
 const MAX_PROPOSAL_COUNT: usize = 256;
 
-#[derive(Default)]
 pub(crate) struct PerformanceRecorder(Mutex<Records>);
+
+impl Default for PerformanceRecorder {
+    fn default() -> Self {
+        let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        Self(Mutex::new(Records {
+            started_unix_ms: unix_time.as_millis() as u64,
+            ..Records::default()
+        }))
+    }
+}
 
 #[derive(Default)]
 struct Records {
@@ -30,6 +39,8 @@ struct Records {
     /// The newest requests of this controller, by their idempotency keys.
     proposals: VecDeque<(u128, Vec<(Stage, SystemTime)>)>,
     newest_change_id: Option<ChangeId>,
+    /// The process replays the changes from before this time, which says nothing about their stages.
+    started_unix_ms: u64,
     unreleased_ids: Vec<ChangeId>,
     unenforced_ids: VecDeque<ChangeId>,
 }
@@ -86,6 +97,7 @@ impl PerformanceRecorder {
         // A retry, an abort or an approval returns the ID of an earlier change.
         if let (Command::Operate(request), &Reply::Operated(Ok(Some(id)))) = (command, reply)
             && records.newest_change_id < Some(id)
+            && mesh.get_change(id).is_ok_and(|it| it.saved_unix_ms >= records.started_unix_ms)
         {
             records.newest_change_id = Some(id);
             let proposal = records.proposals.iter().find(|it| it.0 == request.idempotency_key);

@@ -138,6 +138,10 @@ pub enum Behavior {
     ReservedGroups,
     /// Gateways that do not hear each other on their LAN take no turns.
     SplitLans,
+    /// A rule change that can add a flow is not complete while a silent live node lacks it (P6).
+    EnforcedAdditions,
+    /// A former peer that has acknowledged the drop of its peering accepts no old key (R12).
+    DroppedAcceptors,
 }
 
 impl Behavior {

@@ -241,6 +241,12 @@ impl GenerationLog {
         self.history.head
     }
 
+    /// Returns the delta of `node_id` in `generation`, unless the node has stored it or has no backlog.
+    pub fn find_delta(&self, node_id: NodeId, generation: Generation) -> Option<Delta> {
+        let first = self.iter_deltas_after(node_id, Generation(generation.0 - 1)).next();
+        first.filter(|it| it.0 == generation).map(|(_, delta)| delta)
+    }
+
     /// Iterates over the deltas of `node_id` after generation `from`, oldest first.
     fn iter_deltas_after(
         &self,

@@ -145,6 +145,11 @@ impl Peerings {
         })
     }
 
+    /// Returns the generation that dropped the peering of two nodes, while that counts in gates.
+    pub fn get_drop_generation(&self, first: NodeId, second: NodeId) -> Option<Generation> {
+        self.dropped.get(&sort_pair(first, second)).copied()
+    }
+
     /// Returns whether the peering of two nodes was dropped, and only a suspected instance can still
     /// be using it (R33).
     pub fn is_only_suspected(

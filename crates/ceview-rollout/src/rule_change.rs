@@ -58,6 +58,9 @@ pub(crate) struct RuleChange {
     /// Its own part, and those whose verdicts its retags change.
     #[serde(with = "ceview_model::encoding::added")]
     pub parts: PartSet,
+    /// A node that lacks the change can deny a flow that it allows.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub has_additions: bool,
 }
 
 /// The traffic that a change removed and that may still flow.
@@ -133,6 +136,8 @@ pub(crate) struct RuleStart<'a> {
 #[derive(Default)]
 pub(crate) struct StageEffect {
     pub edits: RuleEdits,
+    /// `edits` can give a node a rule that the union had before. They also repeat rules that it has.
+    pub has_additions: bool,
     /// Both versions of the change stay in force, so it removes nothing yet.
     pub is_intermediate: bool,
     /// The nodes that have stopped accepting the removed rules in an earlier step.
@@ -248,6 +253,8 @@ impl RuleChanges {
             });
             draft_reclassified_rules(&mut draft, [&previous_rules, rules], &delta, subjects);
         }
+        let has_additions = common.version.supports(Behavior::EnforcedAdditions)
+            && (has_retags || !delta.added.is_empty() || stage.has_additions);
         draft.append_rule_edits(stage.edits);
         let affects_peerings = has_retags || changes_relations(&delta, &previous_rules, rules);
         if (has_retags || !delta.added.is_empty())
@@ -288,8 +295,15 @@ impl RuleChanges {
         if has_retags {
             self.reviews.clear();
         }
-        let change =
-            RuleChange { id, generation, started_at, exposure, is_provisional: false, parts };
+        let change = RuleChange {
+            id,
+            generation,
+            started_at,
+            exposure,
+            is_provisional: false,
+            parts,
+            has_additions,
+        };
         self.open.extend((!stage.is_intermediate).then_some(change));
         if common.version.supports(Behavior::EnforcedBacklogs) {
             let oldest = common.generations.find_oldest_pending().unwrap_or(generation);

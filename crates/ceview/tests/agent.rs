@@ -136,11 +136,12 @@ fn doctor_passes_while_a_peer_is_offline_and_names_the_cause_of_a_failure() {
     };
     assert_eq!(run_doctor(&pair.client), (Some(0), String::new()));
     pair.signal_controller(Signal::KILL);
-    for (agent, expected_cause) in
-        [(&pair.server, "no agent answers"), (&pair.client, "0 of 1 answer")]
+    // The client has a lease, and `doctor` does not test whether it reaches a peer.
+    for (agent, expected_status, expected_cause) in
+        [(&pair.server, 1, "no agent answers"), (&pair.client, 3, "0 of 1 answer")]
     {
         let (status, error) = run_doctor(agent);
-        assert!(status == Some(1) && error.contains(expected_cause), "error={error}");
+        assert!(status == Some(expected_status) && error.contains(expected_cause), "error={error}");
     }
 }
 

@@ -39,7 +39,8 @@ impl Outcome {
         Self(Verdict::Failed, finding.into(), Some(remedy.into()))
     }
 
-    /// For a fault of the direct path to every controller, which a proxy can bypass.
+    /// For a fault of the direct path to every controller, which a proxy can bypass. A node that
+    /// still has its lease needs no controller to reach the peers at its site.
     fn without_direct_path(
         measurements: &Measurements,
         finding: &str,
@@ -51,6 +52,13 @@ impl Outcome {
                     "{finding}; only its proxy connects the node, which cannot restart or use a relay"
                 ),
                 remedy,
+            ),
+            false if measurements.stop_reason.is_none() && measurements.has_peers => Self(
+                Verdict::Inconclusive,
+                format!(
+                    "{finding}; until its lease ends, the node forwards to the peers that it reaches"
+                ),
+                Some(remedy.into()),
             ),
             false => Self::failed(finding, remedy),
         }
@@ -479,7 +487,7 @@ mod tests {
     fn each_fault_is_named_by_its_own_check_with_a_remedy() {
         use Verdict::{Failed, Warning};
         type InjectFault = fn(&mut Measurements, &mut Path);
-        let test_cases: [(InjectFault, _); 14] = [
+        let test_cases: [(InjectFault, _); 15] = [
             (|_, _| {}, None),
             (|it, _| use_proxy(it, Ok(())), None),
             (|it, _| use_proxy(it, Err(DialError::Timeout)), Some(("proxies", Warning))),
@@ -500,6 +508,10 @@ mod tests {
                 Some(("mtu", Warning)),
             ),
             (|_, path| path.tls = Err(DialError::Timeout), Some(("controllers", Failed))),
+            (
+                |it, path| (it.has_peers, path.tls) = (true, Err(DialError::Timeout)),
+                Some(("controllers", Verdict::Inconclusive)),
+            ),
             (|_, path| path.public_address = None, Some(("udp", Warning))),
             (
                 |_, path| {

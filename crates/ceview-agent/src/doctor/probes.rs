@@ -40,6 +40,7 @@ pub(super) const PROBED_MTUS: [usize; 4] = [576, 752, 1280, 1392];
 #[derive(Default)]
 pub(super) struct Measurements {
     pub stop_reason: Option<StopReason>,
+    pub has_peers: bool,
     pub agent_error: Option<String>,
     pub network_error: Option<SmolStr>,
     pub controllers: Vec<Controller>,
@@ -138,6 +139,7 @@ pub(super) async fn measure_network(
     paths.zip(public_addresses).for_each(|(path, address)| path.public_address = address);
     Measurements {
         stop_reason: status.stop_reason,
+        has_peers: !peers.is_empty(),
         agent_error: status.error.clone(),
         network_error: status.network_error.clone(),
         controllers,

@@ -28,7 +28,13 @@ pub async fn approve_retire(
                     .reported_at
                     .is_none_or(|time| mesh.now() < time + OldAddressEntry::RECENT_USE_PERIOD)
         };
-        let entries = Vec::from_iter(iter_entries(mesh, id).filter(is_recent));
+        let mut entries = Vec::from_iter(iter_entries(mesh, id).filter(is_recent));
+        // A node has an entry for each reason why its report is missing, and those are adjacent.
+        entries.dedup_by(|first, second| {
+            let is_unreported =
+                |it: &OldAddressEntry| matches!(it.kind, rollout::OldAddressKind::Unreported(_));
+            first.ends == second.ends && is_unreported(first) && is_unreported(second)
+        });
         let summary = summarize_entries(mesh, &entries);
         if let Some(max_count) = max_ended.filter(|&it| entries.len() as u64 > it) {
             let message =

@@ -265,6 +265,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             let Proposal { action, mut warnings } = prepare(mesh)?;
             warnings.extend(mesh.check_deadline_against_leases(&action));
             warnings.extend(mesh.check_rotated_clients(&action));
+            warnings.extend(mesh.check_earlier_rotations(&action));
             let request = Request { message: message.clone(), ..Request::new(key, &actor, action) };
             let request = mesh.prepare_request(request)?;
             warnings.extend(mesh.check_queue_hold(&request.action));

@@ -45,6 +45,11 @@ impl VoterSet {
     pub fn may_settle(&self) -> bool {
         self.voters.len() <= MAX_SMALL_VOTER_COUNT && self.pending.is_empty()
     }
+
+    /// Returns whether only the pending voters keep the disks bound.
+    pub fn is_held_by_learners(&self) -> bool {
+        self.voters.len() <= MAX_SMALL_VOTER_COUNT && !self.pending.is_empty()
+    }
 }
 
 /// What a voter whose disk names one or two voters has learned since its restart.

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ceview_rollout::Refusal;
+use openraft::ChangeMembers;
 use tokio::time::{Instant, sleep};
 
 use super::formation::{VoterSet, may_add_voter};
 use super::formation_file::FormationFile;
 use super::messages::AdminError;
-use super::replica::Replica;
+use super::replica::{Raft, Replica};
 use super::types::{ControllerId, StoredMembership};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -65,6 +66,29 @@ impl Replica {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Removes the pending voters that have kept a small cluster forming for its `formation_period`, and do not
+    /// answer. The cluster cannot settle while their promotion can still commit.
+    pub(super) async fn remove_abandoned_learners(&self, raft: &Raft) -> Result<(), AdminError> {
+        let voters = get_voter_set(&self.get_membership());
+        if !voters.is_held_by_learners()
+            || self.forming_since.lock().await.elapsed() < self.options.formation_period
+        {
+            return Ok(());
+        }
+        let absent = &voters.pending - &self.collect_statuses().await.into_keys().collect();
+        if absent.is_empty() {
+            *self.forming_since.lock().await = Instant::now();
+            return Ok(());
+        }
+        tracing::warn!(?absent, "removing the controllers that have joined and not started");
+        self.change_membership(raft, |cluster| {
+            let is_unchanged = get_voter_set(&cluster.membership) == voters;
+            Ok(is_unchanged.then_some(ChangeMembers::RemoveNodes(absent)))
+        })
+        .await
+        .map(drop)
     }
 
     /// Keeps the directory bound, except once the cluster has settled. Raft must be running.

@@ -216,6 +216,7 @@ impl Replica {
                 self.announce_addresses(&cluster).await?;
                 if raft.is_leader() {
                     self.promote_learners(raft, &cluster).await?;
+                    self.remove_abandoned_learners(raft).await?;
                     self.renew_authority(&cluster).await?;
                     self.announce_cluster().await?;
                 }

@@ -9,10 +9,11 @@ use smol_str::SmolStr;
 use crate::common::Common;
 use crate::events::format_quantity;
 use crate::generations::Draft;
+use crate::node_map::iter_ids;
 use crate::rotation::{RotationPass, Rotations, get_swept_range};
 use crate::{
-    Behavior, ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Notice, Observer, PublicKeys,
-    Refusal, ReplicaId,
+    Action, Behavior, ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Notice, Observer,
+    PublicKeys, Refusal, ReplicaId, format_examples,
 };
 
 /// The actor of a rotation that no operator submitted.
@@ -34,6 +35,26 @@ impl Mesh {
         Some(self.rotations.keys().get(node_id)?.created_at)
     }
 
+    /// Returns a warning if `action` is a rotation that has to wait for an earlier one. A node has at most
+    /// two keys, and an offline peer can need the older one (R12).
+    pub fn check_earlier_rotations(&self, action: &Action) -> Option<String> {
+        let Action::RotateKeys { selection, .. } = action else { return None };
+        let owners = self.select_members(selection).ok()?.0;
+        let (ids, nodes) = self.rotations.find_overlaps(&owners);
+        let (first_id, last_id) = (*ids.first()?, *ids.last()?);
+        let names = iter_ids(&nodes).map(|node_id| self.common.members[node_id].name());
+        let others = match ids.len() {
+            1 => String::new(),
+            count => format!(" and {} up to change {last_id}", format_quantity(count - 1, "other")),
+        };
+        Some(format!(
+            "this rotation waits for change {first_id}{others} to retire the old keys of {} ({}), \
+             and is not enforced until then; `ceview change show {first_id}` says what that waits for",
+            format_quantity(nodes.len() as usize, "node"),
+            format_examples(names, ", "),
+        ))
+    }
+
     pub(super) fn rotate_keys(
         &mut self,
         selection: &NodeSelection,
@@ -47,7 +68,7 @@ impl Mesh {
         }
         let description = format!("rotate the keys of {subject}");
         let id = self.save_change(ChangeKind::KeyRotation, actor, description, deadline);
-        self.devices.await_client_keys(id, crate::node_map::iter_ids(&owners));
+        self.devices.await_client_keys(id, iter_ids(&owners));
         self.start_rotation(id, owners, Vec::new(), observer);
         Ok(id)
     }

@@ -316,8 +316,9 @@ impl Mesh {
         self.forget_closed_exposures();
         let (mut is_enforced, mut has_newly_enforced) = (true, false);
         let mut may_complete = self.has_lost_history_ended();
-        let changes = Vec::from_iter(self.rule_changes.iter().map(|it| (it.id, it.started_at)));
-        for ((id, started_at), is_closed) in
+        let changes = self.rule_changes.iter().map(|it| (it.id, it.started_at, it.has_additions));
+        let changes = Vec::from_iter(changes);
+        for ((id, started_at, has_additions), is_closed) in
             changes.into_iter().zip(self.rule_changes.list_closed())
         {
             if self.changes.get(id).enforced_unix_ms.is_none()
@@ -338,7 +339,9 @@ impl Mesh {
             {
                 continue;
             }
-            may_complete &= is_enforced || self.may_skip_silent_nodes(started_at);
+            may_complete &= is_enforced
+                || self.may_skip_silent_nodes(started_at)
+                    && (!has_additions || self.awaits_only_failing_nodes(id));
             if may_complete {
                 self.rule_changes.remove(id);
                 self.mark_ended(id);
@@ -347,8 +350,8 @@ impl Mesh {
         self.rule_changes.mark_provisional(has_newly_enforced, &self.common);
     }
 
-    /// R8 needs no ack from a node that has just gone silent, and so still counts as live. A silent
-    /// replica is different: its nodes are up, and about to move to another. The replicated clock
+    /// A removal needs no ack from a node that has just gone silent, and so still counts as live (R8).
+    /// A silent replica is different: its nodes are up, and about to move to another. The replicated clock
     /// stands still in an election, so only a report after the timeout shows that a replica works.
     fn may_skip_silent_nodes(&self, started_at: ClusterTime) -> bool {
         let (now, members) = (self.now(), &self.common.members);
@@ -356,6 +359,15 @@ impl Mesh {
         now >= due_at
             && members.are_replicas_reporting(now)
             && members.find_oldest_report().is_none_or(|it| it >= due_at && it > started_at)
+    }
+
+    /// Returns whether each live node that owes the rule change `id` an ack has reported an error. Unlike a
+    /// silent one, such a node can stay live for ever, and with a failed disk it enforces the change anyway.
+    fn awaits_only_failing_nodes(&self, id: ChangeId) -> bool {
+        let generation = self.changes.get(id).generation.expect("the change has started");
+        let awaited = self.enforcements.get_awaited_nodes(id, &self.common);
+        let nodes = self.common.generations.get_pending(generation) & awaited;
+        crate::node_map::iter_ids(&nodes).all(|it| self.common.members[it].status.error.is_some())
     }
 
     /// Takes `count` changes from the queue of the selected part, and starts the last of them.
@@ -398,7 +410,11 @@ impl Mesh {
             rules: &self.get_rules_in_force().clone(),
             delta: union_delta.unwrap_or_else(|| own_delta.clone()),
             previous_part_rules,
-            stage: StageEffect { edits, ..StageEffect::default() },
+            stage: StageEffect {
+                has_additions: !edits.is_empty() && !own_delta.added.is_empty(),
+                edits,
+                ..StageEffect::default()
+            },
         };
         self.record_former_rules(&own_delta.removed, [].into(), &last.retags);
         self.publish_rule_start(start, &own_delta.removed, observer);

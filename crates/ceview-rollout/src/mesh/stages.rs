@@ -141,8 +141,10 @@ impl Mesh {
         let union = self.parts.union.as_mut().expect("a stage has a union");
         let delta = union.apply_part_delta(part_delta);
         let (part, is_final) = (self.get_selected_part().clone(), closed_destinations.is_some());
+        let edits = self.list_stage_edits(previous, nodes, part_delta, &[]);
         let stage = StageEffect {
-            edits: self.list_stage_edits(previous, nodes, part_delta, &[]),
+            has_additions: edits.iter().any(|(edit, _)| !edit.added.is_empty()),
+            edits,
             is_intermediate: !is_final,
             closed_destinations: closed_destinations.unwrap_or_default(),
         };

@@ -77,5 +77,7 @@ impl Mesh {
     fn convert_to_version_7(&mut self) {
         self.record_unknown_former_rules();
         self.rule_changes.barriers.sort_pairs();
+        let rules = self.get_rules_in_force().clone();
+        self.rule_changes.upgrade_removals(&rules, &self.common);
     }
 }

@@ -97,8 +97,12 @@ fn find_unaware_peer(owner: NodeId, common: &Common) -> Option<NodeId> {
     // The lease and the peerings of a node that may run a lost history are unknown (R21).
     let unconfirmed = members.recovery().unconfirmed();
     let known = peerings.find(|&(&peer, peering)| {
-        (members.has_lagging_instance(peer, dropped_in, common.now())
-            || unconfirmed.contains(peer.0) && members.get_acked(peer) < dropped_in)
+        // A former peer is sent no key, so the drop of the peering is what it has to acknowledge.
+        let generation = (common.peerings.get_drop_generation(peer, owner))
+            .filter(|_| common.version.supports(Behavior::DroppedAcceptors))
+            .map_or(dropped_in, |it| it.min(dropped_in));
+        (members.has_lagging_instance(peer, generation, common.now())
+            || unconfirmed.contains(peer.0) && members.get_acked(peer) < generation)
             && (!peering.is_dropped
                 || common.peerings.may_use_dropped(peer, owner, members, common.now()))
     });

@@ -144,6 +144,17 @@ impl Rotations {
         self.open.values().map(|rotation| &rotation.generating).union()
     }
 
+    /// Returns the open rotations that have some of `nodes`, oldest first, and those nodes.
+    pub fn find_overlaps(&self, nodes: &RoaringBitmap) -> (Vec<ChangeId>, RoaringBitmap) {
+        let (mut ids, mut shared) = (Vec::new(), RoaringBitmap::new());
+        for (&id, rotation) in self.open.iter() {
+            let overlap = rotation.iter_sets().map(|set| set & nodes).union();
+            ids.extend((!overlap.is_empty()).then_some(id));
+            shared |= overlap;
+        }
+        (ids, shared)
+    }
+
     /// Returns the oldest rotation that a node of rotation `id` has to finish first.
     pub fn find_predecessor(&self, id: ChangeId) -> Option<ChangeId> {
         iter_ids(&self.open[&id].queued)

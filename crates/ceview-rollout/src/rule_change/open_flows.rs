@@ -159,6 +159,13 @@ impl RuleChanges {
         self.next_slice_at.is_some() || self.has_closed_pairs
     }
 
+    /// Lets later rules allow again what was removed at state version 5. `rules` are the current ones.
+    pub fn upgrade_removals(&mut self, rules: &RuleSet, common: &Common) {
+        self.silent_pairs.mark_complete_removals(common);
+        self.reviews.clear();
+        self.forget_allowed_flows(rules, common);
+    }
+
     /// Forgets the removed flows that the current `rules` allow again.
     pub(super) fn forget_allowed_flows(&mut self, rules: &RuleSet, common: &Common) {
         if common.version.supports(Behavior::ExactRemovedFlows)

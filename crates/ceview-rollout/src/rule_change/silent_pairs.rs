@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{Generation, NodeId, Rule, RuleSet, Service, subtract_services};
+use ceview_model::{Generation, NodeId, Operation, Rule, RuleSet, Service, subtract_services};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use super::service_lookup::{ServiceLookup, select_rules_of_services};
+use crate::classes::MAX_LISTED_COUNT;
 use crate::common::Common;
 use crate::node_bits::NodeBits;
 use crate::parts::PartSet;
@@ -51,6 +52,30 @@ impl Removal {
     pub fn new(generation: Generation, removed: RemovedServices) -> Self {
         let RemovedServices { services, is_complete, parts } = removed;
         Self { generation, services, is_complete, parts }
+    }
+
+    /// Returns whether state version 5, which kept [`MAX_LISTED_COUNT`] ranges and no flag, has listed all
+    /// that `pairs` lost. A short list alone proves nothing, because one range can cover those of a cut list.
+    fn is_provably_complete(&self, pairs: &[Pair], common: &Common) -> bool {
+        let port_counts =
+            self.services.iter().map(|it| usize::from(it.last_port - it.first_port) + 1);
+        if port_counts.sum::<usize>() < MAX_LISTED_COUNT {
+            return true;
+        }
+        // The ranges that one removed rule leaves have allowed ports between them, so no range covers two.
+        // A cut list is therefore shorter than the limit by fewer ranges than the rules that were removed.
+        let has_few_rules = |source| {
+            let Some(delta) = common.generations.find_delta(source, self.generation) else {
+                return false;
+            };
+            let rule_counts = delta.iter().map(|operation| match operation {
+                Operation::EditRules(edit) => edit.removed.len(),
+                _ => MAX_LISTED_COUNT,
+            });
+            self.services.len() + rule_counts.sum::<usize>() <= MAX_LISTED_COUNT
+        };
+        let open = pairs.iter().filter(|&&pair| is_pair_behind(pair, self.generation, common));
+        NodeBits::from_iter(open.map(|pair| pair[0])).iter().all(has_few_rules)
     }
 
     /// Returns what is left of this removal once `allowed` is allowed again.
@@ -205,6 +230,15 @@ impl SilentPairs {
             let pairs = newest.into_iter().flat_map(|it| pairs.iter().map(move |&pair| (pair, it)));
             pairs.filter(|&(pair, generation)| is_pair_known_behind(pair, generation, common))
         })
+    }
+
+    /// Sets [`Removal::is_complete`] on the removals of state version 5 that list every service.
+    pub fn mark_complete_removals(&mut self, common: &Common) {
+        for PairGroup { removals, pairs, .. } in &mut self.groups {
+            for removal in Arc::make_mut(removals).iter_mut().filter(|it| !it.is_complete) {
+                removal.is_complete = removal.is_provably_complete(pairs, common);
+            }
+        }
     }
 
     /// Returns these pairs with only the removals from one of `parts`.

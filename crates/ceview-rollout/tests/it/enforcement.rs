@@ -112,10 +112,11 @@ fn a_policy_is_not_enforced_while_a_live_node_lacks_a_rule_from_an_earlier_chang
     assert_eq!(fleet.mesh.get_change(id).unwrap().audience_count, 2);
     fleet.run_for(5 * SECOND);
     assert!(!is_enforced(&fleet, id));
-    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+    assert_eq!(fleet.get_state(id), ChangeState::Running);
     fleet.take_offline("server-1");
     fleet.run_for(SECOND);
     assert!(is_enforced(&fleet, id));
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
     assert!(fleet.mesh.list_lagging_nodes(id).iter().map(|it| it.name()).eq(["server-1"]));
 }
 
@@ -150,11 +151,12 @@ fn a_revocation_is_not_enforced_before_a_live_peer_has_acked_an_earlier_drop() {
 fn only_the_newest_complete_changes_wait_for_a_live_node_that_never_acks() {
     let mut fleet = Fleet::new_site();
     fleet.edit_settings(|settings| settings.step_timeout = Duration::ZERO);
+    // Only a removal is complete before it is enforced.
+    let services = Vec::from_iter((0..=1030).map(|index| format!("udp:{}", 2 * index + 1)));
+    let grants = Vec::from_iter(services.iter().map(|it| ("tag:scanner", "tag:server", &**it)));
+    fleet.apply_grants(&grants);
     fleet.freeze("scanner-1");
-    let ids =
-        Vec::from_iter((1..=1030).map(|port| {
-            fleet.apply_grants(&[("tag:scanner", "tag:server", &format!("udp:{port}"))])
-        }));
+    let ids = Vec::from_iter((1..=1030).map(|index| fleet.apply_grants(&grants[index..])));
     fleet.run_for(SECOND);
     fleet.bring_online("scanner-1");
     fleet.run_for(SECOND);
@@ -189,7 +191,6 @@ fn nodes_of_a_stalled_replica_are_offline_only_after_they_could_have_moved() {
 }
 
 #[test]
-#[should_panic(expected = "a live node lacks the added flow")]
 fn a_complete_rule_change_is_in_force_on_every_live_node() {
     let mut fleet = Fleet::new_site();
     fleet.freeze("server-1");
@@ -197,4 +198,7 @@ fn a_complete_rule_change_is_in_force_on_every_live_node() {
     fleet.run_for(3 * SECOND);
     assert_eq!(fleet.get_node_state("server-1"), NodeState::Live);
     assert_ne!(fleet.get_state(id), ChangeState::Complete, "a live node lacks the added flow");
+    fleet.take_offline("server-1");
+    fleet.run_for(SECOND);
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
 }

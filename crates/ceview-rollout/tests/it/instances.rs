@@ -546,6 +546,25 @@ fn suspected_former_peer_holds_neither_a_move_nor_the_enforcement_of_a_revocatio
 }
 
 #[test]
+fn complete_rotation_names_a_former_peer_only_until_it_has_acknowledged_the_drop() {
+    for is_offline in [false, true] {
+        let mut fleet = build_site_with_offline_start();
+        if is_offline {
+            fleet.take_offline("server");
+        }
+        fleet.apply_grants(&[]);
+        fleet.run_for(SETTLE_TIME);
+        // A node acknowledges a generation that does not affect it only with its next heartbeat.
+        fleet.freeze("server");
+        let (selection, deadline) = (NodeSelection::Node("scanner".into()), Some(Duration::ZERO));
+        let id = fleet.submit(Action::RotateKeys { selection, deadline });
+        assert!(is_complete_after(&mut fleet, id, Duration::from_secs(15)));
+        let peers = Vec::from_iter(fleet.mesh.get_progress(id).old_keys.iter().map(|it| it.peer));
+        assert_eq!(peers, Vec::from_iter(is_offline.then(|| Some(fleet.get_id("server")))));
+    }
+}
+
+#[test]
 fn deadline_cuts_off_no_node_for_a_flow_that_needs_a_suspected_instance() {
     let mut fleet = build_site_with_offline_start();
     fleet.take_offline("scanner");

@@ -418,3 +418,33 @@ fn the_first_rule_of_an_offline_pair_holds_nothing_unless_an_end_has_returned() 
         assert_eq!(fleet.get_state(id) == ChangeState::Complete, !has_returned);
     }
 }
+
+#[test]
+fn a_removal_from_version_5_is_undone_only_by_rules_that_allow_all_of_it() {
+    let build_grants = |source, services: &'static [&'static str]| {
+        Vec::from_iter(services.iter().map(|&it| (source, "tag:server", it)))
+    };
+    let ports = (1..=16).map(|it| 2 * it).chain([2000]).map(|port| format!("tcp:{port}"));
+    let ports = Vec::from_iter(ports);
+    let mut scattered = build_grants("scanner-1", &["tcp:1-100"]);
+    scattered.extend(ports.iter().map(|it| ("tag:scanner", "tag:server", it.as_str())));
+    for (removed, restored, expected_state) in [
+        (build_grants("tag:scanner", &["tcp:22"]), None, ChangeState::Complete),
+        (build_grants("tag:scanner", &["*", "udp:1-100"]), None, ChangeState::Complete),
+        // Version 5 lists only the wide range, and omits port 2000.
+        (scattered, Some(build_grants("tag:scanner", &["tcp:1-100"])), ChangeState::Queued),
+    ] {
+        let mut fleet = Fleet::new_site();
+        let kept = build_grants("tag:scanner", &["tcp:443"]);
+        fleet.apply_grants(&[&kept[..], &removed].concat());
+        fleet.run_for(2 * SECOND);
+        fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V5);
+        ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+        let removal = allow_ports(&mut fleet, &[443]);
+        assert_eq!(fleet.get_state(removal), ChangeState::Enforced);
+        fleet.operate(Action::UPGRADE_TO_LATEST).unwrap();
+        let id = fleet.apply_grants(&[kept, restored.unwrap_or(removed.clone())].concat());
+        fleet.run_for(SECOND);
+        assert_eq!(fleet.get_state(id), expected_state, "removed={removed:?}");
+    }
+}

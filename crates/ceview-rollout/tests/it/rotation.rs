@@ -345,3 +345,20 @@ fn a_rotation_that_shares_the_keys_of_an_earlier_one_waits_for_their_retirement(
     fleet.bring_online("scanner-1");
     assert_eq!([earlier, later].map(|id| fleet.get_state(id)), [ChangeState::Complete; 2]);
 }
+
+#[test]
+fn a_rotation_is_predicted_to_wait_exactly_if_an_earlier_one_has_its_node() {
+    for (name, is_held) in [("server-1", true), ("scanner-2", false)] {
+        let mut fleet = Fleet::new_site();
+        fleet.take_offline("scanner-1");
+        let trial = rotate(&mut fleet, NodeSelection::Node("server-1".into()), None);
+        let selection = NodeSelection::Node(name.into());
+        let action = Action::RotateKeys { selection: selection.clone(), deadline: None };
+        let warning = fleet.mesh.check_earlier_rotations(&action).unwrap_or_default();
+        let expected =
+            format!("waits for change {trial} to retire the old keys of 1 node ({name})");
+        assert_eq!(warning.contains(&expected), is_held, "warning={warning}");
+        let id = rotate(&mut fleet, selection, None);
+        assert_eq!(fleet.get_state(id) == ChangeState::Running, is_held);
+    }
+}

@@ -452,18 +452,3 @@ fn a_step_warns_of_a_grant_that_keeps_its_removed_flow_open() {
     crate::access::grant_access(&mut fleet, ["tag:scanner", "server-1", "22"]);
     assert!(fleet.mesh.check_granted_removals(&build_advance(id, "*")).is_some());
 }
-
-#[test]
-#[should_panic(expected = "each takes the other's datagrams for replies")]
-fn two_nodes_that_both_deny_a_staged_udp_flow_do_not_both_send_it() {
-    let mut fleet = start_fleet();
-    submit_grants(&mut fleet, "main", &[("tag:server", "tag:server", "udp:7946")], STAGED).unwrap();
-    let sends = |[source, destination]: [&str; 2]| {
-        let [from, to] = [source, destination].map(|name| fleet.get_record(name).as_subject());
-        fleet.get_view(source).rules.allows(from, to, ceview_model::UDP, 7946)
-    };
-    assert!(
-        !(sends(["server-1", "server-2"]) && sends(["server-2", "server-1"])),
-        "each takes the other's datagrams for replies"
-    );
-}

@@ -198,9 +198,7 @@ fn a_replacement_that_needs_the_consent_of_the_operator_removes_nothing() {
     cluster.wait_until_healthy();
 }
 
-/// A known issue: the promotion of the absent controller stays pending until `controller remove`.
 #[test]
-#[should_panic(expected = "the sole voter is still forming")]
 fn a_sole_voter_settles_after_an_abandoned_join() {
     let mut cluster = Cluster::start(1);
     cluster.create(1, "join");

@@ -286,7 +286,7 @@ fn a_restore_lists_every_node_as_unreported_and_fails_max_ended() {
         commands.iter().for_each(|command| drop(cluster.run(command)));
         drop(agent);
         restore_backup(&mut cluster);
-        let _agent = Agent::spawn(&cluster, "");
+        let agent = Agent::spawn(&cluster, "");
         wait_for_agent(&cluster);
         if !has_renumber {
             cluster.run(&renumber);
@@ -300,12 +300,15 @@ fn a_restore_lists_every_node_as_unreported_and_fails_max_ended() {
             entries.all(|it| it["reason"] == "a restore may have lost its reports")
         });
         assert_eq!(entries[0]["source"], "truck", "the list claims that no old address is used");
+        drop(agent);
+        wait_for_json(&cluster, &format!("change old-addresses {id}"), |it| it[1].is_object());
         let output = cluster
             .build_command(&format!("change approve-retire {id} --max-ended 0"))
             .output()
             .unwrap();
         let message = String::from_utf8_lossy(&output.stderr);
         assert!(message.contains("exceeds the limit of 0"), "{message}");
+        assert!(message.contains("have not reported (1): truck\n"), "{message}");
     }
 }
 
