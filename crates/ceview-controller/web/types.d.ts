@@ -48,6 +48,7 @@ export interface Change {
   is_aborting: boolean;
   is_provisional: boolean;
   skipped_by: number | null;
+  is_undone: boolean;
   part: string | null;
   held_node_count: number;
   stage: {
@@ -76,6 +77,7 @@ export interface ChangeDetail extends Change {
   cut_off_count: number;
   old_keys: { node: string; peer: string | null }[];
   old_key_count: number;
+  lagging_nodes: { names: string[]; total_count: number; live_count: number } | null;
 }
 
 export interface Hold {
@@ -122,6 +124,7 @@ export interface MeshNode {
   name: string;
   state: string;
   addresses: string[];
+  is_ephemeral: boolean;
   old_address: string | null;
   former_address?: string;
   agent_version: string | null;
@@ -159,6 +162,8 @@ export interface NodeDetail extends MeshNode {
   cut_off_reason: string | null;
   offline_since_unix_ms: number | null;
   lease_expires_unix_ms: number | null;
+  earlier_lease_expires_unix_ms: number | null;
+  token_id: string | null;
   cut_off_unix_ms: number | null;
   cut_off_by: number | null;
   keys_created_unix_ms: number | null;
@@ -176,6 +181,13 @@ export interface PolicyVersion {
   description: string;
   message: string | null;
   saved_unix_ms: number;
+  skipped_by: number | null;
+  change: Change | null;
+}
+
+export interface WireguardConfig {
+  endpoint: string | null;
+  text: string;
 }
 
 export interface PolicyDiff {

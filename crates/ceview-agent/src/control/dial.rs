@@ -296,8 +296,9 @@ impl NodeDialer {
         let (platform, source, segment_size) =
             (self.platform.clone(), self.source, self.segment_size);
         let connect = async move { platform.connect_tcp(source, remote, segment_size).await };
-        let stream =
-            self.connect_timer.run_connect(Box::pin(connect)).await.ok_or(DialError::Timeout)??;
+        let uses_http_proxy = self.platform.find_http_proxy(remote).is_some();
+        let connect = self.connect_timer.run_connect(uses_http_proxy, Box::pin(connect));
+        let stream = connect.await.ok_or(DialError::Timeout)??;
         Ok(TcpConnection { stream, remote, round_trip_time: started_at.elapsed(), slot })
     }
 

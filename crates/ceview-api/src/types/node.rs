@@ -27,6 +27,9 @@ pub struct Node {
     pub name: String,
     pub id: u32,
     pub state: NodeState,
+    /// The node is removed when it stops, or when its lease ends.
+    #[serde(default)]
+    pub is_ephemeral: bool,
     /// The address in use first.
     #[schema(value_type = Vec<String>)]
     pub addresses: Vec<Ipv4Addr>,
@@ -144,9 +147,6 @@ pub struct NodeDetail {
     pub incarnation: u32,
     /// The token that enrolled the node, unless a gateway or release 0.1.0 did.
     pub token_id: Option<String>,
-    /// The node is removed when it stops, or when its lease ends.
-    #[serde(default)]
-    pub is_ephemeral: bool,
     pub offline_since_unix_ms: Option<u64>,
     /// Null if the node holds no lease.
     pub lease_expires_unix_ms: Option<u64>,

@@ -130,6 +130,9 @@ pub struct PolicyVersion {
     pub byte_count: u64,
     /// Null if the change is no longer retained.
     pub change: Option<crate::Change>,
+    /// The later change that started in its place. `state` is then `aborted`.
+    #[serde(default)]
+    pub skipped_by: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::response::Response;
 use ceview_api::{
     ConfirmDownRequest, DetailQuery, Inventory, InventoryRow, Node, NodeDetail, NodeFilter,
-    NodeState, Outcome, Page, PageQuery, QueuedIdentity, ReadQuery, RenameRequest, WriteQuery,
+    Outcome, Page, PageQuery, QueuedIdentity, ReadQuery, RenameRequest, WriteQuery,
 };
 use ceview_model::{Identity, Keys, NodeId};
 use ceview_rollout::{self as rollout, Action, Mesh, Reservation};
@@ -46,11 +46,13 @@ fn to_node(
     session_counts: &SessionCounts,
 ) -> Node {
     let (record, state) = (&node.record, get_node_state(mesh, node));
-    let keys = record.keys.iter().filter(|_| state != NodeState::Reserved);
+    // A node that has never enrolled has a placeholder.
+    let keys = record.keys.iter().filter(|key| key.0 != [0; 32]);
     Node {
         name: node.name().to_string(),
         id: record.id.0,
         state,
+        is_ephemeral: node.ephemeral_lease.is_some(),
         addresses: record.addresses.iter().collect(),
         old_address: record.addresses.iter().nth(1).map(|_| record.addresses.original()),
         target_address: record.addresses.retiring().map(|_| record.addresses.target()),
@@ -202,7 +204,6 @@ pub fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDet
             _ => None,
         },
         incarnation: node.incarnation,
-        is_ephemeral: node.ephemeral_lease.is_some(),
         token_id: node
             .token_id
             .as_deref()

@@ -53,10 +53,28 @@ async fn list_policy_versions(
 ) -> JsonResult<Page<PolicyVersion>> {
     let read = move |mesh: &Mesh| {
         let mesh = &*select_part(mesh, &part, None)?;
-        let entries = mesh.iter_policy_versions().map(|entry| (entry.position, entry));
+        let entries = sort_versions(mesh).into_iter();
         build_page(&paging, Order::Descending, entries, |entry| to_version(mesh, entry))
     };
     reader.scan_to_json(read).await
+}
+
+/// Returns the versions with their cursors, in the reverse order of taking effect. The position of an
+/// aborted one is that of its abort, so it is listed after the last one that was saved before it.
+fn sort_versions(mesh: &Mesh) -> Vec<(u128, VersionEntry<'_>)> {
+    let mut entries = Vec::from_iter(mesh.iter_policy_versions().map(|entry| (0, entry)));
+    entries.sort_by_key(|(_, entry)| entry.version.id);
+    let mut last_position = 0;
+    for (cursor, entry) in &mut entries {
+        *cursor = if entry.state == VersionState::Aborted {
+            u128::from(last_position) << 64 | u128::from(entry.version.id.0)
+        } else {
+            last_position = last_position.max(entry.position + 1);
+            u128::from(entry.position + 1) << 64
+        };
+    }
+    entries.sort_by_key(|&(cursor, _)| std::cmp::Reverse(cursor));
+    entries
 }
 
 /// Get the text of one version
@@ -104,7 +122,8 @@ fn build_diff(mesh: &Mesh, query: DiffQuery) -> Result<PolicyDiff, Refusal> {
     let (from, old) = match (query.from, mesh.find_policy_version(to)) {
         (None, Ok(entry)) => {
             let entry = mesh.find_oldest_skipped(entry).unwrap_or(entry);
-            let from = find_version_before(mesh, entry.position);
+            let from = find_queued_predecessor(mesh, entry)
+                .unwrap_or_else(|| find_version_before(mesh, entry.position));
             // An abort replaces the text of its renumber, which is not listed as a version.
             let listed = (entry.version.kind == ChangeKind::Renumber)
                 .then(|| mesh.get_policy_after(from).ok());
@@ -127,6 +146,20 @@ fn find_version_before(mesh: &Mesh, position: u64) -> ChangeId {
     entry.map_or(ChangeId(0), |entry| entry.version.id)
 }
 
+/// Returns the change that preceded `entry` in the queue when `entry` was aborted. It left the queue later.
+fn find_queued_predecessor(mesh: &Mesh, entry: VersionEntry<'_>) -> Option<ChangeId> {
+    let later = mesh.iter_policy_versions().take_while(|it| it.position > entry.position);
+    let ids = later.filter(|it| it.version.kind == ChangeKind::Policy).map(|it| it.version.id);
+    ids.filter(|&id| entry.state == VersionState::Aborted && id < entry.version.id).max()
+}
+
+/// Returns the change that started in place of `entry`, if that was skipped.
+fn find_skipping_change(mesh: &Mesh, entry: VersionEntry<'_>) -> Option<ChangeId> {
+    let versions = mesh.iter_policy_versions();
+    let later = versions.take_while(|it| entry.version.is_skipped && it.position > entry.position);
+    later.filter(|it| !it.version.is_skipped).last().map(|it| it.version.id)
+}
+
 fn to_version(mesh: &Mesh, entry: VersionEntry<'_>) -> PolicyVersion {
     let version = entry.version;
     PolicyVersion {
@@ -138,6 +171,7 @@ fn to_version(mesh: &Mesh, entry: VersionEntry<'_>) -> PolicyVersion {
         message: version.message.as_deref().map(String::from),
         saved_unix_ms: version.saved_unix_ms,
         byte_count: version.byte_count,
+        skipped_by: find_skipping_change(mesh, entry).map(|id| id.0),
         change: mesh.get_change(version.id).ok().map(|change| to_change(mesh, change)),
     }
 }

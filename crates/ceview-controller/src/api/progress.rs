@@ -1,8 +1,8 @@
 //! Describes what an open change waits for, with names, times and the commands that resolve it.
 
 use ceview_api::{
-    Change, ChangeDetail, Hold, HoldKind, LaggingNodes, NodeState, OldKey, OpenFlow, Step,
-    Straggler, Stragglers, UNKNOWN_END_UNIX_MS,
+    Change, ChangeDetail, ChangeState, Hold, HoldKind, LaggingNodes, NodeState, OldKey, OpenFlow,
+    Step, Straggler, Stragglers, UNKNOWN_END_UNIX_MS,
 };
 use ceview_model::{ChangeId, NodeId, Service};
 use ceview_rollout::{self as rollout, Mesh, PendingResponse, Progress, Wait, format_examples};
@@ -34,7 +34,14 @@ pub fn describe_progress(
             .or_else(|| it.has_lost_peer.then(|| rollout::Node::LOST_NODES_NAME.into())),
     });
     let awaited = list_awaited_nodes(mesh, id, progress);
-    let hold = progress.hold.map(|hold| describe_hold(mesh, id, hold));
+    let mut hold = progress.hold.map(|hold| describe_hold(mesh, id, hold));
+    // The queue waits only for its own flows, which can close before the earlier change completes.
+    if let Some(hold) = hold.as_mut().filter(|it| it.change.is_some())
+        && change.state == ChangeState::Queued
+        && let Some(end) = progress.open_flows.iter().map(|it| predict_flow_end(mesh, it)).max()
+    {
+        hold.until_unix_ms = Some(end).filter(|&end| end != UNKNOWN_END_UNIX_MS);
+    }
     let (restore_holds, flows) = (describe_restore_holds(mesh, id), &progress.open_flows);
     // Clients poll with `limit` 0, and a remedy can cost a dry run.
     let remedies = match limit {
@@ -254,6 +261,7 @@ pub fn list_awaited_nodes<'a>(
     let is_removal = mesh.get_change(id).is_ok_and(|change| {
         matches!(change.kind, rollout::ChangeKind::Policy | rollout::ChangeKind::Revocation)
     });
+    let flow_ends = index_flow_ends(mesh, id, progress);
     let waits = progress.pending_responses.iter().zip(mesh.predict_waits(id, progress));
     let mut awaited = Vec::from_iter(waits.map(|(&response, wait)| {
         let node = get_known_node(mesh, response.node_id);
@@ -262,11 +270,36 @@ pub fn list_awaited_nodes<'a>(
             true => UNKNOWN_END_UNIX_MS,
             false => mesh.to_unix_ms(wait.ends_at),
         };
+        let flow_end =
+            flow_ends.get(&node.id()).filter(|_| get_node_state(mesh, node) != NodeState::Live);
+        let until_unix_ms = flow_end.map_or(until_unix_ms, |&end| end.min(until_unix_ms));
         AwaitedNode { node, response, wait, until_unix_ms }
     }));
     // A copy of a short name is compared without reading its node.
     awaited.sort_by_cached_key(|it| (it.response.since, it.node.name().clone()));
     awaited
+}
+
+/// Returns when the last open flow of each node closes, if only those flows make change `id` wait for
+/// an absent node. The lease of the other end can close a flow first.
+fn index_flow_ends(
+    mesh: &Mesh,
+    id: ChangeId,
+    progress: &Progress,
+) -> foldhash::HashMap<NodeId, u64> {
+    let mut flow_ends = foldhash::HashMap::default();
+    if !mesh.get_change(id).is_ok_and(|it| it.kind == rollout::ChangeKind::Policy) {
+        return flow_ends;
+    }
+    for flow in &progress.open_flows {
+        let until_unix_ms = predict_flow_end(mesh, flow);
+        for end in [flow.source, flow.destination] {
+            let latest = flow_ends.entry(end).or_default();
+            *latest = until_unix_ms.max(*latest);
+        }
+    }
+    mesh.iter_unsynced_node_ids().for_each(|node_id| _ = flow_ends.remove(&node_id));
+    flow_ends
 }
 
 pub fn describe_stragglers(mesh: &Mesh, awaited: Vec<AwaitedNode<'_>>, limit: usize) -> Stragglers {
@@ -304,29 +337,40 @@ pub fn describe_stragglers(mesh: &Mesh, awaited: Vec<AwaitedNode<'_>>, limit: us
 }
 
 fn describe_flow(mesh: &Mesh, flow: &rollout::OpenFlow) -> OpenFlow {
-    // The name and the lease end of the instance that lacks the removal.
+    // The name of the instance that lacks the removal.
     let [source, destination] = [flow.source, flow.destination].map(|end| {
         let node = get_known_node(mesh, end);
         match mesh.find_earlier_lease_end(node, flow.generation) {
-            Some(lease_end) => (node.get_earlier_instance_name(), mesh.to_unix_ms(lease_end)),
-            None if mesh.has_unknown_lease(node) => (node.get_unique_name(), UNKNOWN_END_UNIX_MS),
-            None => (node.get_unique_name(), mesh.to_unix_ms(node.lease.expires_at)),
+            Some(_) => node.get_earlier_instance_name(),
+            None => node.get_unique_name(),
         }
     });
-    let (services, until_unix_ms) = match flow.is_from_revoked_node() {
-        true => (vec!["*".into()], destination.1),
-        false => {
-            let until_unix_ms = match mesh.find_sole_enforcer(flow) {
-                Some(end) if end == flow.source => source.1,
-                Some(_) => destination.1,
-                None => source.1.min(destination.1),
-            };
-            (flow.services.iter().map(ToString::to_string).collect(), until_unix_ms)
+    let services = match flow.is_from_revoked_node() {
+        true => vec!["*".into()],
+        false => flow.services.iter().map(ToString::to_string).collect(),
+    };
+    OpenFlow { source, destination, services, until_unix_ms: predict_flow_end(mesh, flow) }
+}
+
+/// Returns the Unix time in milliseconds at which `flow` closes if both ends stay silent.
+fn predict_flow_end(mesh: &Mesh, flow: &rollout::OpenFlow) -> u64 {
+    let get_lease_end = |end| {
+        let node = get_known_node(mesh, end);
+        match mesh.find_earlier_lease_end(node, flow.generation) {
+            Some(lease_end) => mesh.to_unix_ms(lease_end),
+            None if mesh.has_unknown_lease(node) => UNKNOWN_END_UNIX_MS,
+            None => mesh.to_unix_ms(node.lease.expires_at),
         }
     };
-    let until_unix_ms =
-        flow.countdown_end.map_or(until_unix_ms, |it| until_unix_ms.min(mesh.to_unix_ms(it)));
-    OpenFlow { source: source.0, destination: destination.0, services, until_unix_ms }
+    let sole_enforcer = match flow.is_from_revoked_node() {
+        true => Some(flow.destination),
+        false => mesh.find_sole_enforcer(flow),
+    };
+    let until_unix_ms = sole_enforcer.map_or_else(
+        || get_lease_end(flow.source).min(get_lease_end(flow.destination)),
+        get_lease_end,
+    );
+    flow.countdown_end.map_or(until_unix_ms, |it| until_unix_ms.min(mesh.to_unix_ms(it)))
 }
 
 /// Says how the open rule changes bear on one flow, whose verdict is that of the newest started one.

@@ -29,6 +29,19 @@ pub fn list_remedies(
         restore_holds.iter().filter(|it| hold.is_none_or(|hold| hold.command != it.command));
     let holds = hold.into_iter().chain(other_holds);
     let mut remedies = Vec::from_iter(holds.flat_map(|hold| list_hold_remedies(change, hold)));
+    // A renumber has that hold only once every node has switched, but takes the approval earlier.
+    if hold.is_none_or(|it| it.kind == HoldKind::LostHistory)
+        && mesh.awaits_operator(ChangeId(change.id))
+    {
+        let build_command = |verb| format!("ceview change {verb} {}", change.id);
+        remedies.extend([
+            build_remedy(build_command("old-addresses"), "see who still uses old addresses"),
+            build_remedy(
+                build_command("approve-retire"),
+                "let it go on; its deadline then cuts off the nodes that stay absent",
+            ),
+        ]);
+    }
     remedies.extend(list_node_remedies(mesh, change, awaited, flows));
     if change.kind == ChangeKind::Policy && change.state < ChangeState::Complete {
         remedies.extend(list_queue_remedies(mesh, change, hold, flows));
@@ -206,8 +219,12 @@ fn list_queue_remedies(
             ),
         });
     }
-    remedies.extend(
-        is_queued.then(|| build_remedy(format!("ceview change abort {}", change.id), "drop it")),
-    );
+    remedies.extend(is_queued.then(|| match mesh.has_dependent_change(ChangeId(change.id)) {
+        false => build_remedy(format!("ceview change abort {}", change.id), "drop it"),
+        true => build_remedy(
+            format!("ceview change abort {newest_id}"),
+            "to drop it, first drop the later changes that build on it, from this newest one",
+        ),
+    }));
     remedies
 }

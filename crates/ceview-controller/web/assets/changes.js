@@ -84,6 +84,7 @@ function formatEnforcedTime(change) {
 function renderDetail(change) {
   const revertTime = change.stage?.revert_unix_ms;
   const fields = renderFields([
+    ["Part", change.part],
     ["Message", change.message],
     ["Saved", formatTimestamp(change.saved_unix_ms)],
     ["Enforced after", formatEnforcedTime(change)],
@@ -94,6 +95,7 @@ function renderDetail(change) {
     ],
     ["Undone unless confirmed", revertTime ? formatTimestamp(revertTime) : null],
     ["Affected nodes", formatCount(change.audience_count)],
+    ["Not switched", change.held_node_count > 0 && formatCount(change.held_node_count)],
     [
       "Policy",
       change.kind === "policy" &&

@@ -46,6 +46,19 @@ export function renderChangeBadge(change) {
   return renderBadge(state === "enforced" && held_node_count > 0 ? "staged" : state);
 }
 
+/**
+ * @param {number} successorId The change that started in place of a skipped one.
+ * @param {boolean} [isUndone] Unknown if the skipped change is no longer retained.
+ */
+export function renderSkip(successorId, isUndone) {
+  const effect = isUndone ? "undoes its edits, or some of them" : "keeps its edits, among others";
+  return createElement("p.cause", [
+    createElement("b", ["Skipped by ", renderChangeLink(successorId)]),
+    isUndone !== undefined && `, which ${effect}`,
+    ". No node has had its rules.",
+  ]);
+}
+
 /** @param {number | null} unixMs */
 export function renderTime(unixMs) {
   if (unixMs === null) return null;

@@ -39,6 +39,23 @@ function listNodes(content) {
 }
 
 /**
+ * Like `patchChildren`, which can turn the focused link into another one. The focus then moves to
+ * the link with the former text, or ends if there is none.
+ * @param {Element} parent
+ * @param {Content} content
+ */
+export function patchKeepingFocus(parent, content) {
+  const focused = parent.querySelector("a:focus");
+  if (!(focused instanceof HTMLAnchorElement)) return patchChildren(parent, content);
+  const { href, text } = focused;
+  patchChildren(parent, content);
+  if (focused.isConnected && (focused.href === href || focused.text === text)) return;
+  focused.blur();
+  const successor = [...parent.querySelectorAll("a")].find((link) => link.text === text);
+  successor?.focus({ preventScroll: true });
+}
+
+/**
  * Makes the children of `parent` equal to `content`. Existing nodes are edited in place, so that
  * a refresh keeps the focus and the selection, and changed attributes animate.
  * @param {Element} parent

@@ -15,7 +15,7 @@ import {
 import { renderAudit } from "./audit.js";
 import { renderChanges } from "./changes.js";
 import { hasData, setControllers, setDataTime, showConnection } from "./connection.js";
-import { getElement, patchChildren } from "./dom.js";
+import { getElement, patchChildren, patchKeepingFocus } from "./dom.js";
 import { formatSentence } from "./format.js";
 import { renderImpact, setDraftSubmitted } from "./impact.js";
 import { renderNodes } from "./nodes.js";
@@ -62,6 +62,7 @@ const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 
 /** Aborted when the screen or the token changes. */
 let screenController = new AbortController();
+/** Nonzero while the search box has text that the location lacks. */
 let searchTimer = 0;
 /** The location whose content is on the screen. */
 let renderedHash = "";
@@ -157,7 +158,7 @@ async function refreshScreen(signal) {
     validateParameters(screen, parameters, overview);
     const content = await (VIEWS.get(screen) ?? renderOverview)(parameters, overview);
     if (!signal.aborted) {
-      patchChildren(getElement("content"), content);
+      patchKeepingFocus(getElement("content"), content);
       renderedHash = location.hash;
       setDataTime(overview.unix_ms);
       if (isStale) showConnection("stale", STALE_MESSAGE);
@@ -215,7 +216,8 @@ function openScreen() {
     if (link.hash === screen)
       document.title = [subject, link.text, "Ceview"].filter(Boolean).join(" · ");
   }
-  if (document.activeElement !== searchInput) searchInput.value = parameters.get("search") ?? "";
+  const search = parameters.get("search") ?? "";
+  if (!searchTimer && searchInput.value.trim() !== search) searchInput.value = search;
   if (!hasToken() || document.hidden) stopSilenceTimer();
   if (!hasToken()) tokenInput.focus();
   else if (!document.hidden) runRefreshLoop(screenController.signal);
@@ -236,8 +238,11 @@ function signOut() {
 
 function searchNodes() {
   const { screen, parameters } = parseRoute();
-  const hash = `#nodes${formatQuery({ search: searchInput.value.trim() })}`;
-  if (screen === "#nodes" && !parameters.has("name")) location.replace(hash);
+  const isList = screen === "#nodes" && !parameters.has("name");
+  const filters = isList ? Object.fromEntries(parameters) : {};
+  const hash = `#nodes${formatQuery({ ...filters, after: null, search: searchInput.value.trim() })}`;
+  searchTimer = 0;
+  if (isList) location.replace(hash);
   else location.assign(hash);
 }
 

@@ -19,7 +19,7 @@ import {
 import { createElement } from "./dom.js";
 import { formatCount, formatLabel, formatQuantity } from "./format.js";
 
-/** @import { MeshNode, NodeDetail, Page, View } from "../types.d.ts" */
+/** @import { MeshNode, NodeDetail, Page, View, WireguardConfig } from "../types.d.ts" */
 
 export const HEALTH_FILTERS = {
   failing: { failing: "true" },
@@ -34,8 +34,9 @@ export async function renderNodes(parameters, overview) {
     /** @type {NodeDetail} */
     const node = await fetchJson(path, { limit: getListLimit(parameters) });
     const client = node.device?.wireguard;
-    const hasFile = client && (!client.is_key_retired || client.new_key !== null);
-    return renderDetail(node, hasFile ? (await fetchJson(`${path}/wireguard-config`)).text : null);
+    const hasFile =
+      client && node.state !== "revoked" && (!client.is_key_retired || client.new_key !== null);
+    return renderDetail(node, hasFile ? await fetchJson(`${path}/wireguard-config`) : null);
   }
 
   const [search, tag, site, proxy, state, failing, device, min_lag, after] = [
@@ -114,6 +115,8 @@ function renderGateways({ device }) {
     renderNodeLink(name),
     device.offline_gateways.includes(name) ? " (offline)" : "",
   ];
+  if (!device.active_gateway && device.standby_gateways.length === 0)
+    return `none; start an agent of ${device.via} with --gateway`;
   const standbys = device.standby_gateways.map((name) => [" ", renderGateway(name)]);
   return [
     device.active_gateway ? renderGateway(device.active_gateway) : "none",
@@ -193,7 +196,7 @@ function renderProxyService({ name, proxy_service }) {
 
 /**
  * @param {NodeDetail} node
- * @param {string | null} config The file of a WireGuard client.
+ * @param {WireguardConfig | null} config The file of a WireGuard client.
  */
 function renderDetail(node, config) {
   const { device } = node;
@@ -221,6 +224,18 @@ function renderDetail(node, config) {
     ["Generation", `${formatCount(node.generation)}, with ${formatCount(node.lag)} unacknowledged`],
     ["Awaited by", node.awaited_by.map((id) => [renderChangeLink(id), " "])],
     ["Went offline", renderTime(node.offline_since_unix_ms)],
+    [
+      "Earlier run",
+      node.earlier_lease_expires_unix_ms !== null &&
+        createElement("span.error", [
+          "A copy or an old disk may forward until its lease ends ",
+          renderTime(node.earlier_lease_expires_unix_ms),
+          ". If none does, run ",
+          createElement("code", `ceview node confirm-down ${node.name}~earlier`),
+        ]),
+    ],
+    ["Ephemeral", node.is_ephemeral && "It is removed when it stops or its lease ends."],
+    ["Enrolled with", node.token_id && `token ${node.token_id}`],
     ["Lease expires", renderTime(node.lease_expires_unix_ms)],
     [
       "Cut off unless it responds",
@@ -241,7 +256,12 @@ function renderDetail(node, config) {
     config &&
       renderCard("WireGuard file", [
         renderNote("Add the client's PrivateKey under [Interface]."),
-        createElement("pre.note", config),
+        config.endpoint === null &&
+          createElement("p.cause", [
+            createElement("b", "This file has no Endpoint"),
+            ". Start a gateway whose --wireguard-endpoint the client can reach.",
+          ]),
+        createElement("pre.note", config.text),
       ]),
     renderCard("Peers", [
       peers,

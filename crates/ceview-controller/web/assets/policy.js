@@ -5,10 +5,12 @@ import { ApiError, createCache, fetchJson } from "./api.js";
 import {
   renderBadge,
   renderCard,
+  renderChangeBadge,
   renderFields,
   renderLink,
   renderNote,
   renderPager,
+  renderSkip,
   renderTable,
   renderTime,
 } from "./components.js";
@@ -27,7 +29,9 @@ const fetchCachedDiff = createCache(30_000);
 export async function renderPolicy(parameters, overview) {
   /** @type {PolicyPart[]} */
   const parts = await fetchJson("parts");
-  const versions = await renderVersions(parameters, overview.epoch);
+  // A restore reuses IDs in a new epoch, and a start or an abort changes the base of a queued version.
+  const queues = parts.map(({ policy_id, queued_count }) => `${policy_id}:${queued_count}`);
+  const versions = await renderVersions(parameters, `${overview.epoch}/${queues}`);
   const grants = renderAccessGrants(await fetchJson("access"));
   return [grants, versions, parts.length > 1 && renderParts(parts)];
 }
@@ -52,9 +56,9 @@ function renderParts(parts) {
 
 /**
  * @param {URLSearchParams} parameters
- * @param {number} epoch
+ * @param {string} revision Changes whenever a diff can.
  */
-async function renderVersions(parameters, epoch) {
+async function renderVersions(parameters, revision) {
   const [after, part] = [parameters.get("after"), parameters.get("part")];
   /** @type {Page<PolicyVersion>} */
   const page = await fetchJson("policy/versions", { limit: VERSION_PAGE_SIZE, after, part });
@@ -64,24 +68,31 @@ async function renderVersions(parameters, epoch) {
   }
   const initial = page.items.find(({ state }) => state === "in_force") ?? page.items[0];
   const selectedId = Number(parameters.get("id") ?? initial.id);
-  const versions = page.items.map(({ id, state, actor, saved_unix_ms }) =>
-    renderLink(
+  const versions = page.items.map((version) => {
+    const { id, state, actor, saved_unix_ms } = version;
+    return renderLink(
       [
         createElement("b", `#${id}`),
-        state !== "superseded" && renderBadge(state),
+        state !== "superseded" && renderVersionBadge(version),
         createElement("span.muted", [`${actor}, `, renderTime(saved_unix_ms)]),
       ],
       "policy",
       { id, after, part },
       { class: "version", "aria-current": String(id === selectedId) },
-    ),
-  );
+    );
+  });
   const selected =
     page.items.find(({ id }) => id === selectedId) ?? (await fetchVersion(selectedId, part));
   return createElement("div.sidebar-layout", [
     renderCard("Versions", [versions, renderPager(page, "policy", parameters)], part),
-    createElement("div.stack", await renderVersion(selected, epoch, part)),
+    createElement("div.stack", await renderVersion(selected, revision, part)),
   ]);
+}
+
+/** @param {Pick<PolicyVersion, "state"> & Partial<PolicyVersion>} version */
+function renderVersionBadge({ state, skipped_by, change }) {
+  if (skipped_by) return renderBadge("skipped");
+  return change?.stage ? renderChangeBadge(change) : renderBadge(state);
 }
 
 /**
@@ -96,17 +107,20 @@ async function fetchVersion(id, part) {
 
 /**
  * @param {Pick<PolicyVersion, "id" | "state"> & Partial<PolicyVersion>} version
- * @param {number} epoch A restore from backup reuses IDs in a new epoch.
+ * @param {string} revision
  * @param {string | null} part
  */
-async function renderVersion(version, epoch, part) {
+async function renderVersion(version, revision, part) {
   const { id, state, description, message, actor, saved_unix_ms } = version;
-  const { result: diff } = await fetchCachedDiff(`${epoch}/${part}/${id}/${saved_unix_ms}`, () =>
+  const { result: diff } = await fetchCachedDiff(`${revision}/${part}/${id}/${saved_unix_ms}`, () =>
     fetchJson("policy/diff", { to: id, part }),
   );
-  const title = [`Policy #${id}`, renderBadge(state)];
+  const title = [`Policy #${id}`, renderVersionBadge(version)];
   const aside =
     state === "superseded" && renderLink("Impact of a rollback", "impact", { rollback: id, part });
+  const skip = version.skipped_by
+    ? renderSkip(version.skipped_by, version.change?.is_undone)
+    : null;
   const fields = description
     ? renderFields([
         ["Change", description],
@@ -114,11 +128,12 @@ async function renderVersion(version, epoch, part) {
         ["Message", message ?? null],
       ])
     : null;
-  if (diff instanceof ApiError) return renderCard(title, [fields, renderNote(diff.message)], aside);
+  if (diff instanceof ApiError)
+    return renderCard(title, [skip, fields, renderNote(diff.message)], aside);
   return [
     renderCard(
       title,
-      [fields, renderTextDiff(diff.text_diff)],
+      [skip, fields, renderTextDiff(diff.text_diff)],
       [diff.from > 0 && `compared with #${diff.from} `, aside],
     ),
     renderFlowDiff(diff.flows, state === "in_force" || state === "superseded"),

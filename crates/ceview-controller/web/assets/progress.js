@@ -7,6 +7,7 @@ import {
   renderLink,
   renderNodeLink,
   renderOmissions,
+  renderSkip,
   renderTable,
   renderTime,
 } from "./components.js";
@@ -44,6 +45,7 @@ export function renderProgress(change, tagLimit) {
   const renderRest = (shown, totalCount) =>
     renderOmissions(shown.length, totalCount, "changes", { id: change.id });
   const content = [
+    change.skipped_by !== null && renderSkip(change.skipped_by, change.is_undone),
     renderPipeline(change.steps),
     renderCause(change),
     change.restore_holds.filter(({ message }) => message !== change.hold?.message).map(renderHold),
@@ -52,6 +54,7 @@ export function renderProgress(change, tagLimit) {
     renderRest(change.stragglers.nodes, change.stragglers.total_count),
     renderOpenFlows(change),
     renderRest(change.open_flows, change.open_flow_count),
+    renderLaggingNodes(change),
     renderOldKeys(change),
     change.ended_unix_ms !== null && renderRest(change.old_keys, change.old_key_count),
     renderCutOffNodes(change),
@@ -66,7 +69,7 @@ function renderHold({ message, until_unix_ms }) {
   return createElement("p.cause", [
     createElement("b", "Waiting: "),
     message,
-    until_unix_ms !== null && [". This ends ", renderTime(until_unix_ms)],
+    until_unix_ms !== null && [". This ends at the latest ", renderTime(until_unix_ms)],
     ".",
   ]);
 }
@@ -176,9 +179,23 @@ function renderRemedies({ remedies }) {
   return rows.length > 0 && renderTable(["Next command", "Purpose"], rows, "");
 }
 
-/** @param {ChangeDetail} change */
+/** @param {ChangeDetail} change Without these nodes it has become enforced or complete. */
+function renderLaggingNodes({ id, state, lagging_nodes }) {
+  if (!lagging_nodes?.total_count || ["queued", "running"].includes(state)) return null;
+  const { names, total_count, live_count } = lagging_nodes;
+  return [
+    createElement("p.cause", [
+      createElement("b", `Not acknowledged by ${formatQuantity(total_count, "node")}`),
+      total_count > live_count && `, ${formatCount(total_count - live_count)} not live`,
+    ]),
+    createElement("div.peers", names.map(renderNodeLink)),
+    renderOmissions(names.length, total_count, "changes", { id }),
+  ];
+}
+
+/** @param {ChangeDetail} change While it is open, the list would repeat its stragglers. */
 function renderOldKeys({ old_keys, old_key_count, ended_unix_ms }) {
-  if (old_key_count === 0 || ended_unix_ms === null) return null;
+  if (old_key_count === 0) return null;
   const rows = old_keys.map(({ node, peer }) => [
     renderNodeLink(node),
     peer === null ? "the controllers" : renderNodeLink(peer),
@@ -186,7 +203,7 @@ function renderOldKeys({ old_keys, old_key_count, ended_unix_ms }) {
   const summary = `The old key of ${formatQuantity(old_key_count, "node")} still gives access`;
   return [
     createElement("p.cause", [createElement("b", summary), ". For a stolen key, revoke the node."]),
-    renderTable(["Node", "Accepted by"], rows, ""),
+    ended_unix_ms !== null && renderTable(["Node", "Accepted by"], rows, ""),
   ];
 }
 

@@ -3,7 +3,7 @@
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createWriteStream } from "node:fs";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
@@ -82,6 +82,17 @@ export class Cluster {
     const agent = this.#agents.get(name);
     this.#agents.delete(name);
     if (agent.kill("SIGKILL")) await once(agent, "exit");
+  }
+
+  /** Kills the agent, and starts it from a copy of its directory. */
+  async copyAgent(name) {
+    await this.killAgent(name);
+    await this.waitForNodes(`tag:${name}`, "offline", 1);
+    const [directory, copy] = [name, `${name}-copy`].map((it) => join(this.directory, it));
+    await cp(directory, copy, { recursive: true, filter: (path) => !path.endsWith(".sock") });
+    await rm(directory, { recursive: true });
+    await cp(copy, directory, { recursive: true });
+    await this.startAgent(name, 1, `tag:${name}`);
   }
 
   /** Makes every write of the agent fail, as on a full disk, or succeed again. */

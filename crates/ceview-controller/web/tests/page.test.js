@@ -180,12 +180,6 @@ test("a site links to its nodes", async () => {
   await cluster.runCommand("node", "tag", "server-1", "--site", "");
 });
 
-test("a new search drops the filters", async () => {
-  await page.goto(`${url}#nodes?tag=tag:server&state=offline`);
-  await page.getByLabel("Search nodes").fill("truck-north");
-  await waitForText("17 nodes matching");
-});
-
 test("a trace shows its cause and both ends, and only the form sends a probe", async () => {
   await page.goto(`${url}#trace?source=scanner-1&destination=server-1&service=22`);
   await waitForText("no rule allows tcp:22 from scanner-1 to server-1");

@@ -188,6 +188,16 @@ impl Mesh {
         policy.into_iter().chain(has_retags.then_some(WriteScope::Nodes)).collect()
     }
 
+    /// Returns whether a later queued change makes the cluster refuse some operator's abort of `id`.
+    pub fn has_dependent_change(&self, id: ChangeId) -> bool {
+        let part = self.get_change(id).map(|change| &change.part);
+        let Some(part) = part.ok().filter(|it| self.check_part_exists(it).is_ok()) else {
+            return false;
+        };
+        self.get_store(part).find_dependent_change(id).is_some()
+            || self.check_inherited_edits(id, "").is_err()
+    }
+
     /// Refuses the abort of the queued change `id` by `actor` if another operator's later change keeps one
     /// of its edits, which the abort would then not prevent. Returns a warning if only `actor`'s do.
     pub fn check_inherited_edits(

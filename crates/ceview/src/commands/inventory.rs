@@ -32,7 +32,7 @@ pub enum Arguments {
         #[arg(long, value_name = "FORMAT")]
         from: MeshFormat,
     },
-    /// Print every node that is not revoked, with its queued tags, as CSV that `import` reads
+    /// Print every node that is neither revoked nor ephemeral, with its queued tags, as CSV that `import` reads
     Export,
 }
 
@@ -86,8 +86,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
                     via: device.map(|device| device.via),
                 }
             };
-            let rows: Vec<_> =
-                nodes.filter(|node| node.state != NodeState::Revoked).map(to_row).collect();
+            // The row of an ephemeral node would outlive it, and reserve its name and its tag.
+            let nodes = nodes.filter(|node| node.state != NodeState::Revoked && !node.is_ephemeral);
+            let rows: Vec<_> = nodes.map(to_row).collect();
             print_result(options.json, &rows, |rows| format_inventory(rows))
         }),
     }

@@ -264,7 +264,7 @@ fn render_detail(detail: &NodeDetail) -> String {
         ),
         (
             "ephemeral",
-            detail.is_ephemeral.then(|| "it is removed when it stops or its lease ends".into()),
+            node.is_ephemeral.then(|| "it is removed when it stops or its lease ends".into()),
         ),
         ("enrolled with", detail.token_id.as_ref().map(|id| format!("token {id}"))),
         ("public keys", Some(format_list(&node.public_keys))),

@@ -255,6 +255,11 @@ fn print_policy(options: &GlobalOptions, id: Option<u64>) -> anyhow::Result<()> 
     })?;
     if policy.version.as_ref().is_some_and(is_staged) {
         warn(&format!("change {} is staged or unconfirmed, and can still be undone", policy.id));
+    } else if let Some(successor_id) = policy.version.as_ref().and_then(|it| it.skipped_by) {
+        warn(&format!(
+            "change {} is skipped by change {successor_id}, and not in force",
+            policy.id
+        ));
     } else if let Some(state @ (PolicyState::Queued | PolicyState::Aborted)) = policy.state {
         warn(&format!("change {} is {state}, and not in force", policy.id));
     }
@@ -354,7 +359,11 @@ fn render_history(versions: &[PolicyVersion]) -> String {
     let to_row = |version: &PolicyVersion| {
         [
             version.id.to_string(),
-            if is_staged(version) { "staged".into() } else { version.state.to_string() },
+            match version.skipped_by {
+                Some(_) => "skipped".into(),
+                None if is_staged(version) => "staged".into(),
+                None => version.state.to_string(),
+            },
             format_time(version.saved_unix_ms),
             version.actor.clone(),
             version.description.clone(),

@@ -72,3 +72,22 @@ fn the_flows_of_a_removed_node_count_for_the_limit_of_ended_connections() {
     let impact = crate::support::wait_until(measure, |it| it["unheard_nodes"]["total_count"] == 0);
     assert_eq!(json!([impact["recent_count"], impact["open_count"]]), json!([1, 0]));
 }
+
+#[test]
+fn importing_an_export_does_not_stop_ephemeral_enrollments() {
+    let cluster = Cluster::start(1);
+    let token_options = "--tag job --ephemeral --reusable";
+    let mut first = cluster.spawn_agent("job-1", token_options, "");
+    cluster.wait_for_node_state("job-1", "live");
+    let _server = cluster.spawn_agent("server", "--tag server", "");
+    cluster.wait_for_node_state("server", "live");
+    cluster.write_file("export.csv", cluster.run_expecting_success("inventory export"));
+    send_signal(first.get_pid(), Signal::TERM);
+    assert!(first.wait_for_exit().success());
+    wait_for_removal(&cluster, "job-1");
+
+    cluster.run_expecting_success("inventory import export.csv");
+    assert_eq!(cluster.run("node show job-1").status, 1);
+    let _second = cluster.spawn_agent("job-2", token_options, "");
+    cluster.wait_for_node_state("job-2", "live");
+}

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use crate::app_support::{assert_streams_survive, get_address, run_all_changes};
 use crate::nat_support::{Namespace, PUBLIC_IP, run_script};
@@ -18,10 +19,10 @@ const AUTHORIZATION: &str = "Proxy-Authorization: Basic ZG9jazpwQHNz";
 const CONTROLLER_NAME: &str = "controller.invalid";
 
 /// Starts a proxy that reaches only the testbed's controller, and returns the targets of its tunnels.
-fn start_proxy() -> Arc<Mutex<Vec<String>>> {
+fn start_proxy(answer_delay: Duration) -> Arc<Mutex<Vec<String>>> {
     let (listener, targets) =
         (TcpListener::bind(PROXY_ADDRESS).unwrap(), Arc::<Mutex<_>>::default());
-    let serve_client = |mut client: TcpStream, targets: &Mutex<Vec<String>>| {
+    let serve_client = move |mut client: TcpStream, targets: &Mutex<Vec<String>>| {
         let lines = BufReader::new(&client).lines().map_while(Result::ok);
         let lines = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
         if !lines.iter().any(|line| line == AUTHORIZATION) {
@@ -30,6 +31,7 @@ fn start_proxy() -> Arc<Mutex<Vec<String>>> {
         let target = lines[0].strip_prefix("CONNECT ").unwrap().strip_suffix(" HTTP/1.1").unwrap();
         targets.lock().unwrap().push(target.into());
         let port = target.rsplit_once(':').unwrap().1.parse().unwrap();
+        std::thread::sleep(answer_delay);
         let server = TcpStream::connect((PUBLIC_IP, port))?;
         client.write_all(b"HTTP/1.0 200 Connection established\r\nVia: test\r\n\r\n")?;
         std::thread::scope(|scope| {
@@ -53,12 +55,8 @@ fn start_proxy() -> Arc<Mutex<Vec<String>>> {
     targets
 }
 
-#[test]
-#[ignore = "needs root, iproute2 and nftables"]
-fn a_node_without_a_route_or_a_resolver_enrolls_and_relays_through_https_proxy() {
-    let mut testbed = Testbed::start();
-    let server = testbed.add_host("server", "node");
-    serve_echo(&server.namespace);
+/// Returns a host whose only route leads to the proxy.
+fn create_proxied_host() -> Namespace {
     let dock = Namespace::create();
     run_script(&format!(
         "ip link add name dock up type veth peer name eth0 netns {}
@@ -66,7 +64,17 @@ fn a_node_without_a_route_or_a_resolver_enrolls_and_relays_through_https_proxy()
         dock.get_path()
     ));
     dock.run(|| run_script("ip address add 192.168.9.2/24 dev eth0; ip link set eth0 up"));
-    let (targets, cluster) = (start_proxy(), &testbed.cluster);
+    dock
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_node_without_a_route_or_a_resolver_enrolls_and_relays_through_https_proxy() {
+    let mut testbed = Testbed::start();
+    let server = testbed.add_host("server", "node");
+    serve_echo(&server.namespace);
+    let dock = create_proxied_host();
+    let (targets, cluster) = (start_proxy(Duration::ZERO), &testbed.cluster);
     let mut token: ceview_proto::EnrollmentToken = cluster.create_token("node").parse().unwrap();
     let address = token.controllers[0].clone();
     token.controllers = vec![address.replace(PUBLIC_IP, CONTROLLER_NAME)];
@@ -95,4 +103,17 @@ fn a_node_without_a_route_or_a_resolver_enrolls_and_relays_through_https_proxy()
     assert_eq!(agent.run_check("routes")["verdict"], "ok");
     cluster.run_ok(&["settings", "set", "drain=1s"]);
     assert_streams_survive(&streams.each_ref(), || run_all_changes(cluster, ALLOW_ALL));
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_node_enrolls_through_a_proxy_that_answers_connect_slowly() {
+    let (testbed, dock) = (Testbed::start(), create_proxied_host());
+    start_proxy(Duration::from_secs(9));
+    let cluster = &testbed.cluster;
+    let options = ["--listen", "0.0.0.0:0", "--token", &cluster.create_token("node")];
+    let mut agent = dock.run(|| cluster.spawn_agent("dock", &options));
+    agent.set_variable("HTTPS_PROXY", Path::new(&format!("http://dock:p%40ss@{PROXY_ADDRESS}")));
+    dock.run(|| agent.restart());
+    agent.wait_for_status(|it| it["stop_reason"].is_null());
 }
