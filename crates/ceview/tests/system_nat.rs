@@ -96,3 +96,25 @@ fn a_server_reaches_an_idle_gateway_that_has_a_new_address() {
         assert!(delay < MAX_GAP, "{description}: delay={delay:?}");
     }
 }
+
+#[test]
+#[ignore = "needs root, conntrack, iproute2 and nftables"]
+fn first_contact_passes_a_stateful_firewall_without_nat() {
+    // The gateway's home relay is a random one of the three.
+    for _ in 0..3 {
+        let (cluster, _controllers) = start_controllers(3);
+        let site = Site::create(1, "");
+        site.router.run(|| run_script("nft flush chain ip site output"));
+        site.drop_packets("firewall", "iifname wan ct state new");
+        run_script(&format!("ip route add 192.168.1.0/24 via 203.0.1.2 src {PUBLIC_IP}"));
+        let _agents = start_agents(&cluster, &Namespace::open_current(), &site, &[]);
+        // The gateway has then found that no relay sees a translated address.
+        std::thread::sleep(Duration::from_secs(3));
+        site.drop_udp_mappings();
+        let started_at = Instant::now();
+        exchange_echo(&TcpStream::connect(FORWARD_ADDRESS).unwrap()).unwrap();
+        let delay = started_at.elapsed();
+        println!("delay={delay:?}");
+        assert!(delay < MAX_GAP, "delay={delay:?}");
+    }
+}
