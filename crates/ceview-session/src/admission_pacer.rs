@@ -43,8 +43,15 @@ const CONGESTION_MEMORY: Duration = Duration::from_secs(3);
 pub struct InterfaceState {
     pub is_congested: bool,
     pub failed_controller_count: usize,
-    /// When the replica's batches last started to commit.
-    pub recovered_at: Option<Instant>,
+    pub recovery: Option<Recovery>,
+}
+
+/// The last time that the replica's batches started to commit.
+#[derive(Clone, Copy, Debug)]
+pub struct Recovery {
+    pub time: Instant,
+    /// A new cluster starts slowly, because an enrollment sends more packets than a return.
+    pub has_nodes: bool,
 }
 
 /// The caller calls [`Self::poll_allowance`] every [`Self::INTERVAL`].
@@ -96,11 +103,12 @@ impl AdmissionPacer {
         self.used_rate += (used_count - self.used_rate * seconds) / SMOOTHING_TIME.as_secs_f64();
         self.allowance -= used_count;
         self.congested_at = state.is_congested.then_some(now).or(self.congested_at);
-        let has_recovered = self.recovered_at < state.recovered_at;
-        self.recovered_at = self.recovered_at.max(state.recovered_at);
-        // An overload can have caused the outage.
-        if has_recovered && !self.was_congested(now) {
-            (self.rate, self.safe_rate) = (self.rate.max(RECOVERY_RATE), f64::INFINITY);
+        if let Some(recovery) = state.recovery.filter(|it| self.recovered_at < Some(it.time)) {
+            self.recovered_at = Some(recovery.time);
+            // An overload can have caused the outage.
+            if recovery.has_nodes && !self.was_congested(now) {
+                (self.rate, self.safe_rate) = (self.rate.max(RECOVERY_RATE), f64::INFINITY);
+            }
         }
         if !state.is_congested {
             self.increase_rate(seconds);
@@ -203,7 +211,7 @@ mod tests {
             for _ in 0..step_count {
                 now += STEP;
                 let state =
-                    InterfaceState { is_congested, failed_controller_count, recovered_at: None };
+                    InterfaceState { is_congested, failed_controller_count, recovery: None };
                 allowance = pacer.poll_allowance(allowance, state, now);
             }
             (allowance, pacer.get_ping_interval(500, now).as_millis())
@@ -215,17 +223,22 @@ mod tests {
     }
 
     #[test]
-    fn a_recovery_raises_the_rate_once_unless_there_was_a_queue() {
-        for (is_congested, expected_rate) in [(false, RECOVERY_RATE), (true, INITIAL_RATE)] {
+    fn a_recovery_raises_the_rate_once_unless_there_was_a_queue_or_no_node() {
+        for (is_congested, has_nodes, expected_rate) in
+            [(false, true, RECOVERY_RATE), (true, true, INITIAL_RATE), (false, false, INITIAL_RATE)]
+        {
             let (start, state) = (Instant::now(), InterfaceState::default());
             let mut pacer = AdmissionPacer::new(start);
             let allowance =
                 pacer.poll_allowance(0, InterfaceState { is_congested, ..state }, start);
-            let recovered = InterfaceState { recovered_at: Some(start), ..state };
-            pacer.poll_allowance(allowance, recovered, start + STEP);
+            let build_state = |has_nodes| InterfaceState {
+                recovery: Some(Recovery { time: start, has_nodes }),
+                ..state
+            };
+            pacer.poll_allowance(allowance, build_state(has_nodes), start + STEP);
             assert!((pacer.get_rate() / expected_rate - 1.0).abs() < 0.02, "pacer={pacer:?}");
             pacer.rate = MIN_RATE;
-            pacer.poll_allowance(0, recovered, start + 2 * CONGESTION_MEMORY);
+            pacer.poll_allowance(0, build_state(true), start + 2 * CONGESTION_MEMORY);
             assert!(pacer.get_rate() < 2.0 * MIN_RATE, "pacer={pacer:?}");
         }
     }

@@ -386,3 +386,41 @@ fn find_index(mesh: &Mesh, replica: ReplicaId) -> Option<u16> {
 fn schedule_round(index: usize, now: Instant) -> (usize, Option<Instant>) {
     (index, ROUND_DELAYS_MS.get(index).map(|&delay_ms| now + Duration::from_millis(delay_ms)))
 }
+
+#[cfg(test)]
+mod tests {
+    use ceview_model::control::ClusterInfo;
+    use ceview_rollout::{Action, Command, Report};
+
+    use super::*;
+    use crate::test_mesh::{KEYS, apply_action, apply_command, build_mesh};
+
+    #[test]
+    fn a_full_controller_sends_new_check_requests_that_name_another() {
+        let controllers = vec!["192.0.2.1:7400".to_owned(), "192.0.2.2:7400".to_owned()];
+        let (replica, mut mesh) = (ReplicaId::new(&controllers[0], 1), build_mesh());
+        let cluster = ClusterInfo { controllers: controllers.clone(), ..Default::default() };
+        apply_action(&mut mesh, 3, Action::SetCluster(cluster));
+        let reports = vec![(mesh.iter_nodes().next().unwrap().id(), Report::Offline)];
+        apply_command(&mut mesh, Command::Reports { replica, sequence: 1, reports });
+
+        let (mut requester, mut now) = (CheckRequester::new(replica), Instant::now());
+        let health = Health::Committing { since: now };
+        let mut collect_named_indexes = |referral: Option<&String>| {
+            let mut indexes = HashSet::default();
+            for _ in 0..1000 {
+                now += CheckRequester::INTERVAL;
+                requester.set_referral(referral.cloned(), now);
+                for request in requester.poll_check_requests(&mesh, health, &[], now) {
+                    let request = ConnectionCheckRequest::decode(&request.datagram, KEYS.identity);
+                    indexes.insert(request.unwrap().sender_index);
+                }
+            }
+            Vec::from_iter(indexes)
+        };
+        assert_eq!(collect_named_indexes(None), [0]);
+        assert!(collect_named_indexes(None).is_empty());
+        assert_eq!(collect_named_indexes(Some(&controllers[1])), [1]);
+        assert!(collect_named_indexes(Some(&controllers[1])).is_empty());
+    }
+}

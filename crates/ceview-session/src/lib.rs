@@ -23,11 +23,13 @@ mod proxy_watch;
 mod queue_timer;
 mod redirects;
 mod route;
+#[cfg(test)]
+mod test_mesh;
 mod turn_queue;
 mod uplink_moves;
 mod work_limit;
 
-pub use admission_pacer::{AdmissionPacer, InterfaceState};
+pub use admission_pacer::{AdmissionPacer, InterfaceState, Recovery};
 pub use batcher::{BatchId, BatchItem, Batcher, Health};
 pub use capacity::{ConnectionLoad, count_excess_connections};
 pub use check_request_limit::CheckRequestLimit;

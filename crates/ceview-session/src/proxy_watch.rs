@@ -86,3 +86,36 @@ impl ProxyWatch {
         Ok(is_silent.then_some(node_id))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the times, in ms, of the check requests in 4 s after the pings at 0 and at `ping_ms`.
+    fn list_round_times(ping_ms: u64) -> Vec<u64> {
+        let start = Instant::now();
+        let mut watch = ProxyWatch::new(ProxyRoute { node_id: NodeId(1), opened_at: start });
+        let mut times = Vec::new();
+        loop {
+            let now = watch.poll_timeout();
+            let time_ms = (now - start).as_millis() as u64;
+            if time_ms >= 4000 {
+                return times;
+            }
+            let pinged_at =
+                start + Duration::from_millis(if time_ms < ping_ms { 0 } else { ping_ms });
+            let ping_interval = Some(Duration::from_millis(150));
+            let remote = RemoteStatus { ping_interval, ..RemoteStatus::new(pinged_at) };
+            // An older route would have to be in the directory.
+            watch.route.opened_at = now;
+            let silent_id = watch.handle_timeout(remote, true, &ProxyDirectory::default(), now);
+            times.extend(silent_id.unwrap().map(|_| time_ms));
+        }
+    }
+
+    #[test]
+    fn check_requests_are_repeated_twice_unless_the_proxy_pings_again() {
+        assert_eq!(list_round_times(0), [500, 1000, 1500]);
+        assert_eq!(list_round_times(700), [500]);
+    }
+}

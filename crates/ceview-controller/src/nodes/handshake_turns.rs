@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use ceview_session::{AdmissionPacer, Health, InterfaceState, TurnKind, TurnQueue};
+use ceview_session::{AdmissionPacer, InterfaceState, Recovery, TurnKind, TurnQueue};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
@@ -100,25 +100,25 @@ impl HandshakeTurns {
     }
 
     /// Never returns.
-    pub async fn grant_turns(&self, replica: &Replica, get_health: impl Fn() -> Health) {
+    pub async fn grant_turns(
+        &self,
+        replica: &Replica,
+        get_recovery: impl Fn() -> Option<Recovery>,
+    ) {
         let mut warns_at = Instant::now();
         let [mut direct, mut proxied] = [warns_at; 2].map(AdmissionPacer::new);
         loop {
             let (queues, now) = (replica.describe_queues(), Instant::now());
             let failed_controller_count = queues.failed_controller_count;
-            let recovered_at = match get_health() {
-                Health::Committing { since } => Some(since),
-                Health::Stalled => None,
-            };
+            let recovery = get_recovery();
             {
                 let (mut turns, is_congested) = (self.direct.lock(), queues.has_own_queue);
-                let state = InterfaceState { is_congested, failed_controller_count, recovered_at };
+                let state = InterfaceState { is_congested, failed_controller_count, recovery };
                 turns.allowance = direct.poll_allowance(turns.allowance, state, now);
                 turns.wake_waiters();
             }
             let is_congested = queues.has_any_queue;
-            let state =
-                InterfaceState { is_congested, failed_controller_count, recovered_at: None };
+            let state = InterfaceState { is_congested, failed_controller_count, recovery: None };
             let unused_count = self.proxied.forget_permits(usize::MAX);
             self.proxied.add_permits(proxied.poll_allowance(unused_count, state, now));
             let interval = direct.get_ping_interval(self.active_uplink_count.get_count(), now);

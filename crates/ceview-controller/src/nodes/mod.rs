@@ -23,8 +23,8 @@ use ceview_model::control::MAX_DIAL_DELAY;
 use ceview_proto::{ClientKind, NodeAcceptor, StreamStatistics};
 use ceview_rollout::ReplicaId;
 use ceview_session::{
-    CheckRequestLimit, CheckRequester, ChunkStore, Health, ProxyDirectory, Redirects, Route,
-    TurnKind,
+    CheckRequestLimit, CheckRequester, ChunkStore, Health, ProxyDirectory, Recovery, Redirects,
+    Route, TurnKind,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::io::Interest;
@@ -137,7 +137,7 @@ pub(crate) async fn serve(
     tasks.spawn(async move { state.fan_out.run_timer(&state.performance).await });
     let pacing = server.clone();
     tasks.spawn(async move {
-        pacing.handshake_turns.grant_turns(&pacing.replica, || pacing.committer.get_health()).await
+        pacing.handshake_turns.grant_turns(&pacing.replica, || get_recovery(&pacing)).await
     });
     tasks.spawn(survey_nodes(server.clone()));
     tasks.spawn(send_check_requests(server.clone()));
@@ -216,6 +216,13 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
         let Some(connection_permit) = server.connections.acquire_permit() else { continue };
         tokio::spawn(serve_client(server.clone(), socket, address, connection_permit));
     }
+}
+
+/// Also returns `None` while an entry is being applied.
+fn get_recovery(server: &Server) -> Option<Recovery> {
+    let Health::Committing { since } = server.committer.get_health() else { return None };
+    let has_nodes = server.state.try_read()?.iter_nodes().next().is_some();
+    Some(Recovery { time: since, has_nodes })
 }
 
 /// Keeps the connection of a node that can wait, until this replica commits and has a turn for it. That

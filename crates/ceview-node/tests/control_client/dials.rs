@@ -1,8 +1,9 @@
-//! The order and timing of the dials of a node with `--control-proxy` (R30, R31).
+//! The order and timing of the dials of a node (R30, R31).
 
 use std::time::Instant;
 
-use ceview_model::control::ClusterInfo;
+use ceview_model::control::{ClusterInfo, MAX_DIAL_DELAY};
+use ceview_model::{ProxyCandidate, ProxyOffer};
 use ceview_node::{ConnectionInfo, DialFailure, DialRequest, LinkAction, LinkConfig, Node, Now};
 use ceview_tunnel::{Entropy, Output};
 
@@ -19,8 +20,12 @@ struct DialingNode {
 }
 
 impl DialingNode {
-    /// Starts a process from the disk of `harness`.
+    /// Starts a process with `--control-proxy` from the disk of `harness`.
     fn start(harness: &Harness) -> Self {
+        Self::start_with_proxies(harness, vec![PROXY.into()])
+    }
+
+    fn start_with_proxies(harness: &Harness, first_proxies: Vec<String>) -> Self {
         let mut client =
             ControlClient::restore(harness.config.clone(), harness.disk.clone(), harness.clock)
                 .unwrap();
@@ -36,7 +41,7 @@ impl DialingNode {
             advertise: Vec::new(),
             lan_address: None,
             fallback_controllers: Vec::new(),
-            first_proxies: vec![PROXY.into()],
+            first_proxies,
             seed: 1,
         };
         let now = Now { instant: Instant::now(), boot_ms: harness.clock.boot_ms };
@@ -76,13 +81,17 @@ impl DialingNode {
 
     /// Completes the next dial, which is to the proxy, and brings the node up to date.
     fn serve_through_proxy(&mut self, harness: &Harness) {
+        self.serve_next_dial(harness, PROXY);
+    }
+
+    fn serve_next_dial(&mut self, harness: &Harness, expected_address: &str) {
         let request = self.wait_for_dial();
-        assert_eq!(request.targets[0].address, PROXY);
+        assert_eq!(request.targets[0].address, expected_address);
         let info = ConnectionInfo {
             target_index: 0,
             tls_key: request.keys.identity_key,
             local: "192.0.2.3:40000".parse().unwrap(),
-            remote: PROXY.parse().unwrap(),
+            remote: expected_address.parse().unwrap(),
             round_trip_time: Duration::ZERO,
         };
         self.node.handle_connect(info, self.now, create_proof);
@@ -92,9 +101,30 @@ impl DialingNode {
             ControllerMessage::Update(Update { from: head, to: head, deltas: Vec::new() }),
             ControllerMessage::Current { heartbeat_delay: Duration::from_secs(2) },
         ] {
-            self.node.handle_message(message, self.now, &mut Output::default()).unwrap();
+            self.receive_message(message);
         }
         assert!(self.node.client().is_established());
+    }
+
+    fn receive_message(&mut self, message: ControllerMessage) {
+        self.node.handle_message(message, self.now, &mut Output::default()).unwrap();
+    }
+
+    /// Offers the proxy `PROXY`, or with `is_replaced` another one.
+    fn offer_proxy(&mut self, is_replaced: bool) {
+        let (id, address) = if is_replaced { (2, "192.0.2.4:7200") } else { (1, PROXY) };
+        let address = address.parse().unwrap();
+        let candidates = vec![ProxyCandidate { node_id: NodeId(id), address, is_local: true }];
+        let offer = ProxyOffer { is_proxy: false, candidates, names: vec!["proxy".into()] };
+        self.receive_message(ControllerMessage::Proxies(offer.into()));
+    }
+
+    /// Keeps the session alive for `duration_ms`.
+    fn answer_heartbeats(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / STEP_MS {
+            self.advance_time(STEP_MS);
+            self.receive_message(ControllerMessage::Heartbeat);
+        }
     }
 }
 
@@ -140,4 +170,70 @@ fn a_stalled_proxy_holds_a_node_for_under_five_seconds_and_a_throttled_one_for_3
 fn a_stalled_proxy_holds_a_throttled_node_for_under_five_seconds() {
     let delay = measure_stall_after_refusals(3);
     assert!(delay < Duration::from_secs(5), "a stalled proxy held the node for delay={delay:?}");
+}
+
+#[test]
+fn a_refused_node_without_a_proxy_spends_its_delay_in_the_controllers_queue() {
+    let mut node = DialingNode::start_with_proxies(&Harness::start(true), Vec::new());
+    let mut queued_count = 0;
+    for dial_index in 0..8 {
+        let failed_at = node.now.instant;
+        let request = node.wait_for_dial();
+        let delay = node.now.instant - failed_at;
+        assert!(delay < Duration::from_secs(3), "dial_index={dial_index} delay={delay:?}");
+        assert_eq!(request.can_wait, dial_index >= 2, "dial_index={dial_index}");
+        if request.can_wait {
+            assert!(request.handshake_timeout <= MAX_DIAL_DELAY);
+            queued_count += usize::from(request.handshake_timeout >= MAX_DIAL_DELAY / 2);
+            node.advance_time(request.handshake_timeout.as_millis() as u64);
+        }
+        node.fail_dial(match request.can_wait {
+            true => DialFailure::HandshakeTimeout,
+            false => DialFailure::Interrupted,
+        });
+    }
+    assert!(queued_count >= 4, "queued_count={queued_count}");
+}
+
+#[test]
+fn a_queued_dial_that_is_closed_at_once_is_not_repeated_before_its_deadline() {
+    let mut node = DialingNode::start_with_proxies(&Harness::start(true), Vec::new());
+    let mut timeout = Duration::ZERO;
+    for _ in 0..5 {
+        timeout = node.wait_for_dial().handshake_timeout;
+        node.fail_dial(DialFailure::Interrupted);
+    }
+    let delay = node.wait_for_direct_dial();
+    assert!(
+        timeout >= MAX_DIAL_DELAY / 2 && delay >= timeout,
+        "timeout={timeout:?} delay={delay:?}"
+    );
+}
+
+#[test]
+fn a_node_on_a_busy_host_retries_its_proxy_after_each_direct_dial() {
+    let mut node = DialingNode::start(&Harness::start(true));
+    for _ in 0..3 {
+        assert_eq!(node.wait_for_dial().targets[0].address, PROXY);
+        node.fail_dial(DialFailure::Unreachable);
+        node.wait_for_direct_dial();
+        node.fail_dial(DialFailure::HostBusy);
+    }
+    assert_eq!(node.wait_for_dial().targets[0].address, PROXY);
+}
+
+#[test]
+fn a_node_first_redials_the_proxy_that_closed_its_session_although_it_left_the_offer() {
+    let harness = Harness::start(true);
+    let mut node = DialingNode::start_with_proxies(&harness, Vec::new());
+    node.serve_next_dial(&harness, CONTROLLER);
+    node.offer_proxy(false);
+    node.answer_heartbeats(30_000);
+    node.serve_through_proxy(&harness);
+    node.answer_heartbeats(30_000);
+    node.offer_proxy(true);
+    node.node.handle_disconnect("scripted", node.now);
+    let targets = node.wait_for_dial().targets;
+    assert_eq!((targets.len(), &*targets[0].address), (2, PROXY));
+    assert!(targets[1].delay >= Duration::from_millis(700), "targets={targets:?}");
 }

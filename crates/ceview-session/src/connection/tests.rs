@@ -1,35 +1,14 @@
+use ceview_model::Generation;
 use ceview_model::control::{Hello, PeerTarget};
-use ceview_model::{Generation, IdentityKey, WireguardKey};
-use ceview_rollout::{
-    Action, Admission, AdmissionRequest, Command, Enrollment, Entry, Mesh, PublicKeys, ReplicaId,
-    Request, Stamp, Token, TokenHash, TokenScope,
-};
+use ceview_rollout::{Admission, AdmissionRequest, ReplicaId};
 
 use super::*;
+use crate::test_mesh::{KEYS, build_mesh};
 
 /// Returns the connection of an enrolled node with nothing left to send or report, and the node's head.
 fn open_connection(now: Instant) -> (Connection, Head) {
-    let keys = PublicKeys { wireguard: WireguardKey([1; 32]), identity: IdentityKey([1; 32]) };
-    let (tags, hash) = (vec!["tag:scanner".into()], TokenHash([2; 32]));
-    let scope = TokenScope::Enroll {
-        allows_other_names: false,
-        tags,
-        user: None,
-        remaining_uses: None,
-        site: None,
-    };
-    let token = Token { scope, expires_unix_ms: None, is_revoked: false, ephemeral_lease: None };
-    let operate = |key, action| Command::Operate(Box::new(Request::new(key, "test", action)));
-    let mut mesh = Mesh::default();
-    for command in [
-        operate(1, Action::Initialize { range: "10.10.0.0/16".parse().unwrap() }),
-        operate(2, Action::CreateToken { hash, token }),
-        Command::Enroll(vec![Enrollment::new(hash, "scanner-1".into(), keys)]),
-    ] {
-        let stamp = Stamp { clock_id: 1, monotonic_ms: 0, unix_ms: 0 };
-        mesh.apply(&Entry { stamp, command }, &mut ());
-    }
-    let request = AdmissionRequest::new(Hello::default(), keys.identity);
+    let mesh = build_mesh();
+    let request = AdmissionRequest::new(Hello::default(), KEYS.identity);
     let Admission::Accept(session, _) = request.admit(&mesh, ReplicaId(1)) else {
         panic!("not accepted")
     };

@@ -156,6 +156,37 @@ fn nodes_spread_over_voting_and_non_voting_replicas_and_rebalance_after_a_failur
     mesh.operator.submit_change(&["key", "rotate", "--all"], "complete");
 }
 
+#[test]
+fn a_node_that_can_wait_is_queued_without_a_majority_and_served_when_it_returns() {
+    let mut mesh = Mesh::new(Cluster::start(3));
+    let token: EnrollmentToken = mesh.operator.create_token("tag:truck").parse().unwrap();
+    let ip = mesh.cluster.get_ip(0);
+    let addresses = token.controllers.iter().map(|it| it.parse::<SocketAddr>().unwrap());
+    let address = addresses.into_iter().find(|it| it.ip() == ip).unwrap();
+    let connector = NodeConnector::new(&token.trust_anchors).unwrap();
+    let complete_handshake = |can_wait| {
+        let connector = connector.clone();
+        async move {
+            let socket = tokio::net::TcpStream::connect(address).await.unwrap();
+            let identity = IdentityKeyPair::generate();
+            match can_wait {
+                true => connector.connect_in_turn(socket, &identity).await.is_ok(),
+                false => connector.connect(socket, &identity).await.is_ok(),
+            }
+        }
+    };
+    mesh.cluster.kill(&[1, 2]);
+    wait_until("a refused handshake", || {
+        (!mesh.cluster.runtime.block_on(complete_handshake(false))).then_some(())
+    });
+
+    let mut queued = mesh.cluster.runtime.spawn(complete_handshake(true));
+    let wait = async { tokio::time::timeout(Duration::from_secs(3), &mut queued).await };
+    assert!(mesh.cluster.runtime.block_on(wait).is_err(), "the queued handshake has ended");
+    [1, 2].into_iter().for_each(|machine| mesh.cluster.spawn(machine));
+    assert!(mesh.cluster.runtime.block_on(queued).unwrap());
+}
+
 /// An enrolled node whose control messages the test writes itself.
 struct ScriptedNode {
     stream: NodeSideStream,
