@@ -35,6 +35,13 @@ struct Entry {
     avoided_until: Option<Instant>,
 }
 
+impl Entry {
+    /// `is_local` can differ between two offers of one proxy, because it follows the node's route.
+    fn is_for(&self, proxy: ProxyCandidate) -> bool {
+        (self.candidate.node_id, self.candidate.address) == (proxy.node_id, proxy.address)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ProxySelector {
     entries: Vec<Entry>,
@@ -51,10 +58,10 @@ impl ProxySelector {
         let previous = &mut self.withdrawn;
         previous.splice(..0, self.entries.drain(..));
         self.entries.extend(candidates.iter().map(|&candidate| {
-            let index = previous.iter().position(|entry| entry.candidate == candidate);
+            let index = previous.iter().position(|entry| entry.is_for(candidate));
             let new_entry =
                 Entry { candidate, failure_count: 0, close_count: 0, avoided_until: None };
-            index.map_or(new_entry, |index| previous.remove(index))
+            index.map_or(new_entry, |index| Entry { candidate, ..previous.remove(index) })
         }));
         previous.truncate(MAX_WITHDRAWN_COUNT);
     }
@@ -78,7 +85,7 @@ impl ProxySelector {
     pub fn list_targets(&mut self, proxies: &mut Vec<ProxyCandidate>) -> Vec<DialTarget> {
         let moved_proxy = self.moved_proxy.take().filter(|&it| self.find_entry(it).is_some());
         if let Some(proxy) = moved_proxy {
-            proxies.retain(|&it| it != proxy);
+            proxies.retain(|it| it.address != proxy.address);
             proxies.insert(0, proxy);
         }
         let mut targets = list_staggered_targets(proxies.iter().map(|it| it.address.to_string()));
@@ -89,7 +96,7 @@ impl ProxySelector {
     }
 
     fn find_entry(&mut self, proxy: ProxyCandidate) -> Option<&mut Entry> {
-        self.entries.iter_mut().chain(&mut self.withdrawn).find(|it| it.candidate == proxy)
+        self.entries.iter_mut().chain(&mut self.withdrawn).find(|it| it.is_for(proxy))
     }
 
     pub fn has_candidates(&self) -> bool {

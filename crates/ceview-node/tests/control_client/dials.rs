@@ -123,7 +123,10 @@ impl DialingNode {
     fn answer_heartbeats(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / STEP_MS {
             self.advance_time(STEP_MS);
-            self.receive_message(ControllerMessage::Heartbeat);
+            self.node.handle_timeout(self.now, &mut Output::default());
+            while self.node.poll_message(self.now, create_proof).is_some() {}
+            let heartbeat_delay = Duration::from_secs(2);
+            self.receive_message(ControllerMessage::Current { heartbeat_delay });
         }
     }
 }
@@ -228,7 +231,7 @@ fn a_node_first_redials_the_proxy_that_closed_its_session_although_it_left_the_o
     let mut node = DialingNode::start_with_proxies(&harness, Vec::new());
     node.serve_next_dial(&harness, CONTROLLER);
     node.offer_proxy(false);
-    node.answer_heartbeats(30_000);
+    node.node.handle_disconnect("scripted", node.now);
     node.serve_through_proxy(&harness);
     node.answer_heartbeats(30_000);
     node.offer_proxy(true);
