@@ -365,10 +365,10 @@ impl ControlLink {
         (self.suspension_deadline, self.follows_proxy) = (None, false);
         if !(dial.is_move && self.open.is_some()) {
             let (dialer, jitter) = (self.describe_dialer(client), self.random.random());
-            if was_accepted {
-                let ends_at =
-                    dial.queue_deadline.or(self.throttle.predict_end(dialer, jitter, now));
-                self.throttle.record_refusal(ends_at, now);
+            if let Some(queue_deadline) = dial.queue_deadline.filter(|_| was_accepted) {
+                self.throttle.record_queue_failure(queue_deadline, now);
+            } else if was_accepted {
+                self.throttle.record_refusal(self.throttle.predict_end(dialer, jitter, now), now);
             } else if failure == DialFailure::Unreachable && !self.config.is_metered {
                 self.throttle.record_silence(dialer, jitter, now);
             }
@@ -730,7 +730,7 @@ impl ControlLink {
         let is_enrollment = client.view().is_none();
         let can_wait = deadline.is_some() && (is_enrollment || throttled_deadline.is_some());
         // A node with proxies waits there, and needs a direct dial to bound what a proxy delays.
-        let may_queue = self.throttle.has_refusals()
+        let may_queue = self.throttle.can_queue()
             && !(is_move || self.has_proxies() || self.suspension_deadline.is_some());
         let queue_deadline = may_queue.then(|| self.predict_throttle_end(client, now)).flatten();
         let can_wait = can_wait || queue_deadline.is_some();

@@ -16,6 +16,9 @@ const NODES_PER_SECOND: f64 = 128.0;
 const MIN_DELAY: Duration = Duration::from_secs(2);
 /// The ordinary backoff outlasts an election or a short outage of the link with this many failures.
 const FREE_FAILURE_COUNT: u32 = 2;
+/// After this many failures in a row, one dial bypasses the queue. A queued dial cannot detect a path
+/// that drops full segments, and unauthenticated clients can keep the queue full.
+const MAX_QUEUE_FAILURE_COUNT: u32 = 2;
 
 /// What decides a node's delay.
 pub(super) enum Dialer {
@@ -33,6 +36,8 @@ pub(super) struct DialThrottle {
     refused_at: Option<(Instant, Instant)>,
     /// The direct dials since the last session that had no answer.
     silence_count: u32,
+    /// The consecutive refusals of dials that could wait in a controller's queue.
+    queue_failure_count: u32,
     ends_at: Option<Instant>,
 }
 
@@ -50,11 +55,24 @@ impl DialThrottle {
         compute_end(max_delay, jitter, now)
     }
 
-    /// `ends_at` is from [`Self::predict_end`]: at the start of a dial that could wait, and otherwise now.
+    /// `ends_at` is from [`Self::predict_end`]. A node that has bypassed the queue returns to it at once.
     pub fn record_refusal(&mut self, ends_at: Option<Instant>, now: Instant) {
         self.refusal_count = self.refusal_count.saturating_add(1);
         self.refused_at = Some((self.get_first_refusal_time(now), now));
-        self.ends_at = ends_at;
+        self.ends_at = ends_at.filter(|_| self.can_queue());
+        self.queue_failure_count = 0;
+    }
+
+    /// Records the refusal or the timeout of a dial that could wait until `queue_deadline`.
+    pub fn record_queue_failure(&mut self, queue_deadline: Instant, now: Instant) {
+        let failure_count = self.queue_failure_count + 1;
+        self.record_refusal(Some(queue_deadline), now);
+        self.queue_failure_count = failure_count;
+    }
+
+    /// Returns whether the next direct dial may wait in a controller's queue.
+    pub fn can_queue(&self) -> bool {
+        self.has_refusals() && self.queue_failure_count < MAX_QUEUE_FAILURE_COUNT
     }
 
     fn get_first_refusal_time(&self, now: Instant) -> Instant {

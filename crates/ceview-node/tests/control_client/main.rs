@@ -1,6 +1,7 @@
 //! The control client against a scripted controller and an in-memory disk.
 
 mod dials;
+mod queued_dials;
 
 use std::sync::Arc;
 use std::time::Duration;
