@@ -218,6 +218,7 @@ pub struct ControlOnlySetup {
     pub trust_anchors: Vec<Vec<u8>>,
     pub confirm_delay: Duration,
     pub contact_interval: Duration,
+    pub recovery_timeout: Duration,
     pub groups: Vec<ConnectionGroupSetup>,
 }
 

@@ -58,6 +58,7 @@ pub fn build_setup(
         trust_anchors: token.trust_anchors,
         confirm_delay: options.confirm_delay,
         contact_interval: fleet.contact_interval,
+        recovery_timeout: plan.scenario.recovery_timeout,
         groups,
     })
 }

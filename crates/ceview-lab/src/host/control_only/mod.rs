@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use ceview_checker::Event;
+use ceview_checker::{Event, Timestamp};
 use ceview_model::control::ClusterInfo;
 use ceview_proto::NodeConnector;
 use parking_lot::Mutex;
@@ -51,6 +51,7 @@ struct Shared {
     connector: NodeConnector,
     enrollments: Semaphore,
     confirm_delay: Duration,
+    recovery_timeout: Duration,
     effects: EffectRecorder,
     /// The zero of the nodes' millisecond clock.
     started_at: Instant,
@@ -85,6 +86,7 @@ impl ControlOnlyHost {
             cluster: Arc::new(ClusterInfo { controllers, trust_anchors, ..Default::default() }),
             enrollments: Semaphore::new(MAX_ENROLLMENT_COUNT),
             confirm_delay: setup.confirm_delay,
+            recovery_timeout: setup.recovery_timeout,
             effects: EffectRecorder::default(),
             started_at: Instant::now(),
             failure: Mutex::default(),
@@ -171,8 +173,9 @@ impl ControlOnlyHost {
             }
             HostRequest::EndFault { occurrence, .. } => {
                 let nodes = self.faults.lock().remove(&occurrence);
+                let deadline = Timestamp::now() + self.shared.recovery_timeout;
                 for node in nodes.iter().flatten().filter_map(|index| self.nodes.get(index)) {
-                    node.edit_status(|status| status.fault_count -= 1);
+                    node.edit_status(|status| status.record_fault_end(deadline));
                 }
             }
             HostRequest::BlockControllers(blocked) => {

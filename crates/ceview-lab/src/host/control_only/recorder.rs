@@ -24,7 +24,9 @@ pub struct NodeStatus {
     pub fault_count: u32,
     /// The node has had no session since its last fault, so no change waits for it.
     pub is_returning: bool,
-    /// The start of its first session after its last fault.
+    /// From this time the node counts as live even without a session, as a full agent does.
+    recovery_deadline: Option<Timestamp>,
+    /// The start of its first session after its last fault, or `recovery_deadline` if that is earlier.
     pub returned_at: Option<Timestamp>,
     /// Sent and received.
     pub message_count: u64,
@@ -42,10 +44,15 @@ impl NodeStatus {
         self.is_returning = true;
     }
 
+    pub fn record_fault_end(&mut self, recovery_deadline: Timestamp) {
+        self.fault_count -= 1;
+        self.recovery_deadline = Some(recovery_deadline);
+    }
+
     /// Call when a controller has welcomed the node, before its backlog is applied.
     pub fn record_welcome(&mut self, now: Timestamp) {
         if self.fault_count == 0 && std::mem::take(&mut self.is_returning) {
-            self.returned_at = Some(now);
+            self.returned_at = self.recovery_deadline.map(|deadline| deadline.min(now));
         }
     }
 
@@ -115,6 +122,17 @@ impl EffectRecorder {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_is_live_from_its_welcome_and_at_the_latest_from_its_recovery_deadline() {
+        for (welcomed_at, expected) in [(5, 5), (15, 10)] {
+            let mut status = NodeStatus::default();
+            status.record_fault();
+            status.record_fault_end(Timestamp(10));
+            status.record_welcome(Timestamp(welcomed_at));
+            assert_eq!(status.returned_at, Some(Timestamp(expected)));
+        }
+    }
 
     #[test]
     fn status_counts_skipped_generations_and_early_acknowledgements() {
