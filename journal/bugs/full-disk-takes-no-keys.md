@@ -15,4 +15,7 @@ Retrying a failed commit lost, because a commit that reports an error can have t
 
 **What remains.** A disk that is full at the first start of this release, or that has no `fallocate`, gets no reserve. A program that writes without a pause can take the space during a commit.
 
+A model tester showed that the reserve fails if root fills an ext4 disk and the agent runs as another user. Freed blocks then only refill root's 5%, so the first write empties the reserve
+and fails. A fix has to keep the blocks in the database's own file.
+
 **Test.** `agent_rotates_its_keys_on_a_disk_that_another_program_keeps_full`.

@@ -12,4 +12,6 @@ a dial would wait for the proxy's own retransmissions.
 
 **Cost.** The first dial only measures the delay, so the first connection takes twice as long. The node's first estimate of its round trip includes the delay.
 
+**What remains.** A relay's dial ends after `MAX_STREAM_SILENCE` of 40 s, so a slower proxy carries only the control connection.
+
 **Test.** `a_node_enrolls_through_a_proxy_that_answers_connect_slowly`.

@@ -31,4 +31,5 @@ A link that delivers nothing for 5 s loses the upload, which is logged.
 
 **Tests.** `stop_of_either_agent_delivers_a_finished_upload_from_a_slow_link` has a real link of 60 kbit/s. The expected failure `stop_delivers_a_finished_upload_from_a_slow_local_link`
 paced a socket at 1,000 bytes a second, which I took for a segment each second. The kernel sends bursts of 10 kB, so that link was silent for 10 s. The test now paces at 20 kB/s, and
-`stop_delivers_or_logs_a_finished_upload_whose_local_link_stalls` keeps the old rate.
+`stop_delivers_or_logs_a_finished_upload_whose_local_link_stalls` keeps the old rate. That one accepts a logged loss, so the old assertion stays as the expected failure
+`stop_delivers_a_finished_upload_after_a_stall_of_its_local_link`.

@@ -1071,6 +1071,13 @@ fn stop_delivers_a_finished_upload_from_a_slow_local_link() {
     assert_eq!(stop_during_paced_upload(20_000).0, None, "the slow upload is incomplete");
 }
 
+/// A known issue: the link is silent for longer than a stop waits.
+#[test]
+#[should_panic(expected = "the slow upload is incomplete")]
+fn stop_delivers_a_finished_upload_after_a_stall_of_its_local_link() {
+    assert_eq!(stop_during_paced_upload(1000).0, None, "the slow upload is incomplete");
+}
+
 /// The bursts are 10 s apart, and a stop gives up after 5 s.
 #[test]
 fn stop_delivers_or_logs_a_finished_upload_whose_local_link_stalls() {

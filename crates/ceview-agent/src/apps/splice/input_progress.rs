@@ -16,6 +16,9 @@ const MIN_BLOCKED_LENGTH: usize = 16 << 10;
 const MAX_LINK_SEGMENT_LENGTH: u32 = 9000;
 /// Answers that are this far apart, without data between them, confirm that nothing is in flight.
 const MIN_CONFIRMED_PAUSE: Duration = Duration::from_millis(800);
+/// Segments that are shorter than this end's can be full ones from a tunnel, or an endless series of
+/// messages of one length. They count as a backlog for this long in all.
+const AMBIGUOUS_BACKLOG_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// What the kernel has counted for a connection.
 #[derive(Clone, Copy, Default)]
@@ -60,6 +63,8 @@ pub(super) struct InputProgress {
     silence: Duration,
     /// The total of the silences that followed a short segment.
     pause: Duration,
+    /// The time that counts toward [`AMBIGUOUS_BACKLOG_TIMEOUT`].
+    ambiguous_backlog_duration: Duration,
     /// The value of `silence` at the first answer since the last data.
     first_answer: Option<Duration>,
     is_pause_confirmed: bool,
@@ -75,6 +80,7 @@ impl InputProgress {
                 && counters.is_full(counters.byte_count),
             silence: Duration::ZERO,
             pause: Duration::ZERO,
+            ambiguous_backlog_duration: Duration::ZERO,
             first_answer: None,
             is_pause_confirmed: false,
         }
@@ -90,6 +96,8 @@ impl InputProgress {
         let previous = std::mem::replace(&mut self.counters, counters);
         if !self.is_backlogged {
             self.pause += POLL_INTERVAL;
+        } else if counters.segment_length < counters.send_segment_length {
+            self.ambiguous_backlog_duration += POLL_INTERVAL;
         }
         self.silence += POLL_INTERVAL;
         if counters.data_segment_count != previous.data_segment_count {
@@ -107,7 +115,11 @@ impl InputProgress {
     /// Returns the verdict, if the wait is over. `read_length` bytes were read since [`Self::new`].
     pub fn find_pause(&self, read_length: usize) -> Option<Pause> {
         let (is_confirmed, is_overdue) = match (self.is_backlogged, self.is_loopback) {
-            (true, _) => (false, self.silence >= STALL_TIMEOUT),
+            (true, _) => (
+                false,
+                self.silence >= STALL_TIMEOUT
+                    || self.ambiguous_backlog_duration >= AMBIGUOUS_BACKLOG_TIMEOUT,
+            ),
             (false, true) => (
                 read_length < MIN_BLOCKED_LENGTH && !self.silence.is_zero(),
                 self.pause >= MAX_LOOPBACK_PAUSE,
@@ -130,7 +142,7 @@ mod tests {
 
     const FULL_LENGTH: u64 = 1448;
 
-    /// Polls a connection from another machine for a minute. `get_segment` has the length of the segment
+    /// Polls a connection from another machine for 3 minutes. `get_segment` has the length of the segment
     /// that arrives at a time in milliseconds, which is 0 for an answer. Returns the verdict and its time.
     fn poll_remote_writer(get_segment: impl Fn(u64) -> Option<u64>) -> Option<(Pause, u64)> {
         let mut counters = ReceiveCounters {
@@ -140,7 +152,7 @@ mod tests {
             ..Default::default()
         };
         let mut progress = InputProgress::new(counters, false);
-        (20..60_000).step_by(20).find_map(|time_ms| {
+        (20..180_000).step_by(20).find_map(|time_ms| {
             counters.data_age += POLL_INTERVAL;
             let segment = get_segment(time_ms);
             counters.segment_count += u32::from(segment.is_some());
@@ -177,6 +189,23 @@ mod tests {
         for length in [1, 600, FULL_LENGTH / 2] {
             let verdict = poll_remote_writer(|time_ms| (time_ms % 300 == 0).then_some(length));
             assert_eq!(verdict, Some((Pause::Unconfirmed, 5000)), "length={length}");
+        }
+    }
+
+    /// A known issue: the counters equal those of a backlog on a slow link.
+    #[test]
+    #[should_panic(expected = "the stop has no end")]
+    fn messages_of_the_full_segment_length_do_not_hold_a_stop() {
+        let verdict = poll_remote_writer(|time_ms| (time_ms % 1000 == 0).then_some(FULL_LENGTH));
+        assert!(verdict.is_some(), "the stop has no end");
+    }
+
+    #[test]
+    fn large_messages_of_one_length_hold_a_stop_for_a_limited_time() {
+        for (length, interval_ms) in [(1200, 1000), (1316, 40), (FULL_LENGTH - 1, 3000)] {
+            let get_segment = |time_ms| (time_ms % interval_ms == 0).then_some(length);
+            let expected = Some((Pause::Unconfirmed, interval_ms + 120_000));
+            assert_eq!(poll_remote_writer(get_segment), expected, "length={length}");
         }
     }
 }
