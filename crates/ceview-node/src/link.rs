@@ -25,7 +25,7 @@ pub use self::io::{
 pub use self::liveness::HeartbeatSettings;
 pub(crate) use self::liveness::MessageKind;
 use self::liveness::{Liveness, PROXY_TIMEOUT};
-use self::proxies::ProxySelector;
+use self::proxies::{ProxySelector, list_staggered_targets};
 use self::selector::{ControllerSelector, end_race};
 use self::throttle::{DialThrottle, Dialer};
 pub use self::transfer::Transfer;
@@ -402,8 +402,6 @@ impl ControlLink {
         let is_excused = open.proxy.is_some_and(|proxy| !self.proxies.record_close(proxy));
         if !is_excused || !open.is_stable(now) || kind == FailureKind::Unreachable {
             self.deprioritize_endpoint(&open, false, now);
-        } else {
-            self.proxies.moved_proxy = open.proxy;
         }
         if open.proxy.is_some() {
             self.first_proxies.record_accepted_connection(now);
@@ -700,11 +698,11 @@ impl ControlLink {
                 (vec![DialTarget { address, delay: Duration::ZERO }], DialKind::Controllers, None)
             }
             (None, Some((targets, deadline))) => (targets, DialKind::FirstProxies, Some(deadline)),
-            (None, None) if can_use_proxy && !proxies.is_empty() => (
-                self.proxies.list_targets(&mut proxies),
-                DialKind::OfferedProxies(proxies),
-                deadline,
-            ),
+            (None, None) if can_use_proxy && !proxies.is_empty() => {
+                let targets =
+                    list_staggered_targets(proxies.iter().map(|it| it.address.to_string()));
+                (targets, DialKind::OfferedProxies(proxies), deadline)
+            }
             (None, None) => {
                 let fallback = (self.config.fallback_controllers.iter())
                     .filter(|it| self.backoff.has_failures() && !cluster.controllers.contains(it));
@@ -722,7 +720,6 @@ impl ControlLink {
                 (targets, DialKind::Controllers, None)
             }
         };
-        self.proxies.moved_proxy = None;
         if targets.is_empty() {
             return self.stop_dialing();
         }

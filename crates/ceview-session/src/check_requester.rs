@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use ceview_model::{CheckCause, ConnectionCheckRequest, Endpoints, Generation, NodeId};
 use ceview_rollout::{ChangeKind, Mesh, Node, ReplicaId, Settings};
-use foldhash::HashSet;
 
 use crate::Health;
 use crate::batcher::MAX_BATCH_INTERVAL;
@@ -216,14 +215,8 @@ impl CheckRequester {
                     Some(silent_index) => CheckCause::Silence(silent_index),
                     None => CheckCause::Recovery,
                 };
-                // The nodes of a proxy that has moved are following it, and would use up the limit.
-                let moved_proxies = match is_proxied && is_shared && index == first_index {
-                    true => self.list_working_proxies(mesh),
-                    false => HashSet::default(),
-                };
                 let nodes = (mesh.iter_nodes().chain(mesh.iter_removed_nodes()))
                     .filter(|it| it.replica == target && it.path.proxy_id.is_some() == is_proxied)
-                    .filter(|it| it.path.proxy_id.is_none_or(|id| !moved_proxies.contains(&id)))
                     .filter(|node| !is_shared || self.is_sender(node, index));
                 check_requests.extend(self.build_check_requests(mesh, cause, nodes));
             }
@@ -331,13 +324,6 @@ impl CheckRequester {
         replica == self.replica || !self.rounds.contains_key(&Some(replica))
     }
 
-    /// Lists the proxies that carry a session to a reporting replica.
-    fn list_working_proxies(&self, mesh: &Mesh) -> HashSet<NodeId> {
-        let nodes =
-            mesh.iter_nodes().filter(|it| it.replica.is_some_and(|it| self.is_reporting(it)));
-        nodes.filter_map(|node| node.path.proxy_id).collect()
-    }
-
     /// The reporting replicas share the nodes, differently in each round. A node's own replica may be
     /// the one that it cannot reach, so that one sends only if it is alone. All of them send to a node
     /// behind a NAT, which passes only some relays' datagrams.
@@ -407,7 +393,7 @@ mod tests {
         let (mut requester, mut now) = (CheckRequester::new(replica), Instant::now());
         let health = Health::Committing { since: now };
         let mut collect_named_indexes = |referral: Option<&String>| {
-            let mut indexes = HashSet::default();
+            let mut indexes = std::collections::BTreeSet::new();
             for _ in 0..1000 {
                 now += CheckRequester::INTERVAL;
                 requester.set_referral(referral.cloned(), now);

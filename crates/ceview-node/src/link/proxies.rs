@@ -19,9 +19,6 @@ const MAX_WITHDRAWN_COUNT: usize = 8;
 
 /// Each further proxy joins the race of a dial this much later.
 const FALLBACK_DELAY: Duration = Duration::from_millis(100);
-/// How much longer a proxy that has just changed controllers is dialed alone. The race ends with the first
-/// TCP connection, and another proxy may accept one although it has no uplink.
-const MOVED_PROXY_LEAD_TIME: Duration = Duration::from_millis(700);
 
 pub(super) fn list_staggered_targets(addresses: impl Iterator<Item = String>) -> Vec<DialTarget> {
     let build_target = |(index, address)| DialTarget { address, delay: FALLBACK_DELAY * index };
@@ -49,8 +46,6 @@ pub(super) struct ProxySelector {
     withdrawn: Vec<Entry>,
     /// The earliest time at which the node leaves a working connection for a proxy.
     moves_at: Option<Instant>,
-    /// The proxy that has closed the last session without being at fault, until the next dial.
-    pub moved_proxy: Option<ProxyCandidate>,
 }
 
 impl ProxySelector {
@@ -80,23 +75,8 @@ impl ProxySelector {
         entries.map(|entry| entry.candidate).collect()
     }
 
-    /// Puts the moved proxy first in `proxies`, and returns the targets of a dial to them. That proxy can
-    /// have left the offer, which has only a few of a site's.
-    pub fn list_targets(&mut self, proxies: &mut Vec<ProxyCandidate>) -> Vec<DialTarget> {
-        let moved_proxy = self.moved_proxy.take().filter(|&it| self.find_entry(it).is_some());
-        if let Some(proxy) = moved_proxy {
-            proxies.retain(|it| it.address != proxy.address);
-            proxies.insert(0, proxy);
-        }
-        let mut targets = list_staggered_targets(proxies.iter().map(|it| it.address.to_string()));
-        if moved_proxy.is_some() {
-            targets[1..].iter_mut().for_each(|target| target.delay += MOVED_PROXY_LEAD_TIME);
-        }
-        targets
-    }
-
     fn find_entry(&mut self, proxy: ProxyCandidate) -> Option<&mut Entry> {
-        self.entries.iter_mut().chain(&mut self.withdrawn).find(|it| it.is_for(proxy))
+        self.entries.iter_mut().find(|it| it.is_for(proxy))
     }
 
     pub fn has_candidates(&self) -> bool {
@@ -163,5 +143,25 @@ impl ProxySelector {
             })
         };
         self.entries.iter().filter(is_better)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ceview_model::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_proxy_stays_avoided_when_it_is_offered_again_with_another_locality() {
+        let (mut selector, now) = (ProxySelector::default(), Instant::now());
+        let address = "192.0.2.1:7200".parse().unwrap();
+        let [local, remote] =
+            [true, false].map(|is_local| ProxyCandidate { node_id: NodeId(1), address, is_local });
+        selector.set_candidates(&[local]);
+        selector.record_failure(local, true, false, now);
+        selector.set_candidates(&[remote]);
+        assert_eq!(selector.list_usable(None, now), []);
+        assert_eq!(selector.list_usable(None, now + MAX_AVOIDANCE), [remote]);
     }
 }

@@ -3,7 +3,6 @@
 use std::time::Instant;
 
 use ceview_model::control::{ClusterInfo, MAX_DIAL_DELAY};
-use ceview_model::{ProxyCandidate, ProxyOffer};
 use ceview_node::{ConnectionInfo, DialFailure, DialRequest, LinkAction, LinkConfig, Node, Now};
 use ceview_tunnel::{Entropy, Output};
 
@@ -81,17 +80,13 @@ impl DialingNode {
 
     /// Completes the next dial, which is to the proxy, and brings the node up to date.
     fn serve_through_proxy(&mut self, harness: &Harness) {
-        self.serve_next_dial(harness, PROXY);
-    }
-
-    fn serve_next_dial(&mut self, harness: &Harness, expected_address: &str) {
         let request = self.wait_for_dial();
-        assert_eq!(request.targets[0].address, expected_address);
+        assert_eq!(request.targets[0].address, PROXY);
         let info = ConnectionInfo {
             target_index: 0,
             tls_key: request.keys.identity_key,
             local: "192.0.2.3:40000".parse().unwrap(),
-            remote: expected_address.parse().unwrap(),
+            remote: PROXY.parse().unwrap(),
             round_trip_time: Duration::ZERO,
         };
         self.node.handle_connect(info, self.now, create_proof);
@@ -101,33 +96,9 @@ impl DialingNode {
             ControllerMessage::Update(Update { from: head, to: head, deltas: Vec::new() }),
             ControllerMessage::Current { heartbeat_delay: Duration::from_secs(2) },
         ] {
-            self.receive_message(message);
+            self.node.handle_message(message, self.now, &mut Output::default()).unwrap();
         }
         assert!(self.node.client().is_established());
-    }
-
-    fn receive_message(&mut self, message: ControllerMessage) {
-        self.node.handle_message(message, self.now, &mut Output::default()).unwrap();
-    }
-
-    /// Offers the proxy `PROXY`, or with `is_replaced` another one.
-    fn offer_proxy(&mut self, is_replaced: bool) {
-        let (id, address) = if is_replaced { (2, "192.0.2.4:7200") } else { (1, PROXY) };
-        let address = address.parse().unwrap();
-        let candidates = vec![ProxyCandidate { node_id: NodeId(id), address, is_local: true }];
-        let offer = ProxyOffer { is_proxy: false, candidates, names: vec!["proxy".into()] };
-        self.receive_message(ControllerMessage::Proxies(offer.into()));
-    }
-
-    /// Keeps the session alive for `duration_ms`.
-    fn answer_heartbeats(&mut self, duration_ms: u64) {
-        for _ in 0..duration_ms / STEP_MS {
-            self.advance_time(STEP_MS);
-            self.node.handle_timeout(self.now, &mut Output::default());
-            while self.node.poll_message(self.now, create_proof).is_some() {}
-            let heartbeat_delay = Duration::from_secs(2);
-            self.receive_message(ControllerMessage::Current { heartbeat_delay });
-        }
     }
 }
 
@@ -179,12 +150,16 @@ fn a_stalled_proxy_holds_a_throttled_node_for_under_five_seconds() {
 fn a_refused_node_without_a_proxy_spends_its_delay_in_the_controllers_queue() {
     let mut node = DialingNode::start_with_proxies(&Harness::start(true), Vec::new());
     let mut queued_count = 0;
-    for dial_index in 0..8 {
+    for dial_index in 0..11 {
         let failed_at = node.now.instant;
         let request = node.wait_for_dial();
         let delay = node.now.instant - failed_at;
         assert!(delay < Duration::from_secs(3), "dial_index={dial_index} delay={delay:?}");
-        assert_eq!(request.can_wait, dial_index >= 2, "dial_index={dial_index}");
+        assert_eq!(
+            request.can_wait,
+            dial_index >= 2 && dial_index % 3 != 1,
+            "dial_index={dial_index}"
+        );
         if request.can_wait {
             assert!(request.handshake_timeout <= MAX_DIAL_DELAY);
             queued_count += usize::from(request.handshake_timeout >= MAX_DIAL_DELAY / 2);
@@ -202,7 +177,7 @@ fn a_refused_node_without_a_proxy_spends_its_delay_in_the_controllers_queue() {
 fn a_queued_dial_that_is_closed_at_once_is_not_repeated_before_its_deadline() {
     let mut node = DialingNode::start_with_proxies(&Harness::start(true), Vec::new());
     let mut timeout = Duration::ZERO;
-    for _ in 0..5 {
+    for _ in 0..7 {
         timeout = node.wait_for_dial().handshake_timeout;
         node.fail_dial(DialFailure::Interrupted);
     }
@@ -223,20 +198,4 @@ fn a_node_on_a_busy_host_retries_its_proxy_after_each_direct_dial() {
         node.fail_dial(DialFailure::HostBusy);
     }
     assert_eq!(node.wait_for_dial().targets[0].address, PROXY);
-}
-
-#[test]
-fn a_node_first_redials_the_proxy_that_closed_its_session_although_it_left_the_offer() {
-    let harness = Harness::start(true);
-    let mut node = DialingNode::start_with_proxies(&harness, Vec::new());
-    node.serve_next_dial(&harness, CONTROLLER);
-    node.offer_proxy(false);
-    node.node.handle_disconnect("scripted", node.now);
-    node.serve_through_proxy(&harness);
-    node.answer_heartbeats(30_000);
-    node.offer_proxy(true);
-    node.node.handle_disconnect("scripted", node.now);
-    let targets = node.wait_for_dial().targets;
-    assert_eq!((targets.len(), &*targets[0].address), (2, PROXY));
-    assert!(targets[1].delay >= Duration::from_millis(700), "targets={targets:?}");
 }
