@@ -75,6 +75,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [overload-control](overload-control.md): telling load from a failure
 - [proxies-first](proxies-first.md): why starting proxies were admitted last, and the pacer's slow start
 - [start-without-a-storm](start-without-a-storm.md): keeping a starting or returning fleet from filling the controllers' interfaces
+- [admission-under-faults](admission-under-faults.md): mass returns, lost regions and starved machines, and what was taken back
 - [pipelined-fan-out](pipelined-fan-out.md): the roofline and the profile of a rule change at 500,000 nodes
 - [large-snapshots](large-snapshots.md): restarts, catch-up and backups at 500,000 nodes
 

@@ -55,6 +55,28 @@ Commit 5b60920, seed 47041, on 106 machines whose hosts were contended. It is th
 The rule change's tail is now **slower machines**: in its four changes, two machines had 43 to 73% of the slowest 1%, and the worst machine lost 45 to 62% of its CPU time to its host. The rotation has a
 tail of 18 s for its last 1%, two thirds of it on one controller. The slowest replica spent 35 s in `apply`, against 23 s in the first table. We did not separate a slow machine from more work there.
 
+## The slowest change of a fault run
+
+`freight-500000-faults.toml` with commit 46da461d and seed 5010, on 101 machines, of which 72 had about 6,600 nodes each. The run failed, with 161 flows that had gaps of up to 30 s.
+The slowest change came 31 s after a partition of five machines had healed. The limits are counted as above, and that during the power loss adds the 0.4 s of an election.
+
+| phase | took | limit | nodes: half, 90%, 99%, last | machines: half, 90%, last | until 90%: computing, waiting | sent by the leader |
+|---|---|---|---|---|---|---|
+| **the slowest change** | p99 3.2 s | 86 ms | 473, 515, 3,189, 16,624 ms | 714, 737, 16,624 ms | leader 47, 50%; nodes 36, 59% | 12 MB/s |
+| the change during the leader's power loss | p99 1.2 s | 0.5 s | 590, 700, 1,173, 2,054 ms | 1,206, 1,688, 2,054 ms | | |
+| a calm change, the median of four | p99 401 ms | 86 ms | 223, 268, 401, 636 ms | 438, 516, 636 ms | | |
+| enrollment | 46 s | 15 s | 21, 37, 44, 46 s | 41, 44, 46 s | leader 50, 42%; nodes 27, 61% | 42 MB/s |
+| first contact | 21 s | 10 s | 14, 19, 20, 21 s | 20, 20, 21 s | leader 48, 46%; nodes 44, 41% | 21 MB/s |
+
+The rest of each share is disk and stolen time. The phase's last node leaves out those that were still without a session, and the report's is at 20.3 s.
+
+- **Up to the 90%,** the machines waited for the leader: it had parsed the change at 350 ms, committed it at 406, applied it at 433, and released it at 502. We did not trace the first 350 ms.
+- **The last ones had a fault.** Of the slowest 1%, 3,412 nodes were on machine 40 and 1,331 on machine 41, which had both been partitioned, and 93% had a new session. Those machines were 71 to 81% busy, sent
+  65,000 to 71,000 packets a second, which is their interfaces' limit, and retransmitted 3,800 a second. The controllers' pacers were idle. So these nodes waited for their own machine, and not behind others at a controller.
+- **The calm tail is a slower machine,** which lost up to 71% of its CPU time to its host.
+
+There is no table for the later admission code, because both of its runs [collapsed](admission-under-faults.md#the-collapse-at-500000-nodes) before the first rule change, as did 46da461d on the same machines.
+
 ## What stands in the way
 
 | phase | obstacle | measurement | next step |
