@@ -43,12 +43,12 @@ The late nodes had dialed a paused controller, whose kernel still wins the race 
 We let a node redial the proxy that had just closed its session, left such nodes out of the first check requests, and repeated the check requests for a silent proxy. At 12,000 nodes on one machine, the p99 fell from 2.3 to 1.3 s.
 On real machines it was 5.6 to 9.7 s in eight runs, against 4.2 to 6.3 s in four runs without any change, so we took the three back. One run without them had 4.2 s, and two others did not get past a starved hub.
 
-What stands in the way: the election and the commit take 1 to 2 s, which is the whole target. The three remaining controllers then admit the moving sessions at their paced rates, while they also serve as relays, at up to 57,000 of their 70,000 packets a second.
+What stands in the way: half of the nodes have the change after 0.5 to 0.8 s, so the tail is the admission. The three remaining controllers admit the moving sessions at their paced rates, while they also serve as relays, at up to 57,000 of their 70,000 packets a second.
 
 ## Larger bursts
 
 A burst of 4,096 handshakes, faster growth and a smoothed congestion signal were slower. The burst caused a queue, and the queue cut the rate to 400 to 600 a second. 40,000 nodes enrolled in 15 to 17 s instead of 8 to 10.
-They are in 4c86098d. Only the higher rate after a recovery stays, and not for a new cluster, where the first 60,000 of 500,000 nodes took half as long again with it, in one run.
+They are in 4c86098d. Only the higher rate after a recovery stays, and not for a new cluster, where the first 60,000 of 500,000 nodes took a third longer with it, in one run.
 
 ## A starved machine
 
@@ -68,3 +68,6 @@ So the collapse is not new, and these runs cannot show whether the new code make
 75,000 to 115,000 TCP segments a second, which is over their interfaces' limit, and the rate for proxied handshakes stays at its minimum of 50 a second. A machine with 6,600 nodes opened up to 1,600 connections a second.
 
 The next steps are to keep sessions while reports are only slow, to limit a throttled dial to one controller, and to resume sessions without a handshake. None has been tried.
+
+`small-sites-300000.toml` ran once on the same machines, with a leader that lost 13%. It reached 290,000 live nodes in a minute, and then fell to 252,000 in the next, when we ended it. Three controllers were at their limit
+of 20,000 open files, and controllers sent their nodes away seven times in the first minute. Its direct sessions need nearly all of the 16 controllers' descriptors, so one such event leaves them nowhere to go.
