@@ -63,6 +63,7 @@ and the mesh recovered 35 s after the load had ended. A hub gets one turn in eac
 | 8dc25278 | leader 20%, another controller 44% | One controller sent its nodes away in the first contact. 400,000 nodes lost their sessions, and had not recovered after 5 minutes |
 | 0333158d | leader 38%, another 47% | The leader was replaced before the first contact. 335,000 nodes had no session a minute later, and returned slowly |
 | 46da461d, on the same machines | leader 30% | The enrollment stopped at 207,000 nodes, and 118,000 were live after 4 minutes |
+| 38111b92, on the least contended of them | leader 6% | Ran to its end ([table](where-the-time-goes.md#with-the-later-admission-code)) |
 
 So the collapse is not new, and these runs cannot show whether the new code makes it likelier. It starts when a controller's reports do not commit, and it closes about 30,000 sessions. Afterwards the controllers receive
 75,000 to 115,000 TCP segments a second, which is over their interfaces' limit, and the rate for proxied handshakes stays at its minimum of 50 a second. A machine with 6,600 nodes opened up to 1,600 connections a second.

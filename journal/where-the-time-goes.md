@@ -75,7 +75,21 @@ The rest of each share is disk and stolen time. The phase's last node leaves out
   65,000 to 71,000 packets a second, which is their interfaces' limit, and retransmitted 3,800 a second. The controllers' pacers were idle. So these nodes waited for their own machine, and not behind others at a controller.
 - **The calm tail is a slower machine,** which lost up to 71% of its CPU time to its host.
 
-There is no table for the later admission code, because both of its runs [collapsed](admission-under-faults.md#the-collapse-at-500000-nodes) before the first rule change, as did 46da461d on the same machines.
+### With the later admission code
+
+Commit 38111b92, seed 5013, on as many machines. Two earlier runs of that code had [collapsed](admission-under-faults.md#the-collapse-at-500000-nodes). The slowest change was again the first after the partition.
+
+| phase | took | limit | nodes: half, 90%, 99%, last | machines: half, 90%, last | until 90%: computing, waiting | sent by the leader |
+|---|---|---|---|---|---|---|
+| **the slowest change** | p99 565 ms | 86 ms | 402, 444, 565, 748 ms | 629, 709, 748 ms | leader 48, 48%; nodes 41, 53% | 8 MB/s |
+| a calm change, the median of four | p99 329 ms | 86 ms | 124, 172, 329, 734 ms | 417, 508, 734 ms | | |
+| enrollment | 77 s | 15 s | 22, 39, 65, 77 s | 75, 76, 77 s | leader 47, 46% | |
+
+- **Up to the 90%,** the machines waited for the leader, which had received the change at 68 ms, parsed it at 289, committed it at 397 and released it at 441. The leader had changed during the run, and we did not trace its slow parse.
+- **The last ones were on a slower machine:** 80% of the slowest 1% were on machine 48, which lost 63% of its CPU time. None had a new session.
+- **The enrollment has a new tail.** Its last 2% took over 20 s, and the other two runs of this code took 68 and 72 s. We did not trace it, and it may be a cost of that code.
+- **The run is no verdict.** Its set-up ended 6.5 s late, so the partition began about 4 s before its declared window. The gaps that the report lists last 3.3 to 3.5 s, which fits that, but we could not check all 110.
+  The power loss hit a machine that no longer led. The rotation took 57 s and the renumber 17 s.
 
 ## What stands in the way
 
