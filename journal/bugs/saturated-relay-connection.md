@@ -74,3 +74,9 @@ tolerates more, and still fits the test's queue of 0.5 s. Beyond it a relayed tr
 **Tests.** `a_saturated_link_without_udp_delays_no_other_connection_beyond_the_limit`, which was an expected failure, passes: no echo took 2 s in 120 s beside
 two transfers in each direction. `a_transfer_fills_the_link_and_queues_under_half_a_second` runs the window on a model of a link, and
 `each_flow_has_its_own_queue_at_the_node_and_at_the_relay` follows a label through the relay.
+
+## What remains
+
+The test on real sockets sometimes fails. With 80 copies at once it failed in 12 of 40 runs of commit 46da461d and 10 of 40 of aaf72dad. With 20 copies it failed in 3. One sample showed that the host took 71% of the CPU time
+then, and the rate on a quiet host is unknown. The connections over the link retransmitted about 2 to 3% of their segments, with a timeout of 0.6 to 0.9 s. So the window does not prevent drops,
+and a segment that is lost twice would exceed the limit. No single failure was traced, and no fix was tried.
