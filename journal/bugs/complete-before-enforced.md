@@ -13,7 +13,6 @@ one node with a failed disk then held every change for ever. A node that has rep
 
 **What remains.** A node whose error is not that of its disk can lack the flow. It is listed as failing, and the change names it.
 
-A model tester found that a node with offline start and a hung disk reports no error, and stays live without acknowledging. It holds `complete` until its disk returns, where release 0.5.0
-waited 2 s. The agent has to report a write that does not return as an error.
+This fix let [a hung disk hold `complete`](hung-disk-holds-changes.md).
 
 **Test.** `a_complete_rule_change_is_in_force_on_every_live_node`, which was expected to fail.

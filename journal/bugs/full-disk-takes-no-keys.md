@@ -6,16 +6,14 @@
 
 **Cause.** A node offers no key, and opens no range, that it has not stored. Nothing kept space for that.
 
-**Fix.** The store allocates `nodes.reserve`. While the disk has less free space than that file, or after a failed write, it empties the file for each use of the database, and takes
-back what is left. The database's log is bounded, so ordinary changes do not use the reserve up.
+**Fix.** `nodes.redb` owns its holes and spare blocks after its end. A storage backend of our own allocates them after each change of the length and at each sync. While the disk is nearly full, it ignores
+redb's truncations, which would release them. A copy that gets no spare blocks does not replace the file, and the retired key is overwritten instead.
 
-Retrying a failed commit lost, because a commit that reports an error can have taken effect. Preallocating the database lost too, because redb sets the file's length itself.
+The first fix was a file `nodes.reserve`, which was emptied for each use of the database. A model tester showed that it fails if root fills an ext4 disk and the agent runs as another user, as the packaged one
+does: freed blocks then only refill root's 5%. Another program could also take them during the commit. Retrying a failed commit lost too, because a commit that reports an error can have taken effect.
 
-**Cost.** Twice the database's size, from 2 to 64 MiB, and three system calls for each commit.
+**Cost.** The database's size again, from 2 to 64 MiB, and one `fstat` for each sync.
 
-**What remains.** A disk that is full at the first start of this release, or that has no `fallocate`, gets no reserve. A program that writes without a pause can take the space during a commit.
+**What remains.** A disk that is full at the first start of this release, or that has no `fallocate`, gets no spare blocks. A copy-on-write file system needs new blocks for every write.
 
-A model tester showed that the reserve fails if root fills an ext4 disk and the agent runs as another user. Freed blocks then only refill root's 5%, so the first write empties the reserve
-and fails. A fix has to keep the blocks in the database's own file.
-
-**Test.** `agent_rotates_its_keys_on_a_disk_that_another_program_keeps_full`.
+**Test.** `agent_rotates_its_keys_on_a_disk_that_another_program_keeps_full` and `agent_rotates_its_keys_on_a_disk_whose_reserved_blocks_are_used`.

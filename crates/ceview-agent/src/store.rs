@@ -1,7 +1,6 @@
 //! The thread that commits the writes of all nodes of a host in groups.
 
 mod database;
-mod reserve;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -17,7 +16,6 @@ use tokio::sync::oneshot;
 
 use self::database::Database;
 pub use self::database::{FORMAT_VERSION, Mutation};
-use self::reserve::SpaceReserve;
 
 /// The database in an agent's data directory.
 pub const FILE_NAME: &str = "nodes.redb";
@@ -140,7 +138,6 @@ struct Writer {
     database: Option<Database>,
     /// Serves reads while the file cannot be opened for writing.
     memory_copy: Option<Database>,
-    reserve: SpaceReserve,
     batch: Vec<(Mutation, oneshot::Sender<WriteResult>)>,
     batch_names: HashSet<SmolStr>,
     /// Set while free pages of the file may hold a dropped private key.
@@ -157,7 +154,6 @@ impl Writer {
             path: directory.join(FILE_NAME),
             database: None,
             memory_copy: None,
-            reserve: SpaceReserve::new(&directory.join(FILE_NAME)),
             batch: Vec::new(),
             batch_names: HashSet::new(),
             erasure_at: None,
@@ -308,13 +304,12 @@ impl Writer {
         &mut self,
         operation: impl FnOnce(&mut Database) -> anyhow::Result<T>,
     ) -> Result<T, SmolStr> {
-        let result = self.reserve.run_with_space(|| {
-            let database = self.database.take();
-            let mut database = database.map_or_else(|| Database::open(&self.path), Ok)?;
+        let database = self.database.take().map_or_else(|| Database::open(&self.path), Ok);
+        let result = database.and_then(|mut database| {
             self.memory_copy = None;
             let value = operation(&mut database)?;
             self.database = Some(database);
-            anyhow::Ok(value)
+            Ok(value)
         });
         result.map_err(|error| format_smolstr!("{error:#}"))
     }

@@ -286,7 +286,11 @@ impl NodeTask {
     }
 
     fn handle_timeout(&mut self, turn: &mut TurnContext<'_>) {
+        let had_error = self.node.client().get_error().is_some();
         self.node.handle_timeout(turn.now, turn.output);
+        if let Some(error) = self.node.client().get_error().filter(|_| !had_error) {
+            self.log_problem(error);
+        }
         self.answer_lookups(turn.now);
     }
 

@@ -241,6 +241,11 @@ impl ControlClient {
 
     /// Returns why the node cannot persist or apply generations.
     pub fn get_error(&self) -> Option<&SmolStr> {
+        self.get_failure().or(self.persistence.stall_error.as_ref())
+    }
+
+    /// Like [`Self::get_error`], without a write that may yet succeed.
+    fn get_failure(&self) -> Option<&SmolStr> {
         [&self.interface_error, &self.persistence.error, &self.apply_error]
             .into_iter()
             .find_map(Option::as_ref)
@@ -335,7 +340,7 @@ impl ControlClient {
             return None;
         }
         let header = self.persistence.is_header_dirty.then(|| self.build_header(now));
-        Some(self.persistence.start_write(self.state.as_ref(), header))
+        Some(self.persistence.start_write(self.state.as_ref(), header, now.boot_ms))
     }
 
     fn build_header(&self, now: ClockReading) -> Header {
@@ -367,7 +372,12 @@ impl ControlClient {
         self.update_fencing_token();
     }
 
-    /// Returns the next time after `now` at which an output or the forwarding state changes.
+    /// Reports a write that does not return as an error.
+    pub fn handle_timeout(&mut self, now: Millis) {
+        self.persistence.handle_timeout(now);
+    }
+
+    /// Returns the next time from `now` on at which an output or the forwarding state changes.
     pub fn poll_timeout(&self, now: Millis) -> Option<Millis> {
         [
             self.lease.poll_timeout(now),

@@ -301,6 +301,7 @@ impl Node {
 
     /// Runs the timers that are due. An early call is harmless.
     pub fn handle_timeout(&mut self, now: Now, output: &mut Output) {
+        self.client.handle_timeout(now.boot_ms);
         if self.client.take_overdue_lease_request(now.boot_ms) {
             self.link.check_connection(&mut self.client, now.instant);
         }

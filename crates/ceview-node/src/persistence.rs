@@ -13,11 +13,14 @@ use ceview_model::{
 };
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
-use smol_str::SmolStr;
+use smol_str::{SmolStr, format_smolstr};
 
 use crate::{KeyPair, Millis, StoredLease};
 
 const RETRY_INTERVAL_MS: u64 = 500;
+/// A write that takes longer is reported as an error. A change then waits no longer for a node with a hung disk
+/// than for one that has gone silent.
+const WRITE_TIMEOUT_MS: u64 = 10_000;
 
 /// The log weight at which even the smallest view is checkpointed.
 const MIN_LOG_WEIGHT: usize = 128;
@@ -152,6 +155,7 @@ pub(crate) struct InFlight {
     has_header: bool,
     has_lease: bool,
     pub newest_key: Option<WireguardKey>,
+    overdue_at: Millis,
 }
 
 /// Tracks the difference between memory and disk, with at most one write in flight.
@@ -160,6 +164,8 @@ pub(crate) struct Persistence {
     pub persisted_head: Option<Head>,
     /// Why the last write failed, until one succeeds.
     pub error: Option<SmolStr>,
+    /// Set while the write in flight is overdue. It can still succeed, so whatever needs it keeps waiting.
+    pub stall_error: Option<SmolStr>,
     /// The disk may hold a lease, under which a restarted node would forward from the stored view.
     pub may_hold_lease: bool,
     pub stored_ranges: Arc<[Ipv4Net]>,
@@ -184,6 +190,7 @@ impl Persistence {
         Self {
             persisted_head: None,
             error: None,
+            stall_error: None,
             may_hold_lease: stored.header.lease.is_some(),
             stored_ranges: stored.header.ranges.clone(),
             written_ranges: stored.header.ranges.clone(),
@@ -240,6 +247,7 @@ impl Persistence {
         &mut self,
         checkpoint: Option<&Checkpoint>,
         header: Option<Header>,
+        now: Millis,
     ) -> Write {
         self.is_header_dirty = false;
         let header = header.map(Box::new);
@@ -255,6 +263,7 @@ impl Persistence {
             has_header: header.is_some(),
             has_lease,
             newest_key: newest_pair.map(|pair| pair.wireguard_key),
+            overdue_at: now + WRITE_TIMEOUT_MS,
         });
         let needs_checkpoint = std::mem::take(&mut self.needs_checkpoint);
         Write {
@@ -268,7 +277,7 @@ impl Persistence {
     /// rewrites everything.
     pub fn finish_write(&mut self, result: Result<(), SmolStr>, now: Millis) -> Option<InFlight> {
         let write = self.in_flight.take()?;
-        self.error = result.err();
+        (self.error, self.stall_error) = (result.err(), None);
         if self.error.is_some() {
             self.mark_header_dirty();
             self.request_checkpoint();
@@ -285,7 +294,19 @@ impl Persistence {
         Some(write)
     }
 
+    pub fn handle_timeout(&mut self, now: Millis) {
+        if self.in_flight.is_some_and(|write| write.overdue_at <= now) {
+            self.stall_error.get_or_insert_with(|| {
+                let timeout_s = WRITE_TIMEOUT_MS / 1000;
+                format_smolstr!("cannot write to disk: a write has not returned for {timeout_s} s")
+            });
+        }
+    }
+
     pub fn poll_timeout(&self, now: Millis) -> Option<Millis> {
-        (self.retries_at > now).then_some(self.retries_at)
+        match self.in_flight {
+            Some(write) => self.stall_error.is_none().then_some(write.overdue_at.max(now)),
+            None => (self.retries_at > now).then_some(self.retries_at),
+        }
     }
 }

@@ -750,6 +750,24 @@ fn a_node_moves_to_no_proxy_while_its_acknowledgement_waits_for_the_disk() -> Re
 }
 
 #[test]
+fn a_hung_disk_is_reported_and_holds_no_rule_change() -> Result<()> {
+    let mut simulation = start_mesh(3, |_| {})?;
+    simulation.machines[1].disk_stalled_until_ms = simulation.now_ms() + 30_000;
+    simulation.operate(Operation::Rotate(None), None)?;
+    let has_error = |it: &Simulation| it.mesh().find_node("n1").unwrap().status.error.is_some();
+    for (port, timeout) in [(1, 11 * SECOND), (2, 3 * SECOND)] {
+        let change = RuleChange::from_grants(Vec::from_iter((1..=port).map(Grant::allow_all)));
+        let id = simulation.operate(Operation::ChangeRules(change), None)?.unwrap();
+        let get_state = |it: &Simulation| it.mesh().get_change(id).unwrap().state;
+        simulation
+            .run_until(timeout, |it| get_state(it) == ceview_rollout::ChangeState::Complete)?;
+        assert!(has_error(&simulation));
+    }
+    simulation.run_until(20 * SECOND, |it| !has_error(it))?;
+    simulation.converge(30 * SECOND)
+}
+
+#[test]
 fn a_route_loss_just_after_a_slow_proxy_delays_a_rule_change_for_less_than_five_seconds() {
     block_route_after_proxy(hold_messages(HeldMessages::Updates));
 }

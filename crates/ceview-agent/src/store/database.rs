@@ -8,12 +8,13 @@
 //! key therefore leaves the file only through [`Database::replace_with_copy`] or
 //! [`Database::overwrite_dropped_keys`].
 
+mod preallocated_file;
 mod previous_release;
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{BufReader, Read};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, bail};
@@ -25,6 +26,8 @@ use redb::{
     ReadableDatabase, ReadableTable, ReadableTableMetadata, StorageBackend, Table, TableDefinition,
 };
 use smol_str::SmolStr;
+
+use self::preallocated_file::{PreallocatedFile, allocate_spare_blocks, zero_range};
 
 pub const FORMAT_VERSION: u64 = 2;
 const ENCODING: Encoding = Encoding::V2;
@@ -215,10 +218,16 @@ impl Database {
         commit_twice(&self.file, transaction).map(|()| has_dropped_keys)
     }
 
-    /// Replaces the file, which is at `path`, with a copy of its rows (R12).
+    /// Replaces the file, which is at `path`, with a copy of its rows, and zeroes the blocks that it had (R12).
     pub fn replace_with_copy(&mut self, path: &Path) -> anyhow::Result<()> {
+        let previous = File::options().read(true).write(true).open(path)?;
         replace_file(path, "redb.new", |copy_path| self.write_copy(copy_path))?;
         *self = Self::open(path)?;
+        // A file with another link is someone's backup.
+        let metadata = previous.metadata()?;
+        if metadata.nlink() == 0 {
+            zero_range(&previous, 0..metadata.len())?;
+        }
         Ok(())
     }
 
@@ -278,7 +287,9 @@ impl Database {
         copy_table(&source, &target, CHECKPOINTS)?;
         copy_table(&source, &target, LOG)?;
         commit_twice(&copy, target)?;
-        Ok(copy.close()?)
+        copy.close()?;
+        // A copy without spare blocks must not replace a file that has them.
+        Ok(allocate_spare_blocks(&File::options().write(true).open(path)?)?)
     }
 }
 
@@ -357,8 +368,9 @@ fn replace_file(
 }
 
 fn open_file(path: &Path) -> anyhow::Result<redb::Database> {
-    File::options().append(true).create(true).mode(0o600).open(path)?;
-    Ok(create_builder().create(path)?)
+    let mut options = File::options();
+    let file = options.read(true).write(true).create(true).mode(0o600).open(path)?;
+    Ok(create_builder().create_with_backend(PreallocatedFile::new(file)?)?)
 }
 
 fn create_builder() -> redb::Builder {

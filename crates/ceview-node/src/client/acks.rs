@@ -18,11 +18,11 @@ pub(super) struct Ack {
 }
 
 impl ControlClient {
-    /// Returns whether a controller waits for an `Ack` and has not been told of an error. It then
+    /// Returns whether a controller waits for an `Ack` and has not been told of a failure. It then
     /// counts the node as offline after `ANSWER_TIMEOUT` of silence.
     pub fn is_ack_pending(&self) -> bool {
         self.is_established()
-            && self.get_error().is_none()
+            && self.get_failure().is_none()
             && self.get_ack().is_none_or(|ack| ack.generation < self.last_edit)
     }
 

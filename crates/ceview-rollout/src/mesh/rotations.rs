@@ -35,24 +35,40 @@ impl Mesh {
         Some(self.rotations.keys().get(node_id)?.created_at)
     }
 
-    /// Returns a warning if `action` is a rotation that has to wait for an earlier one. A node has at most
-    /// two keys, and an offline peer can need the older one (R12).
-    pub fn check_earlier_rotations(&self, action: &Action) -> Option<String> {
-        let Action::RotateKeys { selection, .. } = action else { return None };
-        let owners = self.select_members(selection).ok()?.0;
-        let (ids, nodes) = self.rotations.find_overlaps(&owners);
-        let (first_id, last_id) = (*ids.first()?, *ids.last()?);
-        let names = iter_ids(&nodes).map(|node_id| self.common.members[node_id].name());
-        let others = match ids.len() {
-            1 => String::new(),
-            count => format!(" and {} up to change {last_id}", format_quantity(count - 1, "other")),
+    /// Returns warnings if `action` is a rotation that has to wait for earlier keys to be retired. A node has
+    /// at most two keys, and an offline peer can need the older one (R12).
+    pub fn check_earlier_rotations(&self, action: &Action) -> Vec<String> {
+        let Action::RotateKeys { selection, .. } = action else { return Vec::new() };
+        let Ok((owners, _)) = self.select_members(selection) else { return Vec::new() };
+        let describe_nodes = |nodes: &RoaringBitmap| {
+            let names = iter_ids(nodes).map(|node_id| self.common.members[node_id].name());
+            let count = format_quantity(nodes.len() as usize, "node");
+            format!("{count} ({})", format_examples(names, ", "))
         };
-        Some(format!(
-            "this rotation waits for change {first_id}{others} to retire the old keys of {} ({}), \
-             and is not enforced until then; `ceview change show {first_id}` says what that waits for",
-            format_quantity(nodes.len() as usize, "node"),
-            format_examples(names, ", "),
-        ))
+        let mut warnings = Vec::new();
+        let (ids, nodes) = self.rotations.find_overlaps(&owners);
+        if let Some((first_id, last_id)) = ids.first().zip(ids.last()) {
+            let others = match ids.len() {
+                1 => String::new(),
+                count => {
+                    format!(" and {} up to change {last_id}", format_quantity(count - 1, "other"))
+                }
+            };
+            warnings.push(format!(
+                "this rotation waits for change {first_id}{others} to retire the old keys of {}, \
+                 and is not enforced until then; `ceview change show {first_id}` says what that waits for",
+                describe_nodes(&nodes),
+            ));
+        }
+        let resynced = self.rotations.select_resynced(&owners);
+        if !resynced.is_empty() {
+            warnings.push(format!(
+                "this rotation waits for the peers that have missed a resync or takeover of {}, and is not \
+                 enforced until they return or its deadline cuts them off",
+                describe_nodes(&resynced),
+            ));
+        }
+        warnings
     }
 
     pub(super) fn rotate_keys(

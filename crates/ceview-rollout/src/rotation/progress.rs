@@ -155,6 +155,11 @@ impl Rotations {
         (ids, shared)
     }
 
+    /// Returns those of `nodes` that keep an older key for their offline peers, since a resync or a takeover.
+    pub fn select_resynced(&self, nodes: &RoaringBitmap) -> RoaringBitmap {
+        &self.resynced & nodes
+    }
+
     /// Returns the oldest rotation that a node of rotation `id` has to finish first.
     pub fn find_predecessor(&self, id: ChangeId) -> Option<ChangeId> {
         iter_ids(&self.open[&id].queued)

@@ -354,11 +354,41 @@ fn a_rotation_is_predicted_to_wait_exactly_if_an_earlier_one_has_its_node() {
         let trial = rotate(&mut fleet, NodeSelection::Node("server-1".into()), None);
         let selection = NodeSelection::Node(name.into());
         let action = Action::RotateKeys { selection: selection.clone(), deadline: None };
-        let warning = fleet.mesh.check_earlier_rotations(&action).unwrap_or_default();
+        let warning = fleet.mesh.check_earlier_rotations(&action).concat();
         let expected =
             format!("waits for change {trial} to retire the old keys of 1 node ({name})");
         assert_eq!(warning.contains(&expected), is_held, "warning={warning}");
         let id = rotate(&mut fleet, selection, None);
         assert_eq!(fleet.get_state(id) == ChangeState::Running, is_held);
     }
+}
+
+/// Returns whether a rotation of `server-1` is enforced while a peer is offline, after a resync of that node
+/// that the peer has missed, or else after a rotation.
+fn is_second_rotation_enforced(has_resynced: bool) -> bool {
+    let mut fleet = Fleet::new_site();
+    let old_keys = fleet.get_record("server-1").keys;
+    let selection = NodeSelection::Node("server-1".into());
+    fleet.take_offline("scanner-1");
+    if has_resynced {
+        fleet.take_offline("server-1");
+        rotate(&mut fleet, selection.clone(), Some(Duration::ZERO));
+        fleet.run_for(Duration::from_secs(10));
+        resync_with_offer(&mut fleet, "server-1", old_keys);
+    } else {
+        rotate(&mut fleet, selection.clone(), None);
+    }
+    let action = Action::RotateKeys { selection: selection.clone(), deadline: None };
+    let warning = fleet.mesh.check_earlier_rotations(&action).concat();
+    assert_eq!(warning.contains("takeover of 1 node (server-1)"), has_resynced, "{warning}");
+    let id = rotate(&mut fleet, selection, None);
+    fleet.run_for(Duration::from_secs(10));
+    fleet.get_state(id) != ChangeState::Running
+}
+
+#[test]
+#[should_panic(expected = "an offline peer holds the rotation")]
+fn an_offline_peer_delays_no_second_rotation() {
+    let verdicts = [false, true].map(is_second_rotation_enforced);
+    assert_eq!(verdicts, [true; 2], "an offline peer holds the rotation");
 }

@@ -1,3 +1,4 @@
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -227,6 +228,21 @@ async fn dropped_key_leaves_a_small_file_before_the_write_is_confirmed() {
     let metadata = directory.path().join("nodes.redb").metadata().unwrap();
     assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
     assert_eq!(Store::open(directory.path()).unwrap().1, ["gateway", "server"]);
+}
+
+#[tokio::test]
+async fn dropped_key_leaves_the_blocks_of_the_replaced_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = Store::open(directory.path()).unwrap();
+    store_write(&store, "gateway", build_rotated_sample(100)).await;
+    let replaced = File::open(directory.path().join("nodes.redb")).unwrap();
+    let has_old_secret = || {
+        let bytes = std::fs::read(format!("/proc/self/fd/{}", replaced.as_raw_fd())).unwrap();
+        bytes.windows(32).any(|window| window == [100; 32])
+    };
+    assert!(has_old_secret());
+    store_write(&store, "gateway", build_rotated_sample(101)).await;
+    assert!(!has_old_secret());
 }
 
 #[tokio::test]
