@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use ceview_rollout::ChangeState;
 use ceview_sim::simulation::{Fleet, PacketCounts};
 
 /// Above the size of one wave of a rotation.
@@ -65,5 +66,35 @@ fn a_rotation_with_rule_changes_stays_within_the_interfaces() -> Result<()> {
     // Six of ten nodes are nearest to one replica.
     let connection_counts = fleet.count_connections();
     assert!(connection_counts.iter().all(|&count| count < NODE_COUNT * 2 / 5));
+    Ok(())
+}
+
+/// A design that needs more entries fails here. Lower a limit when a design improves. Only virtual time can
+/// show that, because a slow machine spreads the same reports over more batches.
+#[test]
+fn log_entries_of_each_operation_stay_within_their_limits() -> Result<()> {
+    let mut fleet = Fleet::start(1, 924, PACKETS_PER_SECOND)?;
+    let mut previous_count = 0;
+    let mut assert_entry_count = |fleet: &Fleet, phase: &str, limit: usize| {
+        let count = fleet.count_entries() - previous_count;
+        previous_count += count;
+        assert!(count <= limit, "{phase}: entry_count={count}, limit={limit}");
+    };
+    let run_until_state = |fleet: &mut Fleet, id, state| {
+        fleet
+            .run_until(30 * SECOND, |it| it.mesh().get_change(id).is_ok_and(|it| it.state == state))
+    };
+    assert_entry_count(&fleet, "enrollment, first policy and warm-up", 240);
+    fleet.run_for(4 * SECOND)?;
+    assert_entry_count(&fleet, "idle", 72);
+    let id = fleet.change_rules(Some(100))?;
+    run_until_state(&mut fleet, id, ChangeState::Complete)?;
+    assert_entry_count(&fleet, "rule", 18);
+    let id = fleet.rotate_keys()?;
+    run_until_state(&mut fleet, id, ChangeState::Complete)?;
+    assert_entry_count(&fleet, "rotate", 65);
+    let id = fleet.renumber("100.64.0.0/10".parse()?)?;
+    run_until_state(&mut fleet, id, ChangeState::Enforced)?;
+    assert_entry_count(&fleet, "renumber", 33);
     Ok(())
 }

@@ -103,8 +103,6 @@ changes = [
 ]"#;
     let report = ScenarioRun::new(&format!("{MIXED_MESH}{timeline}")).run_expecting(0);
     let fields = ["log_bytes_per_node", "packets_per_node", "entry_count"];
-    // Heartbeats and the controllers' batches add this much in each second.
-    let limits_per_second = [3.0, 0.55, 50.0];
     let test_cases = [
         ("enrollment", [250.0, 3.8, 300.0]),
         ("first contact", [66.0, 2.0, 70.0]),
@@ -116,6 +114,9 @@ changes = [
     for (name, base_limits) in test_cases {
         let cost = report["costs"].as_array().unwrap().iter().find(|cost| cost["name"] == name);
         let cost = cost.unwrap_or_else(|| panic!("{name} is not in {}", report["costs"]));
+        // Heartbeats and batches add this much in each second. While reports arrive, each of the three controllers
+        // sends a batch every 10 ms, so `log_entries_of_each_operation_stay_within_their_limits` counts those exactly.
+        let limits_per_second = [3.0, 0.55, if name == "warm-up" { 50.0 } else { 300.0 }];
         for ((field, base_limit), rate) in fields.iter().zip(base_limits).zip(limits_per_second) {
             let limit = base_limit + rate * get_number(&cost["duration_ms"]) / 1e3;
             let value = get_number(&cost[field]);

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use ceview_model::{ChangeId, Generation};
 use ceview_rollout::{Mesh, NodeState, Settings};
 use ceview_session::FanOut;
+use ipnet::Ipv4Net;
 
 use super::underlay::REPLICA_COUNT;
 use super::{Machine, PacketCounts, Simulation};
@@ -92,6 +93,11 @@ impl Fleet {
         self.simulation.machines.iter().map(|machine| machine.dial_count).sum()
     }
 
+    /// Returns the length of the log.
+    pub fn count_entries(&self) -> usize {
+        self.simulation.cluster.log.len()
+    }
+
     /// Returns the number of nodes that each replica serves.
     pub fn count_connections(&self) -> Vec<usize> {
         let indexes = || self.simulation.machines.iter().map(Machine::get_replica_index);
@@ -114,8 +120,12 @@ impl Fleet {
         self.simulation.operate(Operation::Rotate(None), None)?.context("no rotation started")
     }
 
+    pub fn renumber(&mut self, range: Ipv4Net) -> Result<ChangeId> {
+        self.simulation.operate(Operation::Renumber(range), None)?.context("no renumber started")
+    }
+
     /// Commits a rule change for every node, after which only `open_port` is open among all of them.
-    pub fn change_rules(&mut self, open_port: Option<u16>) -> Result<()> {
+    pub fn change_rules(&mut self, open_port: Option<u16>) -> Result<ChangeId> {
         let hub_grants = (0..TAG_COUNT).map(|tag| Grant {
             source: Selector::Tag(tag),
             destination: Selector::Name(tag.into()),
@@ -129,7 +139,7 @@ impl Fleet {
             committed_at_ms: self.now_ms(),
             latencies_ms: Vec::new(),
         });
-        Ok(())
+        Ok(id)
     }
 
     pub fn run_for(&mut self, duration: Duration) -> Result<()> {
