@@ -10,7 +10,7 @@
 redb's truncations, which would release them. A copy that gets no spare blocks does not replace the file, and the retired key is overwritten instead.
 
 The first fix was a file `nodes.reserve`, which was emptied for each use of the database. A model tester showed that it fails if root fills an ext4 disk and the agent runs as another user, as the packaged one
-does: freed blocks then only refill root's 5%. Another program could also take them during the commit. Retrying a failed commit lost too, because a commit that reports an error can have taken effect.
+does: freed blocks then only refill root's 5%. Another tester showed that a logger which keeps writing takes them during each commit, until none is left. Retrying a failed commit lost too, because a commit that reports an error can have taken effect.
 
 **Cost.** The database's size again, from 2 to 64 MiB, and one `fstat` for each sync.
 

@@ -268,7 +268,7 @@ impl DataPlane {
 
     /// Like [`Self::check_public_address`], because a peer has reported this node as silent.
     pub fn handle_keepalive_request(&mut self, context: &mut Context<'_>) {
-        self.shared.relays.handle_keepalive_request(context.now);
+        self.shared.relays.handle_keepalive_request(context);
         self.poll_relays(context);
     }
 

@@ -115,6 +115,26 @@ fn a_first_contact_finds_the_standby_among_many_relays() {
 }
 
 #[test]
+fn a_node_without_controllers_finds_a_peer_at_relays_that_were_added_since() {
+    for has_udp in [true, false] {
+        let network = &mut create_network(2, |network| network[1].has_udp = has_udp);
+        network.dedicated_relays = list_relays(7);
+        list_relays(7).into_iter().for_each(|relay| network.restart_relay(relay));
+        network.connect_controller(1, RELAYS[1], &RELAYS, false);
+        network.run_for(seconds(130));
+        // The first node's list lacks the second one's home and standby.
+        let is_unused = |relay: &SocketAddr| network.relays[relay].count_nodes(network.now) == 0;
+        network.dedicated_relays = list_relays(7).into_iter().filter(is_unused).collect();
+        assert_eq!(network.dedicated_relays.len(), 5);
+        network.connect_controller(0, RELAYS[0], &RELAYS, false);
+        network.run_for(seconds(10));
+        network[0].has_controller = false;
+        let gap = network.echo_for(seconds(20)).max_gap;
+        assert!(gap < seconds(3), "has_udp={has_udp} gap={gap:?}");
+    }
+}
+
+#[test]
 fn adding_and_removing_relays_leaves_no_gap_and_a_removed_relay_gets_no_frame() {
     for has_udp in [true, false] {
         let network = &mut create_pair(0, false, has_udp);

@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 
-use super::support::send_signal;
+use super::support::{send_signal, wait_until};
 use super::{Deployment, PreviousRelease, test_each_release};
 
 fn a_filter_that_the_controllers_lack_is_refused(previous_release: PreviousRelease) {
@@ -11,7 +11,7 @@ fn a_filter_that_the_controllers_lack_is_refused(previous_release: PreviousRelea
     {
         deployment.assert_refused(line, "lacks the parameter");
     }
-    assert!(deployment.run_current("node list --tag node").contains("scanner"));
+    wait_until(|| deployment.run_current("node list --tag node"), |it| it.contains("scanner"));
 }
 
 fn a_write_that_one_controller_cannot_parse_is_in_doubt_while_another_is_silent(

@@ -306,6 +306,12 @@ impl Link {
         self.selector.request_answer(now, Duration::ZERO);
     }
 
+    /// Renews the binding, and then sends one keepalive.
+    pub fn request_keepalive(&mut self, now: Instant) {
+        (self.is_keepalive_requested, self.last_used_at) = (true, now);
+        self.renew_binding();
+    }
+
     /// Handles the end of the TLS connection, at which the relay forgets this node's location.
     pub fn handle_stream_end(&mut self, now: Instant) {
         if self.selector.record_stream_end(now) {
@@ -524,7 +530,9 @@ impl Link {
         if had_open_stream && !self.selector.has_open_stream() {
             self.record_stream_loss(context.now);
         }
-        let has_frames = !self.waiting.is_empty() || self.requested_presence.is_some();
+        let has_frames = !self.waiting.is_empty()
+            || self.requested_presence.is_some()
+            || self.is_keepalive_requested;
         if keepalive_interval.is_some() || self.key.is_some() || has_frames {
             self.request_key();
         }

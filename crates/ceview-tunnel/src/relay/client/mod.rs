@@ -373,7 +373,8 @@ impl RelayClient {
     }
 
     /// Handles a peer's report that this node is silent.
-    pub fn handle_keepalive_request(&mut self, now: Instant) {
+    pub fn handle_keepalive_request(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
         self.expedite_keepalive();
         // An overloaded hub is silent too, and would move all of its peers to a relay.
         if self.socket_backlog_at.is_none_or(|at| now >= at + SOCKET_BACKLOG_TIME) {
@@ -388,6 +389,9 @@ impl RelayClient {
                 // The keepalive shows the peer the one relay that a firewall may still admit.
                 link.is_keepalive_requested |= is_public;
             });
+            if !is_public {
+                self.answer_unserved_requests(context);
+            }
             self.check_route_for_traffic(now);
         }
     }

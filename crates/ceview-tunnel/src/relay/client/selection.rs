@@ -31,6 +31,11 @@ const MAX_MOVE_DELAY: Duration = Duration::from_secs(100);
 /// A home is replaced after this much silence on every route. The standby serves peers meanwhile.
 const HOME_REPLACEMENT_DELAY: Duration = Duration::from_secs(3);
 
+/// Peers' requests for a keepalive that continue for this long show that the home and the standby do not help.
+const UNSERVED_REQUEST_TIME: Duration = Duration::from_secs(1);
+/// Requests that are further apart are unrelated. The other candidates also get at most one keepalive in this time.
+const REQUEST_SERIES_TIMEOUT: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Candidate {
     relay: SocketAddr,
@@ -62,6 +67,8 @@ pub(super) struct Selection {
     limited_peer: Option<NodeId>,
     /// When the node first heard anything else while its home was silent.
     contact_at: Option<Instant>,
+    /// When the current series of requests for a keepalive started, and whether every candidate has got one.
+    request_series: Option<(Instant, bool)>,
 }
 
 /// What a node's next process needs in order to keep the home (R40).
@@ -222,6 +229,23 @@ impl RelayClient {
             _ => return,
         }
         self.needs_poll = true;
+    }
+
+    /// Sends a keepalive to every candidate if requests for one continue. A peer without controllers knows
+    /// neither the home nor the standby if both were added since, and asks at the older relays.
+    pub(super) fn answer_unserved_requests(&mut self, context: &mut Context<'_>) {
+        let (now, series) = (context.now, &mut self.selection.request_series);
+        series.take_if(|(started_at, _)| now >= *started_at + REQUEST_SERIES_TIMEOUT);
+        let (started_at, is_answered) = series.get_or_insert((now, false));
+        if now < *started_at + UNSERVED_REQUEST_TIME || std::mem::replace(is_answered, true) {
+            return;
+        }
+        let own_relays = [self.home, self.standby.relay];
+        let relays = self.selection.candidates.iter().map(|it| it.relay);
+        for relay in Vec::from_iter(relays.filter(|&it| !own_relays.contains(&Some(it)))) {
+            self.get_link(context, relay).request_keepalive(now);
+            self.needs_poll = true;
+        }
     }
 
     /// Records a frame from any relay, or a message from a controller.
