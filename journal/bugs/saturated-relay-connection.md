@@ -75,8 +75,34 @@ tolerates more, and still fits the test's queue of 0.5 s. Beyond it a relayed tr
 two transfers in each direction. `a_transfer_fills_the_link_and_queues_under_half_a_second` runs the window on a model of a link, and
 `each_flow_has_its_own_queue_at_the_node_and_at_the_relay` follows a label through the relay.
 
-## What remains
+## The window overshot
 
-The test on real sockets sometimes fails. With 80 copies at once it failed in 12 of 40 runs of commit 46da461d and 10 of 40 of aaf72dad. With 20 copies it failed in 3. One sample showed that the host took 71% of the CPU time
-then, and the rate on a quiet host is unknown. The connections over the link retransmitted about 2 to 3% of their segments, with a timeout of 0.6 to 0.9 s. So the window does not prevent drops,
-and a segment that is lost twice would exceed the limit. No single failure was traced, and no fix was tried.
+**Found by** CI, where the test on real sockets failed in about 1 of 4 runs under load.
+
+**Trace.** 20 runs logged every frame, inner segment and window, with `ss -ti` and a capture at the router. The link dropped 43 to 80 packets in each
+direction of each run.
+
+1. The window was 7 kB on a link that delivers 4.8 kB in 300 ms and queues 8 kB. After a loss, or a queue on the return path, acknowledgements arrive in a burst,
+   and the window took that for the link's rate. It then kept its size, because the connection emptied between two samples. One write of 7.7 kB overflowed the queue.
+2. Each such pause looked like a failure. The node sent a full segment to each of three relays, which caused more drops, and the tunnel moved 20 to 60 times in a run.
+3. A request waited for a full window in each direction, for up to 0.6 s.
+4. In 1.6% of runs, by calculation, the echo has the label of a transfer. With that forced, and the other fixes, the worst echo was 1.3 to 1.6 s.
+
+**Fix.**
+
+- The window grows only to the largest recent flight, times the horizon, divided by the longest recent delay. A write counts as delayed from the time of the write.
+  The second cause then had no trigger, and its code is unchanged.
+- Small frames may exceed the window by 2,000 bytes.
+- The horizon is 250 ms.
+- A flow takes the first of four labels that no other flow has used for 2 s.
+
+| version | runs | median echo, s | worst echo of a run, s | drops in a run |
+|---|---|---|---|---|
+| before | 20 | 0.54 to 0.86 | 1.67 to 2.78 | 97 to 148 |
+| bounded growth, 300 ms | 8 | 0.47 to 0.52 | 0.90 to 1.20 | 0 to 1 |
+| and small frames | 8 | 0.35 to 0.48 | 0.79 to 1.28 | 0 to 2 |
+| and 200 ms | 8 | 0.24 to 0.26 | 0.59 to 1.10 | 0 |
+
+The rows of 8 runs omit their first 20 s, in which the shared machine had a load average of 300 and all processes paused for up to 2 s.
+
+**Tests.** `a_burst_of_acknowledgements_does_not_lengthen_the_queue` and `active_flows_with_colliding_hashes_keep_distinct_labels`.

@@ -172,6 +172,15 @@ impl FrameQueue {
         }
     }
 
+    /// Returns whether [`Self::pop_frame`] would return a small frame that has not expired.
+    pub(crate) fn is_next_frame_small(&self) -> bool {
+        let queues = self.0.queues.lock();
+        let next = queues.schedule.iter().find_map(|(_, flow)| queues.flows[flow].frames.front());
+        next.is_some_and(|it| {
+            it.bytes.len() <= MAX_SMALL_FRAME_SIZE && it.queued_at.elapsed() < MAX_QUEUE_DELAY
+        })
+    }
+
     /// Removes the next frame. The time before `connected_at` does not count as its delay.
     pub(crate) fn pop_frame(&mut self, connected_at: Instant) -> Option<Box<[u8]>> {
         self.0.queues.lock().pop_frame(connected_at, Instant::now())

@@ -186,7 +186,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RelayStream<S> {
                 while window.needs_update(Instant::now()) {
                     let statistics = stream.lock().get_ref().0.read_statistics()?;
                     window.update(&statistics, Instant::now());
-                    if window.get_allowance() > 0 {
+                    if is_next_frame_allowed(queue, &window, 0) {
                         break;
                     }
                     let interval = waiting_since.elapsed() / 4;
@@ -196,9 +196,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RelayStream<S> {
                     .await;
                 }
                 let has_timestamp = sends_timestamps.load(Ordering::Relaxed);
-                let min_size = window.get_allowance().min(MAX_UNSENT_BYTES as usize);
-                let batch = take_batch(queue, connected_at, has_timestamp, min_size);
-                window.record_write(batch.len());
+                let batch = take_batch(queue, connected_at, has_timestamp, &window);
+                window.record_write(batch.len(), Instant::now());
                 writer.write_all(&batch).await?;
                 writer.flush().await?;
             }
@@ -231,12 +230,18 @@ fn read_boot_time() -> Duration {
     clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has CLOCK_BOOTTIME").into()
 }
 
-/// Encodes frames of `queue`, until it has `min_size` bytes.
+/// Returns whether `window` has room for the next frame of `queue`, after `batch_size` bytes.
+fn is_next_frame_allowed(queue: &FrameQueue, window: &SendWindow, batch_size: usize) -> bool {
+    batch_size < window.get_allowance()
+        || (batch_size < window.get_small_frame_allowance() && queue.is_next_frame_small())
+}
+
+/// Encodes the next frame of `queue`, and as many more as `window` and one write allow.
 fn take_batch(
     queue: &mut FrameQueue,
     connected_at: Instant,
     has_timestamp: bool,
-    min_size: usize,
+    window: &SendWindow,
 ) -> Vec<u8> {
     let mut batch = Vec::new();
     if has_timestamp {
@@ -244,7 +249,9 @@ fn take_batch(
     }
     while let Some(frame) = queue.pop_frame(connected_at) {
         append_frame(&mut batch, &frame);
-        if batch.len() >= min_size {
+        if batch.len() >= MAX_UNSENT_BYTES as usize
+            || !is_next_frame_allowed(queue, window, batch.len())
+        {
             break;
         }
     }

@@ -10,6 +10,7 @@ mod directory;
 mod entropy;
 mod event;
 mod filter;
+mod flow_labels;
 mod flow_log;
 mod fragment;
 mod handshake;

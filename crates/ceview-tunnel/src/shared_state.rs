@@ -9,6 +9,7 @@ use ceview_wireguard::{CookieIssuer, SessionIndex};
 use foldhash::fast::FixedState;
 
 use crate::entropy::RandomSource;
+use crate::flow_labels::FlowLabels;
 use crate::fragment::{FRAGMENT_TYPE, HEADER_SIZE, Reassembler};
 use crate::handshake::{HandshakeQueue, InitiationDigest};
 use crate::local_keys::LocalKeys;
@@ -40,6 +41,7 @@ pub(crate) struct SharedState {
     pub handshakes: HandshakeQueue,
     pub retry_budget: RetryBudget,
     pub relays: RelayClient,
+    flow_labels: FlowLabels,
     pub reassembler: Reassembler,
     pub counters: Counters,
     /// See [`DataPlane::set_scheduling_delay`](crate::DataPlane::set_scheduling_delay).
@@ -67,6 +69,7 @@ impl SharedState {
             handshakes: HandshakeQueue::new(&hasher),
             retry_budget: RetryBudget::new(now),
             relays: RelayClient::new(random.generate_value()),
+            flow_labels: FlowLabels::default(),
             reassembler: Reassembler::default(),
             counters: Counters::default(),
             scheduling_delay: Duration::ZERO,
@@ -84,14 +87,14 @@ impl SharedState {
     }
 
     /// Returns a number other than 0 that the packets of one flow share. It shows a relay no port.
-    pub fn compute_flow_label(&self, packet: &[u8]) -> u8 {
+    pub fn compute_flow_label(&mut self, packet: &[u8], now: Instant) -> u8 {
         let flow = Packet::parse(packet).map(|packet| match packet.payload {
             Payload::Segment(it) if packet.fragment_id.is_none() => {
                 (packet.protocol, it.source_port, it.destination_port)
             }
             _ => (packet.protocol, 0, 0),
         });
-        (self.hasher.hash_one(flow) % u64::from(u8::MAX)) as u8 + 1
+        self.flow_labels.assign_label(self.hasher.hash_one(flow), now)
     }
 
     /// Returns an unused index for a new session with `peer_id`.

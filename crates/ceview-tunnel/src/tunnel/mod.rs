@@ -172,7 +172,7 @@ impl Tunnel {
             Some(true) | None => SAFE_DATAGRAM_SIZE,
         };
         if path.is_relayed() || paths.is_some() {
-            context.shared.relays.flow_label = context.shared.compute_flow_label(packet);
+            context.shared.relays.flow_label = context.shared.compute_flow_label(packet, now);
         }
         let is_sent = match paths.as_deref() {
             None if size <= max_size => self.sessions[index].send_plaintext(context, path, packet),
