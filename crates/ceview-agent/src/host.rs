@@ -32,7 +32,7 @@ use crate::platform::DatagramSocket;
 use crate::reload::{InheritedNode, gate};
 use crate::scheduler::Scheduler;
 use crate::shared_lease::SharedLease;
-use crate::store::{Mutation, Store, flatten_reply};
+use crate::store::{Mutation, Store, WriteResult, flatten_reply};
 use crate::task::NodeTask;
 use crate::udp::TunnelSocket;
 use crate::{AgentError, NodeConfig, NodeHandle, NodeState};
@@ -61,6 +61,16 @@ pub(crate) struct HostContents {
 enum NodeSource {
     Disk(StoredFlows),
     Predecessor(Box<ceview_node::NodeSnapshot>, Option<tokio::net::TcpListener>),
+}
+
+/// When a node's writes reach the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Durability {
+    Immediate,
+    /// Only from its first lease on. For a device, whose gateway can enroll it again after a crash.
+    AfterLease,
+    /// Never. For a copy of a device's node, which no later process may resume.
+    Volatile,
 }
 
 /// Keeps a second node from running under the same name.
@@ -142,12 +152,24 @@ impl Host {
 
     /// Loads or creates the node's state, binds its socket and spawns its task. Returns without
     /// waiting for a controller. A name can be started again once its node has stopped.
-    pub async fn start_node(&self, mut config: NodeConfig) -> Result<NodeHandle, AgentError> {
+    pub async fn start_node(&self, config: NodeConfig) -> Result<NodeHandle, AgentError> {
+        self.start_node_from(config, None).await
+    }
+
+    /// Like [`Self::start_node`]. An `initial_state` replaces what the disk has, so that the start
+    /// waits for no read and no write of the store.
+    pub(crate) async fn start_node_from(
+        &self,
+        mut config: NodeConfig,
+        initial_state: Option<(StoredNode, Durability)>,
+    ) -> Result<NodeHandle, AgentError> {
+        let (initial_state, durability) = initial_state.unzip();
         let name = config.name.clone();
         ceview_policy::validate_name(&name).map_err(AgentError::InvalidName)?;
         let token = config.token.take().map(|text| text.parse::<EnrollmentToken>()).transpose();
         let token = token.map_err(|error| AgentError::InvalidToken(error.to_string()))?;
         let inherited = self.0.inherited_nodes.lock().remove(&name);
+        let inherited = inherited.filter(|_| initial_state.is_none());
         // A reload has to see each node that writes or sends.
         let _permit = if inherited.is_none() { Some(gate::acquire_permit().await) } else { None };
         let claim = self.claim_name(&name)?;
@@ -171,7 +193,10 @@ impl Host {
                 (socket, client, NodeSource::Predecessor(Box::new(message.node), proxy_listener))
             }
             None => {
-                let stored = self.export_disk(&name).await?.0;
+                let stored = match initial_state {
+                    Some(stored) => stored,
+                    None => self.export_disk(&name).await?.0,
+                };
                 if token.is_none() && stored.header.keys.is_empty() {
                     return Err(AgentError::MissingToken { name });
                 }
@@ -252,7 +277,8 @@ impl Host {
             command_receiver,
             state_sender.clone(),
         ));
-        task.usage_file = usage_file;
+        (task.usage_file, task.durability) =
+            (usage_file, durability.unwrap_or(Durability::Immediate));
         let host = self.clone();
         handover.into_iter().for_each(|(output, listener)| task.set_inherited(output, listener));
         self.0.running_names.lock().insert(name.clone(), Some(commands.downgrade()));
@@ -297,6 +323,25 @@ impl Host {
         let reply =
             self.0.store.submit_write(Mutation { name: claim.name.clone(), write, is_reset: true });
         flatten_reply(reply.await).map_err(|cause| self.to_storage_error(cause))
+    }
+
+    /// Queues the erasure of the stopped node `name`, ahead of the writes of its next start. The result
+    /// is ready once that is durable.
+    pub(crate) fn start_erasure(
+        &self,
+        name: &SmolStr,
+    ) -> impl Future<Output = WriteResult> + use<> {
+        self.0.inherited_nodes.lock().remove(name);
+        let reply = self.0.stored_names.lock().contains(name).then(|| {
+            let write = Write { header: Some(Box::default()), checkpoint: None, log: Vec::new() };
+            self.0.store.submit_write(Mutation { name: name.clone(), write, is_reset: true })
+        });
+        async {
+            match reply {
+                Some(reply) => flatten_reply(reply.await),
+                None => Ok(()),
+            }
+        }
     }
 
     fn build_client(

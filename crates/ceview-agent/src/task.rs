@@ -43,6 +43,7 @@ use crate::command::Command;
 use crate::control::ControlSockets;
 use crate::flow_file::FlowFile;
 use crate::hooks::NodeEvent;
+use crate::host::Durability;
 use crate::host_state::HostState;
 use crate::platform::{DatagramSocket, DiskWrite};
 use crate::scheduler::{Events, Slot, Task};
@@ -123,6 +124,7 @@ pub struct NodeTask {
     /// When `timer` fires, or `None` if it has fired.
     timer_deadline: Option<Instant>,
     write: Option<DiskWrite>,
+    pub(crate) durability: Durability,
     flow_file: Option<Box<FlowFile>>,
     /// The end of the interval, while the data plane has flow records.
     flow_log_deadline: Option<Instant>,
@@ -174,6 +176,7 @@ impl NodeTask {
             timer: Box::pin(tokio::time::sleep_until(now.into())),
             timer_deadline: Some(now),
             write: None,
+            durability: Durability::Immediate,
             flow_file,
             flow_log_deadline: None,
             usage_file: None,
@@ -321,10 +324,20 @@ impl NodeTask {
     }
 
     fn start_write(&mut self, now: Now) {
+        if self.durability == Durability::AfterLease
+            && self.node.client().get_lease_expiry(now.boot_ms).is_some()
+        {
+            self.durability = Durability::Immediate;
+            self.node.request_full_write();
+        }
         let is_due = self.node.client().is_write_due(now.boot_ms);
         let Some(write) = is_due.then(|| self.node.poll_write(read_clocks())).flatten() else {
             return;
         };
+        if self.durability != Durability::Immediate {
+            self.handle_write_result(Ok(()), now);
+            return self.wakers.mark_ready(Source::Store);
+        }
         let mutation = Mutation { name: self.config.name.clone(), write, is_reset: false };
         let host = self.host.clone();
         let commit = async move { flatten_reply(host.store.submit_write(mutation).await) };

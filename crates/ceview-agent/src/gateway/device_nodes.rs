@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{DeviceLink, NodeId, format_device_name, parse_device_name};
-use ceview_node::{KeyPair, SecretKeys, StoredNode};
+use ceview_node::{KeyPair, Node, SecretKeys, StoredNode};
 use ceview_tunnel::{AliasRecord, PrivateKey, generate_secret};
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
@@ -20,8 +21,9 @@ use super::neighbor::Neighbor;
 use super::reload::DeviceSnapshot;
 use super::router::Router;
 use crate::doctor::NodeOwner;
+use crate::host::Durability;
 use crate::log_limit::log_limited;
-use crate::{AgentError, DiskImage, Host, NodeConfig};
+use crate::{AgentError, Host, NodeConfig};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
@@ -59,6 +61,16 @@ pub(super) struct DeviceContext {
     pub epoch: watch::Sender<u64>,
     /// The predecessor's devices that this process has not started.
     pub inherited_devices: watch::Sender<BTreeMap<NodeId, DeviceSnapshot>>,
+}
+
+/// The erasures of stopped nodes, which the store performs whether or not they are awaited.
+#[must_use]
+pub(super) struct Erasure(Vec<BoxFuture<'static, ()>>);
+
+impl Erasure {
+    pub async fn wait_until_durable(self) {
+        join_all(self.0).await;
+    }
 }
 
 struct RunningNode {
@@ -131,15 +143,28 @@ impl DeviceNodes {
         self.get_device(node_id)?.export_aliases().filter(|record| !record.is_empty())
     }
 
-    /// Stops and erases each node for which `get_mode` has a mode. When it returns, none forwards,
-    /// which the gateway's next status confirms (R8). Those with [`StopMode::Remove`] may still be stopping.
-    pub async fn erase_nodes(&mut self, get_mode: impl Fn(NodeId) -> Option<StopMode>) {
+    /// Returns the UDP flows of those of `node_ids` that run, for the nodes that replace them.
+    pub async fn export_udp_flows(
+        &self,
+        node_ids: &BTreeSet<NodeId>,
+    ) -> Vec<(NodeId, InheritedFlows)> {
+        let exports = node_ids.iter().map(async |&node_id| {
+            let (device, now) = (self.get_device(node_id)?, Instant::now());
+            let flows = device.node.read_node(move |it: &Node| it.export_udp_flows(now)).await??;
+            Some((node_id, (flows, now)))
+        });
+        join_all(exports).await.into_iter().flatten().collect()
+    }
+
+    /// Stops each node for which `get_mode` has a mode, and starts to erase it. When it returns, none
+    /// forwards, and their successors may start. The gateway's next status confirms the stop (R8), and
+    /// has to wait for the result. Those with [`StopMode::Remove`] may still be stopping.
+    pub async fn erase_nodes(&mut self, get_mode: impl Fn(NodeId) -> Option<StopMode>) -> Erasure {
+        let is_discarded = |id: &NodeId| get_mode(*id) == Some(StopMode::Discard);
+        self.suspended.extend(self.running.keys().copied().filter(is_discarded));
         self.stop_nodes(&get_mode).await;
         let unassigned = self.suspended.extract_if(.., |&node_id| get_mode(node_id).is_some());
-        join_all(
-            Vec::from_iter(unassigned).into_iter().map(|it| erase_node(&self.context.host, it)),
-        )
-        .await;
+        Erasure(unassigned.map(|it| erase_node(&self.context.host, it).boxed()).collect())
     }
 
     /// Does nothing if the node runs.
@@ -150,7 +175,10 @@ impl DeviceNodes {
         origin: NodeOrigin,
         aliases: Option<AliasRecord>,
     ) {
-        self.suspended.remove(&node_id);
+        let origin = match (origin, self.suspended.remove(&node_id)) {
+            (NodeOrigin::Disk, false) => NodeOrigin::Inheritance(Vec::new()),
+            (origin, _) => origin,
+        };
         self.local_endpoints = Arc::default();
         self.running.entry(node_id).or_insert_with(|| {
             let (stop, stop_receiver) = oneshot::channel();
@@ -227,11 +255,14 @@ impl DeviceNodes {
     }
 }
 
-async fn erase_node(host: &Host, node_id: NodeId) {
+/// Queues the erasure at once.
+fn erase_node(host: &Host, node_id: NodeId) -> impl Future<Output = ()> + use<> {
     let name = format_device_name(node_id);
-    let has_keys = host.export_disk(&name).await.is_ok_and(|it| !it.0.header.keys.is_empty());
-    if has_keys && let Err(error) = host.import_disk(&name, DiskImage::default()).await {
-        log_limited!(warn, %name, %error, "cannot erase the keys of a device");
+    let result = host.start_erasure(&name);
+    async move {
+        if let Err(error) = result.await {
+            log_limited!(warn, %name, %error, "cannot erase the keys of a device");
+        }
     }
 }
 
@@ -260,19 +291,16 @@ impl DeviceRunner {
     /// Restarts the node until `stop`. One whose keys the controllers refuse enrolls again.
     async fn run(mut self, origin: NodeOrigin, mut stop: oneshot::Receiver<StopMode>) {
         let (name, host) = (format_device_name(self.node_id), &self.context.host.clone());
-        let disk = match origin {
+        let mut initial_state = match origin {
             NodeOrigin::Disk => None,
-            NodeOrigin::Inheritance(keys) => Some(build_enrollment_disk(keys)),
-            NodeOrigin::Copy(disk) => Some(*disk),
+            NodeOrigin::Inheritance(keys) => {
+                Some((build_enrollment_disk(keys), Durability::AfterLease))
+            }
+            NodeOrigin::Copy(disk) => Some((*disk, Durability::Volatile)),
         };
-        if let Some(disk) = disk
-            && let Err(error) = host.import_disk(&name, DiskImage(disk)).await
-        {
-            log_limited!(warn, %name, %error, "cannot store the keys of the last gateway");
-        }
         let mut delay = MIN_RESTART_DELAY;
         let mode = loop {
-            let error = match self.run_node(&mut stop).await {
+            let error = match self.run_node(&mut initial_state, &mut stop).await {
                 Ok(mode) => break mode,
                 Err(error) => error,
             };
@@ -285,13 +313,15 @@ impl DeviceRunner {
             }
             delay = (2 * delay).min(MAX_RESTART_DELAY);
         };
-        if mode != StopMode::Suspend {
+        if mode == StopMode::Remove {
             erase_node(host, self.node_id).await;
         }
     }
 
+    /// Takes `initial_state` once a node that stores its state has started from it.
     async fn run_node(
         &mut self,
+        initial_state: &mut Option<(StoredNode, Durability)>,
         stop: &mut oneshot::Receiver<StopMode>,
     ) -> Result<StopMode, AgentError> {
         let name = format_device_name(self.node_id);
@@ -314,7 +344,8 @@ impl DeviceRunner {
             ..config.borrow().clone()
         };
         let gateway_lease = config.gateway_lease.clone().unwrap_or_default();
-        let node = host.start_node(config).await?;
+        let node = host.start_node_from(config, initial_state.clone()).await?;
+        initial_state.take_if(|(_, durability)| *durability != Durability::Volatile);
         let device = Arc::new(Device::new(last_hop, node.clone(), self.aliases.clone()));
         node.set_owner(NodeOwner { device: Arc::downgrade(&device), ..NodeOwner::default() }).await;
         match (&device.last_hop, router) {

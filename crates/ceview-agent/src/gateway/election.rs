@@ -50,7 +50,7 @@ struct GroupState {
     disconnected_tick_count: u32,
     /// The last beacon of the active gateway.
     active_beacon: Option<Beacon>,
-    /// The consecutive ticks in which only the uplink of that gateway was down.
+    /// The consecutive ticks in which only the uplink of that gateway was late or down.
     uplink_tick_count: u32,
     /// This standby runs a copy of the nodes, without a controller.
     runs_copy: bool,
@@ -97,6 +97,8 @@ pub(super) struct TickInput {
     /// This gateway has a responsive controller.
     pub is_connected: bool,
     pub uplink: UplinkState,
+    /// An answer to its probes is overdue, which precedes [`UplinkState::Down`].
+    pub is_uplink_late: bool,
     pub channel_address: SocketAddrV4,
 }
 
@@ -173,11 +175,12 @@ impl Election {
         self.isolated_tick_count >= ISOLATED_TICK_COUNT
     }
 
-    /// An active gateway probes while it has a standby, and a standby while that one's probes fail.
+    /// An active gateway probes while it has a standby, and a standby while that one's probes are late or fail.
     pub fn needs_uplink_probes(&self, is_metered: bool) -> bool {
         self.iter_groups().any(|(group, state)| match group.active_gateway == self.gateway_id {
             true => group.gateways.len() > 1 && !is_metered,
-            false => state.is_active_uplink_down(),
+            false if is_metered => state.is_active_uplink_down(),
+            false => state.is_active_uplink_late(),
         })
     }
 
@@ -277,7 +280,7 @@ impl Election {
     }
 
     pub fn handle_tick(&mut self, input: TickInput) -> TickOutput {
-        let (TickInput { is_connected, uplink, channel_address }, mut output) =
+        let (TickInput { is_connected, uplink, is_uplink_late, channel_address }, mut output) =
             (input, TickOutput::default());
         let is_uplink_down = uplink == UplinkState::Down;
         self.is_heartbeat_due |=
@@ -295,7 +298,7 @@ impl Election {
             state.silent_tick_count = state.silent_tick_count.saturating_add(1);
             state.disconnected_tick_count =
                 if is_connected { state.disconnected_tick_count.saturating_add(1) } else { 0 };
-            let has_only_uplink = state.is_active_uplink_down()
+            let has_only_uplink = state.is_active_uplink_late()
                 && uplink == UplinkState::Up
                 && self.uplink_hold_tick_count == 0;
             state.uplink_tick_count =
@@ -329,6 +332,7 @@ impl Election {
                 is_uplink_down,
                 channel_address,
                 epoch: Some(self.epoch),
+                is_uplink_late,
             }));
         }
         output
@@ -347,6 +351,7 @@ impl Election {
                 || state.has_lost_active()
                 || state.silent_tick_count < SILENT_TICK_COUNT
                     && (state.uplink_tick_count >= UPLINK_TICK_COUNT
+                        && state.is_active_uplink_down()
                         || state.disconnected_tick_count >= DISCONNECTED_TICK_COUNT
                             && self.connected_tick_count >= CONNECTED_TICK_COUNT);
             let is_claimed = match group.active_gateway {
@@ -378,6 +383,10 @@ impl GroupState {
 
     fn hears_active(&self) -> bool {
         self.active_beacon.is_some() && self.silent_tick_count < PROBE_TICK_COUNT
+    }
+
+    fn is_active_uplink_late(&self) -> bool {
+        self.active_beacon.as_ref().is_some_and(|it| it.is_uplink_late || it.is_uplink_down)
     }
 
     fn is_active_uplink_down(&self) -> bool {

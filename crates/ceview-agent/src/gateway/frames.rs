@@ -39,6 +39,9 @@ pub(super) struct Beacon {
     /// The recovery epoch of `term`. Release 0.5.0 sends none.
     #[serde(with = "ceview_model::encoding::added")]
     pub epoch: Option<u64>,
+    /// An answer to its probes is overdue, so a standby starts to test its own uplink.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_uplink_late: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -7,11 +7,11 @@ use std::cell::RefCell;
 use std::io::{self, IoSlice, Read};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4Header, UdpHeader};
+use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4Header, PacketBuilder, UdpHeader};
 use ipnet::Ipv4Net;
 use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_int};
 use nix::net::if_::InterfaceFlags;
@@ -48,6 +48,8 @@ pub(super) struct Lan {
     is_superseded: AtomicBool,
     /// Renewed by each tick, so that a gateway that resumes from a pause first reads the beacons.
     routes_until: Mutex<Option<Instant>>,
+    /// That of the interface, which the kernel does not check for a frame that it has to segment.
+    mtu: AtomicUsize,
 }
 
 impl Lan {
@@ -111,6 +113,7 @@ impl Lan {
             data_socket,
             is_superseded,
             routes_until,
+            mtu: AtomicUsize::new(usize::MAX),
         }
     }
 
@@ -158,6 +161,21 @@ impl Lan {
             }
         }
         Ok(self.attach_sockets(&link)?)
+    }
+
+    pub fn refresh_mtu(&self) -> Option<()> {
+        // SAFETY: all zeros are a valid `ifreq`. Both requests take one, and the first sets the name that
+        // the second reads.
+        let mtu = unsafe {
+            let (socket, mut request) =
+                (self.control_socket.as_raw_fd(), std::mem::zeroed::<libc::ifreq>());
+            request.ifr_ifru.ifru_ifindex = self.get_link()?.ifindex() as c_int;
+            let is_read = libc::ioctl(socket, libc::SIOCGIFNAME as _, &raw mut request) == 0
+                && libc::ioctl(socket, libc::SIOCGIFMTU as _, &raw mut request) == 0;
+            is_read.then_some(request.ifr_ifru.ifru_mtu)?
+        };
+        self.mtu.store(usize::try_from(mtu).ok()?.max(MIN_MTU), Ordering::Relaxed);
+        Some(())
     }
 
     /// Returns this machine's own address on the LAN, which DHCP can change.
@@ -208,6 +226,15 @@ impl Lan {
         contents: &[u8],
         segment_size: usize,
     ) {
+        let mtu = self.mtu.load(Ordering::Relaxed);
+        if Ipv4Header::MIN_LEN + UdpHeader::LEN + segment_size.min(contents.len()) > mtu {
+            let source = SocketAddrV4::new(self.router_address, source_port);
+            let packets = contents.chunks(segment_size);
+            for packet in packets.filter_map(|it| build_datagram(source, destination, it)) {
+                fragment_packet(&packet, mtu, |fragment| self.send_packet(mac, fragment));
+            }
+            return;
+        }
         let send = |payload: &[u8]| {
             let length = (UdpHeader::LEN + payload.len()) as u16;
             let [source, target] = [self.router_address, *destination.ip()].map(|it| it.octets());
@@ -324,6 +351,13 @@ impl Lan {
         let source = Ethernet2Header::from_slice(frame).ok()?.0.source;
         Some((source, buffers.split_frame(length, Ethernet2Header::LEN)?))
     }
+}
+
+fn build_datagram(source: SocketAddrV4, target: SocketAddrV4, payload: &[u8]) -> Option<Vec<u8>> {
+    let builder = PacketBuilder::ipv4(source.ip().octets(), target.ip().octets(), TIME_TO_LIVE);
+    let mut packet = Vec::new();
+    builder.udp(source.port(), target.port()).write(&mut packet, payload).ok()?;
+    Some(packet)
 }
 
 /// Makes the offsets in the header `offload` count from the Ethernet header instead of the IP header.

@@ -15,6 +15,7 @@ use super::client_tunnel::ClientPath;
 use super::clients::ClientServer;
 use super::device::{Device, LastHop};
 use super::election::{Election, TICK_INTERVAL, TickInput};
+use super::fragmentation::Reassembler;
 use super::frames::{Beacon, ControlFrame, MacAddress, build_arp_frame, build_beacon_frame};
 use super::lan::Lan;
 use super::uplink::Uplink;
@@ -82,7 +83,7 @@ impl Router {
     }
 
     fn run_data_loop(&self, stop: &CancellationToken) {
-        let mut buffers = ReceiveBuffers::new();
+        let (mut buffers, mut reassembler) = (ReceiveBuffers::new(), Reassembler::default());
         while !stop.is_cancelled() {
             let _permit = crate::reload::gate::acquire_permit_blocking();
             let Some((mac, packets)) = self.lan.receive_packets(&mut buffers) else { continue };
@@ -94,21 +95,36 @@ impl Router {
             else {
                 continue;
             };
-            if destination == self.lan.router_address
-                && packets.peek().and_then(|first| self.parse_client_datagram(mac, first)).is_some()
-            {
-                let datagrams =
-                    packets.filter_map(|packet| self.parse_client_datagram(mac, packet));
-                self.clients.handle_datagrams(datagrams);
+            if destination != self.lan.router_address {
+                if let Some(device) = self.get_device(source) {
+                    device.forward_outbound_packets(packets);
+                }
                 continue;
             }
-            match self.get_device(source) {
-                Some(device) if destination == self.lan.router_address => {
-                    packets.for_each(|packet| _ = device.answer_request(packet))
+            let first = packets.peek().and_then(|first| Ipv4Slice::from_slice(first).ok());
+            match first.filter(Ipv4Slice::is_payload_fragmented) {
+                Some(fragment) => {
+                    let packet = reassembler.add_fragment(&fragment, Instant::now());
+                    self.handle_router_packets(mac, source, packet.as_deref().into_iter());
                 }
-                Some(device) => device.forward_outbound_packets(packets),
-                None => {}
+                None => self.handle_router_packets(mac, source, packets.map(|it| &*it)),
             }
+        }
+    }
+
+    /// Handles the `packets` of one frame for the router address.
+    fn handle_router_packets<'a>(
+        &self,
+        mac: MacAddress,
+        source: Ipv4Addr,
+        packets: impl Iterator<Item = &'a [u8]>,
+    ) {
+        let mut packets = packets.peekable();
+        if packets.peek().and_then(|first| self.parse_client_datagram(mac, first)).is_some() {
+            let datagrams = packets.filter_map(|packet| self.parse_client_datagram(mac, packet));
+            self.clients.handle_datagrams(datagrams);
+        } else if let Some(device) = self.get_device(source) {
+            packets.for_each(|packet| _ = device.answer_request(packet));
         }
     }
 
@@ -152,6 +168,7 @@ impl Router {
                 let address = self.lan.router_address;
                 log_limited!(warn, "the interface of --gateway {address} is gone: {error:#}");
             }
+            self.lan.refresh_mtu();
             std::thread::sleep(REATTACH_INTERVAL);
         }
     }
@@ -174,7 +191,8 @@ impl Router {
         let is_connected = self.connected_at.lock().is_some_and(|it| now < it + CONNECTED_TIMEOUT);
         let host_address = self.lan.find_host_address().unwrap_or(Ipv4Addr::UNSPECIFIED);
         let channel_address = SocketAddrV4::new(host_address, self.channel_port);
-        let input = TickInput { is_connected, uplink: self.uplink.get_state(now), channel_address };
+        let (uplink, is_uplink_late) = (self.uplink.get_state(now), self.uplink.is_late());
+        let input = TickInput { is_connected, uplink, is_uplink_late, channel_address };
         let mut election = self.election.lock();
         let output = election.handle_tick(input);
         self.lan.set_routing_deadline(election.is_routing().then_some(now + ROUTING_TIMEOUT));

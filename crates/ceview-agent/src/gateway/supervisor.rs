@@ -54,7 +54,7 @@ pub(super) struct Supervisor {
     /// `None` while the gateway's node does not forward.
     assignment: Option<Arc<GatewayAssignment>>,
     groups: BTreeMap<SmolStr, GroupState>,
-    /// The nodes on disk may be copies, or may have copies on a standby.
+    /// The nodes on disk may have copies on a standby.
     has_stored_handover: bool,
     client_history: ClientHistory,
     /// The differences between `assignment` and the one that the controllers have sent.

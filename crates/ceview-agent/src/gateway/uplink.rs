@@ -16,6 +16,8 @@ use crate::platform::{DatagramSocket, ReceiveBuffer};
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A query follows each answer after this time. Without an answer, every relay gets one in each interval.
 const IDLE_INTERVAL: Duration = Duration::from_millis(200);
+/// After this many queries without an answer, the uplink is late.
+const LATE_QUERY_COUNT: u32 = 2;
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 /// After this time of silence, the relays are probed only once a second.
 const BACKOFF_TIME: Duration = Duration::from_secs(5);
@@ -65,6 +67,11 @@ impl Uplink {
             },
             _ => UplinkState::Unknown,
         }
+    }
+
+    pub fn is_late(&self) -> bool {
+        let probes = self.0.lock();
+        probes.has_ever_answered && probes.unanswered_count >= LATE_QUERY_COUNT
     }
 
     pub async fn run_probes(self: Arc<Self>, socket: Box<dyn DatagramSocket>) {

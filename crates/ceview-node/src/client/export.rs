@@ -33,6 +33,12 @@ impl ControlClient {
         Some(pairs.map(|pair| KeyPair { chain: Default::default(), ..pair }).collect())
     }
 
+    /// Makes the next write replace the stored state, because the caller has discarded earlier writes.
+    pub fn request_full_write(&mut self) {
+        self.persistence.mark_header_dirty();
+        self.persistence.request_checkpoint();
+    }
+
     /// Makes each of `endpoints` the only direct one of its peer, and returns the peers that had others.
     pub(crate) fn override_endpoints(
         &mut self,

@@ -35,6 +35,11 @@ impl Node {
         self.link.set_paused(&mut self.client, is_paused, now);
     }
 
+    /// See [`crate::ControlClient::request_full_write`].
+    pub fn request_full_write(&mut self) {
+        self.client.request_full_write();
+    }
+
     /// Returns the timestamp that a handshake has at `now`.
     pub fn get_handshake_unix_ms(&self, now: Instant) -> u64 {
         let (instant, unix_time) = self.wall_clock;

@@ -500,6 +500,45 @@ fn the_first_start_needs_a_host_firewall_that_treats_both_interfaces_alike() {
 
 #[test]
 #[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn the_first_start_opens_no_port_that_a_device_chain_a_route_lookup_or_a_group_denies() {
+    let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    north.run("ip link set $WG group 5");
+    let load_table = |family: &str, hook: &str, rule: &str| {
+        let chain = format!("chain denial {{ type filter hook {hook} priority 0; {rule}; }}");
+        north.run(&format!(
+            "nft flush ruleset; echo \"table {family} host {{ {chain}; }}\" | nft -f -"
+        ));
+    };
+    for (family, hook, rule) in [
+        ("netdev", "ingress device $WG", "tcp dport 9 drop"),
+        ("netdev", "ingress devices = { eth0, $WG }", "tcp dport 9 drop"),
+        ("netdev", "egress device $WG", "tcp sport 9 drop"),
+        ("inet", "ingress device $WG", "policy drop"),
+        ("inet", "input", "fib saddr oifname $WG tcp dport 9 drop"),
+        ("ip", "input", "fib saddr . iif oif $WG tcp dport 9 drop"),
+        ("inet", "input", "iifgroup 5 tcp dport 9 drop"),
+    ] {
+        load_table(family, hook, rule);
+        let mut agent = north.spawn_agent(testbed, &[]);
+        assert_eq!(agent.wait_for_exit().code(), Some(1), "hook={hook} rule={rule}");
+        let expected = format!("differently in family={family} table=host chain=denial");
+        assert!(agent.read_log().lines().any(|it| it.contains(&expected)), "rule={rule}");
+    }
+    let rules = "fib saddr . iif oif missing drop; fib saddr oif 0 drop; \
+        fib saddr oifname $WG tcp dport 9 drop; fib saddr oifname ceview0 tcp dport 9 drop";
+    load_table("inet", "prerouting", rules);
+    north.run(
+        "nft 'add table netdev uplink
+              add chain netdev uplink in { type filter hook ingress device eth0 priority 0; }
+              add rule netdev uplink in tcp dport 9 drop'",
+    );
+    let _agent = north.start_agent(testbed, &[]);
+    south.connect(north, 7);
+    assert!(!south.can_connect(north, DENIED_PORT));
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
 fn observing_nodes_reach_and_list_a_network_behind_a_spoke() {
     let OldMesh { machines: [hub, north, south], testbed, sites: _sites } = &start_old_mesh();
     let [hub_key, south_key] = [hub, south].map(|it| it.run("wg show $WG public-key"));

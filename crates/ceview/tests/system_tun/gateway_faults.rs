@@ -11,7 +11,8 @@ use crate::app_support::{IO_TIMEOUT, MAX_GAP};
 use crate::clients::StockClient;
 use crate::devices::{
     Gateway, Site, block_controller, build_policy, connect_udp, exchange_datagram,
-    get_echo_address, run_tool, start_server, wait_for_gateways, wait_for_new_connections,
+    get_echo_address, run_tool, start_server, unblock_controller, wait_for_gateways,
+    wait_for_new_connections,
 };
 use crate::nat_support::{Namespace, run_script};
 use crate::support::{exchange_echo, send_signal, wait_until};
@@ -84,6 +85,7 @@ impl Fixture {
 fn assert_within_max_gap(action: impl FnOnce()) {
     let started_at = Instant::now();
     action();
+    println!("failover: {:.1?}", started_at.elapsed());
     assert!(started_at.elapsed() < MAX_GAP, "elapsed={:?}", started_at.elapsed());
 }
 
@@ -421,4 +423,118 @@ fn a_gateway_without_a_lan_carries_the_clients_of_a_group_with_a_lan_device() {
     let gateway = namespace.run(|| fixture.testbed.cluster.spawn_agent("first", &options));
     gateway.wait_for_status(|it| it["gateway"]["groups"][0].is_object());
     fixture.add_scanner();
+}
+
+/// Blocks each `fsync` and `fdatasync` while the file `MARKER` exists.
+const HUNG_DISK_SOURCE: &str = r#"
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+    while (!access(MARKER, F_OK)) usleep(10000);
+    return syscall(SYS_fsync, descriptor);
+}
+int fdatasync(int descriptor) { return fsync(descriptor); }"#;
+
+#[test]
+#[ignore = "needs root, iproute2, nftables and a C compiler"]
+fn a_takeover_waits_for_no_disk_and_is_stored_afterwards() {
+    for has_controller in [true, false] {
+        let fixture = Fixture::start();
+        let _devices = fixture.add_printer_and_camera();
+        let [mut first, mut second] = fixture.site.add_gateway_pair(&fixture.testbed, "camera");
+        let [path, library, marker] =
+            ["disk.c", "disk.so", "marker"].map(|it| fixture.testbed.cluster.get_path(it));
+        std::fs::write(&path, format!("#define MARKER {marker:?}\n{HUNG_DISK_SOURCE}")).unwrap();
+        run_tool(&second.namespace, &format!("cc -shared -fPIC -o {library:?} {path:?}"));
+        second.agent.set_variable("LD_PRELOAD", &library);
+        stop_and_restart(&mut second);
+        second.wait_for_role("standby");
+        let address = fixture.get_echo_address("printer");
+        wait_for_new_connections(&fixture.server.namespace, &[address]);
+        let get_keys = || fixture.testbed.cluster.get_node("printer")["public_keys"].clone();
+        let first_keys = get_keys();
+        std::fs::write(&marker, "").unwrap();
+        if !has_controller {
+            block_controller(101);
+            second.wait_for_role("standby_with_copies");
+        }
+        first.power_off();
+        wait_for_new_connections(&fixture.server.namespace, &[address]);
+        if !has_controller {
+            unblock_controller();
+        }
+        wait_for_gateways(&fixture.testbed, "printer", "second", &["first"]);
+        std::fs::remove_file(&marker).unwrap();
+
+        // A restart resumes the node, which needs its new key from the disk.
+        let keys = wait_until(get_keys, |it| *it != first_keys && it[1].is_null());
+        wait_for_new_connections(&fixture.server.namespace, &[address]);
+        stop_and_restart(&mut second);
+        wait_for_new_connections(&fixture.server.namespace, &[address]);
+        assert_eq!(get_keys(), keys, "has_controller={has_controller}");
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_udp_stream_survives_a_new_term_of_the_gateway_that_carries_it() {
+    for is_offline_takeover in [true, false] {
+        let fixture = Fixture::start();
+        let Fixture { server, testbed, site } = &fixture;
+        testbed.cluster.apply_policy(&build_policy(&["tcp:7", "udp:554"]), "complete");
+        let printer = site.add_printer(testbed, "printer");
+        let [mut first, mut second] = site.add_gateway_pair(testbed, "printer");
+        let echo_address = fixture.get_echo_address("server");
+        wait_for_new_connections(&printer, &[echo_address]);
+        if is_offline_takeover {
+            block_controller(101);
+            second.wait_for_role("standby_with_copies");
+            first.power_off();
+            wait_for_new_connections(&printer, &[echo_address]);
+        } else {
+            second.power_off();
+        }
+        // No mirror has this flow.
+        let source = server.namespace.run(|| UdpSocket::bind("0.0.0.0:554")).unwrap();
+        source.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+        let subscriber = connect_udp(&printer, (echo_address.ip(), 554).into());
+        subscriber.send(b"subscribe").unwrap();
+        let (_, target) = source.recv_from(&mut [0; 16]).unwrap();
+        let get_keys = || testbed.cluster.get_node("printer")["public_keys"].clone();
+        let keys = get_keys();
+        if is_offline_takeover {
+            unblock_controller();
+        } else {
+            testbed.run_json("node remove second --wait enforced");
+        }
+        wait_until(get_keys, |it| *it != keys);
+        let gateway = if is_offline_takeover { &second } else { &first };
+        gateway.wait_for_role(if is_offline_takeover {
+            "active"
+        } else {
+            "active_without_standby"
+        });
+        wait_for_new_connections(&printer, &[echo_address]);
+        source.send_to(b"stream", target).unwrap();
+        let result = subscriber.recv(&mut [0; 16]).map_err(|error| error.kind());
+        assert_eq!(result, Ok(6), "is_offline_takeover={is_offline_takeover}");
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_client_exchanges_full_size_packets_on_a_lan_with_a_small_mtu() {
+    let fixture = Fixture::start();
+    let mut gateway = fixture.add_first_gateway(&[]);
+    let scanner = fixture.add_scanner();
+    for host in [&gateway.namespace, &scanner.namespace] {
+        host.run(|| run_script("ip link set eth0 mtu 1300"));
+    }
+    stop_and_restart(&mut gateway);
+    let stream = scanner.connect("server");
+    let (sent, mut received) = (rand::random::<[u8; 20_000]>(), [0; 20_000]);
+    (&stream).write_all(&sent).unwrap();
+    (&stream).read_exact(&mut received).unwrap();
+    assert!(sent == received, "the echo differs");
+    exchange_datagram(&connect_udp(&scanner.namespace, fixture.get_echo_address("server")));
 }

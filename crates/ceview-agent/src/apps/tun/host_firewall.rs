@@ -16,8 +16,14 @@ use super::routing::Routing;
 /// An interface as a rule sees it.
 struct Identity {
     name: [u8; libc::IFNAMSIZ],
-    /// 0 if the interface does not exist.
+    /// `u32::MAX` if the interface does not exist, because a rule compares with 0 to test for no route.
     index: u32,
+    group: u32,
+    kind: [u8; libc::IFNAMSIZ],
+}
+
+fn pad_name(name: &[u8]) -> [u8; libc::IFNAMSIZ] {
+    std::array::from_fn(|index| name.get(index).copied().unwrap_or(0))
 }
 
 /// A rule as it acts on the packets of one interface.
@@ -73,9 +79,14 @@ pub(crate) fn check_host_firewall(name: &str, legacy_name: &str) -> anyhow::Resu
         return Ok(());
     }
     let links = list_links().context("cannot list the interfaces")?;
-    let identities = [legacy_name, name].map(|name| Identity {
-        name: std::array::from_fn(|index| name.as_bytes().get(index).copied().unwrap_or(0)),
-        index: links.iter().find(|it| it.name == name.as_bytes()).map_or(0, |it| it.index),
+    let identities = [legacy_name, name].map(|name| {
+        let link = links.iter().find(|it| it.name == name.as_bytes());
+        Identity {
+            name: pad_name(name.as_bytes()),
+            index: link.map_or(u32::MAX, |it| it.index),
+            group: link.map_or(0, |it| it.group),
+            kind: pad_name(link.map_or(b"tun", |it| &it.kind)),
+        }
     });
     let mut chains =
         nftables::read_chains(&identities).context("cannot read the nftables rules")?;
@@ -85,7 +96,8 @@ pub(crate) fn check_host_firewall(name: &str, legacy_name: &str) -> anyhow::Resu
         chains.is_empty(),
         "the host's firewall treats {legacy_name} and {name} differently in {}, and --legacy-interface moves \
          the mesh's packets to {name}; make each rule that names one of them apply to both, or put a copy for \
-         the other next to it",
+         the other next to it; move the rules of an ingress or egress chain of {legacy_name} to a chain \
+         without a device",
         Vec::from_iter(chains.into_keys()).join(", ")
     );
     Ok(())

@@ -36,7 +36,8 @@ pub struct Link {
     pub has_carrier: bool,
     /// Its packets have no link-layer header, as in a WireGuard or a TUN interface.
     pub is_ip_tunnel: bool,
-    kind: Vec<u8>,
+    pub kind: Vec<u8>,
+    pub group: u32,
     master_index: Option<u32>,
     mtu: Option<u32>,
     max_segment_count: Option<u32>,
@@ -74,6 +75,7 @@ fn parse_link(RawMessage(bytes): &RawMessage) -> Option<Link> {
         kind: find_string(info, libc::IFLA_INFO_KIND).unwrap_or_default().into(),
         permanent_address: find_attribute(attributes, libc::IFLA_PERM_ADDRESS)
             .map(|bytes| Vec::from_iter(bytes.iter().map(|it| format!("{it:02x}"))).join(":")),
+        group: find_number(libc::IFLA_GROUP).unwrap_or(0),
         master_index: find_number(libc::IFLA_MASTER),
         mtu: find_number(libc::IFLA_MTU),
         max_segment_count: find_number(libc::IFLA_GSO_MAX_SEGS),
@@ -188,6 +190,7 @@ mod tests {
             is_ip_tunnel: kind == "tun",
             mtu: None,
             max_segment_count: None,
+            group: 0,
         });
         let uses = rows.iter().filter(|row| row.4.has_route).map(|row| (row.0, row.4)).collect();
         let expected = LinkRoles {

@@ -20,7 +20,7 @@ fn start_election(gateway_id: u32, active_id: Option<u32>, term: u64) -> Electio
 
 fn build_input(is_connected: bool) -> TickInput {
     let channel_address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1);
-    TickInput { is_connected, uplink: UplinkState::Unknown, channel_address }
+    TickInput { is_connected, uplink: UplinkState::Unknown, is_uplink_late: false, channel_address }
 }
 
 fn deliver_beacons(sender: &mut Election, is_connected: bool, receiver: &mut Election) {
@@ -126,6 +126,23 @@ fn a_standby_claims_at_once_if_only_the_uplink_of_the_active_gateway_is_down() {
     // A shared uplink has returned, and the standby has noticed that first.
     for state in [Down, Silent] {
         assert!(!is_claimed_after(&[&[[Down, state]][..], &[[Down, Up]; 20]].concat(), false));
+    }
+}
+
+#[test]
+fn a_standby_tests_its_uplink_while_the_other_one_is_late_and_claims_only_once_that_is_down() {
+    let [mut active, mut standby] = [1, 2].map(|id| start_election(id, Some(1), 5));
+    for (uplink, tick_count, expected) in
+        [(UplinkState::Up, 20, false), (UplinkState::Down, 1, true)]
+    {
+        for _ in 0..tick_count {
+            let input = TickInput { uplink, is_uplink_late: true, ..build_input(true) };
+            active.handle_tick(input).beacons.iter().for_each(|it| standby.handle_beacon(it));
+            assert!(standby.needs_uplink_probes(false));
+            assert_eq!(standby.needs_uplink_probes(true), expected);
+            standby.handle_tick(TickInput { uplink: UplinkState::Up, ..build_input(true) });
+            assert_eq!(is_claiming(&standby), expected);
+        }
     }
 }
 

@@ -105,7 +105,8 @@ impl Supervisor {
         let links = list_links(assignment);
         let kept = BTreeSet::from_iter(previous_links.intersection(&links).map(|it| it.0));
         let lost = &BTreeSet::from_iter(previous_links.iter().map(|it| it.0)) - &kept;
-        self.nodes.erase_nodes(|id| lost.contains(&id).then_some(StopMode::Discard)).await;
+        let erasure = self.nodes.erase_nodes(|id| lost.contains(&id).then_some(StopMode::Discard));
+        erasure.await.wait_until_durable().await;
         self.client_history.paths.values.retain(|id, _| !lost.contains(id));
         self.nodes.context.epoch.send_replace(epoch);
     }
@@ -136,6 +137,11 @@ impl Supervisor {
                 earlier => {
                     let mut mirror = earlier.map(GroupState::into_mirror).unwrap_or_default();
                     self.nodes.inherited_flows.extend(mirror.take_udp_flows());
+                    // Those of a running node are newer than any mirror.
+                    if group.active_gateway == gateway_id {
+                        let flows = self.nodes.export_udp_flows(&node_ids).await;
+                        self.nodes.inherited_flows.extend(flows);
+                    }
                     let Mirror { keys, paths, aliases, .. } = mirror;
                     self.client_history.aliases.values.extend(aliases);
                     inherited_keys.extend(keys);
@@ -187,11 +193,12 @@ impl Supervisor {
             true => Some(StopMode::Remove),
             false => (!kept.contains(&node_id)).then_some(StopMode::Discard),
         };
-        self.nodes.erase_nodes(get_mode).await;
-        self.has_stored_handover = false;
-        self.clear_handover_file().await;
+        let erasure = self.nodes.erase_nodes(get_mode).await;
         self.start_nodes(inherited_keys);
         self.nodes.inherited_flows.clear();
+        erasure.wait_until_durable().await;
+        self.has_stored_handover = false;
+        self.clear_handover_file().await;
     }
 
     fn create_group_state(&self, group: &DeviceGroup, gateway_id: Option<NodeId>) -> GroupState {

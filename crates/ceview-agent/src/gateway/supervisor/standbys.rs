@@ -17,7 +17,7 @@ use crate::gateway::handshake_clock::HandshakeTime;
 use crate::gateway::mirror::{EXPORT_INTERVAL, Mirror, NodeCopies, SyncRequest, SyncResponse};
 use crate::log_limit::log_limited;
 
-/// Exists while the nodes on disk may be copies or have copies, so that no restart resumes them.
+/// Exists while the nodes on disk may have copies, so that no restart resumes them.
 pub(super) const HANDOVER_FILE_NAME: &str = "handover";
 
 impl Supervisor {
@@ -148,22 +148,20 @@ impl Supervisor {
                     *handover = Handover::Lost;
                     self.update_clients();
                     let node_ids = BTreeSet::from_iter(group.devices.iter().map(|it| it.0));
-                    self.nodes
-                        .erase_nodes(|id| node_ids.contains(&id).then_some(StopMode::Discard))
-                        .await;
+                    let get_mode = |id| node_ids.contains(&id).then_some(StopMode::Discard);
+                    self.nodes.erase_nodes(get_mode).await.wait_until_durable().await;
                 }
                 Some(Role::Standby { state, .. })
                     if has_lost_active && state.lock().copies.is_some() =>
                 {
-                    self.start_copies(group).await;
+                    self.start_copies(group);
                 }
                 _ => {}
             }
         }
     }
 
-    async fn start_copies(&mut self, group: &DeviceGroup) -> Option<()> {
-        self.write_handover_file().await?;
+    fn start_copies(&mut self, group: &DeviceGroup) -> Option<()> {
         let group_state = self.groups.get_mut(&group.via)?;
         self.client_history.paths.values.extend(group_state.list_mirrored_paths());
         self.client_history.aliases.values.extend(group_state.list_mirrored_aliases());
@@ -203,7 +201,7 @@ impl Supervisor {
     pub(super) async fn clear_handover_file(&self) {
         let has_copies = self.groups.values().any(|state| match &state.role {
             Role::Active { handover, .. } => *handover != Handover::None,
-            Role::Standby { .. } => state.is_carried(),
+            Role::Standby { .. } => false,
         });
         if !has_copies {
             let _ = tokio::fs::remove_file(self.get_path(HANDOVER_FILE_NAME)).await;

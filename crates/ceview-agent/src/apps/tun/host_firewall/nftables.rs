@@ -1,18 +1,34 @@
-//! Reads the nftables rules for IPv4, which include those of `iptables-nft`.
+//! Reads the nftables rules for IPv4 and for devices, which include those of `iptables-nft`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use netlink_packet_netfilter::NetfilterProtoFamily as Family;
 use netlink_packet_netfilter::nftables::{
-    NfTablesMessage as Message, RuleMessage, SetElementList, SetElementMessage,
+    ChainMessage, NfTablesMessage as Message, RuleMessage, SetElementList, SetElementMessage,
 };
 
-use super::{AppliedRule, Chains, Identity};
+use super::{AppliedRule, Chains, Identity, pad_name};
 use crate::apps::tun::netlink::{find_attribute, find_string, iter_attribute_values};
 use crate::apps::tun::nftables::{NFTA_TABLE_NAME, TABLE_PREFIX, dump_attributes};
 
 // From linux/netfilter/nf_tables.h.
+const NFTA_CHAIN_NAME: u16 = 3;
+const NFTA_CHAIN_HOOK: u16 = 4;
+const NFTA_CHAIN_POLICY: u16 = 5;
+const NFTA_HOOK_HOOKNUM: u16 = 1;
+const NFTA_HOOK_DEV: u16 = 3;
+const NFTA_HOOK_DEVS: u16 = 4;
+const NF_NETDEV_EGRESS: i32 = 1;
+const NFT_META_IIFKIND: i32 = 26;
+const NFT_META_OIFKIND: i32 = 27;
+const NFTA_FIB_RESULT: u16 = 2;
+const NFTA_FIB_FLAGS: u16 = 3;
+const NFT_FIB_RESULT_OIF: i32 = 1;
+const NFT_FIB_RESULT_OIFNAME: i32 = 2;
+const NFTA_FIB_F_SADDR: i32 = 1;
+/// The result is only whether a route exists.
+const NFTA_FIB_F_PRESENT: i32 = 32;
 const NFTA_RULE_CHAIN: u16 = 2;
 const NFTA_RULE_EXPRESSIONS: u16 = 4;
 const NFTA_EXPR_NAME: u16 = 1;
@@ -31,11 +47,29 @@ const NFTA_MATCH_NAME: u16 = 1;
 /// The key of an element of a set, and its value in a map.
 type Element = [Vec<u8>; 2];
 
+#[derive(Clone, Copy)]
+enum Property {
+    Name,
+    Index,
+    Group,
+    Kind,
+}
+
+/// An ingress or egress chain, which gets only the packets of its devices.
+struct DeviceChain {
+    /// Whether each of the two interfaces is one of them.
+    has_interface: [bool; 2],
+    is_input: bool,
+    is_drop_policy: bool,
+}
+
 enum Expression<'a> {
-    /// Loads the name or the index of the input or the output interface.
+    /// Loads a property of the input or the output interface.
     LoadInterface {
         is_input: bool,
-        is_name: bool,
+        property: Property,
+        /// Present if it is the interface of the route to the packet's source or destination instead.
+        fib_flags: Option<i32>,
     },
     /// A comparison with the start of a register.
     Compare {
@@ -51,7 +85,10 @@ enum Expression<'a> {
 
 pub(super) fn read_chains(identities: &[Identity; 2]) -> io::Result<Chains> {
     let mut chains = Chains::new();
-    for family in [Family::IPv4, Family::Inet] {
+    for (family, family_name) in
+        [(Family::IPv4, "ip"), (Family::Inet, "inet"), (Family::NetDev, "netdev")]
+    {
+        let mut family_chains = Chains::new();
         let request = Message::GetRule(RuleMessage { attributes: Vec::new() });
         for attributes in dump_attributes(family, request)? {
             let [table, chain] = [NFTA_TABLE_NAME, NFTA_RULE_CHAIN]
@@ -64,11 +101,68 @@ pub(super) fn read_chains(identities: &[Identity; 2]) -> io::Result<Chains> {
             for bytes in iter_attribute_values(list) {
                 expressions.extend(parse_expression(bytes, |it| read_set(family, &table, it))?);
             }
-            let rules = chains.entry(format!("table={table} chain={chain}")).or_default();
+            let rules = family_chains.entry(format!("table={table} chain={chain}")).or_default();
             rules.push([0, 1].map(|index| apply_rule(&expressions, identities, index)));
         }
+        // Each interface can have a chain of its own, so the chains of one direction are compared as one.
+        let mut by_direction = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+        for (description, chain) in read_device_chains(family, identities)? {
+            let mut rules = family_chains.remove(&description).unwrap_or_default();
+            if chain.has_interface == [false; 2] || rules.is_empty() && !chain.is_drop_policy {
+                continue;
+            }
+            let verdict = || vec![chain.is_drop_policy.into()];
+            rules.push([0, 1].map(|_| AppliedRule { verdict: verdict(), ..Default::default() }));
+            let (descriptions, merged) = by_direction.entry(chain.is_input).or_default();
+            descriptions.push(description);
+            merged.extend(rules.into_iter().map(|pair| restrict_rule(pair, &chain)));
+        }
+        let merged = by_direction.into_values().map(|(names, rules)| (names.join(", "), rules));
+        let family_chains = family_chains.into_iter().chain(merged);
+        chains
+            .extend(family_chains.map(|(it, rules)| (format!("family={family_name} {it}"), rules)));
     }
     Ok(chains)
+}
+
+/// Makes `rule` apply only to the interfaces of `chain`.
+fn restrict_rule(mut rule: [AppliedRule; 2], chain: &DeviceChain) -> [AppliedRule; 2] {
+    for (rule, has_interface) in rule.iter_mut().zip(chain.has_interface) {
+        rule.interface_tests.push((chain.is_input, true));
+        rule.interface_tests.iter_mut().for_each(|(_, result)| *result &= has_interface);
+    }
+    rule
+}
+
+/// Returns the description of each chain that has devices.
+fn read_device_chains(
+    family: Family,
+    identities: &[Identity; 2],
+) -> io::Result<Vec<(String, DeviceChain)>> {
+    let parse_chain = |attributes: &Vec<u8>| {
+        let hook = find_attribute(attributes, NFTA_CHAIN_HOOK)?;
+        let devices = find_attribute(hook, NFTA_HOOK_DEVS).into_iter();
+        let devices = devices.flat_map(iter_attribute_values);
+        let devices = Vec::from_iter(devices.chain(find_attribute(hook, NFTA_HOOK_DEV)));
+        // The prefix of a wildcard has no terminator.
+        let is_match = |Identity { name, .. }: &Identity| {
+            devices.iter().any(|it| pad_name(it) == *name || name.starts_with(it))
+        };
+        let [table, chain] = [NFTA_TABLE_NAME, NFTA_CHAIN_NAME]
+            .map(|kind| String::from_utf8_lossy(find_string(attributes, kind).unwrap_or(&[])));
+        let device_chain = DeviceChain {
+            has_interface: identities.each_ref().map(is_match),
+            is_input: find_number(hook, NFTA_HOOK_HOOKNUM) != Some(NF_NETDEV_EGRESS),
+            is_drop_policy: find_number(attributes, NFTA_CHAIN_POLICY) == Some(libc::NF_DROP),
+        };
+        (!devices.is_empty()).then(|| (format!("table={table} chain={chain}"), device_chain))
+    };
+    let request = Message::GetChain(ChainMessage { attributes: Vec::new() });
+    Ok(dump_attributes(family, request)?.iter().filter_map(parse_chain).collect())
+}
+
+fn find_number(attributes: &[u8], kind: u16) -> Option<i32> {
+    Some(i32::from_be_bytes(*find_attribute(attributes, kind)?.first_chunk()?))
 }
 
 /// Returns `None` for a counter or a comment, in which two copies of a rule can differ.
@@ -77,18 +171,33 @@ fn parse_expression(
     read_set: impl Fn(&[u8]) -> io::Result<BTreeSet<Element>>,
 ) -> io::Result<Option<Expression<'_>>> {
     let data = find_attribute(bytes, NFTA_EXPR_DATA).unwrap_or_default();
-    let find_number = |kind| Some(i32::from_be_bytes(*find_attribute(data, kind)?.first_chunk()?));
-    let load = |is_input, is_name| Expression::LoadInterface { is_input, is_name };
+    let find_number = |kind| find_number(data, kind);
+    let load =
+        |is_input, property| Expression::LoadInterface { is_input, property, fib_flags: None };
     Ok(Some(match find_string(bytes, NFTA_EXPR_NAME).unwrap_or_default() {
         b"counter" => return Ok(None),
         b"match" if find_string(data, NFTA_MATCH_NAME) == Some(b"comment") => return Ok(None),
         b"meta" => match find_number(NFTA_META_KEY) {
-            Some(libc::NFT_META_IIF) => load(true, false),
-            Some(libc::NFT_META_OIF) => load(false, false),
-            Some(libc::NFT_META_IIFNAME) => load(true, true),
-            Some(libc::NFT_META_OIFNAME) => load(false, true),
+            Some(libc::NFT_META_IIF) => load(true, Property::Index),
+            Some(libc::NFT_META_OIF) => load(false, Property::Index),
+            Some(libc::NFT_META_IIFNAME) => load(true, Property::Name),
+            Some(libc::NFT_META_OIFNAME) => load(false, Property::Name),
+            Some(libc::NFT_META_IIFGROUP) => load(true, Property::Group),
+            Some(libc::NFT_META_OIFGROUP) => load(false, Property::Group),
+            Some(NFT_META_IIFKIND) => load(true, Property::Kind),
+            Some(NFT_META_OIFKIND) => load(false, Property::Kind),
             _ => Expression::Other(bytes),
         },
+        b"fib" => {
+            let flags = find_number(NFTA_FIB_FLAGS).unwrap_or(0);
+            let property = match find_number(NFTA_FIB_RESULT) {
+                Some(NFT_FIB_RESULT_OIF) if flags & NFTA_FIB_F_PRESENT == 0 => Property::Index,
+                Some(NFT_FIB_RESULT_OIFNAME) if flags & NFTA_FIB_F_PRESENT == 0 => Property::Name,
+                _ => return Ok(Some(Expression::Other(bytes))),
+            };
+            let is_input = flags & NFTA_FIB_F_SADDR != 0;
+            Expression::LoadInterface { is_input, property, fib_flags: Some(flags) }
+        }
         b"cmp" if find_number(NFTA_CMP_OP) <= Some(libc::NFT_CMP_NEQ) => Expression::Compare {
             value: find_value(data, NFTA_CMP_DATA),
             is_inverted: find_number(NFTA_CMP_OP) == Some(libc::NFT_CMP_NEQ),
@@ -131,17 +240,19 @@ fn select_elements(elements: &BTreeSet<Element>, operand: &[u8]) -> Vec<Element>
 fn apply_rule(expressions: &[Expression], identities: &[Identity; 2], index: usize) -> AppliedRule {
     let (mut rule, mut loads) = (AppliedRule::default(), Vec::new());
     for expression in expressions {
-        let get_operands = |is_name| {
-            let encode = |it: &Identity| match is_name {
-                true => it.name.to_vec(),
-                false => it.index.to_ne_bytes().to_vec(),
+        let get_operands = |property| {
+            let encode = |it: &Identity| match property {
+                Property::Name => it.name.to_vec(),
+                Property::Index => it.index.to_ne_bytes().to_vec(),
+                Property::Group => it.group.to_ne_bytes().to_vec(),
+                Property::Kind => it.kind.to_vec(),
             };
             identities.each_ref().map(encode)
         };
         let is_test = matches!(expression, Expression::Compare { .. } | Expression::Lookup { .. });
         let tested = if is_test { std::mem::take(&mut loads) } else { Vec::new() };
-        for &(is_input, is_name) in &tested {
-            let operands = get_operands(is_name);
+        for &(is_input, property) in &tested {
+            let operands = get_operands(property);
             match expression {
                 &Expression::Compare { value, is_inverted } => {
                     let results = operands.map(|it| it.starts_with(value) != is_inverted);
@@ -161,7 +272,10 @@ fn apply_rule(expressions: &[Expression], identities: &[Identity; 2], index: usi
         }
         match expression {
             _ if !tested.is_empty() => {}
-            &Expression::LoadInterface { is_input, is_name } => loads.push((is_input, is_name)),
+            &Expression::LoadInterface { is_input, property, fib_flags } => {
+                loads.push((is_input, property));
+                rule.matches.extend(fib_flags.map(|flags| flags.to_ne_bytes().into()));
+            }
             &Expression::Compare { value, is_inverted } => {
                 rule.matches.push([value, &[is_inverted.into()]].concat())
             }
