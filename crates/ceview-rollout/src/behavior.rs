@@ -142,6 +142,8 @@ pub enum Behavior {
     EnforcedAdditions,
     /// A former peer that has acknowledged the drop of its peering accepts no old key (R12).
     DroppedAcceptors,
+    /// The confirmation that a gateway is down ends its devices' instances in the same entry (R28).
+    ImmediateGatewayStops,
 }
 
 impl Behavior {

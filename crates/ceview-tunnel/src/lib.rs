@@ -38,7 +38,7 @@ pub use filter::{FlowClock, FlowWrite, HostConnections, MirroredFlows, StoredFlo
 pub use flow_log::{FlowBatch, FlowGroup, FlowLog, FlowNode, FlowRemote, FlowService, FlowTotals};
 pub use handshake::{ComputedHandshakes, HandshakeBatch, HandshakeClass};
 pub use output::{Output, PendingTransmit, StreamCommand, Transmit};
-pub use packet::{AddressAliases, AliasRecord, DeviceMapping, MappingSnapshot};
+pub use packet::{AddressAliases, DeviceMapping, MappingRecord, MappingSnapshot};
 pub use shedding::{Backlog, LoadShedder};
 
 /// The overlay's MTU. A tunnel fragments the datagrams that its path may not carry.

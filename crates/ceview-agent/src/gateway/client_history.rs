@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use ceview_model::{NodeId, WireguardKey};
-use ceview_tunnel::AliasRecord;
+use ceview_tunnel::MappingRecord;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinHandle;
@@ -19,7 +19,7 @@ pub(super) struct ClientHistory {
     pub paths: StoredMap<ClientPath>,
     /// The keys whose first handshake has retired another, until an assignment says so too.
     pub confirmed_keys: StoredMap<WireguardKey>,
-    pub aliases: StoredMap<AliasRecord>,
+    pub aliases: StoredMap<MappingRecord>,
     pub lineages: StoredMap<ClientLineage>,
     /// See [`super::handshake_clock::HandshakeTime::issued_unix_ms`].
     pub issued_unix_ms: StoredValue<u64>,
@@ -55,7 +55,12 @@ impl<T: PartialEq> StoredMap<T> {
     /// Returns whether a write with this entry has ended. A failed one counts, so that a full disk
     /// stops no client.
     pub fn is_written(&self, node_id: NodeId, value: &T) -> bool {
-        self.written_values.get(&node_id) == Some(value)
+        self.get_written(node_id) == Some(value)
+    }
+
+    /// Returns the entry of the last write that has ended.
+    pub fn get_written(&self, node_id: NodeId) -> Option<&T> {
+        self.written_values.get(&node_id)
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use ceview_model::{CLIENT_ADDRESS, CLIENT_DNS_ADDRESS};
 use ceview_node::Node;
-use ceview_tunnel::{AddressAliases, AliasRecord, DEFAULT_MTU, DeviceMapping};
+use ceview_tunnel::{DEFAULT_MTU, DeviceMapping, MappingRecord};
 use etherparse::{
     Icmpv4Type, Ipv4HeaderSlice, NetSlice, PacketBuilder, SlicedPacket, TransportSlice,
 };
@@ -28,6 +28,8 @@ use crate::clock::read_now;
 use crate::log_limit::log_limited;
 use crate::{NodeHandle, PacketBatch, PacketSender, PortEvent, SharedLease};
 
+const MAX_HELD_PACKET_COUNT: usize = 64;
+
 pub(super) enum LastHop {
     Lan(Neighbor),
     /// With the nameservers for names outside the mesh.
@@ -39,6 +41,10 @@ pub(crate) struct Device {
     pub node: NodeHandle,
     sender: PacketSender,
     pub mapping: Mutex<DeviceMapping>,
+    /// Changes when a pending alias is released.
+    alias_releases: watch::Sender<()>,
+    /// The mapped packets that come from a pending alias.
+    held_packets: Mutex<Vec<Vec<u8>>>,
     pub(super) route_check: watch::Sender<RouteCheck>,
     pub(super) nameserver: Nameserver,
 }
@@ -78,11 +84,10 @@ impl LastHop {
 
 impl Device {
     /// `record` has the aliases that a WireGuard client got from an earlier node.
-    pub(super) fn new(last_hop: LastHop, node: NodeHandle, record: AliasRecord) -> Self {
+    pub(super) fn new(last_hop: LastHop, node: NodeHandle, record: MappingRecord) -> Self {
         let mut mapping = DeviceMapping::new(last_hop.get_addresses().1);
         if let LastHop::Client(client, _) = &last_hop {
-            let aliases = mapping.aliases.insert(AddressAliases::default());
-            aliases.import_record(record);
+            let aliases = mapping.import_record(record, Instant::now());
             let tunnel = client.tunnel.lock();
             tunnel.get_configs().current.iter().for_each(|it| aliases.routes = it.routes.clone());
         }
@@ -91,6 +96,8 @@ impl Device {
             sender: node.get_packet_sender(),
             node,
             mapping: Mutex::new(mapping),
+            alias_releases: watch::Sender::default(),
+            held_packets: Mutex::default(),
             route_check: watch::Sender::default(),
             nameserver: Nameserver::default(),
         }
@@ -122,9 +129,7 @@ impl Device {
                 PortEvent::Packets(_) if !gateway_lease.is_valid(read_now().boot_ms) => {}
                 PortEvent::Packets(batch) => {
                     let now = Instant::now();
-                    let map_to_lan =
-                        |packet: &mut [u8]| self.mapping.lock().map_to_lan(packet, now);
-                    self.last_hop.send_packets(&batch, map_to_lan);
+                    self.last_hop.send_packets(&batch, |packet| self.map_to_lan(packet, now));
                 }
                 PortEvent::Refused(flows) => {
                     for flow in flows {
@@ -136,9 +141,40 @@ impl Device {
         }
     }
 
-    /// Returns `None` unless the device is a WireGuard client.
-    pub(super) fn export_aliases(&self) -> Option<AliasRecord> {
-        self.mapping.lock().aliases.as_mut().map(AddressAliases::export_record)
+    /// Returns `None` if `packet` is malformed, or has to wait for the release of its source's alias.
+    fn map_to_lan(&self, packet: &mut [u8], now: Instant) -> Option<()> {
+        let mut mapping = self.mapping.lock();
+        mapping.map_to_lan(packet, now)?;
+        if !is_source_pending(&mapping, packet) {
+            return Some(());
+        }
+        let mut held_packets = self.held_packets.lock();
+        if held_packets.len() < MAX_HELD_PACKET_COUNT {
+            held_packets.push(packet.to_vec());
+        }
+        None
+    }
+
+    pub(super) fn list_pending_aliases(&self) -> Vec<Ipv4Addr> {
+        self.mapping.lock().aliases.iter().flat_map(|it| &it.pending).copied().collect()
+    }
+
+    /// Lets the client learn `alias`.
+    pub(super) fn release_alias(&self, alias: Ipv4Addr) {
+        let (mut mapping, mut batch) = (self.mapping.lock(), PacketBatch::default());
+        mapping.aliases.iter_mut().for_each(|it| _ = it.pending.remove(&alias));
+        let is_released = |packet: &mut Vec<u8>| !is_source_pending(&mapping, packet);
+        self.held_packets.lock().extract_if(.., is_released).for_each(|it| batch.push(&it));
+        drop(mapping);
+        if !batch.is_empty() {
+            self.last_hop.send_packets(&batch, |_| Some(()));
+        }
+        self.alias_releases.send_replace(());
+    }
+
+    /// Returns `None` unless the device is a WireGuard client that has aliases.
+    pub(super) fn export_aliases(&self) -> Option<MappingRecord> {
+        self.mapping.lock().export_record(Instant::now())
     }
 
     /// The client may use aliases that an earlier gateway gave its peers after the last record.
@@ -230,6 +266,12 @@ impl Device {
     }
 }
 
+fn is_source_pending(mapping: &DeviceMapping, packet: &[u8]) -> bool {
+    mapping.aliases.is_some()
+        && Ipv4HeaderSlice::from_slice(packet)
+            .is_ok_and(|it| mapping.is_alias_pending(it.source_addr()))
+}
+
 /// The names of the mesh, with the addresses that the device routes to its gateway.
 impl Directory for Device {
     async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
@@ -242,7 +284,13 @@ impl Directory for Device {
             };
             address = self.node.read_node(find_old_address).await.flatten().unwrap_or(address);
         }
-        Ok(self.mapping.lock().aliases.as_mut().map_or(address, |it| it.assign_alias(address)))
+        let mut releases = self.alias_releases.subscribe();
+        let alias =
+            self.mapping.lock().aliases.as_mut().map_or(address, |it| it.assign_alias(address));
+        while self.mapping.lock().is_alias_pending(alias) {
+            releases.changed().await.map_err(|_| ResponseCode::ServFail)?;
+        }
+        Ok(alias)
     }
 
     async fn find_name(&self, alias: Ipv4Addr) -> Result<SmolStr, ResponseCode> {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use ceview_model::{DeviceLink, NodeId, format_device_name, parse_device_name};
 use ceview_node::{KeyPair, Node, SecretKeys, StoredNode};
-use ceview_tunnel::{AliasRecord, PrivateKey, generate_secret};
+use ceview_tunnel::{MappingRecord, PrivateKey, generate_secret};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use tokio::sync::{oneshot, watch};
@@ -134,23 +134,31 @@ impl DeviceNodes {
         self.running.get(&node_id)?.device.borrow().clone()
     }
 
-    pub fn iter_aliases(&self) -> impl Iterator<Item = (NodeId, AliasRecord)> {
+    pub fn iter_devices(&self) -> impl Iterator<Item = (NodeId, Arc<Device>)> {
+        self.running.iter().filter_map(|(&id, node)| Some((id, node.device.borrow().clone()?)))
+    }
+
+    pub fn iter_aliases(&self) -> impl Iterator<Item = (NodeId, MappingRecord)> {
         self.running.keys().filter_map(|&id| Some((id, self.export_aliases(id)?)))
     }
 
     /// Returns `None` unless `node_id` is a running WireGuard client that has aliases.
-    pub fn export_aliases(&self, node_id: NodeId) -> Option<AliasRecord> {
-        self.get_device(node_id)?.export_aliases().filter(|record| !record.is_empty())
+    pub fn export_aliases(&self, node_id: NodeId) -> Option<MappingRecord> {
+        self.get_device(node_id)?.export_aliases()
     }
 
-    /// Returns the UDP flows of those of `node_ids` that run, for the nodes that replace them.
-    pub async fn export_udp_flows(
-        &self,
-        node_ids: &BTreeSet<NodeId>,
-    ) -> Vec<(NodeId, InheritedFlows)> {
+    pub fn list_running_ids(&self) -> Arc<BTreeSet<NodeId>> {
+        Arc::new(self.running.keys().copied().collect())
+    }
+
+    /// Returns the flows of those of `node_ids` that run, for the nodes that replace them.
+    pub async fn export_flows(&self, node_ids: &BTreeSet<NodeId>) -> Vec<(NodeId, InheritedFlows)> {
+        let running_ids = self.list_running_ids();
         let exports = node_ids.iter().map(async |&node_id| {
-            let (device, now) = (self.get_device(node_id)?, Instant::now());
-            let flows = device.node.read_node(move |it: &Node| it.export_udp_flows(now)).await??;
+            let (device, now, ids) =
+                (self.get_device(node_id)?, Instant::now(), running_ids.clone());
+            let export = move |node: &Node| node.export_mirrored_flows(&ids, now);
+            let flows = device.node.read_node(export).await??;
             Some((node_id, (flows, now)))
         });
         join_all(exports).await.into_iter().flatten().collect()
@@ -173,7 +181,7 @@ impl DeviceNodes {
         node_id: NodeId,
         link: DeviceLink,
         origin: NodeOrigin,
-        aliases: Option<AliasRecord>,
+        aliases: Option<MappingRecord>,
     ) {
         let origin = match (origin, self.suspended.remove(&node_id)) {
             (NodeOrigin::Disk, false) => NodeOrigin::Inheritance(Vec::new()),
@@ -284,7 +292,7 @@ struct DeviceRunner {
     is_paused: watch::Receiver<bool>,
     inherited_flows: Option<InheritedFlows>,
     /// Those that a WireGuard client has from the earlier nodes.
-    aliases: AliasRecord,
+    aliases: MappingRecord,
 }
 
 impl DeviceRunner {

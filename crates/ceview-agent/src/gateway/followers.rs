@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, WireguardKey};
 
-/// A client's new key waits for each standby that has sent a request within this time.
+/// A client's new key or alias waits for each standby that has sent a request within this time.
 const ACK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A standby without a request for this long is reported as silent.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -17,6 +17,7 @@ struct Follower {
     /// The version and the confirmed keys of the mirror in the last response.
     sent: (u64, ConfirmedKeys),
     acked_keys: ConfirmedKeys,
+    acked_version: u64,
 }
 
 /// By channel key.
@@ -37,13 +38,20 @@ impl Followers {
             previous => previous.map(|it| it.acked_keys).unwrap_or_default(),
         };
         self.0.retain(|_, it| now < it.heard_at + SILENCE_TIMEOUT);
-        self.0.insert(standby, Follower { heard_at: now, sent, acked_keys });
+        self.0.insert(standby, Follower { heard_at: now, sent, acked_keys, acked_version });
     }
 
     /// Returns whether each responsive standby knows that the client `node_id` has used `key`.
     pub fn have_key(&self, node_id: NodeId, key: WireguardKey, now: Instant) -> bool {
         let mut responsive = self.0.values().filter(|it| now < it.heard_at + ACK_TIMEOUT);
         responsive.all(|it| it.acked_keys.get(&node_id) == Some(&key))
+    }
+
+    /// Returns whether each responsive standby has the mirror `version` or a later one. `None` is a
+    /// version that no standby has been sent.
+    pub fn have_version(&self, version: Option<u64>, now: Instant) -> bool {
+        let mut responsive = self.0.values().filter(|it| now < it.heard_at + ACK_TIMEOUT);
+        responsive.all(|it| version.is_some_and(|version| it.acked_version >= version))
     }
 
     pub fn is_silent(&self, standby: WireguardKey, now: Instant) -> bool {

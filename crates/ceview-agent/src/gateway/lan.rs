@@ -4,6 +4,7 @@
 //! not own. So it needs no route and no firewall rule, and nothing is forwarded once it has stopped.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io::{self, IoSlice, Read};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
@@ -55,7 +56,7 @@ pub(super) struct Lan {
 impl Lan {
     /// Opens the interface whose subnet has `router_address`.
     pub fn open(router_address: Ipv4Addr) -> anyhow::Result<Self> {
-        let (network, link) = find_interface(router_address, None)?;
+        let (network, link) = find_interface(router_address, None, &mut BTreeSet::new())?;
         let router_mac = derive_router_mac(router_address);
         let load = |size, offset| SockFilter::new((BPF_LD | size | BPF_ABS) as u16, 0, 0, offset);
         let jump = |value, if_equal, otherwise| {
@@ -147,9 +148,11 @@ impl Lan {
     }
 
     /// Follows the LAN's subnet to another interface, or to one that was deleted and created again.
-    pub fn reattach_sockets(&self) -> anyhow::Result<()> {
+    /// `foreign_names` collects the interfaces to which it never moves.
+    pub fn reattach_sockets(&self, foreign_names: &mut BTreeSet<String>) -> anyhow::Result<()> {
         let current = self.get_link();
-        let (network, link) = find_interface(self.router_address, current.map(|it| it.ifindex()))?;
+        let current_index = current.map(|it| it.ifindex());
+        let (network, link) = find_interface(self.router_address, current_index, foreign_names)?;
         if let Some(current) = current {
             // A wider subnet of another network can contain the router address while the LAN has none.
             if current.ifindex() == link.ifindex() || network != self.network {
@@ -160,7 +163,9 @@ impl Lan {
                 let _ = set_packet_option(socket, libc::PACKET_DROP_MEMBERSHIP, &request);
             }
         }
-        Ok(self.attach_sockets(&link)?)
+        self.attach_sockets(&link)?;
+        tracing::info!(%network, index = link.ifindex(), "the LAN has moved to another interface");
+        Ok(())
     }
 
     pub fn refresh_mtu(&self) -> Option<()> {
@@ -370,10 +375,13 @@ fn shift_offsets(offload: &mut [u8]) -> io::Result<()> {
     header.encode(offload)
 }
 
-/// Of the interfaces in one subnet, it prefers one with a carrier, and then that with `current_index`.
+/// Returns the interface with `current_index` while that has the subnet, and adds the others that have it
+/// to `foreign_names`, because they can lead to another network. Otherwise it prefers one with a carrier,
+/// and then the one that the machine's own route uses.
 fn find_interface(
     router_address: Ipv4Addr,
     current_index: Option<usize>,
+    foreign_names: &mut BTreeSet<String>,
 ) -> anyhow::Result<(Ipv4Net, LinkAddr)> {
     let entries = Vec::from_iter(nix::ifaddrs::getifaddrs()?);
     let subnets = entries.iter().filter_map(|entry| {
@@ -392,12 +400,23 @@ fn find_interface(
         (entries.filter_map(|entry| entry.address?.as_link_addr().copied()))
             .find(|link| link.hatype() == libc::ARPHRD_ETHER)
     };
-    let (subnet, name, _) = (subnets.filter(|it| it.0.contains(&router_address)))
-        .max_by_key(|&(subnet, name, is_running)| {
-            let is_current = find_link(name).is_some_and(|it| Some(it.ifindex()) == current_index);
-            (subnet.prefix_len(), is_running, is_current)
-        })
-        .context("no interface has a subnet with this address; choose an unused one of the LAN")?;
+    let is_current =
+        |name: &str| find_link(name).is_some_and(|it| Some(it.ifindex()) == current_index);
+    let subnets = subnets.filter(|it| it.0.contains(&router_address));
+    if subnets.clone().any(|it| is_current(it.1)) {
+        for (subnet, name, _) in subnets.clone().filter(|it| !is_current(it.1)) {
+            if foreign_names.insert(name.into()) {
+                tracing::info!(name, %subnet, "ignoring another interface with the LAN's addresses");
+            }
+        }
+    }
+    let source = crate::routes::find_source_address((router_address, 1).into()).ok();
+    let (subnet, name, _) = (subnets
+        .filter(|it| is_current(it.1) || !foreign_names.contains(it.1)))
+    .max_by_key(|&(subnet, _, is_running)| {
+        (subnet.prefix_len(), is_running, source == Some(subnet.addr().into()))
+    })
+    .context("no interface has a subnet with this address; choose an unused one of the LAN")?;
     ensure!(
         ![subnet.network(), subnet.broadcast()].contains(&router_address),
         "no host of {} can have this address",

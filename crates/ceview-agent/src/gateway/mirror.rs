@@ -1,7 +1,7 @@
 //! What a standby fetches from the active gateway of a group (`journal/gateway-failover.md`).
 //!
 //! It always has a mirror: the devices' private keys, so that a peer without a controller accepts it
-//! after a takeover, their UDP flows, the time of their handshakes, and the clients' endpoints, aliases
+//! after a takeover, their UDP flows and their connections with each other, the time of their handshakes, and the clients' endpoints, aliases
 //! and confirmed keys. While neither gateway has a controller, it also has a
 //! copy of each node with its view and lease, with which it can take over by itself.
 
@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use ceview_model::{ClientConfigs, NodeId, WireguardKey};
 use ceview_node::{Checkpoint, Header, KeyPair, StoredNode};
-use ceview_tunnel::{AliasRecord, MirroredFlows};
+use ceview_tunnel::{MappingRecord, MirroredFlows};
 use ceview_wireguard::PrivateKey;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -51,13 +51,13 @@ pub(super) struct Mirror {
     #[serde(with = "ceview_model::encoding::added")]
     pub udp_flows: BTreeMap<NodeId, MirroredFlows>,
     #[serde(with = "ceview_model::encoding::added")]
-    pub aliases: BTreeMap<NodeId, AliasRecord>,
+    pub aliases: BTreeMap<NodeId, MappingRecord>,
     /// No later than the export of `udp_flows`, on this machine's clock.
     #[serde(skip)]
     pub flows_exported_at: Option<Instant>,
 }
 
-/// The UDP flows of one device, and when its last gateway had them.
+/// The flows of one device, and when its last gateway had them.
 pub(super) type InheritedFlows = (MirroredFlows, Instant);
 
 impl Mirror {
@@ -210,14 +210,15 @@ impl MirrorClient {
             for (_, header, _) in copies.iter_mut().flat_map(|it| &mut it.nodes) {
                 header.lease = header.lease.map(|lease| lease.import(asked_at));
             }
-            // The next request acknowledges a key confirmation, for which a client's packets wait.
+            // The next request acknowledges a key confirmation or an alias, for which a client's packets wait.
             let mut needs_reply = revokes_copies;
             {
                 let mut state = self.state.lock();
                 (state.synced_at, state.error) = (Some(Instant::now()), None);
                 if let Some((version, mirror)) = mirror {
-                    needs_reply |=
-                        state.mirror.iter().any(|it| it.confirmed_keys != mirror.confirmed_keys);
+                    needs_reply |= state.mirror.iter().any(|it| {
+                        it.confirmed_keys != mirror.confirmed_keys || it.aliases != mirror.aliases
+                    });
                     let mirror = Mirror { flows_exported_at, ..mirror };
                     (mirror_version, state.mirror) = (version, Some(mirror));
                 }

@@ -1,6 +1,6 @@
 //! Passes a gateway's sockets, devices and client sessions to the process's successor (R40).
 //!
-//! The predecessor sends beacons until the commit, so a standby sees no failure.
+//! The predecessor sends beacons until its successor has confirmed the reload, so a standby sees no failure.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, UdpSocket};
@@ -14,6 +14,7 @@ use ceview_wireguard::PrivateKey;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+use tokio_util::sync::DropGuard;
 
 use super::client_tunnel::ClientTunnel;
 use super::client_tunnel::snapshot::ClientTunnelSnapshot;
@@ -198,6 +199,11 @@ impl FrozenGateway {
         let mut host = self.get_host().export_snapshot(nodes, files)?;
         host.stored_names.retain(|name| names.contains(name));
         Ok((GatewaySnapshot { lan, client_socket, state }, host))
+    }
+
+    /// See [`super::router::Router::repeat_beacons`].
+    pub fn repeat_beacons(&self) -> Option<DropGuard> {
+        self.context.router.clone()?.repeat_beacons().ok()
     }
 
     /// Erases the clients' sessions, and returns the host of the devices, whose nodes are still frozen.

@@ -1,7 +1,7 @@
 //! The threads that read the LAN. They are not tasks, so that the handshakes of a thousand
 //! starting nodes cannot delay a beacon and cause another takeover.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use etherparse::{ArpEthIpv4Packet, ArpOperation, IpNumber, Ipv4HeaderSlice, Ipv4Slice, UdpSlice};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::client_tunnel::ClientPath;
 use super::clients::ClientServer;
@@ -38,6 +38,8 @@ pub(super) struct Router {
     clients: Arc<ClientServer>,
     uplink: Arc<Uplink>,
     channel_port: u16,
+    /// The frames of the last tick's beacons.
+    beacon_frames: Mutex<Vec<Vec<u8>>>,
     /// The devices whose nodes run here, by LAN address.
     pub devices: RwLock<HashMap<Ipv4Addr, Arc<Device>>>,
     /// When the gateway's node was last seen to have a responsive controller.
@@ -60,6 +62,7 @@ impl Router {
             clients,
             uplink,
             channel_port,
+            beacon_frames: Mutex::default(),
             devices: RwLock::default(),
             connected_at: Mutex::default(),
         });
@@ -76,6 +79,24 @@ impl Router {
             })?;
         }
         Ok(router)
+    }
+
+    fn send_beacons(&self) {
+        self.beacon_frames.lock().iter().for_each(|frame| self.lan.send_control_frame(frame));
+    }
+
+    /// Repeats the last beacons until the result is dropped. It reads no socket, so a process that has
+    /// handed those over can do it while its successor starts.
+    pub fn repeat_beacons(self: Arc<Self>) -> std::io::Result<DropGuard> {
+        let stop = CancellationToken::new();
+        let guard = stop.clone().drop_guard();
+        std::thread::Builder::new().name("gateway-beacons".into()).spawn(move || {
+            while !stop.is_cancelled() {
+                self.send_beacons();
+                std::thread::sleep(TICK_INTERVAL);
+            }
+        })?;
+        Ok(guard)
     }
 
     fn get_device(&self, address: Ipv4Addr) -> Option<Arc<Device>> {
@@ -163,8 +184,9 @@ impl Router {
 
     /// Has a thread of its own, because listing the interfaces can wait long for a lock in the kernel.
     fn run_interface_loop(&self, stop: &CancellationToken) {
+        let mut foreign_names = BTreeSet::new();
         while !stop.is_cancelled() {
-            if let Err(error) = self.lan.reattach_sockets() {
+            if let Err(error) = self.lan.reattach_sockets(&mut foreign_names) {
                 let address = self.lan.router_address;
                 log_limited!(warn, "the interface of --gateway {address} is gone: {error:#}");
             }
@@ -199,9 +221,9 @@ impl Router {
         self.lan.set_superseded(election.is_other_gateway_routing());
         drop(election);
         // A beacon also tells the switches at which port the router's MAC address is.
-        for beacon in &output.beacons {
-            self.lan.send_control_frame(&build_beacon_frame(self.lan.router_mac, beacon));
-        }
+        let frames = output.beacons.iter().map(|it| build_beacon_frame(self.lan.router_mac, it));
+        *self.beacon_frames.lock() = frames.collect();
+        self.send_beacons();
         // A probe has no sender address, so it changes no ARP cache (RFC 5227).
         let sender = (self.lan.get_host_mac(), Ipv4Addr::UNSPECIFIED);
         for address in output.probes {

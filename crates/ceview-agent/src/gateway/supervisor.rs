@@ -1,5 +1,6 @@
 //! Follows the assignment of the gateway's node, and gives it the gateway's status to report.
 
+mod aliases;
 mod groups;
 mod reload;
 mod standbys;
@@ -22,6 +23,7 @@ use smol_str::SmolStr;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
+use self::aliases::AliasHolds;
 use self::groups::{GroupState, Role};
 pub(super) use self::reload::SupervisorSnapshot;
 use super::SupervisorRequest;
@@ -57,6 +59,7 @@ pub(super) struct Supervisor {
     /// The nodes on disk may have copies on a standby.
     has_stored_handover: bool,
     client_history: ClientHistory,
+    alias_holds: AliasHolds,
     /// The differences between `assignment` and the one that the controllers have sent.
     lost_replacements: Vec<LostReplacement>,
     stores_paths_at: Instant,
@@ -83,6 +86,7 @@ impl Supervisor {
         Self {
             has_stored_handover: directory.join(standbys::HANDOVER_FILE_NAME).exists(),
             client_history,
+            alias_holds: AliasHolds::new(),
             node,
             nodes: DeviceNodes::new(context),
             election,
@@ -198,6 +202,7 @@ impl Supervisor {
         }
         self.store_confirmed_keys();
         self.release_client_packets();
+        self.release_client_aliases();
         if self.election.lock().take_heartbeat_request() {
             self.node.request_heartbeat().await;
         }

@@ -244,6 +244,7 @@ impl Successor {
         agent.server.set_file_owned(false);
         let is_drained = tokio_util::sync::CancellationToken::new();
         let forward_dns = dns_link.map(|link| link.forward_queries(is_drained.cancelled()));
+        let beacons = frozen_gateway.as_ref().and_then(FrozenGateway::repeat_beacons);
         let device_host = match frozen_gateway {
             Some(gateway) => Some(gateway.retire().await),
             None => None,
@@ -278,8 +279,11 @@ impl Successor {
                 .await;
                 let _ = process.channel.send_message(&Released).await;
             };
-            let ((), reply) =
-                tokio::join!(release, process.receive_reply(Instant::now() + CONFIRMATION_TIMEOUT));
+            let receive_reply = async {
+                let _beacons = beacons;
+                process.receive_reply(Instant::now() + CONFIRMATION_TIMEOUT).await
+            };
+            let ((), reply) = tokio::join!(release, receive_reply);
             let result = match reply {
                 Ok(Reply::Stopped) => Err("the agent stopped during the reload, because it was told to or its first process ended".into()),
                 _ => Ok(report.clone()),

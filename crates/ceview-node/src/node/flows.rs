@@ -44,9 +44,13 @@ impl Node {
         }
     }
 
-    /// See [`DataPlane::export_udp_flows`].
-    pub fn export_udp_flows(&self, now: Instant) -> Option<MirroredFlows> {
-        Some(self.data_plane.as_ref()?.export_udp_flows(self.client.view()?, now))
+    /// See [`DataPlane::export_mirrored_flows`].
+    pub fn export_mirrored_flows(
+        &self,
+        sibling_ids: &std::collections::BTreeSet<ceview_model::NodeId>,
+        now: Instant,
+    ) -> Option<MirroredFlows> {
+        Some(self.data_plane.as_ref()?.export_mirrored_flows(self.client.view()?, sibling_ids, now))
     }
 
     /// See [`DataPlane::import_udp_flows`]. Call it once the node has a view, and before it forwards.

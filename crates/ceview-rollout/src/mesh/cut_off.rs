@@ -23,6 +23,9 @@ impl Mesh {
         }
         *self = staged;
         self.cut_off_nodes(&Vec::from_iter(active_ids), CutOffReason::ConfirmedDown, observer);
+        if self.common.version.supports(crate::Behavior::ImmediateGatewayStops) {
+            self.reconcile_gateways(BTreeSet::new(), observer);
+        }
         Ok(())
     }
 

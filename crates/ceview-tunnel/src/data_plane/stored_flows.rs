@@ -55,12 +55,18 @@ impl DataPlane {
         self.flow_store.untracked.is_unlisted = true;
     }
 
-    /// Returns the UDP flows of a device, for the gateway that may take it over.
-    pub fn export_udp_flows(&self, view: &NodeView, now: Instant) -> MirroredFlows {
+    /// Returns the UDP flows of a device, for the gateway that may take it over, and its TCP connections
+    /// with `sibling_ids`. Those are the gateway's other devices, which lose their records with it.
+    pub fn export_mirrored_flows(
+        &self,
+        view: &NodeView,
+        sibling_ids: &std::collections::BTreeSet<NodeId>,
+        now: Instant,
+    ) -> MirroredFlows {
         let active = self.peers.iter().map(|(&peer_id, state)| (peer_id, &state.filter.tracker));
         let records = (active.chain(self.suspensions.iter_trackers()))
             .flat_map(|(peer_id, tracker)| tracker.iter_records(now).map(move |it| (peer_id, it)));
-        MirroredFlows::encode_records(records, view, now)
+        MirroredFlows::encode_records(records, view, sibling_ids, now)
     }
 
     /// Restores the `flows` that the last gateway of a device had at `exported_at`. The current rules

@@ -4,6 +4,7 @@
 //! Nothing confirms that of a UDP flow, so a peer could call any datagram a reply.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, NodeView, UDP};
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::record::{EncodedFlow, FlowClock, FlowRecord};
 
-/// Only the most recently used flows are kept, because a gateway sends them each second.
+/// Only the most recently used flows of each protocol are kept, because a gateway sends them each second.
 const MAX_FLOW_COUNT: usize = 32;
 /// The reading of the flows' clock at the export. It exceeds the age of any flow's last packet.
 const EXPORT_TIME: Duration = Duration::from_secs(1 << 12);
@@ -28,14 +29,21 @@ impl MirroredFlows {
     pub(crate) fn encode_records(
         records: impl Iterator<Item = (NodeId, FlowRecord)>,
         view: &NodeView,
+        sibling_ids: &BTreeSet<NodeId>,
         now: Instant,
     ) -> Self {
-        let mut records = Vec::from_iter(records.filter(|(_, it)| it.ports.protocol == UDP));
+        let mut records = Vec::from_iter(records.filter(|(peer_id, it)| {
+            it.ports.protocol == UDP
+                || sibling_ids.contains(peer_id) && it.to_connection().is_some()
+        }));
         if records.is_empty() {
             return Self::default();
         }
         records.sort_by_key(|(_, it)| Reverse(it.flow.expires_at));
-        let newest = records.into_iter().take(MAX_FLOW_COUNT);
+        let (datagram_flows, connections): (Vec<_>, Vec<_>) =
+            records.into_iter().partition(|(_, it)| it.ports.protocol == UDP);
+        let lists = [datagram_flows, connections].into_iter();
+        let newest = lists.flat_map(|it| it.into_iter().take(MAX_FLOW_COUNT));
         let flows = Vec::from_iter(newest.map(|(id, it)| (id, it.encode(build_clock(now)))));
         Self(postcard::to_vec(&(view.head.epoch, flows)).expect("a vector takes any write"))
     }

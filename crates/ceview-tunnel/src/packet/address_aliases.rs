@@ -1,10 +1,10 @@
 //! Shows a WireGuard client the mesh addresses that its file does not route, as after a renumber.
 //!
 //! Each gets an alias in [`CLIENT_RANGE`]. The client keeps using it after a restart or a takeover, so
-//! the next process gets an [`AliasRecord`]. The alias is a function of the address unless two collide,
-//! so that process can also derive those that are newer than the record.
+//! the next process gets an [`AliasRecord`], and the client learns an alias only once that has it. The alias
+//! is a function of the address unless two collide, so a process without the record can derive most.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
@@ -25,6 +25,8 @@ pub struct AddressAliases {
     aliases: HashMap<Ipv4Addr, Ipv4Addr>,
     /// `None` for an alias that an earlier process may have given to any of several addresses.
     addresses: HashMap<Ipv4Addr, Option<Ipv4Addr>>,
+    /// The aliases that the client must not learn until the caller has stored them and removed them here.
+    pub pending: BTreeSet<Ipv4Addr>,
     /// The last export, unless an alias has changed since.
     record: Option<AliasRecord>,
 }
@@ -70,6 +72,8 @@ impl AddressAliases {
             for other in skipped.filter(|it| derived.contains(it)) {
                 ambiguous.extend([other, alias]);
             }
+            // The next process derives it too.
+            self.pending.remove(&alias);
             derived.insert(alias);
         }
         for alias in ambiguous {
@@ -79,7 +83,7 @@ impl AddressAliases {
         }
     }
 
-    fn is_routed(&self, address: Ipv4Addr) -> bool {
+    pub(super) fn is_routed(&self, address: Ipv4Addr) -> bool {
         let index = self.routes.partition_point(|route| route.broadcast() < address);
         self.routes.get(index).is_some_and(|route| route.contains(&address))
     }
@@ -93,12 +97,13 @@ impl AddressAliases {
             return alias;
         }
         if self.addresses.len() >= MAX_ALIAS_COUNT {
-            (self.aliases, self.addresses) = Default::default();
+            (self.aliases, self.addresses, self.pending) = Default::default();
         }
         let alias = iter_candidates(address).find(|it| !self.addresses.contains_key(it));
         let alias = alias.expect("the candidates cover the range");
         self.aliases.insert(address, alias);
         self.addresses.insert(alias, Some(address));
+        self.pending.insert(alias);
         self.record = None;
         alias
     }

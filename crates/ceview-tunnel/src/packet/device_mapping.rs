@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
-use ceview_model::UDP;
+use ceview_model::{TCP, UDP};
 use etherparse::{TcpHeaderSlice, TcpSlice, tcp_option};
 use serde::{Deserialize, Serialize};
 
@@ -19,13 +19,14 @@ use super::{AddressAliases, AliasRecord, Packet, Payload, Port, SegmentKind};
 use crate::{DEFAULT_MTU, FlowClock};
 
 const MAX_FLOW_COUNT: usize = 1 << 16;
+const MAX_RECORDED_FLOW_COUNT: usize = 1024;
 const MIN_SWEEP_FLOW_COUNT: usize = 64;
 const ESTABLISHED_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(20 * 60);
 const TRANSIENT_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_SEGMENT_SIZE: u16 = DEFAULT_MTU as u16 - 40;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 struct FlowKey {
     protocol: u8,
     remote: Ipv4Addr,
@@ -62,7 +63,59 @@ pub struct MappingSnapshot {
     aliases: Option<AliasRecord>,
 }
 
+/// What the next gateway of a WireGuard client needs after a restart or a takeover.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct MappingRecord {
+    aliases: AliasRecord,
+    /// The flows that use an alias although the client's file routes their peer, each with its
+    /// `overlay_address`.
+    flows: Vec<(FlowKey, Ipv4Addr)>,
+}
+
+impl MappingRecord {
+    pub fn has_alias(&self, alias: Ipv4Addr) -> bool {
+        self.aliases.binary_search_by_key(&alias, |it| it.0).is_ok()
+    }
+}
+
 impl DeviceMapping {
+    /// Returns `None` unless the device is a WireGuard client that has aliases.
+    pub fn export_record(&mut self, now: Instant) -> Option<MappingRecord> {
+        let aliases = self.aliases.as_mut()?;
+        let record = Some(aliases.export_record()).filter(|it| !it.is_empty())?;
+        let flows = self.flows.iter().filter(|(key, flow)| {
+            flow.uses_alias && now < flow.expires_at && aliases.is_routed(key.remote)
+        });
+        let mut flows = Vec::from_iter(flows);
+        if flows.len() > MAX_RECORDED_FLOW_COUNT {
+            flows.sort_unstable_by_key(|(_, flow)| std::cmp::Reverse(flow.expires_at));
+            flows.truncate(MAX_RECORDED_FLOW_COUNT);
+        }
+        let mut flows = Vec::from_iter(flows.iter().map(|&(&key, it)| (key, it.overlay_address)));
+        flows.sort_unstable();
+        Some(MappingRecord { aliases: record, flows })
+    }
+
+    /// Makes the device a WireGuard client with the aliases of `record`.
+    pub fn import_record(&mut self, record: MappingRecord, now: Instant) -> &mut AddressAliases {
+        for (key, overlay_address) in record.flows {
+            let timeout = if key.protocol == TCP { ESTABLISHED_TIMEOUT } else { TRANSIENT_TIMEOUT };
+            let expires_at = now + timeout;
+            self.flows.insert(
+                key,
+                Flow { overlay_address, has_closed: false, uses_alias: true, expires_at },
+            );
+        }
+        let aliases = self.aliases.insert(AddressAliases::default());
+        aliases.import_record(record.aliases);
+        aliases
+    }
+
+    /// Returns whether `address` is one of [`AddressAliases::pending`].
+    pub fn is_alias_pending(&self, address: Ipv4Addr) -> bool {
+        self.aliases.as_ref().is_some_and(|it| it.pending.contains(&address))
+    }
+
     pub fn export(&mut self, clock: FlowClock) -> MappingSnapshot {
         let flows = self.flows.iter().map(|(&key, flow)| {
             let expires_at_ms = clock.to_millis(flow.expires_at);

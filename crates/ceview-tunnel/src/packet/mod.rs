@@ -15,7 +15,7 @@ use etherparse::icmpv4::{
 use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
 
 pub use address_aliases::{AddressAliases, AliasRecord};
-pub use device_mapping::{DeviceMapping, MappingSnapshot};
+pub use device_mapping::{DeviceMapping, MappingRecord, MappingSnapshot};
 pub(crate) use reject::{
     build_keepalive, build_rejection, write_rejection, write_reset, write_unreachable,
 };

@@ -185,7 +185,8 @@ fn subscription_under_a_one_way_rule_continues_after_a_takeover_until_its_expiry
         assert_passes(&mut network, 0, &build_udp(get_client(), get_server(), b"subscribe"));
         assert_passes(&mut network, 1, &reply);
         let (node, exported_at) = (&network[device], network.now);
-        let flows = node.data_plane.export_udp_flows(&node.view, exported_at);
+        let flows =
+            node.data_plane.export_mirrored_flows(&node.view, &Default::default(), exported_at);
         for _ in 0..delay {
             network.run_for(seconds(1));
             assert_passes(&mut network, 1, &reply);

@@ -538,6 +538,28 @@ fn the_first_start_opens_no_port_that_a_device_chain_a_route_lookup_or_a_group_d
 }
 
 #[test]
+#[ignore = "needs root, iptables, nftables, wireguard-go and wireguard-tools"]
+fn an_agent_that_cannot_list_the_legacy_tables_checks_each_of_them() {
+    use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+    let OldMesh { machines: [_hub, north, _south], testbed, sites: _sites } = &start_old_mesh();
+    north.run(
+        "iptables-legacy -t mangle -A INPUT -i $WG -p tcp --dport 9 -j DROP &&
+         chmod 0 /proc/net/ip_tables_names",
+    );
+    let token = testbed.cluster.create_token("north-gateway");
+    let options = ["--token", &token, "--tun", "--legacy-interface", &north.interface];
+    // Like the user of the packaged unit, the agent cannot open that file.
+    let mut agent = north.namespace.run(|| {
+        for capability in [CapabilitySet::DAC_OVERRIDE, CapabilitySet::DAC_READ_SEARCH] {
+            remove_capability_from_bounding_set(capability).unwrap();
+        }
+        testbed.cluster.spawn_agent("north", &options)
+    });
+    assert_eq!(agent.wait_for_exit().code(), Some(1));
+    assert!(agent.read_log().contains("differently in iptables-legacy table=mangle"));
+}
+
+#[test]
 #[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
 fn observing_nodes_reach_and_list_a_network_behind_a_spoke() {
     let OldMesh { machines: [hub, north, south], testbed, sites: _sites } = &start_old_mesh();

@@ -387,6 +387,14 @@ fn a_takeover_resets_both_ends_of_a_connection_between_two_of_its_devices() {
     testbed.cluster.apply_policy(&build_policy(&["*"]), "complete");
     let echo_address = get_echo_address(&testbed, "camera");
     wait_for_echo(&printer, &echo_address.to_string());
+    // The standby fetches no more mirrors, so it lacks the next connection.
+    gateways[0].namespace.run(|| {
+        run_script(
+            "nft 'add table ip mirror
+                  add chain ip mirror output { type filter hook output priority 0; }
+                  add rule ip mirror output ip daddr 192.168.1.12 meta l4proto tcp drop'",
+        )
+    });
     let listener = camera.run(|| std::net::TcpListener::bind("0.0.0.0:9100")).unwrap();
     let client = printer.run(|| TcpStream::connect((echo_address.ip(), 9100))).unwrap();
     let (mut server, _) = listener.accept().unwrap();

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
@@ -15,6 +15,7 @@ use crate::devices::{
     wait_for_new_connections,
 };
 use crate::nat_support::{Namespace, run_script};
+use crate::reload_support::Installation;
 use crate::support::{exchange_echo, send_signal, wait_until};
 use crate::tun_support::{Host, Testbed};
 use crate::wait_for_echo;
@@ -73,6 +74,15 @@ impl Fixture {
 
     fn wait_for_server_connection(&self, name: &str) {
         wait_for_new_connections(&self.server.namespace, &[self.get_echo_address(name)]);
+    }
+
+    /// Compiles the C `source`, in which `MARKER` is the path of the cluster's file `marker`.
+    fn build_library(&self, source: &str) -> PathBuf {
+        let [path, library, marker] =
+            ["fault.c", "fault.so", "marker"].map(|it| self.testbed.cluster.get_path(it));
+        std::fs::write(&path, format!("#define MARKER {marker:?}\n{source}")).unwrap();
+        run_script(&format!("cc -shared -fPIC -o {library:?} {path:?}"));
+        library
     }
 
     fn count_activations(&self) -> usize {
@@ -442,10 +452,8 @@ fn a_takeover_waits_for_no_disk_and_is_stored_afterwards() {
         let fixture = Fixture::start();
         let _devices = fixture.add_printer_and_camera();
         let [mut first, mut second] = fixture.site.add_gateway_pair(&fixture.testbed, "camera");
-        let [path, library, marker] =
-            ["disk.c", "disk.so", "marker"].map(|it| fixture.testbed.cluster.get_path(it));
-        std::fs::write(&path, format!("#define MARKER {marker:?}\n{HUNG_DISK_SOURCE}")).unwrap();
-        run_tool(&second.namespace, &format!("cc -shared -fPIC -o {library:?} {path:?}"));
+        let (library, marker) =
+            (fixture.build_library(HUNG_DISK_SOURCE), fixture.testbed.cluster.get_path("marker"));
         second.agent.set_variable("LD_PRELOAD", &library);
         stop_and_restart(&mut second);
         second.wait_for_role("standby");
@@ -537,4 +545,141 @@ fn a_client_exchanges_full_size_packets_on_a_lan_with_a_small_mtu() {
     (&stream).read_exact(&mut received).unwrap();
     assert!(sent == received, "the echo differs");
     exchange_datagram(&connect_udp(&scanner.namespace, fixture.get_echo_address("server")));
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn connections_between_two_devices_survive_a_takeover_and_a_new_term_under_a_one_way_rule() {
+    let fixture = Fixture::start();
+    let Fixture { testbed, .. } = &fixture;
+    let [printer, _camera] = fixture.add_printer_and_camera();
+    let mut first = fixture.add_first_gateway(&[]);
+    let policy = r#"{"grants": [{"src": ["printer"], "dst": ["camera"], "ip": ["tcp:7"]}]}"#;
+    testbed.cluster.apply_policy(policy, "complete");
+    let address = fixture.get_echo_address("camera");
+    let mut streams = vec![wait_for_echo(&printer, &address.to_string())];
+    // The standby starts now, so its first mirror has the connection.
+    let second = fixture.add_standby();
+    first.power_off();
+    streams.push(wait_for_echo(&printer, &address.to_string()));
+    exchange_echo(&streams[0]).unwrap();
+
+    testbed.run_json("node remove first");
+    second.wait_for_role("active_without_standby");
+    wait_for_new_connections(&printer, &[address]);
+    streams.iter().for_each(|stream| exchange_echo(stream).unwrap());
+    testbed.cluster.apply_policy(&policy.replace("tcp:7", "tcp:8"), "enforced");
+    for stream in &streams {
+        let error = wait_until(|| exchange_echo(stream), Result::is_err).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_gateway_does_not_move_to_another_network_that_has_the_subnet_of_its_lan() {
+    for outage in ["ip link set eth0 down", "ip address flush dev eth0"] {
+        let fixture = Fixture::start();
+        let _devices = fixture.add_printer_and_camera();
+        let first = fixture.add_first_gateway(&[]);
+        wait_for_gateways(&fixture.testbed, "printer", "first", &[]);
+        first.namespace.run(|| {
+            run_script(
+                "ip link add name lte up type veth peer name modem; ip link set modem up
+                 ip address add 192.168.1.99/21 dev lte metric 700",
+            )
+        });
+        let wait_for_log = |text| wait_until(|| first.agent.read_log(), |it| it.contains(text));
+        wait_for_log("ignoring another interface");
+        first.namespace.run(|| run_script(outage));
+        std::thread::sleep(MAX_GAP);
+        first.namespace.run(|| {
+            run_script(
+                "ip link set eth0 up; ip address replace 192.168.1.11/21 dev eth0
+                 ip route replace default via 192.168.1.1 dev eth0",
+            )
+        });
+        fixture.wait_for_server_connection("printer");
+    }
+}
+
+/// Delays the start of a reloaded gateway, whose only TCP listener is that for its standbys.
+const SLOW_LISTEN_SOURCE: &str = r#"
+#include <sys/syscall.h>
+#include <unistd.h>
+int listen(int descriptor, int backlog) {
+    usleep(1500000);
+    return syscall(SYS_listen, descriptor, backlog);
+}"#;
+
+#[test]
+#[ignore = "needs root, iproute2, nftables and a C compiler"]
+fn a_standby_does_not_take_over_from_a_gateway_whose_reload_is_slow() {
+    let fixture = Fixture::start();
+    let _devices = fixture.add_printer_and_camera();
+    let mut first = fixture.add_first_gateway(&[]);
+    let installation = first.namespace.run(|| Installation::create(&mut first.agent));
+    wait_for_gateways(&fixture.testbed, "camera", "first", &[]);
+    let _second = fixture.add_standby();
+    let (library, program) =
+        (fixture.build_library(SLOW_LISTEN_SOURCE), env!("CARGO_BIN_EXE_ceview"));
+    installation.install_script(&format!(r#"LD_PRELOAD={library:?} exec {program:?} "$@""#));
+    let activation_count = fixture.count_activations();
+    first.agent.reload();
+    fixture.wait_for_server_connection("printer");
+    assert_eq!(fixture.count_activations(), activation_count);
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_client_learns_an_alias_only_once_a_restart_or_a_standby_would_know_it() {
+    for (is_inbound, has_standby) in [(false, false), (true, false), (false, true)] {
+        let fixture = Fixture::start();
+        let Fixture { testbed, server, .. } = &fixture;
+        let mut first = fixture.add_first_gateway(&[]);
+        let scanner = fixture.add_scanner();
+        let _second = has_standby.then(|| fixture.add_standby());
+        testbed.cluster.run_ok(&["settings", "set", "drain=1s"]);
+        testbed.cluster.submit_change(&["renumber", "10.20.0.0/16"], "complete");
+        let alias = if is_inbound {
+            let listener = scanner.namespace.run(|| TcpListener::bind("0.0.0.0:9100")).unwrap();
+            let address = (fixture.get_echo_address("scanner").ip(), 9100);
+            let _stream = server.namespace.run(|| crate::app_support::connect_tcp(address));
+            listener.accept().unwrap().1.ip().to_string()
+        } else {
+            scanner.resolve_name("server").to_string()
+        };
+        first.agent.kill();
+        let read_record = |name: &str| {
+            let path = testbed.cluster.get_path(name).join("devices/client-aliases.json");
+            std::fs::read_to_string(path).unwrap_or_default()
+        };
+        let has_alias = |record: &String| record.contains(&format!("\"{alias}\""));
+        assert!(has_alias(&read_record("first")), "is_inbound={is_inbound}");
+        if has_standby {
+            wait_until(|| read_record("second"), has_alias);
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_connection_keeps_its_alias_through_the_next_file_and_a_restart() {
+    let fixture = Fixture::start();
+    let Fixture { testbed, server, .. } = &fixture;
+    let mut first = fixture.add_first_gateway(&[]);
+    let scanner = fixture.add_scanner();
+    testbed.cluster.run_ok(&["settings", "set", "drain=1s"]);
+    testbed.cluster.submit_change(&["renumber", "10.20.0.0/16"], "complete");
+    let address = fixture.get_echo_address("scanner");
+    let stream = wait_for_echo(&server.namespace, &address.to_string());
+    scanner.write_file(testbed, "set-key scanner", "second");
+    scanner.load_file("second");
+    wait_for_echo(&scanner.namespace, &fixture.get_echo_address("server").to_string());
+    let get_new_key =
+        || testbed.cluster.get_node("scanner")["device"]["wireguard"]["new_key"].clone();
+    wait_until(get_new_key, serde_json::Value::is_null);
+    stop_and_restart(&mut first);
+    fixture.wait_for_server_connection("scanner");
+    exchange_echo(&stream).unwrap();
 }

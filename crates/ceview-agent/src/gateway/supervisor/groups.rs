@@ -7,7 +7,7 @@ use std::time::Instant;
 use ceview_model::{
     ClientConfigs, DeviceGroup, DeviceLink, GatewayAssignment, NodeId, WireguardKey,
 };
-use ceview_tunnel::AliasRecord;
+use ceview_tunnel::MappingRecord;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -70,7 +70,7 @@ impl GroupState {
         state.lock().mirror.as_ref().map(|mirror| mirror.paths.clone()).unwrap_or_default()
     }
 
-    pub fn list_mirrored_aliases(&self) -> BTreeMap<NodeId, AliasRecord> {
+    pub fn list_mirrored_aliases(&self) -> BTreeMap<NodeId, MappingRecord> {
         let Role::Standby { state, .. } = &self.role else { return BTreeMap::new() };
         state.lock().mirror.as_ref().map(|mirror| mirror.aliases.clone()).unwrap_or_default()
     }
@@ -139,7 +139,7 @@ impl Supervisor {
                     self.nodes.inherited_flows.extend(mirror.take_udp_flows());
                     // Those of a running node are newer than any mirror.
                     if group.active_gateway == gateway_id {
-                        let flows = self.nodes.export_udp_flows(&node_ids).await;
+                        let flows = self.nodes.export_flows(&node_ids).await;
                         self.nodes.inherited_flows.extend(flows);
                     }
                     let Mirror { keys, paths, aliases, .. } = mirror;

@@ -82,16 +82,18 @@ impl Supervisor {
         };
         let ((version, mirror), nodes) = (&mut *versioned, &self.nodes);
         let mut is_changed = false;
-        if Instant::now() >= *reads_keys_at && *handover != Handover::Lost {
+        let is_export_due = Instant::now() >= *reads_keys_at && *handover != Handover::Lost;
+        if is_export_due {
             let now = Instant::now();
             *reads_keys_at = now + EXPORT_INTERVAL;
+            let running_ids = nodes.list_running_ids();
             let read_node = move |it: &Node| {
-                let unix_ms = it.get_handshake_unix_ms(now);
-                Some((it.client().export_keys()?, it.export_udp_flows(now)?, unix_ms))
+                let flows = it.export_mirrored_flows(&running_ids, now)?;
+                Some((it.client().export_keys()?, flows, it.get_handshake_unix_ms(now)))
             };
             let exports = group.devices.iter().map(async |&(node_id, _)| {
                 let device = nodes.get_device(node_id)?;
-                let (keys, flows, unix_ms) = device.node.read_node(read_node).await??;
+                let (keys, flows, unix_ms) = device.node.read_node(read_node.clone()).await??;
                 nodes.context.clients.advance_clock(HandshakeTime { unix_ms, issued_unix_ms: 0 });
                 Some(((node_id, keys), (node_id, flows)))
             });
@@ -99,6 +101,8 @@ impl Supervisor {
             is_changed = std::mem::replace(&mut mirror.keys, keys) != mirror.keys;
             is_changed |= std::mem::replace(&mut mirror.udp_flows, flows) != mirror.udp_flows;
             mirror.flows_exported_at = Some(now);
+        }
+        if is_export_due || !self.alias_holds.is_empty() {
             let aliases =
                 group.clients.iter().filter_map(|&(id, _)| Some((id, nodes.export_aliases(id)?)));
             is_changed |=

@@ -94,3 +94,14 @@ fn an_agent_that_restarts_without_the_gateway_option_is_no_standby() {
     fleet.claim_group("gateway-2");
     assert_eq!(fleet.get_active_gateway(), Some("gateway-2"));
 }
+
+/// The dry run of `confirm-down` reads the state after that one entry.
+#[test]
+fn the_confirmation_of_a_gateways_earlier_instance_completes_a_removal_in_its_own_entry() {
+    for has_failed_over in [false, true] {
+        let (mut fleet, id) =
+            Fleet::remove_after_copy(has_failed_over, |it| it.start_image("gateway-1"));
+        fleet.operate(Action::ConfirmDown("gateway-1~earlier".into())).unwrap();
+        assert_eq!(fleet.get_state(id), ChangeState::Complete, "has_failed_over={has_failed_over}");
+    }
+}

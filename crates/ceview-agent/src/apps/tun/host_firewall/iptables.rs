@@ -32,8 +32,7 @@ const MATCHES_OFFSET: usize = 112;
 pub(super) fn read_tables(identities: &[Identity; 2]) -> io::Result<Chains> {
     let names = match std::fs::read_to_string("/proc/net/ip_tables_names") {
         Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-        // Only root can list the tables, and a request for one that is unused creates it.
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => "filter".into(),
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => list_possible_tables(),
         result => result?,
     };
     let mut chains = Chains::new();
@@ -48,6 +47,17 @@ pub(super) fn read_tables(identities: &[Identity; 2]) -> io::Result<Chains> {
         chains.insert(format!("iptables-legacy table={name}"), rules);
     }
     Ok(chains)
+}
+
+/// Only root can list the tables, and a request for one that is unused creates it. So this omits those
+/// whose module is known not to be loaded. Returns one name in each line.
+fn list_possible_tables() -> String {
+    let modules = std::fs::read_to_string("/proc/modules").unwrap_or_default();
+    let is_loaded = |name: &str| modules.lines().any(|it| it.split(' ').next() == Some(name));
+    let names = ["filter", "mangle", "nat", "raw", "security"].into_iter();
+    let is_possible =
+        |name: &&str| !is_loaded("ip_tables") || is_loaded(&format!("iptable_{name}"));
+    Vec::from_iter(names.filter(is_possible)).join("\n")
 }
 
 fn read_offset(entry: &[u8], offset: usize) -> usize {
