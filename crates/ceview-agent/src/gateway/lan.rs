@@ -4,14 +4,15 @@
 //! not own. So it needs no route and no firewall rule, and nothing is forwarded once it has stopped.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io::{self, IoSlice, Read};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4Header, UdpHeader};
+use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4Header, PacketBuilder, UdpHeader};
 use ipnet::Ipv4Net;
 use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_int};
 use nix::net::if_::InterfaceFlags;
@@ -48,12 +49,14 @@ pub(super) struct Lan {
     is_superseded: AtomicBool,
     /// Renewed by each tick, so that a gateway that resumes from a pause first reads the beacons.
     routes_until: Mutex<Option<Instant>>,
+    /// That of the interface, which the kernel does not check for a frame that it has to segment.
+    mtu: AtomicUsize,
 }
 
 impl Lan {
     /// Opens the interface whose subnet has `router_address`.
     pub fn open(router_address: Ipv4Addr) -> anyhow::Result<Self> {
-        let (network, link) = find_interface(router_address, None)?;
+        let (network, link) = find_interface(router_address, None, &mut BTreeSet::new())?;
         let router_mac = derive_router_mac(router_address);
         let load = |size, offset| SockFilter::new((BPF_LD | size | BPF_ABS) as u16, 0, 0, offset);
         let jump = |value, if_equal, otherwise| {
@@ -111,6 +114,7 @@ impl Lan {
             data_socket,
             is_superseded,
             routes_until,
+            mtu: AtomicUsize::new(usize::MAX),
         }
     }
 
@@ -144,9 +148,11 @@ impl Lan {
     }
 
     /// Follows the LAN's subnet to another interface, or to one that was deleted and created again.
-    pub fn reattach_sockets(&self) -> anyhow::Result<()> {
+    /// `foreign_names` collects the interfaces to which it never moves.
+    pub fn reattach_sockets(&self, foreign_names: &mut BTreeSet<String>) -> anyhow::Result<()> {
         let current = self.get_link();
-        let (network, link) = find_interface(self.router_address, current.map(|it| it.ifindex()))?;
+        let current_index = current.map(|it| it.ifindex());
+        let (network, link) = find_interface(self.router_address, current_index, foreign_names)?;
         if let Some(current) = current {
             // A wider subnet of another network can contain the router address while the LAN has none.
             if current.ifindex() == link.ifindex() || network != self.network {
@@ -157,7 +163,24 @@ impl Lan {
                 let _ = set_packet_option(socket, libc::PACKET_DROP_MEMBERSHIP, &request);
             }
         }
-        Ok(self.attach_sockets(&link)?)
+        self.attach_sockets(&link)?;
+        tracing::info!(%network, index = link.ifindex(), "the LAN has moved to another interface");
+        Ok(())
+    }
+
+    pub fn refresh_mtu(&self) -> Option<()> {
+        // SAFETY: all zeros are a valid `ifreq`. Both requests take one, and the first sets the name that
+        // the second reads.
+        let mtu = unsafe {
+            let (socket, mut request) =
+                (self.control_socket.as_raw_fd(), std::mem::zeroed::<libc::ifreq>());
+            request.ifr_ifru.ifru_ifindex = self.get_link()?.ifindex() as c_int;
+            let is_read = libc::ioctl(socket, libc::SIOCGIFNAME as _, &raw mut request) == 0
+                && libc::ioctl(socket, libc::SIOCGIFMTU as _, &raw mut request) == 0;
+            is_read.then_some(request.ifr_ifru.ifru_mtu)?
+        };
+        self.mtu.store(usize::try_from(mtu).ok()?.max(MIN_MTU), Ordering::Relaxed);
+        Some(())
     }
 
     /// Returns this machine's own address on the LAN, which DHCP can change.
@@ -208,6 +231,15 @@ impl Lan {
         contents: &[u8],
         segment_size: usize,
     ) {
+        let mtu = self.mtu.load(Ordering::Relaxed);
+        if Ipv4Header::MIN_LEN + UdpHeader::LEN + segment_size.min(contents.len()) > mtu {
+            let source = SocketAddrV4::new(self.router_address, source_port);
+            let packets = contents.chunks(segment_size);
+            for packet in packets.filter_map(|it| build_datagram(source, destination, it)) {
+                fragment_packet(&packet, mtu, |fragment| self.send_packet(mac, fragment));
+            }
+            return;
+        }
         let send = |payload: &[u8]| {
             let length = (UdpHeader::LEN + payload.len()) as u16;
             let [source, target] = [self.router_address, *destination.ip()].map(|it| it.octets());
@@ -326,6 +358,13 @@ impl Lan {
     }
 }
 
+fn build_datagram(source: SocketAddrV4, target: SocketAddrV4, payload: &[u8]) -> Option<Vec<u8>> {
+    let builder = PacketBuilder::ipv4(source.ip().octets(), target.ip().octets(), TIME_TO_LIVE);
+    let mut packet = Vec::new();
+    builder.udp(source.port(), target.port()).write(&mut packet, payload).ok()?;
+    Some(packet)
+}
+
 /// Makes the offsets in the header `offload` count from the Ethernet header instead of the IP header.
 fn shift_offsets(offload: &mut [u8]) -> io::Result<()> {
     let mut header = VirtioNetHdr::decode(offload)?;
@@ -336,10 +375,13 @@ fn shift_offsets(offload: &mut [u8]) -> io::Result<()> {
     header.encode(offload)
 }
 
-/// Of the interfaces in one subnet, it prefers one with a carrier, and then that with `current_index`.
+/// Returns the interface with `current_index` while that has the subnet, and adds the others that have it
+/// to `foreign_names`, because they can lead to another network. Otherwise it prefers one with a carrier,
+/// and then the one that the machine's own route uses.
 fn find_interface(
     router_address: Ipv4Addr,
     current_index: Option<usize>,
+    foreign_names: &mut BTreeSet<String>,
 ) -> anyhow::Result<(Ipv4Net, LinkAddr)> {
     let entries = Vec::from_iter(nix::ifaddrs::getifaddrs()?);
     let subnets = entries.iter().filter_map(|entry| {
@@ -358,12 +400,23 @@ fn find_interface(
         (entries.filter_map(|entry| entry.address?.as_link_addr().copied()))
             .find(|link| link.hatype() == libc::ARPHRD_ETHER)
     };
-    let (subnet, name, _) = (subnets.filter(|it| it.0.contains(&router_address)))
-        .max_by_key(|&(subnet, name, is_running)| {
-            let is_current = find_link(name).is_some_and(|it| Some(it.ifindex()) == current_index);
-            (subnet.prefix_len(), is_running, is_current)
-        })
-        .context("no interface has a subnet with this address; choose an unused one of the LAN")?;
+    let is_current =
+        |name: &str| find_link(name).is_some_and(|it| Some(it.ifindex()) == current_index);
+    let subnets = subnets.filter(|it| it.0.contains(&router_address));
+    if subnets.clone().any(|it| is_current(it.1)) {
+        for (subnet, name, _) in subnets.clone().filter(|it| !is_current(it.1)) {
+            if foreign_names.insert(name.into()) {
+                tracing::info!(name, %subnet, "ignoring another interface with the LAN's addresses");
+            }
+        }
+    }
+    let source = crate::routes::find_source_address((router_address, 1).into()).ok();
+    let (subnet, name, _) = (subnets
+        .filter(|it| is_current(it.1) || !foreign_names.contains(it.1)))
+    .max_by_key(|&(subnet, _, is_running)| {
+        (subnet.prefix_len(), is_running, source == Some(subnet.addr().into()))
+    })
+    .context("no interface has a subnet with this address; choose an unused one of the LAN")?;
     ensure!(
         ![subnet.network(), subnet.broadcast()].contains(&router_address),
         "no host of {} can have this address",

@@ -17,7 +17,7 @@ use crate::gateway::handshake_clock::HandshakeTime;
 use crate::gateway::mirror::{EXPORT_INTERVAL, Mirror, NodeCopies, SyncRequest, SyncResponse};
 use crate::log_limit::log_limited;
 
-/// Exists while the nodes on disk may be copies or have copies, so that no restart resumes them.
+/// Exists while the nodes on disk may have copies, so that no restart resumes them.
 pub(super) const HANDOVER_FILE_NAME: &str = "handover";
 
 impl Supervisor {
@@ -82,16 +82,18 @@ impl Supervisor {
         };
         let ((version, mirror), nodes) = (&mut *versioned, &self.nodes);
         let mut is_changed = false;
-        if Instant::now() >= *reads_keys_at && *handover != Handover::Lost {
+        let is_export_due = Instant::now() >= *reads_keys_at && *handover != Handover::Lost;
+        if is_export_due {
             let now = Instant::now();
             *reads_keys_at = now + EXPORT_INTERVAL;
+            let running_ids = nodes.list_running_ids();
             let read_node = move |it: &Node| {
-                let unix_ms = it.get_handshake_unix_ms(now);
-                Some((it.client().export_keys()?, it.export_udp_flows(now)?, unix_ms))
+                let flows = it.export_mirrored_flows(&running_ids, now)?;
+                Some((it.client().export_keys()?, flows, it.get_handshake_unix_ms(now)))
             };
             let exports = group.devices.iter().map(async |&(node_id, _)| {
                 let device = nodes.get_device(node_id)?;
-                let (keys, flows, unix_ms) = device.node.read_node(read_node).await??;
+                let (keys, flows, unix_ms) = device.node.read_node(read_node.clone()).await??;
                 nodes.context.clients.advance_clock(HandshakeTime { unix_ms, issued_unix_ms: 0 });
                 Some(((node_id, keys), (node_id, flows)))
             });
@@ -99,6 +101,8 @@ impl Supervisor {
             is_changed = std::mem::replace(&mut mirror.keys, keys) != mirror.keys;
             is_changed |= std::mem::replace(&mut mirror.udp_flows, flows) != mirror.udp_flows;
             mirror.flows_exported_at = Some(now);
+        }
+        if is_export_due || !self.alias_holds.is_empty() {
             let aliases =
                 group.clients.iter().filter_map(|&(id, _)| Some((id, nodes.export_aliases(id)?)));
             is_changed |=
@@ -148,22 +152,20 @@ impl Supervisor {
                     *handover = Handover::Lost;
                     self.update_clients();
                     let node_ids = BTreeSet::from_iter(group.devices.iter().map(|it| it.0));
-                    self.nodes
-                        .erase_nodes(|id| node_ids.contains(&id).then_some(StopMode::Discard))
-                        .await;
+                    let get_mode = |id| node_ids.contains(&id).then_some(StopMode::Discard);
+                    self.nodes.erase_nodes(get_mode).await.wait_until_durable().await;
                 }
                 Some(Role::Standby { state, .. })
                     if has_lost_active && state.lock().copies.is_some() =>
                 {
-                    self.start_copies(group).await;
+                    self.start_copies(group);
                 }
                 _ => {}
             }
         }
     }
 
-    async fn start_copies(&mut self, group: &DeviceGroup) -> Option<()> {
-        self.write_handover_file().await?;
+    fn start_copies(&mut self, group: &DeviceGroup) -> Option<()> {
         let group_state = self.groups.get_mut(&group.via)?;
         self.client_history.paths.values.extend(group_state.list_mirrored_paths());
         self.client_history.aliases.values.extend(group_state.list_mirrored_aliases());
@@ -203,7 +205,7 @@ impl Supervisor {
     pub(super) async fn clear_handover_file(&self) {
         let has_copies = self.groups.values().any(|state| match &state.role {
             Role::Active { handover, .. } => *handover != Handover::None,
-            Role::Standby { .. } => state.is_carried(),
+            Role::Standby { .. } => false,
         });
         if !has_copies {
             let _ = tokio::fs::remove_file(self.get_path(HANDOVER_FILE_NAME)).await;
