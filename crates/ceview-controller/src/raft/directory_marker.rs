@@ -40,10 +40,12 @@ impl DirectoryMarker {
     }
 
     /// Returns `false` without the file: earlier releases wrote none, and an operator deletes it to
-    /// confirm a move.
+    /// confirm a move. A file that cannot be read, as after `EMFILE`, confirms nothing.
     pub fn is_copy(&self) -> bool {
-        let stored = std::fs::read(&self.path).ok().zip(self.path.metadata().ok());
-        stored.is_some_and(|(text, metadata)| text != format_creation_time(&metadata).as_bytes())
+        match std::fs::read(&self.path).and_then(|text| Ok((text, self.path.metadata()?))) {
+            Ok((text, metadata)) => text != format_creation_time(&metadata).as_bytes(),
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        }
     }
 }
 

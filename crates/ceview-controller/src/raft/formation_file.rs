@@ -1,10 +1,12 @@
 //! The file that binds a data directory to one boot and mount while its cluster is forming. See
 //! [`super::formation`].
 
-use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::data_file::write_data_file;
@@ -24,7 +26,14 @@ struct MountIdentity {
 
 impl MountIdentity {
     fn read(directory: &Path) -> io::Result<Self> {
-        let read_line = |path: PathBuf| Some(std::fs::read_to_string(path).ok()?.trim().to_owned());
+        // A sandbox can deny a fact for good. A lack of resources must not hide a mismatch.
+        let read_line = |path: PathBuf| match std::fs::read_to_string(path) {
+            Ok(text) => Ok(Some(text.trim().to_owned())),
+            Err(error) => match Errno::from_io_error(&error) {
+                Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => Err(error),
+                _ => Ok(None),
+            },
+        };
         let device = directory.metadata()?.dev();
         let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
         let device_path = std::fs::canonicalize(format!("/sys/dev/block/{major}:{minor}")).ok();
@@ -33,11 +42,12 @@ impl MountIdentity {
             Path::new("/sys/fs").join(kind).join(name).metadata().ok()
         };
         Ok(Self {
-            boot_id: read_line("/proc/sys/kernel/random/boot_id".into()),
+            boot_id: read_line("/proc/sys/kernel/random/boot_id".into())?,
             file_system_id: rustix::fs::statvfs(directory).ok().map(|it| it.f_fsid.to_string()),
             // A partition has the sequence number of its parent.
             disk_sequence: (device_path.iter().flat_map(|path| path.ancestors().take(2)))
-                .find_map(|path| read_line(path.join("diskseq"))),
+                .find_map(|path| read_line(path.join("diskseq")).transpose())
+                .transpose()?,
             mount_inode: ["ext4", "xfs"]
                 .into_iter()
                 .find_map(find_mount)
@@ -64,18 +74,37 @@ impl FormationFile {
         Self { path: directory.join("formation") }
     }
 
+    fn format_current_identity(&self) -> io::Result<String> {
+        let identity = MountIdentity::read(&self.path.with_file_name("."))?;
+        toml::to_string(&identity).map_err(io::Error::other)
+    }
+
     /// Binds the directory to the current boot and mount.
     pub fn bind(&self) -> io::Result<()> {
-        let identity = MountIdentity::read(&self.path.with_file_name("."))?;
-        write_data_file(
-            &self.path,
-            toml::to_string(&identity).map_err(io::Error::other)?.as_bytes(),
-        )
+        write_data_file(&self.path, self.format_current_identity()?.as_bytes())
+    }
+
+    /// Moves an existing binding to the current boot and mount. It writes in place, because a rename
+    /// would undo an operator's concurrent deletion. A torn write counts as a remount, as the old
+    /// contents do.
+    pub fn refresh_binding(&self) -> io::Result<()> {
+        let mut file = match File::options().read(true).write(true).open(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result?,
+        };
+        let (mut stored, current) = (Vec::new(), self.format_current_identity()?);
+        file.read_to_end(&mut stored)?;
+        if stored != current.as_bytes() {
+            file.write_all_at(current.as_bytes(), 0)?;
+            file.set_len(current.len() as u64)?;
+            file.sync_all()?;
+        }
+        Ok(())
     }
 
     pub fn unbind(&self) -> io::Result<()> {
         std::fs::remove_file(&self.path)?;
-        std::fs::File::open(self.path.with_file_name("."))?.sync_all()
+        File::open(self.path.with_file_name("."))?.sync_all()
     }
 
     /// Returns `false` without the file: the cluster has settled, an operator has deleted the file
@@ -123,5 +152,16 @@ mod tests {
             std::fs::write(&file.path, &text).unwrap();
             assert_eq!(file.is_remounted(), expected, "text={text:?}");
         }
+    }
+
+    #[test]
+    fn a_refresh_ends_a_remount_and_creates_no_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = FormationFile::new(directory.path());
+        file.refresh_binding().unwrap();
+        assert!(!file.is_bound());
+        std::fs::write(&file.path, format!("boot_id = \"{}\"", "1".repeat(500))).unwrap();
+        file.refresh_binding().unwrap();
+        assert!(file.is_bound() && !file.is_remounted());
     }
 }

@@ -126,9 +126,10 @@ impl Replica {
         member: Member,
         accepts_old_images: bool,
     ) -> LeaderResult {
-        if member.is_voting {
-            // Only the leader's disk decides.
-            get_read_log_id(raft).await?;
+        // Only the leader's disk decides, and only a request that adds a voter may bind it.
+        if member.is_voting
+            && plan_addition(&self.read_current_cluster(raft).await?, member.clone())?.is_some()
+        {
             self.prepare_growth(accepts_old_images).await?;
         }
         self.change_membership(raft, |cluster| plan_addition(cluster, member)).await

@@ -159,6 +159,9 @@ pub struct ProbeResponse {
     /// Its data directory is a copy or may be an image, on which Raft has not run.
     #[serde(with = "ceview_model::encoding::added")]
     pub is_copy: bool,
+    /// Its data directory has the `formation` file. `None` from release 0.5.0.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_bound: Option<bool>,
 }
 
 /// Work that only the leader can do. Repeating a request is harmless, except for an enrollment.

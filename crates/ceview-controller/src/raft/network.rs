@@ -84,8 +84,8 @@ impl Client {
     }
 
     async fn send_snapshot(&self, vote: Vote, data: SnapshotData) -> Result<Vote> {
+        let mut reader = data.into_reader().context("cannot open the snapshot")?;
         let mut connection = self.connections.connect(self.target, Purpose::Call).await?;
-        let mut reader = data.into_reader();
         let mut sent_bytes = 0;
         loop {
             // Each chunk waits a round trip for its answer, so those of a large snapshot grow.

@@ -157,7 +157,7 @@ impl Replica {
             self.check_mesh_version(request.max_mesh_version)?;
             check_addresses_unused(&self.machine.read_cluster(), id, &request.addresses)?;
             if request.is_voting {
-                self.check_growth(Some(id), request.accepts_old_images)?;
+                self.check_growth_after_removal(id, request.accepts_old_images).await?;
             }
         }
         self.submit(LeaderRequest::RemoveController(id), true).await.map(drop)

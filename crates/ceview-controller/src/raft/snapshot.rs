@@ -122,26 +122,27 @@ pub fn decode_stored_snapshot(bytes: &[u8]) -> Result<(ClusterState, StoredMesh)
 
 /// The bytes of a snapshot. Only one that is being received occupies memory.
 pub enum SnapshotData {
-    /// The handle stays valid when a newer snapshot replaces the file.
-    Stored(File),
+    /// The handle stays valid when a newer snapshot replaces the file. An error, such as `EMFILE`,
+    /// fails only the transfer: openraft would stop for good.
+    Stored(io::Result<File>),
     Received(Vec<u8>),
 }
 
 impl SnapshotData {
-    pub fn into_reader(self) -> Box<dyn tokio::io::AsyncRead + Send + Unpin> {
-        match self {
+    pub fn into_reader(self) -> io::Result<Box<dyn tokio::io::AsyncRead + Send + Unpin>> {
+        Ok(match self {
             Self::Received(bytes) => Box::new(io::Cursor::new(bytes)),
-            Self::Stored(file) => Box::new(tokio::fs::File::from_std(file)),
-        }
+            Self::Stored(file) => Box::new(tokio::fs::File::from_std(file?)),
+        })
     }
 
     /// Blocks on the disk.
     pub fn into_bytes(self) -> io::Result<Vec<u8>> {
         match self {
             Self::Received(bytes) => Ok(bytes),
-            Self::Stored(mut file) => {
+            Self::Stored(file) => {
                 let mut bytes = Vec::new();
-                file.read_to_end(&mut bytes).map(|_| bytes)
+                file?.read_to_end(&mut bytes).map(|_| bytes)
             }
         }
     }
@@ -188,9 +189,8 @@ impl SnapshotFile {
         file.take(byte_count).read_to_end(&mut bytes).map(|_| bytes)
     }
 
-    pub fn open(&self) -> io::Result<Option<(ClusterState, SnapshotData)>> {
+    pub fn open(&self) -> Option<(ClusterState, SnapshotData)> {
         let current = self.current.lock();
-        let Some(cluster) = current.clone() else { return Ok(None) };
-        Ok(Some((cluster, SnapshotData::Stored(File::open(&self.path)?))))
+        Some((current.clone()?, SnapshotData::Stored(File::open(&self.path))))
     }
 }

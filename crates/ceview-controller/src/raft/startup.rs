@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::disk_status::{describe_restart_decision, read_disk_status};
 use super::formation::{DiskStatus, RestartEvidence, decide_restart};
+use super::formation_file::FormationFile;
 use super::formation_tasks::get_voter_set;
 use super::messages::{LeaderRequest, LeaderResponse, ProbeResponse, Request, Response};
 use super::network::Network;
@@ -293,6 +294,7 @@ impl Replica {
 
     pub(super) fn answer_probe(&self, sender: ControllerId) -> ProbeResponse {
         let (membership, report) = (self.get_membership(), self.report_membership());
+        let is_bound = Some(FormationFile::new(&self.directory).is_bound());
         let cluster = self.machine.read_cluster();
         let probe = Probe {
             vote: self.log.get_vote(),
@@ -304,7 +306,7 @@ impl Replica {
             sender <= cluster.max_controller_id && cluster.membership.get_node(&sender).is_none();
         let is_leader = self.raft.get().is_some_and(Raft::is_leader);
         let is_copy = self.initial_disk_status != DiskStatus::Trusted && !self.raft.initialized();
-        ProbeResponse { probe, membership, is_leader, is_sender_removed, report, is_copy }
+        ProbeResponse { probe, membership, is_leader, is_sender_removed, report, is_copy, is_bound }
     }
 
     pub(super) fn supports_candidate(&self, candidate_log: Option<LogId>) -> bool {

@@ -362,7 +362,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let snapshot = self.run_blocking(|machine| machine.0.snapshot_file.open()).await?;
+        let snapshot = self.run_blocking(|machine| Ok(machine.0.snapshot_file.open())).await?;
         Ok(snapshot.map(|(cluster, data)| build_raft_snapshot(cluster, data)))
     }
 }

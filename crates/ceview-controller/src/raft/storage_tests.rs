@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use ceview_proto::CertificateAuthority;
 use ceview_rollout::{Action, Command, FormatVersion, Request, Stamp};
 use openraft::impls::leader_id_adv::LeaderId;
-use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::storage::{IOFlushed, RaftLogStorage, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, RaftLogReader, StorageError};
 use tempfile::TempDir;
@@ -59,6 +59,16 @@ impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for EmptyStores {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_stores_pass_the_conformance_suite_of_openraft() {
     Suite::test_all(EmptyStores).await.unwrap();
+}
+
+/// openraft stops for good on an error of the state machine, and repeats a failed transfer.
+#[tokio::test]
+async fn a_snapshot_that_cannot_be_opened_fails_only_its_transfer() {
+    let directory = TempDir::new().unwrap();
+    let file = SnapshotFile::new(directory.path().join("missing"), Some(build_empty_cluster()));
+    let mut machine = StateMachine::new(Default::default(), build_empty_cluster(), file);
+    let snapshot = machine.get_current_snapshot().await.unwrap().unwrap();
+    assert!(snapshot.snapshot.into_reader().is_err());
 }
 
 pub(super) fn build_log_id(term: u64, index: u64) -> LogId {

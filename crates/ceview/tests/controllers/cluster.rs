@@ -200,6 +200,13 @@ impl Cluster {
         rustix::process::prlimit(Some(self.get_pid(machine)), Resource::Fsize, limit).unwrap();
     }
 
+    /// While `is_exhausted`, every `open` and `accept` of the process fails with `EMFILE`.
+    pub fn set_descriptors_exhausted(&self, machine: usize, is_exhausted: bool) {
+        let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+        let limit = Rlimit { current: if is_exhausted { Some(0) } else { maximum }, maximum };
+        rustix::process::prlimit(Some(self.get_pid(machine)), Resource::Nofile, limit).unwrap();
+    }
+
     pub fn read_log(&self, machine: usize) -> String {
         std::fs::read_to_string(self.get_path(&format!("log-{machine}"))).unwrap_or_default()
     }

@@ -1,11 +1,14 @@
 //! Disk images and reboots while a cluster forms, and after it has settled.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Instant;
 
 use ceview_api::{Client, Config};
 
-use crate::cluster::{Cluster, SHORT_TIMEOUT, build_policy, copy_directory, wait_until};
+use crate::cluster::{
+    API_PORT, Cluster, PEER_PORT, SHORT_TIMEOUT, build_policy, copy_directory, wait_until,
+};
 use crate::old_disks::{is_forwarding, spawn_agent, start_live_agent, stop_agent};
 
 /// Leaves the stopped `machine` as after a reboot: its `formation` file names another boot.
@@ -209,4 +212,50 @@ fn a_sole_voter_settles_after_an_abandoned_join() {
     std::thread::sleep(std::time::Duration::from_secs(4));
     let is_forming = cluster.get_data_directory(0).join("formation").exists();
     assert!(!is_forming, "the sole voter is still forming");
+}
+
+#[test]
+fn a_change_of_the_voters_does_not_replace_the_formation_file() {
+    let mut cluster = Cluster::new();
+    cluster.create(0, "init --range 10.10.0.0/16");
+    // A rename over the file would also undo a deletion that an operator makes meanwhile.
+    let file = std::fs::File::open(cluster.get_data_directory(0).join("formation")).unwrap();
+    cluster.grow_to(2);
+    assert_eq!(file.metadata().unwrap().nlink(), 1, "the file was replaced");
+}
+
+#[test]
+fn the_disk_of_the_remaining_voter_decides_whether_a_replacement_needs_consent() {
+    let cluster = Cluster::start(2);
+    std::fs::remove_file(cluster.get_data_directory(0).join("formation")).unwrap();
+    let mut config = cluster.load_config();
+    config.controllers = vec![format!("{}:{API_PORT}", cluster.get_ip(1))];
+    config.save(&cluster.get_path("second.toml")).unwrap();
+    let join = cluster.format_creation(2, "join --replace 2 --config second.toml");
+    cluster.assert_fails(&join, 1, "--accept-old-images");
+    assert_eq!(cluster.wait_until_healthy().controllers.len(), 2);
+}
+
+#[test]
+fn a_refused_join_leaves_a_settled_controller_settled() {
+    let cluster = start_settled_controller();
+    let join = format!("join --accept-old-images --peer-address {}:{PEER_PORT}", cluster.get_ip(0));
+    cluster.assert_fails(&cluster.format_creation(1, &join), 1, "controller 1 has peer_address=");
+    cluster.assert_fails(&cluster.format_creation(2, "join"), 1, "--accept-old-images");
+}
+
+#[test]
+fn a_waiting_copy_does_not_resume_when_it_has_no_free_descriptor() {
+    let mut cluster = Cluster::new();
+    cluster.create(0, "init --range 10.10.0.0/16");
+    // This is the file of a copy: it holds another creation time than its own.
+    std::fs::write(cluster.get_data_directory(0).join("origin"), "1\n").unwrap();
+    std::fs::remove_file(cluster.get_data_directory(0).join("formation")).unwrap();
+    cluster.spawn(0);
+    wait_until_blocked(&cluster, 0, "its data directory is a copy");
+    cluster.set_descriptors_exhausted(0, true);
+    std::thread::sleep(SHORT_TIMEOUT / 2);
+    cluster.set_descriptors_exhausted(0, false);
+    assert!(!cluster.read_log(0).contains("started Raft"), "the copy has resumed");
+    assert_unavailable(&cluster, &cluster.load_config());
 }
