@@ -63,6 +63,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [raft-storage-and-transport](raft-storage-and-transport.md): Raft's log, snapshots and connections
 - [log-writes](log-writes.md): what a controller writes to disk
 - [controller-restart](controller-restart.md): restarting on a disk that may be old
+- [run-records](run-records.md): a restart that needs only a majority
 - [formation-period](formation-period.md): no fork from an image of the first controller
 - [lagging-controllers](lagging-controllers.md): a controller whose applied state lags
 - [controller-certificates](controller-certificates.md): the authority and node identities

@@ -64,7 +64,7 @@ named both exclusions, and a third subnet that had a node in it. That run is not
 
 - A single controller that resolves its own name to loopback cannot know its address. A node can get it, which costs the
   programs of `--tun` machines their route to that controller, and leaks nothing.
-- A controller that takes a node's address by DNS or a restore is unreachable for other controllers on `--tun` machines.
+- A controller that takes a node's address by DNS or a restore is unreachable for other controllers on `--tun` machines. One that is [moved there](bugs/controller-moves-into-the-range.md) exits.
 - A socket that connects to the machine's own address during a collision still
   [holds it](bugs/connection-to-own-address.md), as on any Linux machine.
 

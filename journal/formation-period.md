@@ -58,5 +58,5 @@ No design that keeps a single controller usable can stop these, because each has
 - An image that 0.4.0 wrote, an image that the operator confirms, and a snapshot with memory.
 - Old disks on a majority, a single controller included.
 
-A file system that is rolled back while it stays mounted is not detected either. Only the witness outside the disk would show that.
+A file system that is rolled back while it stays mounted needs a witness outside the disk, which [a run record](run-records.md) now is.
 The stamps and the log history stay for all these cases, so this design deleted no code. Their tests now use such a disk.

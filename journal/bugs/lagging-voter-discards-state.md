@@ -31,5 +31,5 @@ Promoting through a joint membership, which both old voters must store: the prom
 **What remains.** A controller whose last command precedes the peer's history, by some 500 elections or because 0.3.0 wrote that
 snapshot, cannot verify its log. It takes the peer's state, which has every entry that was committed before the missing membership.
 Its log lacks that membership, so it has acknowledged no later entry, and the restart recovers its vote (R20). This costs a
-restart and no saved change of the cluster, so it is no known issue. If its log was a fork, that is in `discarded.backup`.
-A voter of three that restarts while another is down waits for it, as after any restart.
+restart and no saved change of the cluster, so it is no known issue. If it has a request that the peer's history and audit log cannot show,
+it exits instead, and leaves the decision to the operator.

@@ -19,3 +19,4 @@ lost rows first, and the check of new literals stays.
 **Cost.** Addresses descend from the top of the range after a restore. It starts with state version 7.
 
 **Test.** `a_restored_cluster_avoids_the_addresses_of_a_lost_history_that_filled_most_of_the_range`.
+`a_new_node_avoids_the_addresses_of_a_lost_history_that_filled_the_range` is expected to fail.

@@ -13,6 +13,9 @@ because no successor has the log.
 
 **Cost.** About 1% more bytes on Ethernet, and more packets on a link with jumbo frames.
 
-**Still open.** A smaller MTU without ICMP has the same effect. Nodes fall back to 536 bytes after a stall. That was not built for controllers, whose
-connections also stall in every pause of a peer, and would then keep the small segments. The expected failure is
-`stalled_controllers_fall_back_to_minimal_segments`.
+**A smaller MTU.** Under 1,280 and without ICMP, the effect was the same. Nodes fall back to 536 bytes after a stall, but connections between controllers
+also stall in every pause of a peer, and would then keep the small segments. So after a timeout a controller dials with both sizes, and pads the hello
+with full segments to 2 KiB. It takes the small ones only if the full ones have not passed in twice the time, or 200 ms more.
+
+That costs a second handshake for each connection until full segments pass again, and one added field. The tests are
+`a_large_entry_is_saved_after_the_link_has_begun_to_drop_full_segments`, and `stalled_controllers_fall_back_to_minimal_segments`, which was an expected failure.

@@ -20,6 +20,6 @@ first version.
 leader, which therefore no longer counts toward the majority.
 With 0.8 s for each fsync, a third model tester saw the election pause writes through the old leader for 11.2 s, against 4.1 s without a handover.
 
-**Still open.** That tester let three of five voters each admit only its predecessor. The leadership then cycles every 5 s, although writes and leases
-continue. The leader checks whom the successor can dial, but not who can dial it. That check was not tried. The expected failure is
-`the_leadership_settles_in_a_ring_of_firewalls`.
+**A ring of firewalls.** That tester let three of five voters each admit only its predecessor, and the leadership cycled every 5 s. The leader checked whom the
+successor can dial, but not who can dial it. It now asks every silent voter, and hands over only to one that more voters can dial than itself. That number rises
+with each handover, so they end. `the_leadership_settles_in_a_ring_of_firewalls` was an expected failure before.

@@ -130,6 +130,19 @@ mod tests {
         assert!(limit.acquire_permit(other).await.is_some());
     }
 
+    /// A known issue: see `journal/bugs/stalled-handshakes-of-several-hosts.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "no permit is left")]
+    async fn stalled_handshakes_of_hundreds_of_sources_leave_permits_for_others() {
+        let limit = HandshakeLimit::new(512, 8);
+        let sources = (0..=u8::MAX).cycle().take(1000).map(|host| IpAddr::from([192, 0, 2, host]));
+        let _permits = Vec::from_iter(sources.filter_map(|it| limit.try_acquire_permit(it)));
+        assert!(
+            limit.acquire_permit([198, 51, 100, 1].into()).await.is_some(),
+            "no permit is left"
+        );
+    }
+
     #[test]
     fn only_later_silent_connections_evict_one() {
         let limit = HandshakeLimit::new(4, 8);

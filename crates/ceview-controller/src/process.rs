@@ -88,6 +88,7 @@ pub fn run_controller(
         election_timeout: config.election_timeout,
         formation_period: config.formation_period,
         compaction: config.compaction,
+        runtime_directory: std::env::var_os("RUNTIME_DIRECTORY").map(Into::into),
     };
     let storage = match Storage::open(data_directory) {
         Err(error) if needs_migration(&error) => {

@@ -6,10 +6,13 @@ use super::directory_marker::DirectoryMarker;
 use super::formation::{DiskStatus, RestartDecision};
 use super::formation_file::FormationFile;
 
-pub fn read_disk_status(directory: &Path) -> DiskStatus {
+/// `rollback_witness` is a run record that is ahead of the disk. An operator deletes it to accept the loss.
+pub fn read_disk_status(directory: &Path, rollback_witness: Option<&Path>) -> DiskStatus {
     let marker = DirectoryMarker::new(directory);
     if marker.is_outdated() {
         DiskStatus::Outdated
+    } else if rollback_witness.is_some_and(|path| path.try_exists().unwrap_or(true)) {
+        DiskStatus::RolledBack
     } else if marker.is_copy() {
         DiskStatus::Copied
     } else if FormationFile::new(directory).is_remounted() {
@@ -24,6 +27,7 @@ pub fn describe_restart_decision(
     decision: RestartDecision,
     disk: DiskStatus,
     directory: &Path,
+    rollback_witness: Option<&Path>,
 ) -> Option<String> {
     let awaited = match decision {
         RestartDecision::Recover => return None,
@@ -38,6 +42,12 @@ pub fn describe_restart_decision(
              disk may be an old image; it waits for {awaited}. If this is the controller's newest \
              disk, delete {:?}",
             formation.path
+        ),
+        DiskStatus::RolledBack => format!(
+            "its disk lacks writes that it has made since this machine booted, so the disk was rolled \
+             back; it waits for {awaited}. Put the newest disk back, or run `ceview controller \
+             restore` on this one. If no node or operator has used those writes, delete {:?}",
+            rollback_witness.unwrap_or(directory)
         ),
         DiskStatus::Copied | DiskStatus::Outdated => format!(
             "its data directory is a copy, and the cluster may have grown since it was made; it \

@@ -28,6 +28,8 @@ pub enum DiskStatus {
     Remounted,
     /// The files are copies.
     Copied,
+    /// The disk lacks writes that the machine's memory has a record of.
+    RolledBack,
     /// An earlier process has learned that the cluster has a later membership.
     Outdated,
 }
@@ -83,7 +85,9 @@ pub fn decide_restart(evidence: &RestartEvidence) -> RestartDecision {
     let is_trusted = |voter| voter != id && answers.get(voter) == Some(&true);
     let is_confirmed = match disk {
         DiskStatus::Trusted => true,
-        DiskStatus::Remounted | DiskStatus::Copied => newest.voters.iter().any(is_trusted),
+        DiskStatus::Remounted | DiskStatus::Copied | DiskStatus::RolledBack => {
+            newest.voters.iter().any(is_trusted)
+        }
         DiskStatus::Outdated => *is_behind,
     };
     match newest.pending.iter().find(|&learner| learner != id && !answers.contains_key(learner)) {

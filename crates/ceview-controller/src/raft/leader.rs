@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use ceview_api::controllers::ReplicaStatus;
 use ceview_proto::CertificateAuthority;
-use ceview_rollout::{Refusal, Stamp};
+use ceview_rollout::{Refusal, Reply, Stamp};
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::impls::ProgressResponder;
@@ -93,7 +93,11 @@ impl Replica {
         match request {
             LeaderRequest::Propose(command) => self.append_command(raft, command).await,
             LeaderRequest::GetReadIndex => respond_with(get_read_log_id(raft).await?),
-            LeaderRequest::Fence => convert_write_result(raft.write_blank().await),
+            LeaderRequest::Fence => {
+                // A fence that cannot commit would keep its holders from confirming a run record.
+                get_read_log_id(raft).await?;
+                convert_write_result(raft.write_blank().await)
+            }
             LeaderRequest::TransferLeadership(id) => self.transfer_to(raft, id).await,
             LeaderRequest::AddController(member) => self.add_member(raft, member, false).await,
             LeaderRequest::AddControllerAcceptingImages(member) => {
@@ -156,6 +160,12 @@ impl Replica {
         }
         let result =
             receiver.await.map_err(|_| AdminError::OutcomeUnknown("the leader stopped".into()))?;
+        // With more voters, the recovery of R20 repairs a log that has lost its end.
+        if result.as_ref().is_ok_and(|it| !matches!(it.data, Reply::Applied))
+            && raft.voter_ids().count() == 1
+        {
+            self.log.sync_mark().await;
+        }
         convert_write_result(result.map_err(RaftError::APIError))
     }
 

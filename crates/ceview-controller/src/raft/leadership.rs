@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
@@ -31,6 +32,9 @@ const HANDOVER_DELAY: Duration = Duration::from_millis(500);
 const LAGGING_TIMEOUT_COUNT: u32 = 3;
 /// Each follower forwards four batches a second, and redials a failed connection within 2 s.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The controllers that each voter can dial, itself included.
+type Reachability = BTreeMap<ControllerId, Vec<ControllerId>>;
 
 fn is_majority(raft: &Raft, ids: &[ControllerId]) -> bool {
     2 * raft.voter_ids().filter(|id| ids.contains(id)).count() > raft.voter_ids().count()
@@ -162,8 +166,13 @@ impl Replica {
                 continue;
             }
             silent_since.clear();
+            let reachability = self.collect_reachability(raft, &overdue).await;
             for successor in Vec::from_iter(raft.voter_ids().filter(|id| overdue.contains(id))) {
-                if self.can_replace_unreachable_leader(raft, successor).await && raft.is_leader() {
+                if self
+                    .can_replace_unreachable_leader(raft, successor, &reachability, &overdue)
+                    .await
+                    && raft.is_leader()
+                {
                     tracing::warn!(%successor, "a majority cannot dial this controller; handing over");
                     self.defer_to_successor(successor);
                     raft.trigger().transfer_leader(successor).await.ok();
@@ -173,14 +182,36 @@ impl Replica {
         }
     }
 
+    /// Returns the controllers that each voter in `ids` can dial, if it answers.
+    async fn collect_reachability(&self, raft: &Raft, ids: &[ControllerId]) -> Reachability {
+        let fetch_reachable = async |id| {
+            let request = Request::ListReachableControllers;
+            match self.connections.call(id, &request, FORWARDING_TIMEOUT).await {
+                Ok(Response::ReachableControllers(reachable)) => Some((id, reachable)),
+                _ => None,
+            }
+        };
+        let voters = Vec::from_iter(raft.voter_ids().filter(|id| ids.contains(id)));
+        join_all(voters.into_iter().map(fetch_reachable)).await.into_iter().flatten().collect()
+    }
+
     /// Returns whether `id` is fit to lead, and can dial a majority but not this controller. A
-    /// successor that cannot win would leave the cluster without a leader.
-    async fn can_replace_unreachable_leader(&self, raft: &Raft, id: ControllerId) -> bool {
-        let call =
-            self.connections.call(id, &Request::ListReachableControllers, FORWARDING_TIMEOUT);
-        let Ok(Response::ReachableControllers(reachable)) = call.await else { return false };
-        is_majority(raft, &reachable)
+    /// successor that cannot win would leave the cluster without a leader. More voters must be able to
+    /// dial it than this controller, which the `overdue` ones cannot, so no handover is repeated.
+    async fn can_replace_unreachable_leader(
+        &self,
+        raft: &Raft,
+        id: ControllerId,
+        reachability: &Reachability,
+        overdue: &[ControllerId],
+    ) -> bool {
+        let Some(reachable) = reachability.get(&id) else { return false };
+        let own_caller_count = raft.voter_ids().filter(|voter| !overdue.contains(voter)).count();
+        // The status below shows that this controller is a caller too.
+        let caller_count = 1 + reachability.values().filter(|ids| ids.contains(&id)).count();
+        is_majority(raft, reachable)
             && !reachable.contains(&self.id)
+            && caller_count > own_caller_count
             && self.fetch_status(id).await.is_some_and(|(_, status)| {
                 status.blocked_reason.is_none() && !self.is_lagging_at(status.applied_index)
             })

@@ -111,6 +111,11 @@ impl LogFile {
         Ok(read_contents(self.database.as_ref().context("the last write failed")?)?.1)
     }
 
+    /// Afterwards a power loss does not hide damage to the writes so far.
+    pub fn sync_mark(&self) -> std::io::Result<()> {
+        self.tail.as_ref().map_or(Ok(()), LogTail::sync_mark)
+    }
+
     /// Makes `writes` durable, all or none. After an error, repeat the same `writes`.
     pub fn write(&mut self, writes: &[LogWrite]) -> Result<()> {
         if let Some(tail) = &mut self.tail
@@ -158,7 +163,7 @@ fn merge_tail(database: &Database, path: &Path) -> Result<()> {
     let Some(key) = key else { return Ok(()) };
     let read_records = || -> Result<Vec<Vec<LogWrite>>> {
         let bytes = std::fs::read(path)?;
-        log_tail::parse_records(&bytes, key)?
+        log_tail::parse_records(&bytes, key, log_tail::read_mark(path, key)?)?
             .into_iter()
             .map(|it| Ok(decode(ENCODING, it)?))
             .collect()

@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::{mpsc, oneshot};
 
 use super::disk_health::DiskHealth;
 use super::log_file::{LogContents, LogFile, LogWrite};
+use super::run_recorder::RunRecorder;
 use super::types::{LogEntry, LogId, StoredMembership, TypeConfig, Vote, get_entry_bytes};
 
 const QUEUE_LENGTH: usize = 4096;
@@ -26,6 +27,8 @@ enum Job {
     /// The callback runs once the write is durable.
     Write(LogWrite, Option<IOFlushed<TypeConfig>>),
     EnableTail,
+    /// Covers the writes that have been acknowledged. The sender is dropped afterwards.
+    SyncMark(oneshot::Sender<()>),
     /// Closes the file after the earlier jobs.
     Close(oneshot::Sender<()>),
 }
@@ -34,18 +37,38 @@ enum Job {
 pub struct LogStore {
     contents: Arc<RwLock<LogContents>>,
     disk: Arc<RwLock<DiskHealth>>,
+    run_recorder: Arc<Mutex<RunRecorder>>,
     jobs: mpsc::Sender<Job>,
 }
 
 impl LogStore {
     pub fn start(file: LogFile, contents: LogContents) -> io::Result<Self> {
         let (jobs, receiver) = mpsc::channel(QUEUE_LENGTH);
-        let store = Self { contents: Arc::new(contents.into()), disk: Arc::default(), jobs };
-        let disk = store.disk.clone();
+        let (disk, run_recorder) = (Arc::default(), Arc::default());
+        let store = Self { contents: Arc::new(contents.into()), disk, run_recorder, jobs };
+        let (disk, run_recorder) = (store.disk.clone(), store.run_recorder.clone());
         std::thread::Builder::new()
             .name("raft-log".into())
-            .spawn(move || run_writer(file, receiver, &disk))?;
+            .spawn(move || run_writer(file, receiver, &disk, &run_recorder))?;
         Ok(store)
+    }
+
+    /// The recorder sees each write before it is acknowledged.
+    pub fn lock_run_recorder(&self) -> MutexGuard<'_, RunRecorder> {
+        self.run_recorder.lock()
+    }
+
+    /// Returns the last fence, or else the last purged entry. A fence is an empty entry other than
+    /// the first of its leader.
+    pub fn find_last_fence(&self) -> Option<LogId> {
+        let contents = self.contents.read();
+        let entries = contents.entries.iter().rev();
+        let previous_ids = entries.clone().skip(1).map(|it| it.log_id).chain(contents.last_purged);
+        let fence = entries.zip(previous_ids).find(|(entry, previous)| {
+            matches!(entry.payload, EntryPayload::Blank)
+                && entry.log_id.leader_id == previous.leader_id
+        });
+        fence.map(|(entry, _)| entry.log_id).or(contents.last_purged)
     }
 
     /// Returns why the log cannot be written at present.
@@ -65,6 +88,14 @@ impl LogStore {
     /// Returns once a restart would apply every entry that is now known to be committed.
     pub async fn sync_committed(&self) -> io::Result<()> {
         self.write_durably(LogWrite::Append(Vec::new())).await
+    }
+
+    /// Returns once damage to the acknowledged writes would be an error at the next start, also after
+    /// a power loss.
+    pub async fn sync_mark(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.jobs.send(Job::SyncMark(sender)).await.ok();
+        receiver.await.ok();
     }
 
     async fn write_durably(&self, write: LogWrite) -> io::Result<()> {
@@ -160,10 +191,16 @@ fn build_closed_error() -> io::Error {
 }
 
 /// Commits everything that is queued in one transaction, and repeats.
-fn run_writer(mut file: LogFile, mut receiver: mpsc::Receiver<Job>, disk: &RwLock<DiskHealth>) {
+fn run_writer(
+    mut file: LogFile,
+    mut receiver: mpsc::Receiver<Job>,
+    disk: &RwLock<DiskHealth>,
+    run_recorder: &Mutex<RunRecorder>,
+) {
     let (mut jobs, mut writes, mut callbacks) = (Vec::new(), Vec::new(), Vec::new());
     let mut closed = None;
     while closed.is_none() && receiver.blocking_recv_many(&mut jobs, QUEUE_LENGTH) > 0 {
+        let mut mark_waiters = Vec::new();
         for job in jobs.drain(..) {
             match job {
                 Job::Write(write, callback) => {
@@ -171,15 +208,24 @@ fn run_writer(mut file: LogFile, mut receiver: mpsc::Receiver<Job>, disk: &RwLoc
                     callbacks.extend(callback);
                 }
                 Job::EnableTail => file.uses_tail = closed.is_none(),
+                Job::SyncMark(sender) => mark_waiters.push(sender),
                 Job::Close(sender) => (closed, file.uses_tail) = (Some(sender), false),
             }
         }
+        if !mark_waiters.is_empty()
+            && let Err(error) = file.sync_mark()
+        {
+            tracing::warn!(%error, "cannot sync log.mark");
+        }
+        drop(mark_waiters);
         if closed.is_none() && writes.iter().all(|write| matches!(write, LogWrite::SetCommitted(_)))
         {
             continue;
         }
         disk.write().record_pending_write(Instant::now());
-        while let Err(error) = file.write(&writes) {
+        while let Err(error) =
+            file.write(&writes).and_then(|()| Ok(run_recorder.lock().record_writes(&writes)?))
+        {
             let message = format!("cannot write the log: {error:#}");
             if disk.write().error.replace(message.clone()).is_none() {
                 tracing::error!("{message}; retrying until the disk accepts it");

@@ -7,11 +7,14 @@
 //! A checksum cannot tell a torn write from later damage to an acknowledged record. So the second
 //! half of the file has a copy of each record, under the inverted key. Release 0.3.0 ignores those
 //! copies, and fills the whole file with originals.
+//!
+//! Damage to both copies of the last records would also look like a torn write. So a second file, the
+//! mark, has the key and the end of the last record that was synced.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 
@@ -20,10 +23,14 @@ const FILE_BYTES: usize = 2 * CAPACITY_BYTES;
 /// The key, the size and the checksum.
 const HEADER_BYTES: usize = 8 + 4 + 8;
 
+/// The key, the offset, and a checksum of both.
+const MARK_BYTES: usize = 8 + 4 + 8;
+
 pub type TailKey = [u8; 8];
 
 pub struct LogTail {
     file: File,
+    mark_file: File,
     pub key: TailKey,
     offset: usize,
 }
@@ -38,7 +45,12 @@ impl LogTail {
         let file = File::options().write(true).open(path)?;
         // Writing or reading the whole file caches it in large folios, which one append would dirty.
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
-        Ok(Self { file, key: rand::random(), offset: 0 })
+        let mark_path = get_mark_path(path);
+        if !mark_path.try_exists()? {
+            super::data_file::write_data_file(&mark_path, &[0; MARK_BYTES])?;
+        }
+        let mark_file = File::options().write(true).open(mark_path)?;
+        Ok(Self { file, mark_file, key: rand::random(), offset: 0 })
     }
 
     /// Makes `body` durable, or returns `false` if it does not fit. After an error, repeat the call.
@@ -57,9 +69,34 @@ impl LogTail {
         self.file.sync_data()?;
         // The start of the next record shows that this one was complete, if both copies are damaged.
         self.file.write_all_at(&self.key, (self.offset + record.len()) as u64)?;
+        let mark = [&self.key[..], &((self.offset + record.len()) as u32).to_le_bytes()].concat();
+        self.mark_file.write_all_at(&[&mark[..], &compute_checksum(&mark)].concat(), 0)?;
         self.offset += record.len();
         Ok(true)
     }
+
+    /// Makes the mark outlast a power loss too.
+    pub fn sync_mark(&self) -> io::Result<()> {
+        self.mark_file.sync_data()
+    }
+}
+
+fn get_mark_path(tail_path: &Path) -> PathBuf {
+    tail_path.with_extension("mark")
+}
+
+/// Returns the end of the synced records with `key` in the tail at `path`, or 0 without an intact mark.
+pub fn read_mark(path: &Path, key: TailKey) -> io::Result<usize> {
+    let bytes = match std::fs::read(get_mark_path(path)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result?,
+    };
+    let parse = || {
+        let (mark, checksum) = bytes.split_last_chunk()?;
+        let offset = u32::from_le_bytes(mark.strip_prefix(&key)?.try_into().ok()?);
+        (compute_checksum(mark) == *checksum).then_some(offset as usize)
+    };
+    Ok(parse().unwrap_or(0))
 }
 
 fn invert_key(key: TailKey) -> TailKey {
@@ -79,8 +116,8 @@ fn split_record(bytes: &[u8], key: TailKey) -> Option<(&[u8], &[u8])> {
 }
 
 /// Lists the bodies of the records with `key`. A last record without an intact copy is a torn write,
-/// which was not acknowledged.
-pub fn parse_records(bytes: &[u8], key: TailKey) -> Result<Vec<&[u8]>> {
+/// which was not acknowledged, unless it starts before `synced_offset`.
+pub fn parse_records(bytes: &[u8], key: TailKey, synced_offset: usize) -> Result<Vec<&[u8]>> {
     ensure!(bytes.len() == FILE_BYTES, "it has {} bytes instead of {FILE_BYTES}", bytes.len());
     let list_copies = |offset: usize| {
         [(offset, key), (CAPACITY_BYTES + offset, invert_key(key))]
@@ -98,6 +135,11 @@ pub fn parse_records(bytes: &[u8], key: TailKey) -> Result<Vec<&[u8]>> {
         let has_later_record = bytes.windows(key.len()).skip(1).any(|window| window == key);
         ensure!(!has_later_record, "the record with index={} is corrupt", bodies.len());
     }
+    ensure!(
+        offset >= synced_offset,
+        "both copies of the saved record with index={} are corrupt; to accept its loss, delete log.mark",
+        bodies.len()
+    );
     Ok(bodies)
 }
 
@@ -129,7 +171,7 @@ mod tests {
                 let mut damaged = bytes.clone();
                 starts.iter().for_each(|start| damaged[start + offset] ^= 1);
                 let expected = (starts.len() == 1).then_some(BODIES.to_vec());
-                assert_eq!(parse_records(&damaged, tail.key).ok(), expected, "offset={offset}");
+                assert_eq!(parse_records(&damaged, tail.key, 0).ok(), expected, "offset={offset}");
             }
         }
     }
@@ -142,7 +184,7 @@ mod tests {
             for index in [offset, CAPACITY_BYTES + offset] {
                 torn[index] = complete[index];
             }
-            assert_eq!(parse_records(&torn, tail.key).unwrap(), BODIES[..1], "offset={offset}");
+            assert_eq!(parse_records(&torn, tail.key, 0).unwrap(), BODIES[..1], "offset={offset}");
         }
     }
 
@@ -155,22 +197,28 @@ mod tests {
         let mut tail = LogTail::open(&path).unwrap();
         assert!(tail.append(b"later").unwrap());
         let mut bytes = std::fs::read(&path).unwrap();
-        assert_eq!(parse_records(&bytes, tail.key).unwrap(), [b"later"]);
+        assert_eq!(parse_records(&bytes, tail.key, 0).unwrap(), [b"later"]);
         // Of the next record's copy, only the key has reached the disk.
         bytes[CAPACITY_BYTES + tail.offset..][..8].copy_from_slice(&invert_key(tail.key));
-        assert_eq!(parse_records(&bytes, tail.key).unwrap(), [b"later"]);
+        assert_eq!(parse_records(&bytes, tail.key, 0).unwrap(), [b"later"]);
     }
 
-    /// A known issue: the file equals one whose last write was torn before its fsync.
     #[test]
-    #[should_panic(expected = "an acknowledged record is missing")]
-    fn a_last_record_survives_the_loss_of_both_copies_and_its_mark() {
-        let (tail, [_, mut bytes]) = write_tail();
-        for start in [0, CAPACITY_BYTES] {
-            bytes[start + tail.offset - 1..][..1 + tail.key.len()].fill(0);
+    fn the_loss_of_both_copies_and_of_the_start_of_the_next_record_is_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("tail");
+        let mut tail = LogTail::open(&path).unwrap();
+        BODIES.iter().for_each(|body| assert!(tail.append(body).unwrap()));
+        let (bytes, offset) = (std::fs::read(&path).unwrap(), read_mark(&path, tail.key).unwrap());
+        assert_eq!(parse_records(&bytes, tail.key, offset).unwrap(), BODIES);
+        for first_offset in 0..tail.offset {
+            let mut damaged = bytes.clone();
+            for start in [0, CAPACITY_BYTES] {
+                damaged[start + first_offset..start + tail.offset + tail.key.len()].fill(0);
+            }
+            assert!(parse_records(&damaged, tail.key, offset).is_err(), "offset={first_offset}");
         }
-        let is_lost = parse_records(&bytes, tail.key).is_ok_and(|bodies| bodies != BODIES);
-        assert!(!is_lost, "an acknowledged record is missing");
+        assert_eq!(read_mark(&path, invert_key(tail.key)).unwrap(), 0);
     }
 
     #[test]
@@ -179,6 +227,6 @@ mod tests {
         let pair_count = FILE_BYTES / tail.offset;
         let mut bytes = bytes[..tail.offset].repeat(pair_count);
         bytes.resize(FILE_BYTES, 0);
-        assert_eq!(parse_records(&bytes, tail.key).unwrap(), BODIES.repeat(pair_count));
+        assert_eq!(parse_records(&bytes, tail.key, 0).unwrap(), BODIES.repeat(pair_count));
     }
 }

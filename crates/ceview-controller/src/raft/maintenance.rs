@@ -48,6 +48,7 @@ impl Replica {
             self.detect_fork_from_clients(),
             self.renew_directory_marker(),
             self.maintain_formation_file(),
+            self.maintain_sponsors(),
             self.maintain_idle_connections(),
             self.upgrade_mesh(raft),
         )
@@ -314,6 +315,7 @@ mod tests {
             election_timeout: config.election_timeout,
             formation_period: config.formation_period,
             compaction: config.compaction,
+            runtime_directory: None,
         };
         let range = "10.10.0.0/16".parse().unwrap();
         let cluster = NewCluster::initialize(config, range, CertificateAuthority::DEFAULT_LIFETIME);

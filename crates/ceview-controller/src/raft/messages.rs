@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::log_history::LogHistory;
 use super::membership_report::MembershipReport;
 use super::recovery::Probe;
+use super::run_record::RunHistory;
 use super::types::{ControllerId, LogId, Member, StoredMembership, TypeConfig, Vote};
 use crate::node_queries::{DiagnosticRequest, UsageRequest, UsageResponse};
 
@@ -37,6 +38,9 @@ pub struct PeerHello {
     pub purpose: Purpose,
     #[serde(with = "ceview_model::encoding::added")]
     pub report: MembershipReport,
+    /// Tests whether the path carries full segments.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub padding: Bytes,
 }
 
 /// Release 0.3.0 has the first two variants, as a `Result<(), String>`.
@@ -162,6 +166,9 @@ pub struct ProbeResponse {
     /// Its data directory has the `formation` file. `None` from release 0.5.0.
     #[serde(with = "ceview_model::encoding::added")]
     pub is_bound: Option<bool>,
+    /// Empty from release 0.5.0, which therefore confirms no record.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub run_history: RunHistory<Option<LogId>>,
 }
 
 /// Work that only the leader can do. Repeating a request is harmless, except for an enrollment.

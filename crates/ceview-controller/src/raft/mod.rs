@@ -5,7 +5,8 @@
 //! - storage: `log_store` keeps the log in memory and `log_file` makes it durable, with `log_tail`;
 //!   `state_machine` applies entries and `snapshot` stores their result;
 //! - network: `peer_connections` makes connections, `network` sends Raft's messages and `server` answers;
-//! - restart: `recovery` holds the rule (R20) and `startup` carries it out; `rollback`,
+//! - restart: `recovery` holds the rule (R20) and `startup` carries it out; `run_record` lets a
+//!   majority suffice, with `run_recorder` and `sponsors`; `rollback`,
 //!   `log_history`, `directory_marker` and `state_replacement` cover a disk with one or two voters;
 //!   `formation` keeps an image of such a disk from starting, with `formation_file`, `disk_status`
 //!   and `formation_tasks`; `migration` comes first for a directory of release 0.1.0;
@@ -42,6 +43,7 @@ mod membership_report;
 mod membership_reporter;
 mod messages;
 pub(crate) mod migration;
+mod moved_address;
 mod network;
 mod node_queries;
 mod peer_connections;
@@ -55,6 +57,8 @@ mod replica;
 mod requests;
 mod rollback;
 mod rollback_state;
+pub mod run_record;
+mod run_recorder;
 #[cfg(test)]
 mod sample_tests;
 mod server;
@@ -62,6 +66,7 @@ pub(crate) mod snapshot;
 pub(crate) mod snapshot_header;
 pub(crate) mod snapshot_migration;
 mod snapshot_schedule;
+mod sponsors;
 mod startup;
 mod state_machine;
 mod state_replacement;

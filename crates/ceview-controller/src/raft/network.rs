@@ -97,7 +97,8 @@ impl Client {
                 0 => (Request::InstallSnapshot(vote), get_transfer_timeout(sent_bytes)),
                 _ => (Request::SnapshotChunk(chunk.into()), get_transfer_timeout(length)),
             };
-            match exchange_until_stalled(&mut connection, &request, limit).await? {
+            let result = exchange_until_stalled(&mut connection, &request, limit).await;
+            match result.inspect_err(|_| self.connections.record_stall(self.target))? {
                 Response::ChunkReceived => {}
                 Response::SnapshotInstalled(vote) => return Ok(vote),
                 Response::Refused(reason) => bail!(reason),
@@ -111,6 +112,7 @@ impl Client {
 /// once, even while it is still writing later entries.
 struct AppendPipeline<'a, S> {
     connections: &'a PeerConnections,
+    target: ControllerId,
     connection: AppendConnection,
     idle_connection: &'a mut Option<AppendConnection>,
     /// `None` once it has ended.
@@ -149,7 +151,9 @@ impl<S: Stream<Item = AppendRequest> + Unpin> AppendPipeline<'_, S> {
                 () = tokio::time::sleep_until(self.timer.next_check_at), if !self.in_flight.is_empty() => {
                     let limit = get_transfer_timeout(in_flight_bytes);
                     let disk_time = if self.is_behind_majority() { Duration::ZERO } else { HANG_TIMEOUT };
-                    self.timer.check_progress(&self.connection, limit, disk_time)?
+                    self.timer.check_progress(&self.connection, limit, disk_time).inspect_err(|_| {
+                        self.connections.record_stall(self.target)
+                    })?
                 }
             }
         }
@@ -222,6 +226,7 @@ impl RaftNetworkV2<TypeConfig> for Client {
             };
             let pipeline = AppendPipeline {
                 connections: &self.connections,
+                target: self.target,
                 connection,
                 idle_connection: &mut self.idle_connection,
                 requests: Some(requests),

@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ceview_proto::{
-    HandshakeError, MessageStream, connect_any_address, interleave_families, is_no_route,
-    resolve_host, resolve_or_use_cache, tls,
+    HandshakeError, MessageStream, SegmentSize, connect_any_address, interleave_families,
+    is_no_route, resolve_host, resolve_or_use_cache, tls,
 };
 use futures::FutureExt;
+use futures::future::select_ok;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsStream;
 
 use super::log_file::Identity;
@@ -24,6 +25,7 @@ use super::messages::{
     AppendRequest, AppendResponse, MAX_FRAME_BYTES, PeerHello, PeerHelloResponse, Purpose, Request,
     Response,
 };
+use super::run_record::ProcessId;
 use super::types::{ControllerId, StoredMembership};
 use crate::credentials::{Credentials, PEER_PROTOCOL};
 
@@ -36,7 +38,13 @@ const SPARE_CONNECTIONS_PER_PEER: usize = 3;
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
 /// A controller that cannot use its connection to a member dials again within seconds.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(10);
+/// A late hello of one of this many earlier processes does not count as that of a new one.
+const MAX_GREETING_PROCESS_COUNT: usize = 64;
 const MAX_PEER_HELLO_BYTES: usize = 4 << 10;
+/// Makes a hello longer than a full segment.
+const HELLO_PADDING_BYTES: usize = 2 << 10;
+/// How much longer than with minimal segments a handshake with full ones may take, at least.
+const MIN_FULL_SEGMENT_WAIT: Duration = Duration::from_millis(200);
 /// Closes the connections of a machine that vanished.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
 
@@ -73,6 +81,10 @@ struct Peer {
     member_address: Option<(Option<super::types::LogId>, String)>,
     /// From the peer's own hello, until a connection to it fails.
     greeted_address: Option<String>,
+    /// The last process of the peer that has accepted a hello.
+    accepting_process_id: Option<ProcessId>,
+    /// A transfer has timed out since full segments last passed, so the path may drop them.
+    has_stalled: bool,
     idle_connections: Vec<CallConnection>,
     /// Unused connections with [`Purpose::Append`], for the moment at which this controller is elected.
     spare_connections: Vec<Connection<AppendResponse, AppendRequest>>,
@@ -92,6 +104,8 @@ pub struct PeerConnections {
     /// From each process's last hello, also if that was refused for its history. The key is the
     /// `clock_id`, because both sides of a fork can have a controller with one ID.
     last_reports: Mutex<BTreeMap<u64, (Instant, MembershipReport)>>,
+    /// The last processes of each controller that have sent a hello, in the order of their first one.
+    greeting_process_ids: Mutex<BTreeMap<ControllerId, Vec<ProcessId>>>,
 }
 
 impl PeerConnections {
@@ -112,6 +126,7 @@ impl PeerConnections {
             reporter,
             peers: Mutex::default(),
             last_reports: Mutex::default(),
+            greeting_process_ids: Mutex::default(),
         }
     }
 
@@ -160,6 +175,7 @@ impl PeerConnections {
         };
         let response = timeout(limit, exchange(&mut connection, request))
             .await
+            .inspect_err(|_| self.record_stall(target))
             .map_err(describe_timeout)
             .flatten()
             .map_err(|error| {
@@ -229,6 +245,12 @@ impl PeerConnections {
         }
     }
 
+    /// Call this when a transfer to `target` times out. A path that drops large segments without an
+    /// ICMP error passes heartbeats, so nobody would replace the leader.
+    pub fn record_stall(&self, target: ControllerId) {
+        self.peers.lock().entry(target).or_default().has_stalled = true;
+    }
+
     fn take_idle_connection(&self, target: ControllerId) -> Option<CallConnection> {
         take_open(&mut self.peers.lock().get_mut(&target)?.idle_connections)
     }
@@ -241,7 +263,7 @@ impl PeerConnections {
         let address = self
             .get_address(target)
             .with_context(|| format!("controller {target} has no address"))?;
-        let result = self.connect_to_address(&address, target, purpose).await;
+        let result = self.connect_with_best_segments(&address, target, purpose).await;
         if result.is_err() {
             let mut peers = self.peers.lock();
             peers.entry(target).or_default().greeted_address.take_if(|greeted| *greeted == address);
@@ -251,21 +273,51 @@ impl PeerConnections {
         Ok(io.into_connection())
     }
 
-    async fn connect_to_address(
+    /// After a stall, dials with both segment sizes. A peer that was only paused thus keeps full ones.
+    async fn connect_with_best_segments(
         &self,
         address: &str,
         target: ControllerId,
         purpose: Purpose,
     ) -> Result<PeerIo> {
+        let connect = |size, padding_bytes| {
+            Box::pin(self.connect_to_address(address, target, purpose, size, padding_bytes))
+        };
+        if !self.peers.lock().get(&target).is_some_and(|peer| peer.has_stalled) {
+            return connect(SegmentSize::Full, 0).await;
+        }
+        let connect_full = async {
+            let io = connect(SegmentSize::Full, HELLO_PADDING_BYTES).await?;
+            self.peers.lock().entry(target).or_default().has_stalled = false;
+            Ok(io)
+        };
+        let connect_minimal = async {
+            let started_at = Instant::now();
+            let io = connect(SegmentSize::Minimal, 0).await?;
+            sleep(started_at.elapsed().max(MIN_FULL_SEGMENT_WAIT)).await;
+            Ok(io)
+        };
+        select_ok([connect_full.boxed(), connect_minimal.boxed()]).await.map(|(io, _)| io)
+    }
+
+    async fn connect_to_address(
+        &self,
+        address: &str,
+        target: ControllerId,
+        purpose: Purpose,
+        segment_size: SegmentSize,
+        padding_bytes: usize,
+    ) -> Result<PeerIo> {
         let lookup = timeout(CONNECT_TIMEOUT, resolve_or_use_cache(address, resolve_host(address)));
         let remotes = interleave_families(lookup.await.context("the name lookup timed out")??);
         let connect = |remote| async move {
-            let result = timeout(CONNECT_TIMEOUT, self.connect_socket(remote)).await;
+            let result = timeout(CONNECT_TIMEOUT, self.connect_socket(remote, segment_size)).await;
             result.map_err(|_| std::io::Error::other("the connection timed out"))?
         };
         let socket = connect_any_address(remotes, connect, is_no_route).await?;
-        let handshake = timeout(CONNECT_TIMEOUT, self.run_handshake(socket, target, purpose));
-        handshake.await.context("the connection timed out")?
+        let handshake = self.run_handshake(socket, target, purpose, padding_bytes);
+        let result = timeout(CONNECT_TIMEOUT, handshake).await;
+        result.inspect_err(|_| self.record_stall(target)).context("the connection timed out")?
     }
 
     async fn run_handshake(
@@ -273,6 +325,7 @@ impl PeerConnections {
         socket: TcpStream,
         target: ControllerId,
         purpose: Purpose,
+        padding_bytes: usize,
     ) -> Result<PeerIo> {
         let connect =
             self.credentials.get_peer_connector().connect(tls::get_controller_name(), socket);
@@ -284,6 +337,7 @@ impl PeerConnections {
             target,
             purpose,
             report: self.report_membership(),
+            padding: vec![0; padding_bytes].into(),
         };
         let mut stream = MessageStream::new(&mut io.stream, MAX_PEER_HELLO_BYTES);
         stream.send(&hello).await?;
@@ -293,7 +347,11 @@ impl PeerConnections {
                 ensure!(self.reporter.is_none(), describe_obsolete_peer(target))
             }
             PeerHelloResponse::Refused(reason) => bail!(reason),
-            PeerHelloResponse::AcceptedWithReport(report) => self.check_history(&report)?,
+            PeerHelloResponse::AcceptedWithReport(report) => {
+                self.check_history(&report)?;
+                self.peers.lock().entry(target).or_default().accepting_process_id =
+                    Some(report.clock_id);
+            }
         }
         Ok(io)
     }
@@ -308,10 +366,13 @@ impl PeerConnections {
         self.reporter.as_ref().map_or(Ok(()), |reporter| reporter.check_history(report))
     }
 
-    async fn connect_socket(&self, address: SocketAddr) -> std::io::Result<TcpStream> {
+    async fn connect_socket(
+        &self,
+        address: SocketAddr,
+        segment_size: SegmentSize,
+    ) -> std::io::Result<TcpStream> {
         let socket = ceview_proto::create_tcp_socket(address)?;
-        // A path that drops larger segments passes heartbeats, so nobody would replace the leader.
-        ceview_proto::set_segment_size(&socket, ceview_proto::SegmentSize::Full)?;
+        ceview_proto::set_segment_size(&socket, segment_size)?;
         let is_routable = self.source_ip.is_ipv4() == address.is_ipv4()
             && self.source_ip.is_loopback() == address.ip().is_loopback();
         if is_routable && !self.source_ip.is_unspecified() {
@@ -356,7 +417,25 @@ impl PeerConnections {
         // Every report has a `clock_id`, and release 0.3.0 sends no report.
         ensure!(hello.report.clock_id != 0, describe_obsolete_peer(hello.sender));
         self.record_report(hello.report);
-        self.check_history(&hello.report)
+        self.check_history(&hello.report)?;
+        let mut greetings = self.greeting_process_ids.lock();
+        let process_ids = greetings.entry(hello.sender).or_default();
+        if !process_ids.contains(&hello.report.clock_id) {
+            process_ids.push(hello.report.clock_id);
+            process_ids.drain(..process_ids.len().saturating_sub(MAX_GREETING_PROCESS_COUNT));
+        }
+        Ok(())
+    }
+
+    pub fn get_accepting_process_id(&self, id: ControllerId) -> Option<ProcessId> {
+        self.peers.lock().get(&id)?.accepting_process_id
+    }
+
+    /// Lists the last two processes of controller `id` that have connected, in order.
+    pub fn list_last_process_ids(&self, id: ControllerId) -> Vec<ProcessId> {
+        let greetings = self.greeting_process_ids.lock();
+        let process_ids = greetings.get(&id).map_or(&[][..], Vec::as_slice);
+        process_ids[process_ids.len().saturating_sub(2)..].to_vec()
     }
 
     fn record_report(&self, report: MembershipReport) {

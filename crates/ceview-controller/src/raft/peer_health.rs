@@ -166,6 +166,10 @@ impl PeerHealth {
         peers.map(get_delay).collect()
     }
 
+    pub fn get_answer_time(&self, id: ControllerId) -> Option<Instant> {
+        self.peers.get(&id).map(|peer| peer.answered_at)
+    }
+
     pub fn get_max_round_trip_time(&self) -> Duration {
         self.peers.values().map(|peer| peer.round_trip_time).max().unwrap_or_default()
     }

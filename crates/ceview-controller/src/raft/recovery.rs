@@ -1,10 +1,11 @@
 //! The rule by which a restarted controller rejoins, although its disk may be old (R20). No I/O.
 //!
 //! An old disk has forgotten votes that it granted and entries that it acknowledged. So the
-//! controller answers only probes until it has found upper bounds on both, in one of two ways:
+//! controller answers only probes until it has found upper bounds on both, in one of three ways:
 //!
 //! - every other voter reports its vote and log, and then does so again ([`Recovery::decide`]);
-//! - a leader commits a new entry, the fence, without it ([`Recovery::decide_from_fence`]).
+//! - a leader commits a new entry, the fence, without it ([`Recovery::decide_from_fence`]);
+//! - a [`super::run_record`] proves that the disk is current ([`Recovery::decide_from_current_disk`]).
 //!
 //! It then runs Raft under the resulting [`Constraints`]. `tests/recovery_model` checks this rule
 //! exhaustively. The types are generic so that the model can use small ones: `V` is a vote and `L`
@@ -114,6 +115,10 @@ impl<V: PartialOrd + Copy, L: Ord + Copy> Recovery<V, L> {
     /// of a forgotten vote can be any one voter.
     pub fn decide(&self) -> Option<Constraints<V, L>> {
         self.find_awaited_voters().is_empty().then_some(self.bounds)
+    }
+
+    pub fn decide_from_current_disk(&self) -> Constraints<V, L> {
+        self.own_bounds
     }
 
     /// `fence` is an entry that `leader`, with `leader_vote`, proposed on this controller's

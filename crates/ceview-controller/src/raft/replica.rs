@@ -33,6 +33,7 @@ use super::peer_health::PeerHealth;
 use super::proposal_clock::ProposalClock;
 use super::recovery;
 use super::rollback_state::RollbackState;
+use super::run_recorder::{LAST_RUN_FILE_NAME, RunRecord, find_memory_path, read_record};
 use super::snapshot_schedule::CompactionLimits;
 use super::state_machine::StateMachine;
 use super::storage::Storage;
@@ -94,6 +95,8 @@ pub struct ReplicaOptions {
     pub election_timeout: Duration,
     pub formation_period: Duration,
     pub compaction: CompactionLimits,
+    /// A directory in memory that outlasts the process.
+    pub runtime_directory: Option<PathBuf>,
 }
 
 /// One controller's part in the cluster. Clones share it, and may be used on any runtime.
@@ -105,6 +108,12 @@ pub struct ReplicaState {
     pub(super) directory: PathBuf,
     /// The status of `directory` when this process started.
     pub(super) initial_disk_status: DiskStatus,
+    /// The records that earlier processes have left.
+    pub(super) earlier_runs: Vec<RunRecord>,
+    /// Holds the record of this process, in the machine's memory.
+    pub(super) memory_path: Option<PathBuf>,
+    /// `memory_path`, if the record that this process found there is ahead of the disk.
+    pub(super) rollback_witness: Option<PathBuf>,
     /// The start of the formation period. Locked while the formation file is read and changed.
     pub(super) forming_since: tokio::sync::Mutex<Instant>,
     pub(super) options: ReplicaOptions,
@@ -154,6 +163,14 @@ impl Replica {
         let id = storage.identity.controller_id;
         let log = LogStore::start(storage.log_file, storage.log)?;
         let leader = LeaderState::new();
+        let memory_path = (options.runtime_directory.as_ref())
+            .and_then(|directory| find_memory_path(directory, storage.identity));
+        let memory_record = memory_path.as_deref().and_then(read_record);
+        let last_log = log.get_last_log_id().max(storage.machine.read_cluster().last_applied);
+        let is_rolled_back =
+            memory_record.as_ref().is_some_and(|it| !it.is_reached_by(&log.get_vote(), &last_log));
+        let rollback_witness = memory_path.clone().filter(|_| is_rolled_back);
+        let disk_record = read_record(&storage.directory.join(LAST_RUN_FILE_NAME));
         let reporter = MembershipReporter {
             machine: storage.machine.clone(),
             log: log.clone(),
@@ -169,7 +186,10 @@ impl Replica {
         );
         let replica = Self(Arc::new(ReplicaState {
             id,
-            initial_disk_status: read_disk_status(&storage.directory),
+            initial_disk_status: read_disk_status(&storage.directory, rollback_witness.as_deref()),
+            earlier_runs: disk_record.into_iter().chain(memory_record).collect(),
+            memory_path,
+            rollback_witness,
             forming_since: Instant::now().into(),
             directory: storage.directory,
             peer_health: PeerHealth::new(id, options.election_timeout, Instant::now().into())

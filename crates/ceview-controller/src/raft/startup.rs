@@ -21,6 +21,8 @@ use super::network::Network;
 use super::peer_connections::CallError;
 use super::recovery::{self, Probe, ProbeTicket};
 use super::replica::{Constraints, Raft, RecoveryPhase, Replica};
+use super::run_record::RunHistory;
+use super::sponsors::DiskProof;
 use super::types::{ControllerId, LogId, Vote, get_proposer_vote};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,13 +47,14 @@ impl Replica {
     /// Returns once Raft runs. [`Self::end_constraints`] must follow.
     pub(super) async fn start_raft(&self) -> Result<&Raft> {
         let start = Instant::now();
-        let constraints = self.find_constraints(true).await?;
+        let (constraints, may_restore_leader) = self.find_constraints(true).await?;
         let mut log = self.log.clone();
         if let Some(vote) = constraints.vote.filter(|&vote| Some(vote) != log.get_vote()) {
             log.save_vote(&vote).await?;
         }
+        self.start_run_record(&constraints)?;
         *self.recovery.lock() = RecoveryPhase::Constrained(constraints);
-        let config = Arc::new(self.build_raft_config().validate()?);
+        let config = Arc::new(self.build_raft_config(may_restore_leader).validate()?);
         let network = Network(self.connections.clone());
         let raft = Raft::new(self.id, config, network, log, self.machine.clone()).await?;
         tracing::info!(elapsed = ?start.elapsed(), "started Raft");
@@ -59,7 +62,7 @@ impl Replica {
         Ok(self.raft.wait().await)
     }
 
-    fn build_raft_config(&self) -> openraft::Config {
+    fn build_raft_config(&self, may_restore_leader: bool) -> openraft::Config {
         let election_timeout_ms = self.options.election_timeout.as_millis() as u64;
         openraft::Config {
             // A follower campaigns after the leader's lease (the maximum) plus a random timeout.
@@ -70,7 +73,7 @@ impl Replica {
             backoff: Some("50ms".into()),
             enable_pre_vote: Some(true),
             enable_elect: self.may_campaign(),
-            enable_leader_restore: Some(self.may_campaign()),
+            enable_leader_restore: Some(may_restore_leader && self.may_campaign()),
             // Lets the leader refill a log that an old disk shortened. Recovery makes that safe.
             allow_log_reversion: Some(true),
             broadcast_submitted_on_append: Some(true),
@@ -96,7 +99,7 @@ impl Replica {
         let lower_min_log = async {
             loop {
                 sleep(self.options.election_timeout).await;
-                let lower = self.find_constraints(false).await?;
+                let (lower, _) = self.find_constraints(false).await?;
                 if let RecoveryPhase::Constrained(constraints) = &mut *self.recovery.lock()
                     && lower.min_log < constraints.min_log
                 {
@@ -111,9 +114,12 @@ impl Replica {
         Ok(())
     }
 
-    /// Contacts every peer until the recovery rule decides. A fence is valid only `before_raft`.
-    async fn find_constraints(&self, before_raft: bool) -> Result<Constraints> {
+    /// Contacts every peer until the recovery rule decides. A fence and a run record are valid only
+    /// `before_raft`. Also returns whether the constraints cover the entries that this controller had
+    /// replicated as the leader, and not stored. Otherwise it must not lead under the same vote again.
+    async fn find_constraints(&self, before_raft: bool) -> Result<(Constraints, bool)> {
         let own = self.answer_probe(self.id);
+        let mut proof = before_raft.then(|| self.start_disk_proof(&own));
         // The log ID of the membership whose voters are awaited, and the report of its holder.
         let mut newest = (own.probe.membership_log, own.report);
         let mut reports = BTreeMap::new();
@@ -145,7 +151,17 @@ impl Replica {
             if let Some(constraints) = recovery.decide().filter(|_| may_decide)
                 && self.rollback.try_end_recovery(newest.1, constraints.min_log)
             {
-                return Ok(constraints);
+                return Ok((constraints, true));
+            }
+            // The answers of all voters let a leader continue, so they come first.
+            let has_failed = |id| failures.get(&id).is_some_and(Option::is_some);
+            let constraints = recovery.decide_from_current_disk();
+            if proof.as_ref().is_some_and(DiskProof::is_complete)
+                && recovery.find_awaited_voters().into_iter().any(has_failed)
+                && self.rollback.try_end_recovery(own.report, constraints.min_log)
+            {
+                tracing::info!("a majority has confirmed that this disk is current");
+                return Ok((constraints, false));
             }
             if before_raft {
                 let phase = match (recovery.decide(), blocked_reason) {
@@ -169,12 +185,13 @@ impl Replica {
                     let vote = Some(get_proposer_vote(&fence));
                     let constraints = recovery.decide_from_fence(leader, vote, Some(fence));
                     if self.rollback.try_end_recovery(reports[&leader], constraints.min_log) {
-                        return Ok(constraints);
+                        return Ok((constraints, true));
                     }
                     is_fencing = false;
                 }
                 Contact::Probed(id, ticket, response) => {
                     self.check_still_member(response.is_sender_removed)?;
+                    proof.iter_mut().for_each(|proof| proof.record_probe(id, &response));
                     evidence.is_behind |= self.lacks_membership(&response.report.committed);
                     let is_trusted = !response.is_copy && response.probe.voters.contains(&id);
                     evidence.answers.insert(id, is_trusted);
@@ -216,10 +233,11 @@ impl Replica {
 
     /// Returns why the disk may be an image that must not resume. An operator can confirm it meanwhile.
     fn check_disk_age(&self, evidence: &mut RestartEvidence) -> Option<String> {
+        let witness = self.rollback_witness.as_deref();
         if evidence.disk != DiskStatus::Trusted {
-            evidence.disk = read_disk_status(&self.directory);
+            evidence.disk = read_disk_status(&self.directory, witness);
         }
-        describe_restart_decision(decide_restart(evidence), evidence.disk, &self.directory)
+        describe_restart_decision(decide_restart(evidence), evidence.disk, &self.directory, witness)
     }
 
     fn publish_phase(&self, phase: RecoveryPhase, next_report: &mut Instant) {
@@ -294,6 +312,10 @@ impl Replica {
 
     pub(super) fn answer_probe(&self, sender: ControllerId) -> ProbeResponse {
         let (membership, report) = (self.get_membership(), self.report_membership());
+        let run_history = RunHistory {
+            process_ids: self.connections.list_last_process_ids(sender),
+            last_fence: self.log.find_last_fence(),
+        };
         let is_bound = Some(FormationFile::new(&self.directory).is_bound());
         let cluster = self.machine.read_cluster();
         let probe = Probe {
@@ -306,7 +328,16 @@ impl Replica {
             sender <= cluster.max_controller_id && cluster.membership.get_node(&sender).is_none();
         let is_leader = self.raft.get().is_some_and(Raft::is_leader);
         let is_copy = self.initial_disk_status != DiskStatus::Trusted && !self.raft.initialized();
-        ProbeResponse { probe, membership, is_leader, is_sender_removed, report, is_copy, is_bound }
+        ProbeResponse {
+            probe,
+            membership,
+            is_leader,
+            is_sender_removed,
+            report,
+            is_copy,
+            is_bound,
+            run_history,
+        }
     }
 
     pub(super) fn supports_candidate(&self, candidate_log: Option<LogId>) -> bool {

@@ -62,7 +62,81 @@ const fn build_limits(
     restart_count: u8,
     old_disk_count: usize,
 ) -> Limits {
-    Limits { election_count, extra_entry_count, restart_count, old_disk_count, weakening: None }
+    Limits {
+        election_count,
+        extra_entry_count,
+        restart_count,
+        old_disk_count,
+        record_count: 0,
+        weakening: None,
+    }
+}
+
+/// One old disk, and one run that leaves a record.
+const fn build_record_limits(
+    election_count: u8,
+    extra_entry_count: u8,
+    restart_count: u8,
+) -> Limits {
+    Limits { record_count: 1, ..build_limits(election_count, extra_entry_count, restart_count, 1) }
+}
+
+#[test]
+fn a_run_record_lets_a_majority_commit_after_a_restart() {
+    let limits = build_record_limits(2, 0, 1);
+    assert!(State::<3>::can_commit_after_restart(&limits));
+    assert!(State::<5>::can_commit_after_restart(&limits));
+}
+
+#[test]
+fn three_voters_are_safe_with_a_run_record() {
+    assert_eq!(find_violation::<3>(build_record_limits(2, 0, 2)), None);
+}
+
+#[test]
+#[ignore = "needs minutes and gigabytes"]
+fn three_voters_are_safe_with_a_run_record_and_a_second_one() {
+    let limits = Limits { record_count: 2, ..build_record_limits(2, 0, 2) };
+    assert_eq!(find_violation::<3>(limits), None);
+}
+
+#[test]
+#[ignore = "needs minutes and gigabytes"]
+fn three_voters_are_safe_with_a_run_record_and_a_restarted_sponsor() {
+    assert_eq!(find_violation::<3>(build_record_limits(2, 0, 3)), None);
+}
+
+#[test]
+#[ignore = "needs minutes and gigabytes"]
+fn three_voters_are_safe_with_a_run_record_and_a_fence() {
+    assert_eq!(find_violation::<3>(build_record_limits(2, 2, 2)), None);
+}
+
+#[test]
+#[ignore = "needs minutes and gigabytes"]
+fn five_voters_are_safe_with_a_run_record() {
+    assert_eq!(find_violation::<5>(build_record_limits(2, 0, 2)), None);
+}
+
+#[test]
+fn each_weakened_check_of_a_disk_or_a_sponsor_is_unsafe() {
+    use Weakening::*;
+    for weakening in [IgnoreRecordedPromises, IgnoreLaterRun, AnySponsors] {
+        let limits = Limits { weakening: Some(weakening), ..build_record_limits(2, 0, 2) };
+        assert!(find_violation::<3>(limits).is_some(), "weakening={weakening:?}");
+    }
+}
+
+#[test]
+#[ignore = "needs minutes and gigabytes"]
+fn a_run_record_is_unsafe_after_a_fence_or_a_restart_of_its_sponsor() {
+    for (weakening, limits) in [
+        (Weakening::IgnoreLaterFence, build_record_limits(2, 2, 2)),
+        (Weakening::TrustRestartedSponsor, build_record_limits(2, 0, 3)),
+    ] {
+        let limits = Limits { weakening: Some(weakening), ..limits };
+        assert!(find_violation::<3>(limits).is_some(), "weakening={weakening:?}");
+    }
 }
 
 #[test]

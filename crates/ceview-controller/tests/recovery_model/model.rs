@@ -1,4 +1,5 @@
-//! An abstract Raft with a fixed membership, whose restarts follow `raft::recovery`.
+//! An abstract Raft with a fixed membership, whose restarts follow `raft::recovery` and
+//! `raft::run_record`.
 //!
 //! A ballot is openraft's pair of term and candidate, which is totally ordered. Entries are
 //! numbered in the order of their creation, so a log is a bit set. A message and its reply are one
@@ -7,6 +8,7 @@
 
 use ceview_controller::raft::ControllerId;
 use ceview_controller::raft::recovery::{Constraints, Probe, Recovery, supports_candidate};
+use ceview_controller::raft::run_record::{RunHistory, RunRecord, SponsorAnswer};
 
 const MAX_ENTRY_COUNT: usize = 6;
 
@@ -32,6 +34,14 @@ pub enum Weakening {
     UncommittedFence,
     /// The fence may have been proposed before the restart.
     StaleFence,
+    /// A disk may lack promises of its run record.
+    IgnoreRecordedPromises,
+    /// A sponsor confirms a record although it has seen a later run.
+    IgnoreLaterRun,
+    IgnoreLaterFence,
+    TrustRestartedSponsor,
+    /// The restarted controller chooses the sponsors, instead of its record.
+    AnySponsors,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +53,8 @@ pub struct Limits {
     pub restart_count: u8,
     /// The controllers that may come back with an old disk.
     pub old_disk_count: usize,
+    /// The runs that leave a record. Any later restart of their controller can find it.
+    pub record_count: u8,
     pub weakening: Option<Weakening>,
 }
 
@@ -70,6 +82,21 @@ struct Local {
     /// A bit for each ballot that names this controller. An old disk can make it reuse one.
     owned_ballots: u8,
     has_had_old_disk: bool,
+    /// The vote and log of its last run record.
+    record: Option<(Ballot, LogId)>,
+}
+
+/// What a sponsor's process has seen since the run that left a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Sponsor {
+    NoRun,
+    CurrentRun,
+    /// It has confirmed the record to the current run.
+    Confirmed,
+    EarlierRun,
+    Restarted,
+    /// It has confirmed the record to the current run, and restarted since.
+    ConfirmedAndRestarted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -78,11 +105,18 @@ struct Controller<const N: usize> {
     /// For a candidate, 1 for each granted vote. For a leader, each acknowledged log length.
     acks: [u8; N],
     probed: [bool; N],
+    sponsors: [Option<Sponsor>; N],
 }
 
 impl<const N: usize> Controller<N> {
     fn end_probes(&mut self) {
         (self.local.round, self.local.is_second_round, self.probed) = (None, false, [false; N]);
+    }
+
+    fn connect_to(&mut self, peer: usize) {
+        if self.sponsors[peer] == Some(Sponsor::NoRun) {
+            self.sponsors[peer] = Some(Sponsor::CurrentRun);
+        }
     }
 }
 
@@ -98,6 +132,9 @@ pub enum Step {
     Probe { controller: usize, peer: usize },
     RequestFence { controller: usize, leader: usize },
     AcceptFence { controller: usize },
+    RestartWithRecord { controller: usize, vote: Ballot, log: Log, sponsor_mask: u8 },
+    Confirm { controller: usize, sponsor: usize },
+    Resume { controller: usize },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -109,6 +146,9 @@ pub struct State<const N: usize> {
     election_count: u8,
     extra_entry_count: u8,
     restart_count: u8,
+    record_count: u8,
+    /// The entries that are fences. Empty in a search without records.
+    fences: Log,
     pub violation: Option<&'static str>,
 }
 
@@ -122,14 +162,20 @@ fn get_prefix(mut log: Log, length: u8) -> Log {
 impl<const N: usize> State<N> {
     pub fn new() -> Self {
         Self {
-            controllers: [Controller { local: Local::default(), acks: [0; N], probed: [false; N] };
-                N],
+            controllers: [Controller {
+                local: Local::default(),
+                acks: [0; N],
+                probed: [false; N],
+                sponsors: [None; N],
+            }; N],
             entry_ballots: [0; MAX_ENTRY_COUNT],
             entry_count: 0,
             committed: 0,
             election_count: 0,
             extra_entry_count: 0,
             restart_count: 0,
+            record_count: 0,
+            fences: 0,
             violation: None,
         }
     }
@@ -140,13 +186,31 @@ impl<const N: usize> State<N> {
             && self.get_log_id(get_prefix(self.committed, 1)).0 < self.get_log_id(self.committed).0
     }
 
+    /// Returns whether controller 0 has restarted, and then led a commit without controller `N - 1`.
+    pub fn can_commit_after_restart(limits: &Limits) -> bool {
+        let (mut state, majority) = (Self::new(), 1..=N / 2);
+        let elect = |state: &mut Self, ballot| {
+            state.campaign(0, ballot, limits)
+                && majority.clone().all(|voter| state.grant(0, voter))
+                && (0..=N / 2).all(|voter| state.replicate(0, voter))
+        };
+        elect(&mut state, 1)
+            && state.leave_record(0, majority.clone().map(|voter| 1 << voter).sum(), limits)
+            && state.restart(0, 1, 1, limits)
+            && majority.clone().all(|sponsor| state.confirm(0, sponsor, limits))
+            && state.resume(0, limits)
+            && elect(&mut state, 2)
+            && state.committed == 0b11
+    }
+
     /// Renames the controllers in a mostly canonical order, which merges symmetric states.
     pub fn normalize(&self) -> Self {
         let mut order: [usize; N] = std::array::from_fn(|index| index);
         let sort_by_links = |order: &mut [usize; N], reference: [usize; N]| {
             let get_links = |index: usize| {
                 reference.map(|other| {
-                    (self.controllers[other].acks[index], self.controllers[other].probed[index])
+                    let Controller { acks, probed, sponsors, .. } = &self.controllers[other];
+                    (acks[index], probed[index], sponsors[index])
                 })
             };
             order.sort_by(|&left, &right| {
@@ -158,11 +222,12 @@ impl<const N: usize> State<N> {
         let reference = order;
         sort_by_links(&mut order, reference);
         let controllers = order.map(|index| {
-            let Controller { local, acks, probed } = self.controllers[index];
+            let Controller { local, acks, probed, sponsors } = self.controllers[index];
             Controller {
                 local,
                 acks: order.map(|other| acks[other]),
                 probed: order.map(|other| probed[other]),
+                sponsors: order.map(|other| sponsors[other]),
             }
         });
         Self { controllers, ..*self }
@@ -188,6 +253,23 @@ impl<const N: usize> State<N> {
                 add(Step::Restart { controller: index, vote, log }, &|state| {
                     state.restart(index, vote, log, limits)
                 });
+                for sponsor_mask in (0..1 << N).filter(|_| self.record_count < limits.record_count)
+                {
+                    let step =
+                        Step::RestartWithRecord { controller: index, vote, log, sponsor_mask };
+                    add(step, &|state| {
+                        state.leave_record(index, sponsor_mask, limits)
+                            && state.restart(index, vote, log, limits)
+                    });
+                }
+            }
+            if role == Role::Recovering && self.controllers[index].local.record.is_some() {
+                add(Step::Resume { controller: index }, &|state| state.resume(index, limits));
+                for sponsor in 0..N {
+                    add(Step::Confirm { controller: index, sponsor }, &|state| {
+                        state.confirm(index, sponsor, limits)
+                    });
+                }
             }
             add(Step::Propose { leader: index }, &|state| state.propose(index, limits));
             add(Step::RepeatProbes { controller: index }, &|state| {
@@ -363,14 +445,89 @@ impl<const N: usize> State<N> {
             log,
             owned_ballots: old.owned_ballots,
             has_had_old_disk,
+            record: old.record,
             ..Local::default()
         };
         if limits.weakening != Some(Weakening::NoRecovery) {
             (local.role, local.round) = (Role::Recovering, Some((vote, self.get_log_id(log))));
         }
-        self.controllers[index] = Controller { local, acks: [0; N], probed: [false; N] };
+        let sponsors = self.controllers[index].sponsors.map(|sponsor| match sponsor? {
+            Sponsor::CurrentRun | Sponsor::Confirmed => Some(Sponsor::EarlierRun),
+            Sponsor::ConfirmedAndRestarted => Some(Sponsor::Restarted),
+            sponsor => Some(sponsor),
+        });
+        self.controllers[index] = Controller { local, acks: [0; N], probed: [false; N], sponsors };
+        for sponsor in self.controllers.iter_mut().filter_map(|it| it.sponsors[index].as_mut()) {
+            *sponsor = match *sponsor {
+                Sponsor::Confirmed | Sponsor::ConfirmedAndRestarted => {
+                    Sponsor::ConfirmedAndRestarted
+                }
+                _ => Sponsor::Restarted,
+            };
+        }
         self.restart_count += 1;
         true
+    }
+
+    /// Ends the run of `index` with a record. A restart must follow.
+    fn leave_record(&mut self, index: usize, sponsor_mask: u8, limits: &Limits) -> bool {
+        let last_log = self.get_log_id(self.get_durable_log(index));
+        let Controller { local, sponsors, .. } = &mut self.controllers[index];
+        let is_unrestricted = limits.weakening == Some(Weakening::AnySponsors);
+        *sponsors =
+            std::array::from_fn(|it| (sponsor_mask >> it & 1 == 1).then_some(Sponsor::NoRun));
+        local.record = Some((local.vote, last_log));
+        self.record_count += 1;
+        local.role != Role::Recovering
+            && local.min_log == (0, 0)
+            && sponsors[index].is_none()
+            && sponsor_mask.count_ones() as usize == if is_unrestricted { N - 1 } else { N / 2 }
+    }
+
+    /// The recorded process has ID 0, the current one ID 2, and each sponsor's ID 0.
+    fn build_record(&self, index: usize) -> RunRecord<Ballot, LogId> {
+        let Controller { local, sponsors, .. } = self.controllers[index];
+        let (vote, last_log) = local.record.unwrap();
+        let ids = (0..N).filter(|&it| sponsors[it].is_some()).map(|it| ControllerId(it as u64));
+        RunRecord { process_id: 0, vote, last_log, sponsors: ids.map(|id| (id, 0)).collect() }
+    }
+
+    fn confirm(&mut self, index: usize, peer: usize, limits: &Limits) -> bool {
+        let is_weakened = |weakening| limits.weakening == Some(weakening);
+        let Controller { local, sponsors, .. } = self.controllers[index];
+        let (process_id, previous_id) = match sponsors[peer] {
+            None | Some(Sponsor::Confirmed | Sponsor::ConfirmedAndRestarted) => return false,
+            Some(Sponsor::NoRun | Sponsor::CurrentRun) => (0, 0),
+            Some(Sponsor::EarlierRun) => (0, u64::from(!is_weakened(Weakening::IgnoreLaterRun))),
+            Some(Sponsor::Restarted) => {
+                (u64::from(!is_weakened(Weakening::TrustRestartedSponsor)), 0)
+            }
+        };
+        let fences = if is_weakened(Weakening::IgnoreLaterFence) { 0 } else { self.fences };
+        let peer_log = self.controllers[peer].local.log;
+        let fence_mask = (peer_log & fences).checked_ilog2().map_or(0, |last| (2 << last) - 1);
+        let history = &RunHistory {
+            process_ids: vec![previous_id, 2],
+            last_fence: self.get_log_id(peer_log & fence_mask),
+        };
+        let id = ControllerId(peer as u64);
+        let answer = SponsorAnswer { id, process_id, membership_log: (0, 0), history };
+        let disk = Self::build_probe((local.vote, self.get_log_id(local.log)));
+        self.controllers[index].sponsors[peer] = Some(Sponsor::Confirmed);
+        self.build_record(index).is_confirmed_by(2, &disk, &answer)
+    }
+
+    fn resume(&mut self, index: usize, limits: &Limits) -> bool {
+        let Controller { local, sponsors, .. } = self.controllers[index];
+        let (id, disk) = (ControllerId(index as u64), (local.vote, self.get_log_id(local.log)));
+        let confirmations = sponsors.iter().filter(|sponsor| {
+            matches!(sponsor, Some(Sponsor::Confirmed | Sponsor::ConfirmedAndRestarted))
+        });
+        let is_held = self.build_record(index).is_held_by(id, &Self::build_probe(disk))
+            || limits.weakening == Some(Weakening::IgnoreRecordedPromises);
+        let constraints = Recovery::new(id, Self::build_probe(disk)).decide_from_current_disk();
+        self.finish_recovery(index, constraints, limits);
+        is_held && confirmations.count() >= N / 2
     }
 
     fn repeat_probes(&mut self, index: usize, limits: &Limits) -> bool {
@@ -408,6 +565,7 @@ impl<const N: usize> State<N> {
         };
         let answer = self.get_answer(peer, limits);
         probed[peer] = true;
+        self.controllers[index].connect_to(peer);
         if limits.weakening == Some(Weakening::ProbeMajority)
             && probed.iter().filter(|&&it| it).count() > N / 2
         {
@@ -446,10 +604,13 @@ impl<const N: usize> State<N> {
     fn take_harmless_answers(&mut self, limits: &Limits) {
         for index in 0..N {
             for peer in (0..N).chain(0..N) {
-                let Controller { local, probed, .. } = self.controllers[index];
+                let Controller { local, probed, sponsors, .. } = self.controllers[index];
                 let Some((vote, log)) = local.round else { break };
                 let (peer_vote, peer_log) = self.get_answer(peer, limits);
-                if peer == index || probed[peer] || peer_vote > vote || peer_log > log {
+                // A first connection tells a sponsor of this run.
+                let is_harmful =
+                    peer_vote > vote || peer_log > log || sponsors[peer] == Some(Sponsor::NoRun);
+                if peer == index || probed[peer] || is_harmful {
                     continue;
                 }
                 let mut state = *self;
@@ -468,6 +629,10 @@ impl<const N: usize> State<N> {
         let is_requested =
             self.controllers[index].local.fence == 0 && (is_stale || self.propose(leader, limits));
         self.controllers[index].local.fence = self.controllers[leader].local.log;
+        self.controllers[index].connect_to(leader);
+        if is_requested && limits.record_count > 0 {
+            self.fences |= 1 << (self.entry_count - 1);
+        }
         is_requested
     }
 

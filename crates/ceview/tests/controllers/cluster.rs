@@ -1,6 +1,7 @@
 //! A cluster of real controller processes, driven through the command line and the API client.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
@@ -63,11 +64,16 @@ impl Cluster {
 
     /// Uses the first result of `select_subnet` that no other cluster has reserved.
     fn with_free_subnet(mut select_subnet: impl FnMut() -> [u8; 2]) -> Self {
-        let (subnet, reservation) = wait_until("a loopback subnet is free", || {
+        // This waits for a lock that another test holds for its whole run, so it has no timeout.
+        let (subnet, reservation) = loop {
             let subnet = select_subnet();
-            let address = (Ipv4Addr::new(127, subnet[0], subnet[1], 0), NODE_PORT);
-            Some((subnet, TcpListener::bind(address).ok()?))
-        });
+            match TcpListener::bind((Ipv4Addr::new(127, subnet[0], subnet[1], 0), NODE_PORT)) {
+                Err(error) if error.kind() == ErrorKind::AddrInUse => {
+                    std::thread::sleep(Duration::from_millis(20))
+                }
+                result => break (subnet, result.unwrap()),
+            }
+        };
         Self {
             directory: tempfile::tempdir().unwrap(),
             runtime: tokio::runtime::Builder::new_multi_thread()

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -157,9 +158,7 @@ fn a_leader_stays_if_its_followers_cannot_dial_each_other_either() {
     assert_eq!([2, 3, 4].map(get_term), expected_terms);
 }
 
-/// A known issue: see `journal/bugs/unreachable-leader-keeps-leading.md`.
 #[test]
-#[should_panic(expected = "the leadership cycles")]
 fn the_leadership_settles_in_a_ring_of_firewalls() {
     let mut cluster = Cluster::start(2);
     let firewalls = [2, 3, 4].map(|machine| join_behind_firewall(&mut cluster, machine, ""));
@@ -193,10 +192,40 @@ fn segments_between_controllers_fit_an_mtu_of_1280() {
     assert!(sizes.iter().all(|&size| size <= 1220), "sizes={sizes:?}");
 }
 
-/// A known issue: see `journal/bugs/small-mtu-between-controllers.md`.
 #[test]
-#[should_panic(expected = "no connection fits an MTU of 576")]
 fn stalled_controllers_fall_back_to_minimal_segments() {
     let sizes = list_peer_segment_sizes();
     assert!(sizes.iter().any(|&size| size <= 536), "no connection fits an MTU of 576");
+}
+
+#[test]
+fn a_large_entry_is_saved_after_the_link_has_begun_to_drop_full_segments() {
+    const MAX_SEGMENT_BYTES: usize = 1000;
+    let mut cluster = Cluster::start(1);
+    let listener = TcpListener::bind((cluster.get_ip(1), 0)).unwrap();
+    let (address, is_mtu_small) =
+        (listener.local_addr().unwrap(), Arc::new(AtomicBool::new(false)));
+    let flag = is_mtu_small.clone();
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect((address.ip(), PEER_PORT)) else { continue };
+            let segment_bytes = socket2::SockRef::from(&client).tcp_mss().unwrap() as usize;
+            let reverse = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            for (reader, writer) in [(client, server), reverse] {
+                let flag = flag.clone();
+                let get_delay = move |bytes: &[u8]| {
+                    let is_dropped = flag.load(Ordering::Relaxed)
+                        && bytes.len().min(segment_bytes) > MAX_SEGMENT_BYTES;
+                    Duration::from_secs(if is_dropped { 600 } else { 0 })
+                };
+                std::thread::spawn(move || copy_slowly(&reader, &writer, get_delay));
+            }
+        }
+    });
+    cluster.create(1, &format!("join --peer-address {address}"));
+    cluster.spawn(1);
+    cluster.wait_until_healthy();
+    cluster.run("controller transfer-leader 1");
+    is_mtu_small.store(true, Ordering::Relaxed);
+    cluster.try_save_policy(&cluster.connect(&[0]), build_policy(1) + &" ".repeat(9000)).unwrap();
 }

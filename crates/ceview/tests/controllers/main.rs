@@ -14,6 +14,7 @@ mod nodes;
 mod old_disks;
 mod relay;
 mod releases;
+mod restarts;
 mod restores;
 mod slow_link;
 #[path = "../support/mod.rs"]

@@ -429,3 +429,54 @@ fn a_removal_that_a_backup_holds_names_the_restore_and_offers_no_rollback() {
         assert!(!text.contains("rollback"), "{text}");
     }
 }
+
+/// Replaces the sole voter by one that is restored from the file `backup`.
+fn restore_in_place(cluster: &mut Cluster) {
+    cluster.kill(&[0]);
+    std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
+    std::fs::remove_file(cluster.get_path("operator.toml")).unwrap();
+    cluster.create(0, "restore backup --accept-loss");
+    cluster.grow_to(1);
+}
+
+/// A known issue: see `journal/bugs/restore-reuses-a-lost-address.md`.
+#[test]
+#[should_panic(expected = "a new node has the address of a lost one")]
+fn a_new_node_avoids_the_addresses_of_a_lost_history_that_filled_the_range() {
+    let mut cluster = Cluster::new();
+    cluster.create(0, "init --range 10.10.0.0/28");
+    cluster.grow_to(1);
+    cluster.run("controller backup backup");
+    let import_node = |cluster: &Cluster, name: &str| {
+        std::fs::write(cluster.get_path("nodes.csv"), format!("name,tags\n{name},tag:a\n"))
+            .unwrap();
+        cluster.build_command("inventory import nodes.csv").output().unwrap().status.success()
+    };
+    let lost_count = (0..16).take_while(|it| import_node(&cluster, &format!("lost-{it}"))).count();
+    assert_eq!(lost_count, 14, "the lost history has every address");
+    restore_in_place(&mut cluster);
+    assert!(!import_node(&cluster, "new"), "a new node has the address of a lost one");
+}
+
+/// A known issue: no message reaches an offline node.
+#[test]
+#[should_panic(expected = "the holder of a retired key has admitted the node")]
+fn a_node_that_was_offline_at_a_retirement_refuses_the_retired_authority() {
+    use crate::old_disks::{is_forwarding, spawn_agent, start_live_agent, stop_agent};
+    let mut cluster = Cluster::start(1);
+    let token = cluster.run("token create --tag tag:gateway");
+    stop_agent(start_live_agent(&cluster, "truck", &format!("--token {token}")));
+    for command in ["backup backup", "rotate-ca", "status --wait", "retire-ca"] {
+        cluster.run(&format!("controller {command}"));
+    }
+    restore_in_place(&mut cluster);
+    let _agent = spawn_agent(&cluster, "truck", "");
+    let started_at = std::time::Instant::now();
+    while started_at.elapsed().as_secs() < 60 {
+        assert!(
+            !is_forwarding(&cluster, "truck"),
+            "the holder of a retired key has admitted the node"
+        );
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}

@@ -18,6 +18,7 @@ mod http_proxy;
 mod interface_limits;
 mod isolation;
 mod kernel_faults;
+mod moved_controllers;
 mod named_controllers;
 #[path = "../nat_support/mod.rs"]
 mod nat_support;
