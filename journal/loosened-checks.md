@@ -36,3 +36,54 @@ A model that had written none of these allowances removed each in turn, or compa
   it had no audience. The check was wrong, and now omits the pairs of a node that was revoked in an earlier generation and not yet replaced.
 - **Seed 11, R16.** The agent of 0.3.0 refused a retired address after 2.7 s. The check itself stalled for 1 s of that, at a load average
   of over 60. It counts as failed, and nothing was changed for it.
+
+## Second review, before 0.6.0
+
+Another model, which had relaxed none of these, restored each check or compared its successor with the promise.
+
+### Restored
+
+| check | what had been relaxed | result |
+|---|---|---|
+| `addresses-waves` | It had lost its peering faults | Restored in the quick model check: 168,368 states, 52 s of one core |
+| `clone-restore` | It had moved out of CI | Restored in the quick model check: 115,465 states, 23 s |
+| `addresses-waves-abort` | It had lost its peering faults | Restored in the full model check, and holds: 1,437,988 states, 10 min and 4.8 GB |
+| `keys-waves-peering`, `keys-waves-deadline` | The first had lost a tick, and the second a tick and its disconnect | The first has its budget again, and the second its disconnect. With three ticks it ran out of 14 GB. Neither search has been run to its end |
+| `a_large_pass_continues_in_later_entries_…` | 1,100 ms instead of 100 ms | 100 ms is one entry, and R23 now divides these 14,340 peerings among seven. Its nodes are silent, so R32 also makes it wait. The new `each_entry_advances_a_large_pass_if_its_nodes_answer` allows no idle entry |
+| `a_pass_follows_a_rule_change_between_two_of_its_slices` | It had been deleted in the same commit | Restored unchanged, and passes |
+| `a_restored_cluster_skips_the_addresses_…` | 42 of 50 new addresses avoid the lost ones | All 50 again, with 114 unused addresses. With the original 104 that is impossible beside the offset of up to an eighth, which separates two restores of one backup. That case stays at 42 |
+| equal UDP ports | Its expected failure had been deleted | `denied_direction_between_equal_ports_passes_only_as_replies` requires that it is denied before the other end sends, and after the flow has expired |
+| the assumption on `node remove` | A removal trusted a clean stop | It is gone with [its fix](bugs/removal-trusts-a-clean-stop.md) |
+| the README's promises | They omitted skipped changes, and the nodes that `enforced` leaves out | Both are stated there |
+
+### Confirmed
+
+| check | what had been relaxed | why it is right |
+|---|---|---|
+| `address_checks.py` | `EACCES` with a full disk | The fault is `RLIMIT_FSIZE=0`, which fails every write, so `nodes.reserve` cannot help and R27 requires the refusal. It is bound to that node, renumber and fault, and a wrong responder still fails |
+| tests after a restore | One was deleted, and others use `--overlap` | The deleted one required a third rule set. `any_two_nodes_that_have_not_resynced_hold_the_queue` and `the_nodes_that_the_backup_may_lack_hold_the_queue_but_no_revocation` take the default path, the second up to `complete` |
+| `load.rs` | Skipped changes count toward the minimum | The minimum is the number of scripted requests, so the old check failed every run with a correct skip. `skips.rs` requires a started successor for each one that counts |
+| the simulated operator | It confirms only nodes that are not live | The refusal is specified, and `controllers/administration.rs` and `operator/nodes.rs` assert it on real processes |
+| `a_node_enrolls_through_its_control_proxy_…` | It no longer reads `proxy_name` | That field is null for a proxy that is not offered, by its documentation. The successor requires the same name from the controller, the proxy's address, and one connection |
+| the black-box test of a trimmed history | `--if-match` in its set-up | The set-up was the stale apply that is now refused. The assertion is unchanged |
+| cases with 0.3.0 | Deleted | Its programs are refused, which `ceview-proto/tests/handshake.rs` requires. `controllers/releases.rs` opens its data |
+| streams without a record | They now have the opposite result | The old result took a direction from the ports, which passed denied flows. Each successor asserts both directions |
+| seeds 15064021 and 15065271 | They count as fixed | Each cause has a scripted test: `node_that_defers_a_rule_change_leaves_a_silent_controller_within_two_seconds`, and `an_outage_lengthens_the_timeout_only_until_…` |
+| the checker's allowances | More than 2 s | Link delay, probe intervals and dropped datagrams are time in which no packet could arrive. `recovery_timeout` covers only first contact and faults that stop the tunnel, which P3 excludes. No report counts their use |
+| the simulation's exemptions | `grace`, direct metered nodes, and old disks with offline start | The first two are the known issues of a short `grace` and of missed check requests, each with an expected failure. `an_offline_start_from_an_old_disk_can_outlast_the_next_rule_change` requires the third |
+| the assumptions | Controller images, unheard ranges, userspace connections, adoptions, and exact copies with offline start | Each case of the first and third is a known issue with an expected failure. In the others, the machine has received no message that could tell it, or runs no filter |
+
+### Gaps that stay
+
+[Testing](../docs/testing.md#gaps) lists them. The four large searches of `recovery_model` and the runs of 40,000 nodes do not fit into CI. `.ci/run scale` now requires one of its two scenarios to pass,
+and the other is a known issue.
+
+### Black-box set-ups that a fix made wrong
+
+Each passes on the release build once its set-up follows the documented behavior, with its assertion unchanged.
+
+| test | why the set-up fails | the project's test |
+|---|---|---|
+| `test_diff_of_a_part_opens_no_flow_across_a_renumber_…` | It replaces all of `main` by a file without `"part"` that fits another part, which needs `--if-match` | `the_diff_of_a_part_invents_no_flow_across_a_renumber_that_main_has_forgotten` |
+| `test_client_is_marked_if_a_removed_gateway_…` | It waits for `complete` of a gateway's removal, which now waits for the client's new file | `a_client_with_a_retired_key_is_marked_if_a_removed_gateway_knows_its_next_file` |
+| `test_rotation_completes_after_deadline_despite_full_disk` | It waits for an error, and `nodes.reserve` now prevents that | `agent_rotates_its_keys_on_a_disk_that_another_program_keeps_full`, and `a_deadline_cuts_off_a_node_that_acknowledges_and_offers_no_keys` |

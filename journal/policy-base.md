@@ -59,8 +59,8 @@ are cached, so the walk before the base parses each version once on each control
 ## What remains
 
 Nothing tells a deliberate removal of an older grant from stale contents that lack it, unless they equal an older version. Such an apply is
-accepted, with a warning that names the change. Stale contents under a newer unstated base that also alter the removed grant are not
-noticed. Two stateless jobs that share a token have no base to compare, so `run-pipeline` asks git which commit is the newest.
+accepted, with a warning that names the change. Stale contents that alter a removed grant are [compared by their flows](bugs/older-file-alters-removed-grant.md).
+Two stateless jobs that share a token have no base to compare, so `run-pipeline` asks git which commit is the newest.
 
 ## Adapted test
 

@@ -16,6 +16,7 @@
 | A wait for a skipped removal succeeded although a wider rule reopened its port | `is_undone` compared rules | It also intersects the later rules with the removed ones, by port and by nodes (`Behavior::ReopenedSkips`) | `a_skipped_removal_is_undone_by_any_later_rule_that_allows_its_flow` |
 
 **Rejected.** A flow diff for each skipped change would be exact, but costs a pass over the fleet for each of up to 512 changes in one entry. The intersection errs
-toward `is_undone`. It does not see a flow that the skipping change reopens by its retags.
+toward `is_undone`. It also reads the rules under which the skipping change's retags bring a node:
+`a_skipped_removal_is_undone_by_a_retag_that_brings_its_flow_under_another_rule`.
 
 **Cost.** A retag beside active grants takes two comparisons. The end of a staged removal of a UDP rule waits for offline pairs that are both its sources and its destinations.

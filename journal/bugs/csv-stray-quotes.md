@@ -18,10 +18,11 @@ A fourth version allowed a line break in a cell only as a bare LF between rows t
 kind of line ending, but refused every valid note of two lines in such a file, which 0.3.0 imports. It was reverted: ordinary files
 failed, to catch a row that is only a name and ends with a quote.
 
-**Why the rest has no fix.** `a,x,"spare` followed by the line `b"` is, byte for byte, a valid note of two lines. A reader that refuses
-the one refuses the other. `stray_quotes_drop_no_row_without_a_delimiter` is the expected failure.
+**A row that is only a name.** `a,x,"spare` followed by the line `b"` is, byte for byte, a valid note of two lines, so it is ambiguous and gets a message.
+It is refused if the line is a valid name with the capitalization of the row's own. Any other valid name, and one in the header, gets a warning, as a title does.
+A bare LF between rows that end with CRLF starts no row, so Excel's cells need neither.
 
-**Tests.** `stray_quotes_drop_no_row_or_cell` and `wrapped_headings_and_postal_addresses_are_accepted`.
+**Tests.** `stray_quotes_drop_no_row_or_cell`, `stray_quotes_drop_no_row_without_a_delimiter` and `wrapped_headings_and_postal_addresses_are_accepted`.
 
 **Cost.** A real multi-line cell of that shape, such as one with the line `80,443`, is refused with its line number. A joined row that
-is padded, and also short or misspelled, still reads as text, like `Hamburg, Germany`. So does one without any separator.
+is padded, and also short or misspelled, still reads as text, like `Hamburg, Germany`.

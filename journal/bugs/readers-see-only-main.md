@@ -12,7 +12,7 @@
 | `explain` ignored a part's `hosts` | It resolves them last, and notes each other meaning | `an_explanation_resolves_or_names_the_host_of_a_part` |
 | `overview` called the policy queued | It reads the change's state instead of comparing rule counts | `overlap_and_abort_respect_the_queued_changes_of_other_operators` |
 | A renumber's dry run omitted the parts | It joins the diffs of all parts | `the_dry_run_of_a_renumber_has_the_rewritten_literals_of_a_part` |
-| A part's diff invented flows across a forgotten renumber | It is marked as incomplete | none in the project |
+| A part's diff invented flows across a forgotten renumber | It is marked as incomplete | `the_diff_of_a_part_invents_no_flow_across_a_renumber_that_main_has_forgotten` |
 | A version showed a moved rule as closed, and a retag lacked the flows of the parts | Both sides have the other parts as they were when the version started, with all literals translated to the current addresses | `the_flows_of_a_version_are_those_of_the_union_at_its_time` |
 
 **Failed idea.** Answering a repeated retag with the ID of the open one fails when the repeat has to be saved, for example behind a queue.

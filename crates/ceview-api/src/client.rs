@@ -607,6 +607,7 @@ impl Client {
         let path_and_query = format!("{path}?{}", parts.join("&"));
         Call {
             body_received_at: Arc::default(),
+            started_at: std::time::SystemTime::now(),
             method: Method::GET,
             path_and_query,
             body: Bytes::new(),
@@ -646,6 +647,7 @@ impl Client {
             base_record,
             hold_time,
             body_received_at,
+            started_at: std::time::SystemTime::now(),
         };
         self.send(&call).await
     }

@@ -32,6 +32,8 @@ const BODY_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause before a controller that has just failed is asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
+/// The cluster keeps the outcome of a write for 24 h. A later retry would be a new request.
+const MAX_RETRY_AGE: Duration = Duration::from_hours(23);
 /// Stands for "no limit", and keeps deadline arithmetic from overflowing.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -210,6 +212,9 @@ impl Failover {
                 () = wait_for_stall(call, deadline, timeout) => return Err(attempts.to_error(addresses)),
                 ready_index = &mut monitor => attempts.record_failed_probe(ready_index),
                 Some(index) = wait_for_turn(call, next) => {
+                    if attempts.is_in_doubt() && call.started_at.elapsed().is_ok_and(|age| age > MAX_RETRY_AGE) {
+                        return Err(attempts.to_error(addresses));
+                    }
                     let is_final = attempts.record_start(index, call.hold_time);
                     monitor.set(wait_for_failed_probe(index, addresses.len(), &probe).fuse());
                     pending.push(send(index, is_final).map(move |result| (index, is_final, result)));

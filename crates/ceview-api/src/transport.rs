@@ -35,6 +35,8 @@ pub(crate) struct Call {
     pub body: Bytes,
     /// Set for the calls that can change something.
     pub idempotency_key: Option<u128>,
+    /// The wall clock's time at the start of the call. Unlike [`Instant`], it includes suspended time.
+    pub started_at: std::time::SystemTime,
     pub base_record: Option<crate::BaseRecord>,
     /// How much longer than usual the response may take, because of a long poll or an upload.
     pub hold_time: Duration,

@@ -136,6 +136,9 @@ pub enum ControllerMessage {
         /// because another process may have a later fencing token (R34).
         #[serde(with = "crate::encoding::added")]
         lease_epoch: u64,
+        /// The controllers remove the node once it has no lease, and later forget its key (R17).
+        #[serde(with = "crate::encoding::added")]
+        is_ephemeral: bool,
     },
     Reject(Rejection),
     /// The node cannot replay. Unless `reason` is `NewEpoch`, it discards its lease.

@@ -109,6 +109,8 @@ pub struct ControlClient {
     /// The current connection has carried `exclusions`.
     are_exclusions_current: bool,
     is_retirement_lost: bool,
+    /// See [`Header::is_ephemeral`].
+    is_ephemeral: bool,
     pub(crate) awaits_interface: bool,
     has_interface: bool,
     /// This process has configured its kernel interface.
@@ -171,6 +173,7 @@ impl ControlClient {
             exclusions: stored.header.exclusions,
             are_exclusions_current: false,
             is_retirement_lost: stored.header.is_retirement_lost,
+            is_ephemeral: stored.header.is_ephemeral,
             awaits_interface: false,
             has_interface: false,
             has_interface_report: false,
@@ -350,6 +353,7 @@ impl ControlClient {
             node_resolvers: self.node_resolvers.clone(),
             exclusions: self.get_storable_exclusions(),
             is_retirement_lost: self.is_retirement_lost,
+            is_ephemeral: self.is_ephemeral,
             old_address_uses: self.old_address_reports.list_uncommitted_uses(),
             lease: self.lease.to_stored(self.config.instance, now),
             listen_port: self.listen_port,

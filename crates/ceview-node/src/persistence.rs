@@ -56,6 +56,9 @@ pub struct Header {
     /// The node has retired the old mesh in a history that a restore has lost (R35).
     #[serde(with = "ceview_model::encoding::added")]
     pub is_retirement_lost: bool,
+    /// The node is ephemeral and not revoked, so an unknown key means that it was removed (R17).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_ephemeral: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -111,6 +111,7 @@ impl Resolver {
             Some(("tag", _)) => smallvec![self.resolve_tag(&name, offset)?],
             Some(("site", site)) => {
                 crate::names::validate_site(site).map_err(to_diagnostic)?;
+                self.diagnostics.has_site_syntax = true;
                 smallvec![Selector::Site(site.into())]
             }
             Some(("group", _)) => {

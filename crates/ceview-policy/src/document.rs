@@ -402,6 +402,7 @@ fn read_site_key(resolver: &mut Resolver, value: Option<&Value<'_>>) -> bool {
         Err(Diagnostic::new(string.start(), message)
             .with_help("to select one site, write \"site:NAME\" in \"src\" or \"dst\""))
     };
+    resolver.diagnostics.has_site_syntax |= value.is_some();
     value.map(|value| resolver.diagnostics.record(validate(value))).is_some()
 }
 

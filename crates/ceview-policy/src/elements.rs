@@ -10,7 +10,7 @@ use crate::syntax::parse_hujson;
 
 /// The grants, tests, definitions, group members and comments of a policy, without their order and
 /// layout.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Elements(HashSet<String>);
 
 impl Elements {
@@ -59,6 +59,10 @@ impl Elements {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(String::as_str)
     }
 
     pub fn may_have_literals(&self) -> bool {

@@ -77,6 +77,8 @@ impl std::error::Error for PolicyErrors {}
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Diagnostics {
     errors: Vec<Diagnostic>,
+    /// The text has a `site:` selector, `same` or `different`.
+    pub has_site_syntax: bool,
     pub warnings: Vec<Diagnostic>,
     /// The warnings about parts of rules that allow nothing here, and can allow traffic in Tailscale.
     pub ineffective_parts: Vec<Diagnostic>,

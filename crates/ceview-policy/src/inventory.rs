@@ -42,7 +42,7 @@ pub struct Inventory {
     pub has_user_column: bool,
     /// The same for sites.
     pub has_site_column: bool,
-    /// The lines that were skipped as titles, and could be rows.
+    /// The lines that were read as titles or as parts of quoted cells, and could be rows.
     pub warnings: Vec<CsvError>,
 }
 

@@ -142,6 +142,11 @@ impl Policy {
         self.document.part.as_deref()
     }
 
+    /// Returns whether an entry of `text` selects or compares sites, even one without an effect.
+    pub fn has_site_syntax(text: &str) -> bool {
+        Document::parse(text).1.has_site_syntax
+    }
+
     pub fn text(&self) -> &str {
         &self.text
     }

@@ -48,9 +48,25 @@ pub(crate) fn read_table<const N: usize>(
     rows.check_quotes(layout, &header)?;
     let header_line = rows.line;
     let mut record = StringRecord::new();
-    let (mut has_capitalized_names, mut warnings) = (false, Vec::new());
+    let mut has_capitalized_names = false;
+    let mut warnings = Vec::from_iter(
+        rows.iter_quoted_names(layout).next().map(|name| rows.describe_quoted_name(name)),
+    );
     while rows.read(&mut record) {
         rows.check_quotes(layout, &record)?;
+        let own_name = record.get(layout.name_index).unwrap_or_default().trim();
+        let is_like_own_name = |name: &&str| {
+            is_capitalized(name) == is_capitalized(own_name) && name.contains(char::is_alphabetic)
+        };
+        if let Some(name) = rows.iter_quoted_names(layout).find(is_like_own_name) {
+            return Err(rows.build_error(format!(
+                "a quoted cell includes the line {}, which is also a row with only a name: close \
+                 its quote on this line, or put the cell on one line",
+                quote(name)
+            )));
+        }
+        warnings
+            .extend(rows.iter_quoted_names(layout).next().map(|it| rows.describe_quoted_name(it)));
         if is_header(&record, columns) {
             let is_equal = |index| {
                 let [cell, heading] = [&record, &header].map(|it| it.get(index).unwrap_or(""));
@@ -164,11 +180,37 @@ impl<'a> Rows<'a> {
         }
     }
 
+    /// Returns the text of the last row, without its line ending.
+    fn get_row_text(&self) -> &'a str {
+        let row = &self.text[self.offset..self.reader.position().byte() as usize];
+        row.trim_start_matches('\u{feff}').trim_end_matches(LINE_BREAKS)
+    }
+
+    /// Iterates over the lines in the quoted cells of the last row that also read as a row with only a
+    /// name. A bare LF between rows that end with CRLF, as spreadsheets write it, starts no such line.
+    fn iter_quoted_names(&self, layout: Layout) -> impl Iterator<Item = &'a str> + use<'a> {
+        let end = self.reader.position().byte() as usize;
+        // The reader stops after the CR of a CRLF.
+        let is_crlf =
+            self.text[..self.offset].ends_with("\r\n") || self.text[..end].ends_with('\r');
+        let separators = if is_crlf { &LINE_BREAKS[..1] } else { &LINE_BREAKS[..] };
+        let row = if layout.name_index == 0 { self.get_row_text() } else { "" };
+        (row.split(separators).skip(1))
+            .map(|line| line.trim().trim_end_matches('"').trim_end())
+            .filter(|name| validate_name(&name.to_ascii_lowercase()).is_ok())
+    }
+
+    fn describe_quoted_name(&self, name: &str) -> CsvError {
+        self.build_error(format!(
+            "read the line {} as a part of a quoted cell: if it is a node, close the quote above it",
+            quote(name)
+        ))
+    }
+
     /// The reader ends an unclosed quote at the next quote or at the end of the file, which would
     /// drop rows or cells unnoticed. Refuses `record`, the last row, if it can have such a quote.
     fn check_quotes(&self, layout: Layout, record: &StringRecord) -> Result<(), CsvError> {
-        let row = &self.text[self.offset..self.reader.position().byte() as usize];
-        let row = row.trim_start_matches('\u{feff}').trim_end_matches(LINE_BREAKS);
+        let row = self.get_row_text();
         if !self.has_joined_rows(row, record, layout) && !has_unclosed_quote(row, self.delimiter) {
             return Ok(());
         }

@@ -88,14 +88,18 @@ fn stray_quotes_drop_no_row_or_cell() {
 
 #[test]
 fn wrapped_headings_and_postal_addresses_are_accepted() {
-    for text in [
-        "\"Asset\nnumber\",name,tags\n1,a,x\n",
-        "\"Asset\r\nnumber\",name,tags\r\n1,a,x\r\n",
-        "name,tags,\"Asset\nnumber\"\na,x,1\n",
-        "name, tags, town\na,x,\"Dock 4\nHamburg, Germany\"\n",
-        "name,tags,town\na,x,\"Dock 4\nHamburg\nGermany\"\n",
+    // A line that is also a valid name gets a warning.
+    for (text, warning_count) in [
+        ("\"Asset\nnumber\",name,tags\n1,a,x\n", 0),
+        ("\"Asset\r\nnumber\",name,tags\r\n1,a,x\r\n", 0),
+        ("name,tags,\"Asset\nnumber\"\r\na,x,1\r\n", 0),
+        ("name,tags,\"Asset\nnumber\"\na,x,1\n", 1),
+        ("name, tags, town\na,x,\"Dock 4\nHamburg, Germany\"\n", 0),
+        ("name,tags,town\na,x,\"Dock 4\nHamburg\nGermany\"\n", 1),
     ] {
-        assert_eq!(read_inventory(text), read_inventory("name,tags\na,x"), "text={text:?}");
+        let mut inventory = read_inventory(text).unwrap();
+        assert_eq!(inventory.warnings.drain(..).count(), warning_count, "text={text:?}");
+        assert_eq!(Ok(inventory), read_inventory("name,tags\na,x"), "text={text:?}");
     }
 }
 
@@ -132,11 +136,18 @@ fn exported_cells_are_never_formulas() {
     assert_eq!(write_table(["c"], rows), "c\n'=1+1\n' @SUM(A1)\n'-2\n'+2\n'\tx\n\"a,=b\"\n");
 }
 
-/// A known issue: this is also a valid note of two lines.
 #[test]
-#[should_panic(expected = "row b was dropped")]
 fn stray_quotes_drop_no_row_without_a_delimiter() {
-    assert!(read_inventory("name,tags,note\na,x,\"spare\nb\"\n").is_err(), "row b was dropped");
+    for rows in ["a,x,\"spare\nb\"\n", "a,x,\"spare\nb\nend of list\"", "A,x,\"spare\n B \"\nC,x\n"]
+    {
+        for line_ending in ["\n", "\r\n", "\r"] {
+            let text = format!("name,tags,note\n{rows}").replace('\n', line_ending);
+            let error = read_inventory(&text).expect_err("row b was dropped");
+            assert!(error.line == 2 && error.message.contains("only a name"), "{text:?}: {error}");
+        }
+    }
+    let spreadsheet = "name,tags,note\r\na,x,\"spare\nb\"\r\n";
+    assert_eq!(read_inventory(spreadsheet), read_inventory("name,tags\na,x"));
 }
 
 #[test]

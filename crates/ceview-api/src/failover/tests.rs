@@ -49,6 +49,7 @@ async fn respond(behavior: Behavior) -> Result<Bytes, Failure> {
 fn build_call(is_write: bool) -> Call {
     Call {
         base_record: None,
+        started_at: std::time::SystemTime::now(),
         method: Method::POST,
         path_and_query: String::new(),
         body: Bytes::new(),
@@ -151,4 +152,23 @@ async fn a_download_is_repeated_or_times_out_only_once_it_stalls() {
     };
     Failover::default().run(&["one", "two"], call, TIMEOUT, send, async |_| true).await.unwrap();
     assert_eq!(start.elapsed(), Duration::from_secs(10) + BODY_STALL_TIMEOUT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_is_not_retried_once_the_cluster_may_have_forgotten_its_outcome() {
+    for (first, is_write, expected_indexes) in
+        [(DropConnection, true, &[0][..]), (Down, true, &[0, 1]), (DropConnection, false, &[0, 1])]
+    {
+        let mut call = build_call(is_write);
+        call.started_at -= Duration::from_hours(24);
+        let indexes = RefCell::new(Vec::new());
+        let send = |index, _| {
+            indexes.borrow_mut().push(index);
+            respond([first, Accept][index])
+        };
+        let result =
+            Failover::default().run(&["a", "b"], &call, TIMEOUT, send, async |_| true).await;
+        assert_eq!(indexes.into_inner(), expected_indexes, "first={first:?} is_write={is_write}");
+        assert_eq!(matches!(result, Err(ClientError::OutcomeUnknown(_))), expected_indexes == [0]);
+    }
 }

@@ -18,6 +18,11 @@ const MIN_LEASE_SHARE: f32 = 0.5;
 /// How long after the end of its lease a node may take to notice it.
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(2);
 
+/// Returns how soon the lease of a node can end that had a controller until `connected_until`.
+pub(super) fn get_earliest_lease_end(context: &Context, connected_until: Timestamp) -> Timestamp {
+    connected_until + context.history.run.offline_deadline.mul_f32(MIN_LEASE_SHARE)
+}
+
 /// Returns when `fault` entitles the product to stop the traffic of `node`: from the first deadline
 /// that the node can have missed, until it has had the time to resync.
 pub(super) fn find_entitlement(
@@ -34,7 +39,7 @@ pub(super) fn find_entitlement(
     });
     let start = deadlines
         .chain(context.changes.confirmed_down_at.get(&node).copied())
-        .fold(fault.start + run.offline_deadline.mul_f32(MIN_LEASE_SHARE), Timestamp::min)
+        .fold(get_earliest_lease_end(context, fault.start), Timestamp::min)
         .max(fault.start);
     let end = history.get_recovery_deadline(&[node], fault.end);
     (fault.blocks_control() && start <= end).then_some(start..=end)

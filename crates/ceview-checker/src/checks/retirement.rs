@@ -1,13 +1,13 @@
 //! P4, first half: an old address or key is retired only after its users have the new one.
 
 use super::Context;
-use super::cut_off::{find_entitlement, is_cut_off_between};
+use super::cut_off::{find_entitlement, get_earliest_lease_end, is_cut_off_between};
 use crate::changes::Change;
 use crate::faults::Fault;
 use crate::history::FlowHistory;
 use crate::node::{Credential, NodeHistory};
 use crate::report::{Findings, Promise};
-use crate::{ChangeKind, NodeEvent, NodeIndex, Timestamp};
+use crate::{ChangeKind, FaultKind, NodeEvent, NodeIndex, Timestamp};
 
 /// A node dropped an old address or key, in an update or in a snapshot.
 struct Retirement {
@@ -153,14 +153,17 @@ fn estimate_missed_switch(
         history.iter_faults(owner).filter(|fault| fault.blocks_control() && fault.start < time),
     );
     // Of faults that overlap, each can be the one that cut the node off. So can an earlier one from
-    // which the node is still recovering, if it has got no update since.
+    // which the node is still recovering, if it has got no update since, or has not renewed its lease.
     let mut absent_since = absences.last()?.start;
     absences.sort_by_key(|fault| std::cmp::Reverse(fault.end));
+    let returned_at = absences[0].end;
     let overlapping = absences.into_iter().take_while(|fault| {
         let has_returned = history.get_node(owner).events.iter().any(|(event_time, event)| {
             (fault.end..absent_since).contains(event_time)
                 && matches!(event, NodeEvent::Applied { .. } | NodeEvent::Snapshot { .. })
         });
+        let renewed_lease_end = get_earliest_lease_end(context, absent_since).min(returned_at);
+        let has_returned = has_returned && !has_lease_expired(context, owner, renewed_lease_end);
         let cut_off = find_entitlement(context, owner, fault).filter(|_| !has_returned);
         let is_overlapping =
             fault.end >= absent_since || cut_off.is_some_and(|times| *times.end() >= absent_since);
@@ -169,4 +172,16 @@ fn estimate_missed_switch(
     });
     let switched_at = overlapping.filter_map(estimate_switch).min()?;
     Some((switched_at, history.get_newest_generation(switched_at - history.clock_error) + 1))
+}
+
+/// Returns whether `node` has stopped forwarding before `time` while it ran, and has not resumed by then.
+fn has_lease_expired(context: &Context, node: NodeIndex, time: Timestamp) -> bool {
+    let events = &context.history.get_node(node).events;
+    let mut states =
+        events.iter().filter(|it| it.0 < time && matches!(it.1, NodeEvent::Forwarding(_)));
+    let Some(&(stopped_at, NodeEvent::Forwarding(false))) = states.next_back() else {
+        return false;
+    };
+    let mut faults = context.history.iter_faults(node);
+    !faults.any(|it| it.kind == FaultKind::NodeDown && (it.start..=it.end).contains(&stopped_at))
 }

@@ -459,3 +459,25 @@ fn snapshot_that_retires_a_key_which_a_peer_needs_fails() {
     fixture.delay_node(SERVER, 35_000..END_MS);
     fixture.assert_fails(Promise::P4, "gateway retired its key at 45.500s, before server");
 }
+
+/// The gateway gets an update between two partitions, and misses the rotation from 30 s to 32 s.
+#[test]
+fn update_between_two_partitions_is_no_return_if_the_lease_from_before_them_expires() {
+    for has_lease_expired in [true, false] {
+        let mut fixture = Fixture::new();
+        let Event::Run(run) = &mut fixture.events[0].1 else { unreachable!() };
+        run.offline_deadline = std::time::Duration::from_secs(16);
+        fixture.remove_events(23_000..END_MS, |it| matches!(it, Event::Node { node: GATEWAY, .. }));
+        fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 23_000..29_000);
+        let (from, to) = (create_head(6), create_head(6));
+        fixture.add_node_event(29_100, GATEWAY, NodeEvent::Applied { from, to });
+        fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 29_300..35_000);
+        let stopped_ms = if has_lease_expired { 31_000 } else { 35_400 };
+        fixture.add_node_event(stopped_ms, GATEWAY, NodeEvent::Forwarding(false));
+        let snapshot = NodeEvent::Snapshot { head: create_head(9), incarnation: 1 };
+        fixture.add_node_event(35_500, GATEWAY, snapshot);
+        fixture.add_node_event(35_500, GATEWAY, NodeEvent::Keys { active: 200, standby: None });
+        let report = fixture.check().to_string();
+        assert_eq!(report.contains("gateway retired its key"), !has_lease_expired, "{report}");
+    }
+}

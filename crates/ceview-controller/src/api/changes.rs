@@ -131,7 +131,15 @@ async fn start_change(Path(id): Path<ChangeId>, submission: Submission) -> JsonR
 #[utoipa::path(post, path = "/v1/changes/{id}/confirm", tag = "changes", params(("id" = u64, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
 async fn confirm_change(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
-    submission.submit_bodiless(Action::Confirm(id)).await
+    submission.ensure_no_body()?;
+    let is_forced = submission.get_writer().query.force;
+    let prepare = move |mesh: &Mesh| {
+        if !is_forced {
+            mesh.check_confirmation(id)?;
+        }
+        Ok(Action::Confirm(id).into())
+    };
+    submission.submit(prepare).await
 }
 
 /// Let a change's deadline cut off more than 100 nodes and more than half the fleet

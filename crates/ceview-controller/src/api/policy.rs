@@ -6,7 +6,7 @@ use ceview_api::{
     InventoryRow, Outcome, PolicyEditRequest, PolicyPatchRequest, PolicyRequest, RollbackRequest,
     RuleChangeOptions, TagRequest, WriteQuery,
 };
-use ceview_model::{ChangeId, Identity, Selector, Subject};
+use ceview_model::{ChangeId, Identity, NodeId, Selector, Subject};
 use ceview_policy::{Policy, TestedNodes};
 use ceview_rollout::{self as rollout, Action, Mesh, Refusal, TextEdit, format_examples};
 use utoipa_axum::routes;
@@ -80,6 +80,9 @@ pub async fn submit_edit(
     let writer = Writer { is_merging: true, ..submission.get_writer() };
     let prepare = move |mesh: &Mesh| {
         mesh.check_if_match(options.if_match.map(ChangeId))?;
+        if writer.query.base_record.is_some() {
+            mesh.check_aborted_base(&edit, &writer.name)?;
+        }
         let text = mesh.merge_policy_edit(&edit)?;
         prepare_policy(mesh, &writer, &PolicyRequest { text, inventory: Vec::new(), options })
     };
@@ -160,8 +163,10 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
         return Err(Refusal::invalid("an inventory can only be applied with the part main"));
     }
     mesh.check_declared_part(text)?;
+    mesh.check_site_syntax(text)?;
     let mut request = build_request(mesh, *options, !inventory.is_empty())?;
-    let (plan, mut warnings) = mesh.plan_policy(text, list_retags(mesh, inventory)?)?;
+    let InventoryEdit { retags, unchanged } = compare_inventory(mesh, inventory)?;
+    let (plan, mut warnings) = mesh.plan_policy(text, retags)?;
     (request.retags, request.if_match) = (plan.retags, request.if_match.or(plan.if_match));
     let policy = plan.policy.expect("the plan has a policy");
     if *policy.text != **text {
@@ -186,6 +191,10 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
             Err(refusal) if is_forced || writer.query.dry_run => warnings.push(refusal.message),
             result => result?,
         }
+    }
+    // A wait for this change has to cover each row. A staged change cannot have tags, so it repeats none.
+    if !request.staging.is_enabled() {
+        request.retags.extend(mesh.select_unsettled_identities(unchanged));
     }
     request.policy = Some(policy);
     request.is_merged =
@@ -221,10 +230,16 @@ fn describe_kept_access(mesh: &Mesh, previous: Subject<'_>, identity: &Identity)
     Some(format!("{name} keeps the access of the rules that select it without a tag: {rules}"))
 }
 
-/// Lists the identities in `inventory` that differ from those that the queued changes leave.
-fn list_retags(mesh: &Mesh, inventory: &[InventoryRow]) -> Result<Vec<Identity>, Refusal> {
+/// The identities of an inventory, compared with those that the queued changes leave.
+#[derive(Default)]
+struct InventoryEdit {
+    retags: Vec<Identity>,
+    unchanged: Vec<(NodeId, Arc<Identity>)>,
+}
+
+fn compare_inventory(mesh: &Mesh, inventory: &[InventoryRow]) -> Result<InventoryEdit, Refusal> {
     let queued = mesh.list_future_identities(&[])?;
-    let mut retags = Vec::new();
+    let mut edit = InventoryEdit::default();
     for row in inventory {
         let node = mesh.find_node(&row.name).map_err(|refusal| {
             refusal.with_help(
@@ -233,11 +248,12 @@ fn list_retags(mesh: &Mesh, inventory: &[InventoryRow]) -> Result<Vec<Identity>,
         })?;
         let current = queued.get(&node.id()).unwrap_or(&node.record.identity);
         let identity = merge_identity(row, current);
-        if identity != **current {
-            retags.push(identity);
+        match identity == **current {
+            true => edit.unchanged.push((node.id(), current.clone())),
+            false => edit.retags.push(identity),
         }
     }
-    Ok(retags)
+    Ok(edit)
 }
 
 fn edit_identity(current: &Identity, edit: &TagRequest) -> Result<Identity, Refusal> {

@@ -28,6 +28,13 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<Vec<WriteSco
         Action::ApplyPolicy(request) if request.policy.is_none() && request.edit.is_none() => {
             vec![Nodes]
         }
+        // `if_match` binds the request to the tags that it only repeats.
+        Action::ApplyPolicy(request)
+            if request.if_match == Some(mesh.get_saved_policy().0)
+                && mesh.has_saved_identities(&request.retags) =>
+        {
+            vec![PolicyPart(request.part.clone())]
+        }
         Action::ApplyPolicy(request) => vec![PolicyPart(request.part.clone()), Nodes],
         // It lets a gateway enroll nodes with any tags.
         Action::ImportDevices { .. } => vec![Enroll, Nodes],

@@ -106,7 +106,9 @@ fn neither_a_grant_nor_a_site_rule_covers_a_removal_for_an_agent_of_0_4_0() {
             (names.map(|name| mesh.find_node(name).unwrap()), services)
         });
         let denials = transition.find_denials(&accesses);
-        assert_eq!(Vec::from_iter(denials.iter().map(Option::is_some)), [false, true, true]);
+        // A grant ends by itself, so it covers no removal for any agent.
+        let expected = [kept.is_empty(), true, true];
+        assert_eq!(Vec::from_iter(denials.iter().map(Option::is_some)), expected);
     }
 }
 

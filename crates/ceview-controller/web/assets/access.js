@@ -29,6 +29,6 @@ export function renderAccessGrants(grants) {
 /** @param {AccessGrant} grant */
 function renderShortfall({ state, unsupported_nodes: { total_count } }) {
   if (state === "ending") return createElement("div.muted", "Some nodes may still use it.");
-  const text = `No effect on ${formatQuantity(total_count, "node")} with an agent of 0.4.0.`;
+  const text = `No effect on ${formatQuantity(total_count, "node")} with an agent before 0.6.0.`;
   return total_count > 0 && createElement("div.muted", text);
 }

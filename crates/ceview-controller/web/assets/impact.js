@@ -12,7 +12,7 @@ import {
 import { renderFlowDiff } from "./diff.js";
 import { createElement, getElement } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
-import { formatRuleVersion, renderCheckTime, renderCoverage } from "./usage.js";
+import { fetchRuleVersion, renderCheckTime, renderCoverage } from "./usage.js";
 
 /** @import { Change, Impact, Outcome, PolicyPart, View } from "../types.d.ts" */
 
@@ -52,7 +52,7 @@ export async function renderImpact(parameters, overview) {
     return renderCard("Name the part", renderNote(`The text would replace one of: ${names}.`));
   }
   const { result, unixMs } = await fetchCachedPreview(
-    [rollbackId, limit, part, formatRuleVersion(parts, overview)].join("/"),
+    [rollbackId, limit, part, await fetchRuleVersion(parts, overview)].join("/"),
     () =>
       rollbackId === null
         ? fetchPreview("policy", { text: (checkedText = readDraft()) }, limit, part)

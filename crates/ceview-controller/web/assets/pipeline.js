@@ -59,12 +59,16 @@ export function renderPipeline(steps) {
     const doneCount = step?.done_count ?? nodeCount;
     const name = step ? formatLabel(step.name) : "Done";
     const caption = step
-      ? `${formatCount(doneCount)} of ${formatCount(totalCount)} passed`
+      ? `${formatCount(doneCount)} of ${formatCount(step.total_count)} passed`
       : `1 dot = ${formatQuantity(nodesPerDot, "node")}`;
     return createElement(step ? "div.stage" : "div.stage.done", [
       createElement("h3", step ? `${index + 1}. ${name}` : name),
       createElement(nodeCount > 0 ? "strong" : "strong.muted", formatCount(nodeCount)),
-      createElement("progress", null, { value: doneCount, max: totalCount, "aria-label": name }),
+      createElement("progress", null, {
+        value: doneCount,
+        max: step?.total_count ?? totalCount,
+        "aria-label": name,
+      }),
       createElement("span.muted", caption),
     ]);
   });

@@ -117,7 +117,11 @@ async function renderVersion(version, revision, part) {
   );
   const title = [`Policy #${id}`, renderVersionBadge(version)];
   const aside =
-    state === "superseded" && renderLink("Impact of a rollback", "impact", { rollback: id, part });
+    state === "superseded" &&
+    renderLink("Impact of a rollback", "impact", {
+      rollback: id,
+      part: version.change?.part ?? part,
+    });
   const skip = version.skipped_by
     ? renderSkip(version.skipped_by, version.change?.is_undone)
     : null;
@@ -130,12 +134,16 @@ async function renderVersion(version, revision, part) {
     : null;
   if (diff instanceof ApiError)
     return renderCard(title, [skip, fields, renderNote(diff.message)], aside);
+  const hasStarted =
+    state === "in_force" ||
+    state === "superseded" ||
+    (version.change?.stage?.advanced_count ?? 0) > 0;
   return [
     renderCard(
       title,
       [skip, fields, renderTextDiff(diff.text_diff)],
       [diff.from > 0 && `compared with #${diff.from} `, aside],
     ),
-    renderFlowDiff(diff.flows, state === "in_force" || state === "superseded"),
+    renderFlowDiff(diff.flows, hasStarted),
   ];
 }

@@ -14,7 +14,7 @@ import {
 import { createElement } from "./dom.js";
 import { formatCount, formatDuration, formatQuantity } from "./format.js";
 
-/** @import { Coverage, Overview, PolicyPart, PolicyUsage, View } from "../types.d.ts" */
+/** @import { AccessGrant, Coverage, Overview, PolicyPart, PolicyUsage, View } from "../types.d.ts" */
 
 const MAX_EXAMPLE_COUNT = 5;
 /** Each part takes one query of its nodes. */
@@ -24,14 +24,21 @@ const MAX_PART_COUNT = 8;
 const usageCaches = new Map();
 
 /**
- * Returns a text that differs after each saved or started rule change, in any part.
+ * Returns a text that differs after each saved or started rule change in any part, each step of a
+ * staged one, and each start or end of an access grant.
  * @param {PolicyPart[]} parts
  * @param {Overview} overview
  */
-export function formatRuleVersion(parts, { epoch, in_force_version_id }) {
+export async function fetchRuleVersion(parts, { epoch, in_force_version_id, open_changes }) {
+  /** @type {AccessGrant[]} */
+  const grants = await fetchJson("access");
+  const stages = open_changes.flatMap(({ id, stage }) =>
+    stage ? [[id, stage.advanced_count]] : [],
+  );
   // A queued change that starts lowers only the count.
   const versions = parts.map((part) => [part.name, part.policy_id, part.queued_count]);
-  return [epoch, in_force_version_id, ...versions].join("/");
+  const grantStates = grants.map(({ id, state }) => [id, state]);
+  return JSON.stringify([epoch, in_force_version_id, versions, stages, grantStates]);
 }
 
 /** @type {View} */
@@ -41,9 +48,10 @@ export async function renderUsage(parameters, overview) {
   const usedNames = parts.filter((part) => part.rule_count > 0).map((part) => part.name);
   const selectedName = parameters.get("part") ?? (usedNames.length === 0 ? "main" : null);
   const names = selectedName === null ? usedNames : [selectedName];
+  const version = await fetchRuleVersion(parts, overview);
   const cards = [];
   for (const name of names.slice(0, MAX_PART_COUNT))
-    cards.push(await renderPartUsage(name, parts, parameters, overview));
+    cards.push(await renderPartUsage(name, parts, parameters, version));
   const links = names
     .slice(MAX_PART_COUNT)
     .map((part) => [renderLink(part, "usage", { part }), " "]);
@@ -54,13 +62,13 @@ export async function renderUsage(parameters, overview) {
  * @param {string} name
  * @param {PolicyPart[]} parts
  * @param {URLSearchParams} parameters
- * @param {Overview} overview
+ * @param {string} version
  */
-async function renderPartUsage(name, parts, parameters, overview) {
+async function renderPartUsage(name, parts, parameters, version) {
   const fetchCachedUsage = usageCaches.get(name) ?? createCache(300_000);
   usageCaches.set(name, fetchCachedUsage);
   const part = parts.length > 1 || name !== "main" ? name : null;
-  const { result: usage, unixMs } = await fetchCachedUsage(formatRuleVersion(parts, overview), () =>
+  const { result: usage, unixMs } = await fetchCachedUsage(version, () =>
     fetchJson("policy/usage", { part }),
   );
   if (usage instanceof ApiError) return renderCard("Rule usage", renderNote(usage.message));

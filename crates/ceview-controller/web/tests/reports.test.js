@@ -211,3 +211,19 @@ test("long names, tags and messages push no column off the screen", async () => 
     assert.deepEqual(overflowing, [], screen);
   }
 });
+
+test("usage follows the end of a stage, and the start of an access grant", async () => {
+  for (const name of ["truck", "dock"]) await cluster.startAgent(name, 1, `tag:${name}`);
+  await cluster.runCommand("policy", "part", "create", "docks", "--dst", "tag:dock");
+  await applyPorts(["tcp:1"], ["--part=docks"]);
+  const { id } = await applyPorts(["tcp:4242"], ["--part=docks", "--revert-after=1h"]);
+  await page.goto(`${url}#policy?id=${id}&part=docks`);
+  await findCard("Flows opened").waitFor();
+  await page.goto(`${url}#usage?part=docks`);
+  await waitForText('"tcp:1"');
+  await cluster.runCommand("change", "confirm", String(id));
+  await waitForText("tcp:4242");
+  const query = page.waitForRequest((request) => request.url().includes("/v1/policy/usage"));
+  await cluster.runCommand("access", "grant", "tag:truck", "tag:dock", "22", "--for=1h");
+  await query;
+});

@@ -81,9 +81,11 @@ impl ControlClient {
             (Phase::Disconnected, _) => return Err(ClientError::UnexpectedMessage),
             (_, Message::Reject(rejection)) => {
                 match rejection {
-                    Rejection::Revoked | Rejection::EphemeralEnded => {
-                        self.discard_lease(StopReason::Revoked)
+                    Rejection::Revoked => {
+                        self.set_ephemeral(false);
+                        self.discard_lease(StopReason::Revoked);
                     }
+                    Rejection::EphemeralEnded => self.discard_lease(StopReason::Revoked),
                     Rejection::LostEnrollment => {
                         self.discard_lease(StopReason::NoLease);
                         self.raise_min_epoch(self.view().map_or(0, |view| view.head.epoch + 1));
@@ -103,6 +105,7 @@ impl ControlClient {
                     lease_terms,
                     address: _,
                     lease_epoch,
+                    is_ephemeral,
                 },
             ) => {
                 if !release.is_supported() {
@@ -116,6 +119,7 @@ impl ControlClient {
                     self.lease.handle_terms(terms);
                 }
                 self.lease.handle_newest_epoch(lease_epoch);
+                self.set_ephemeral(is_ephemeral);
                 ClientEvent::Welcomed { incarnation, peering_idle_timeout }
             }
             (
@@ -228,6 +232,17 @@ impl ControlClient {
             return Err(ClientError::ReplacedController { epoch });
         }
         Ok(())
+    }
+
+    /// Returns whether the controllers remove this node once it has no lease (R17).
+    pub fn is_ephemeral(&self) -> bool {
+        self.is_ephemeral
+    }
+
+    fn set_ephemeral(&mut self, is_ephemeral: bool) {
+        if std::mem::replace(&mut self.is_ephemeral, is_ephemeral) != is_ephemeral {
+            self.persistence.mark_header_dirty();
+        }
     }
 
     fn raise_min_epoch(&mut self, epoch: u64) {

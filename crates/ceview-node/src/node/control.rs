@@ -431,7 +431,12 @@ impl Node {
             _ => false,
         };
         if is_fatal {
-            self.link.actions.push_back(LinkAction::Exit(LinkExit::Rejected(rejection.clone())));
+            let rejection = match rejection {
+                // The controllers delete a removed node a day after its lease.
+                Rejection::UnknownKey if self.client.is_ephemeral() => Rejection::EphemeralEnded,
+                _ => rejection.clone(),
+            };
+            self.link.actions.push_back(LinkAction::Exit(LinkExit::Rejected(rejection)));
         }
     }
 }

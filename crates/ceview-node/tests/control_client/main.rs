@@ -146,6 +146,7 @@ impl Harness {
     fn build_welcome(&self) -> ControllerMessage {
         ControllerMessage::Welcome {
             lease_epoch: 0,
+            is_ephemeral: false,
             node_id: LOCAL,
             incarnation: 1,
             peering_idle_timeout: Duration::MAX,
@@ -392,6 +393,7 @@ fn controller_without_a_required_capability_gets_no_session() {
     harness.connect();
     let error = harness.client.handle_message(ControllerMessage::Welcome {
         lease_epoch: 0,
+        is_ephemeral: false,
         node_id: LOCAL,
         incarnation: 1,
         peering_idle_timeout: Duration::MAX,
@@ -999,4 +1001,16 @@ fn an_uncommitted_use_of_an_old_address_outlasts_its_peering() {
     harness.reconnect();
     let expected = NodeMessage::ReportOldAddressUses(vec![OLD_ADDRESS_USE]);
     assert!(harness.take_messages().contains(&expected));
+}
+
+#[test]
+fn a_revoked_node_forgets_that_it_is_ephemeral() {
+    let mut harness = Harness::start(false);
+    harness.disk.header.is_ephemeral = true;
+    harness.restart();
+    assert!(harness.client.is_ephemeral());
+    harness.connect();
+    harness.client.handle_message(ControllerMessage::Reject(Rejection::Revoked)).unwrap_err();
+    harness.persist();
+    assert!(!harness.disk.header.is_ephemeral);
 }

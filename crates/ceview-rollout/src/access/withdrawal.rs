@@ -35,6 +35,11 @@ impl Withdrawal {
         self.ends.iter().any(|ends| !ends.is_disjoint(nodes))
     }
 
+    /// Returns whether a retag waits for this withdrawal, and `node_id` can still use the grant.
+    pub fn holds_retag_of(&self, node_id: ceview_model::NodeId) -> bool {
+        !self.retag_generations.is_empty() && self.ends.iter().any(|ends| ends.contains(node_id.0))
+    }
+
     /// Returns when every node has ended the grant by its own clock.
     pub fn get_countdown_end(&self) -> ClusterTime {
         compute_lease_end(ClusterTime(self.grant.started_at.replicated_ms), self.grant.duration)

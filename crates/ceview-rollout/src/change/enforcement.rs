@@ -9,14 +9,13 @@
 
 use std::collections::BTreeMap;
 
-use ceview_model::{ChangeId, Generation};
+use ceview_model::{ChangeId, Generation, NodeId};
 use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
 use super::ChangeLog;
 use crate::common::Common;
 use crate::invariant::ensure;
-use crate::node_map::iter_ids;
 use crate::{Behavior, ChangeKind, ChangeState, ClusterTime, Gate, InvariantError};
 
 /// Bounds the work for a live node that never acknowledges. Beyond this count, the oldest complete
@@ -52,10 +51,10 @@ struct Backlog {
 }
 
 impl Backlog {
-    fn is_acked(&self, common: &Common) -> bool {
-        iter_ids(&(&self.nodes & common.members.reachable())).all(|node_id| {
-            let oldest = common.find_oldest_unacked(node_id);
-            oldest.is_none_or(|oldest| oldest > self.generation)
+    fn iter_lagging_nodes(&self, common: &Common) -> impl Iterator<Item = NodeId> {
+        let nodes = (&self.nodes & common.members.reachable()).into_iter().map(NodeId);
+        nodes.filter(|&node_id| {
+            common.find_oldest_unacked(node_id).is_some_and(|oldest| oldest <= self.generation)
         })
     }
 }
@@ -161,7 +160,16 @@ impl Enforcements {
         self.have_awaited_nodes_acked(id, generation, common)
             && is_previous_enforced
             && earlier.all(|it| it.kind != ChangeKind::Policy)
-            && self.backlogs.get(&id).is_none_or(|backlog| backlog.is_acked(common))
+            && self.iter_backlogged_nodes(id, common).next().is_none()
+    }
+
+    /// Iterates over the reachable nodes that lack an earlier step of the rule change `id`, or an earlier change.
+    pub fn iter_backlogged_nodes(
+        &self,
+        id: ChangeId,
+        common: &Common,
+    ) -> impl Iterator<Item = NodeId> {
+        self.backlogs.get(&id).into_iter().flat_map(|backlog| backlog.iter_lagging_nodes(common))
     }
 
     /// Forms the cohorts that are due, and removes unreachable nodes from the others.

@@ -301,6 +301,7 @@ impl AdmissionRequest {
             lease_terms: Some(node.get_lease_terms(mesh.settings())),
             address: mesh.cluster.controllers.iter().find(|it| replica.has_address(it)).cloned(),
             lease_epoch: if Gate::LatestLease.is_removed() { 0 } else { node.lease.epoch },
+            is_ephemeral: node.ephemeral_lease.is_some(),
         });
         if mesh.common.version.supports(crate::Behavior::AddressExclusions)
             && release.capabilities.contains(Capability::Exclusions)

@@ -72,6 +72,15 @@ impl Mesh {
         Ok(identities)
     }
 
+    /// Returns whether each node of `identities` has that identity once the queued changes have started.
+    pub fn has_saved_identities(&self, identities: &[Identity]) -> bool {
+        let queued = self.list_queued_identities();
+        identities.iter().all(|identity| {
+            self.find_node(&identity.name)
+                .is_ok_and(|it| it.to_subject(&queued).identity == identity)
+        })
+    }
+
     /// Returns whether change `id` is queued, retags a node, and keeps the policy.
     pub fn is_queued_retag(&self, id: ChangeId) -> bool {
         let mut queue = self.get_main_store().queue().iter();
@@ -190,6 +199,21 @@ impl Mesh {
         let text = self.policies.merge_edit(edit)?;
         self.check_merged_literals(edit, &text)?;
         Ok(text)
+    }
+
+    /// Refuses a merge that would drop an aborted edit which the file of `actor` still has.
+    pub fn check_aborted_base(&self, edit: &TextEdit, actor: &str) -> Result<(), Refusal> {
+        self.policies.check_aborted_base(edit.base_id, actor)
+    }
+
+    /// Refuses a `text` that the previous release cannot parse, while a downgrade is possible. An entry
+    /// can use sites and compile to no rule.
+    pub fn check_site_syntax(&self, text: &str) -> Result<(), Refusal> {
+        let version = self.common.version;
+        match !version.supports(Behavior::Sites) && Policy::has_site_syntax(text) {
+            true => version.require(Behavior::Sites, "the use of sites"),
+            false => Ok(()),
+        }
     }
 
     /// Returns the newest saved policy, which is parsed only as far as it has changed.

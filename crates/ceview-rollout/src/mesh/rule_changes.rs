@@ -377,7 +377,10 @@ impl Mesh {
         let generation = self.changes.get(id).generation.expect("the change has started");
         let awaited = self.enforcements.get_awaited_nodes(id, &self.common);
         let nodes = self.common.generations.get_pending(generation) & awaited;
-        crate::node_map::iter_ids(&nodes).all(|it| self.common.members[it].status.error.is_some())
+        // The last step of a stage omits the nodes that got its additions in an earlier one.
+        let backlogged = self.enforcements.iter_backlogged_nodes(id, &self.common);
+        let mut owing = crate::node_map::iter_ids(&nodes).chain(backlogged);
+        owing.all(|it| self.common.members[it].status.error.is_some())
     }
 
     /// Takes `count` changes from the queue of the selected part, and starts the last of them.

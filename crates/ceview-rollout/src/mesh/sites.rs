@@ -99,6 +99,14 @@ impl Mesh {
                 || self.get_rules_in_force().as_slice().iter().any(Rule::uses_sites))
     }
 
+    /// Iterates over `node_id`, and over the standby gateways that would run it after a takeover.
+    pub(super) fn iter_agents_of(&self, node_id: NodeId) -> impl Iterator<Item = &Node> {
+        let node = &self.common.members[node_id];
+        let group = self.get_device(node_id).filter(|_| node.is_member()).map(|(_, group)| group);
+        let standbys = group.into_iter().flat_map(|group| &group.standby_gateways);
+        [node].into_iter().chain(standbys.filter_map(|&id| self.get_node(id)))
+    }
+
     /// Refuses a change that gives a rule which uses sites to an agent that would deny its flows (P3).
     /// The change adds `added` to the selected part, which then has `rules`.
     pub(super) fn check_site_support(
@@ -111,7 +119,8 @@ impl Mesh {
         if !added.0.is_empty() || retags.iter().any(|(_, identity)| identity.site.is_some()) {
             self.common.version.require(Behavior::Sites, "the use of sites")?;
         }
-        let is_outdated = |id: &NodeId| has_outdated_agent(&self.common.members[*id]);
+        let find_outdated = |id| self.iter_agents_of(id).find(|agent| has_outdated_agent(agent));
+        let is_outdated = |id: &NodeId| find_outdated(*id).is_some();
         let retagged = Vec::from_iter(retags.iter().map(|it| it.0).filter(is_outdated));
         if added.0.is_empty() && retagged.is_empty() {
             return Ok(());
@@ -121,14 +130,15 @@ impl Mesh {
         identities.extend(retags.iter().cloned());
         let nodes = self.iter_nodes().take_while(|_| !added.0.is_empty());
         let nodes =
-            nodes.filter(|it| has_outdated_agent(it) && added.involve(it.to_subject(&identities)));
-        let mut names = std::collections::BTreeSet::from_iter(nodes.map(Node::name));
+            nodes.filter(|it| is_outdated(&it.id()) && added.involve(it.to_subject(&identities)));
+        let agents = nodes.filter_map(|node| find_outdated(node.id()));
+        let mut names = std::collections::BTreeSet::from_iter(agents.map(Node::name));
         let others = self.iter_stores().skip(1).flat_map(|store| store.iter_saved_rules());
         let all = SiteRuleEnds::new(rules.as_slice().iter().chain(others));
         for node in retagged.into_iter().map(|node_id| &self.common.members[node_id]) {
             if all.involve(node.to_subject(&identities)) && !all.involve(node.to_subject(&previous))
             {
-                names.insert(node.name());
+                names.extend(find_outdated(node.id()).map(Node::name));
             }
         }
         if names.is_empty() {

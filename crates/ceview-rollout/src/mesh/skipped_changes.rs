@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ceview_model::{Rule, RuleDelta, Selector, subtract_services};
+use ceview_model::{NodeId, Rule, RuleDelta, Selector, Subject, subtract_services};
 use foldhash::HashMap;
 use roaring::RoaringBitmap;
 
@@ -20,6 +20,8 @@ const MAX_SELECTOR_COUNT: usize = 64;
 
 struct OverlapSearch<'a> {
     members: &'a Members,
+    /// The nodes that the skipping change retags, as it leaves them.
+    retagged: Vec<(NodeId, Subject<'a>)>,
     nodes_by_selector: HashMap<&'a Selector, RoaringBitmap>,
     comparison_count: usize,
 }
@@ -34,7 +36,10 @@ impl<'a> OverlapSearch<'a> {
                 if self.nodes_by_selector.len() == MAX_SELECTOR_COUNT {
                     return true;
                 }
-                self.nodes_by_selector.insert(selector, select_nodes(selector, self.members));
+                let mut nodes = select_nodes(selector, self.members);
+                let retagged = self.retagged.iter().filter(|it| selector.matches(it.1));
+                nodes.extend(retagged.map(|(node_id, _)| node_id.0));
+                self.nodes_by_selector.insert(selector, nodes);
             }
         }
         !self.nodes_by_selector[first].is_disjoint(&self.nodes_by_selector[second])
@@ -66,12 +71,29 @@ impl Mesh {
     pub(super) fn list_undone_changes(&self, started: &[QueuedRuleChange]) -> Vec<bool> {
         let rules = &self.policies.current().rules;
         let compares_flows = self.common.version.supports(Behavior::ReopenedSkips);
+        let members = &self.common.members;
+        let retags = started.last().map_or(&[][..], |it| &it.retags);
+        let retagged = Vec::from_iter(retags.iter().map(|(node_id, identity)| {
+            (*node_id, Subject { identity, ..members[*node_id].record.as_subject() })
+        }));
+        // A retag can bring a node under a rule that no queued change has added.
+        let mut later = BTreeSet::new();
+        if let Some(is_reselected) = self.build_retag_test(retags).filter(|_| compares_flows) {
+            let lengths = rules.prefix_lengths();
+            let selectors = retagged.iter().flat_map(|it| it.1.list_selectors(lengths));
+            let selectors = foldhash::HashSet::from_iter(selectors.chain([Selector::SameUser]));
+            later.extend(rules.as_slice().iter().filter(|rule| {
+                is_reselected(rule)
+                    && (selectors.contains(&rule.source) || selectors.contains(&rule.destination))
+            }));
+        }
         let mut search = OverlapSearch {
-            members: &self.common.members,
+            members,
+            retagged,
             nodes_by_selector: HashMap::default(),
             comparison_count: 0,
         };
-        let (mut later, mut flags) = (BTreeSet::new(), Vec::new());
+        let mut flags = Vec::new();
         for queued in started.iter().rev() {
             let delta = queued.rules.as_deref().filter(|_| compares_flows);
             flags.push(

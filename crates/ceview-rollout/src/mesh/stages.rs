@@ -38,12 +38,21 @@ impl Mesh {
         let Some(rules) = rules else { return false };
         let stage = Stage::new(queued.id, rules, queued.staging, self.now());
         let delta = RuleDelta { added: stage.rules.added.clone(), removed: Vec::new() };
+        // A stage that an operator releases can have the flows of held removals. The union then allows them,
+        // although their destinations' version denies them.
+        let is_released =
+            queued.is_overlapping && queued.staging.is_staged && !delta.added.is_empty();
+        let held_removals = if is_released { self.list_held_removals() } else { Vec::new() };
         let (id, nodes) = (stage.id, self.list_stage_destinations(&stage));
         if self.parts.union.is_none() {
             self.parts.union = Some(self.build_union_of_stores());
         }
         let previous = self.stages.clone();
-        self.stages.insert(self.get_selected_part().clone(), stage);
+        let part = self.get_selected_part().clone();
+        self.stages.insert(part.clone(), stage);
+        for (generation, removals) in held_removals {
+            self.insert_exposures(std::slice::from_ref(&part), generation, &removals);
+        }
         self.publish_stage_step(id, &previous, &delta, nodes, None, observer);
         true
     }

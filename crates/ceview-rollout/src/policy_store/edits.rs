@@ -1,5 +1,6 @@
 //! Merges an edit of an earlier version into the newest saved text, outside `apply` (R23).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ceview_model::ChangeId;
@@ -51,6 +52,33 @@ impl PolicyStore {
         }
         let merged = merge_policy(&base, &policy, &saved.text);
         merged.map(Into::into).map_err(|it| self.describe_conflict(&it, &base, next_position))
+    }
+
+    /// Refuses an edit of the aborted version `base_id` if that has an aborted edit of `actor`. The file of
+    /// `actor` still has that edit, and a merge would drop it. Another operator's edit is rightly dropped.
+    pub fn check_aborted_base(&self, base_id: ChangeId, actor: &str) -> Result<(), Refusal> {
+        let iter_versions = || self.iter_versions().map(|entry| entry.version);
+        let Some(base) = iter_versions().find(|it| it.id == base_id && it.is_aborted) else {
+            return Ok(());
+        };
+        let aborted = iter_versions().filter(|it| it.is_aborted && it.edits_text());
+        let mut by_text = BTreeMap::from_iter(aborted.map(|it| (it.text, it)));
+        let (mut text, mut own_id) = (base.text, None);
+        while let Some(version) = by_text.remove(&text) {
+            own_id = Some(version.id).filter(|_| version.actor == actor).or(own_id);
+            text = version.previous_text;
+        }
+        let Some(own_id) = own_id else { return Ok(()) };
+        let earlier = iter_versions().filter(|it| it.kind == ChangeKind::Policy && it.id < own_id);
+        let previous_id = earlier.filter(|it| !it.is_aborted).map(|it| it.id).max();
+        let option = self.part().format_option();
+        Err(Refusal::conflict(format!(
+            "the base of the file has the edit of change {own_id}, which was aborted, so a merge would drop that edit"
+        ))
+        .with_help(format!(
+            "to submit it again, give --base {}; to drop it, edit the result of `ceview policy get{option} > FILE`",
+            previous_id.unwrap_or_default()
+        )))
     }
 
     /// Lists the renumbers and their aborts, newest first, for which the base of `edit` is the same whether

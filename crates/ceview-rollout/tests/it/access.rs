@@ -235,3 +235,32 @@ fn a_grant_covers_no_removal_for_an_agent_without_a_countdown() {
         assert_eq!(fleet.mesh.list_accepted_services(from, to).len(), expected_count, "{name}");
     }
 }
+
+#[test]
+fn a_retag_and_a_large_removal_warn_of_a_grant_that_keeps_their_flow_open() {
+    let mut fleet = Fleet::new(&["server-1", "scanner-1", "scanner-2"]);
+    let services = Vec::from_iter((1..=300).map(|index| format!("tcp:{}", 2 * index)));
+    fleet.apply_grants(&Vec::from_iter(
+        services.iter().map(|it| ("tag:scanner", "tag:server", &**it)),
+    ));
+    grant_access(&mut fleet, ["scanner-1", "server-1", "600"]);
+    let has_warning = |request| {
+        let request = Request::new(u128::MAX, "test", Action::ApplyPolicy(request));
+        fleet
+            .mesh
+            .check_granted_removals(&fleet.mesh.prepare_request(request).unwrap().action)
+            .is_some()
+    };
+    assert!(has_warning(fleet.make_policy_request(&[])));
+    assert!(!has_warning(fleet.make_policy_request(&[("tag:scanner", "tag:server", "tcp:600")])));
+    for (name, tags, expected) in [
+        ("scanner-1", &["tag:quarantine"][..], true),
+        ("server-1", &["tag:quarantine"], true),
+        ("scanner-1", &["tag:scanner", "tag:spare"], false),
+        ("scanner-2", &["tag:quarantine"], false),
+    ] {
+        let tags = tags.iter().map(|&tag| tag.into()).collect();
+        let retags = vec![Identity { name: name.into(), tags, ..Identity::default() }];
+        assert_eq!(has_warning(PolicyRequest { retags, ..Default::default() }), expected, "{name}");
+    }
+}

@@ -128,6 +128,19 @@ fn only_a_gateway_on_the_same_lan_takes_over_and_only_the_active_one_enrolls() {
 }
 
 #[test]
+fn a_rule_with_sites_is_refused_for_a_device_whose_standby_would_deny_it() {
+    for (outdated_name, is_refused) in [("gateway-2", true), ("gateway-3", false)] {
+        let mut fleet = Fleet::with_printer();
+        let release = Release { version: "0.4.0".into(), capabilities: Capabilities::REQUIRED };
+        let report = Report::Identify { instance: InstanceId::UNKNOWN, release: release.into() };
+        fleet.report(outdated_name, report);
+        let request = fleet.make_policy_request(&[("site:north", "tag:printer", "tcp:9100")]);
+        let refusal = fleet.operate(Action::ApplyPolicy(request)).err();
+        assert_eq!(refusal.map(|it| it.message.contains("gateway-2")), is_refused.then_some(true));
+    }
+}
+
+#[test]
 fn the_gateways_confirm_the_stop_of_a_revoked_device() {
     for is_removal in [false, true] {
         let mut fleet = Fleet::with_printer();

@@ -130,12 +130,12 @@ fn a_long_list_of_names_is_peered_on_demand_like_a_large_group() {
     }
 }
 
-#[test]
-fn a_large_pass_continues_in_later_entries_and_follows_changes_between_them() {
+/// Returns a fleet in the middle of a pass that peers 60 servers with 240 scanners.
+fn start_large_pass(are_nodes_silent: bool) -> Fleet {
     let names = (0..300).map(|it| format!("{}-{it}", if it < 60 { "server" } else { "scanner" }));
     let names = Vec::from_iter(names);
     let mut fleet = Fleet::new(&Vec::from_iter(names.iter().map(String::as_str)));
-    names.iter().for_each(|name| fleet.freeze(name));
+    names.iter().filter(|_| are_nodes_silent).for_each(|name| fleet.freeze(name));
     // These raise the limit on pairs for each node.
     let to_row = |it| {
         let identity = Identity {
@@ -152,6 +152,24 @@ fn a_large_pass_continues_in_later_entries_and_follows_changes_between_them() {
         fleet.run_for(Duration::from_millis(100));
     }
     assert!(count_peerings(&fleet) < 60 * 240);
+    fleet
+}
+
+#[test]
+fn each_entry_advances_a_large_pass_if_its_nodes_answer() {
+    let mut fleet = start_large_pass(false);
+    fleet.submit(Action::Revoke("scanner-299".into()));
+    let mut counts = vec![count_peerings(&fleet)];
+    while counts.last() != Some(&(60 * 239)) {
+        fleet.run_for(Duration::from_millis(100));
+        counts.push(count_peerings(&fleet));
+        assert!(counts.len() <= 7 && counts.is_sorted_by(|a, b| a < b), "counts={counts:?}");
+    }
+}
+
+#[test]
+fn a_large_pass_continues_in_later_entries_and_follows_changes_between_them() {
+    let mut fleet = start_large_pass(true);
     let interrupted = Mesh::decode(&fleet.mesh.encode()).unwrap();
     fleet.submit(Action::Revoke("scanner-299".into()));
     // The frozen nodes hold the credit of the first slices for a second.
@@ -184,10 +202,11 @@ fn count_peerings(fleet: &Fleet) -> usize {
     fleet.mesh.iter_nodes().map(|node| fleet.mesh.iter_peers(node.id()).count()).sum::<usize>() / 2
 }
 
-/// Applies an entry every 100 ms, and returns the number of peerings after each.
-fn run_passes(fleet: &mut Fleet) -> Vec<usize> {
+/// Applies an entry every 100 ms, and returns the number of peerings after each, until `is_done`.
+fn run_passes(fleet: &mut Fleet, is_done: impl Fn(&Fleet) -> bool) -> Vec<usize> {
     let mut counts = vec![count_peerings(fleet)];
-    while fleet.mesh.is_reconciling_peerings() {
+    while !is_done(fleet) {
+        assert!(fleet.mesh.is_reconciling_peerings(), "counts={counts:?}");
         fleet.now_ms += 100;
         fleet.apply(Command::Tick);
         // A replica can have the state of any entry from a snapshot.
@@ -200,10 +219,23 @@ fn run_passes(fleet: &mut Fleet) -> Vec<usize> {
 #[test]
 fn a_large_pass_adds_and_drops_its_peerings_in_bounded_slices() {
     let mut fleet = build_large_site();
-    let mut counts = run_passes(&mut fleet);
+    let is_finished = |fleet: &Fleet| !fleet.mesh.is_reconciling_peerings();
+    let mut counts = run_passes(&mut fleet, is_finished);
     assert_eq!(counts.last(), Some(&20_000));
     fleet.apply_grants(&[]);
-    counts.extend(run_passes(&mut fleet));
+    counts.extend(run_passes(&mut fleet, is_finished));
     assert_eq!(counts.last(), Some(&0));
     assert!(counts.windows(2).all(|it| it[0].abs_diff(it[1]) <= 5500), "counts={counts:?}");
+}
+
+#[test]
+fn a_pass_follows_a_rule_change_between_two_of_its_slices() {
+    let mut fleet = build_large_site();
+    run_passes(&mut fleet, |fleet| count_peerings(fleet) > 0);
+    fleet.apply_grants(&[]);
+    let counts = run_passes(&mut fleet, |fleet| count_peerings(fleet) < 4000);
+    assert!(counts.is_sorted_by(|first, second| first >= second), "counts={counts:?}");
+    fleet.apply_grants(&[("tag:site", "tag:server", "tcp:22")]);
+    let counts = run_passes(&mut fleet, |fleet| !fleet.mesh.is_reconciling_peerings());
+    assert!(counts.is_sorted() && counts.last() == Some(&20_000), "counts={counts:?}");
 }

@@ -403,6 +403,23 @@ fn a_skipped_removal_is_undone_by_any_later_rule_that_allows_its_flow() {
 }
 
 #[test]
+fn a_skipped_removal_is_undone_by_a_retag_that_brings_its_flow_under_another_rule() {
+    for (tag, is_undone) in [("tag:admin", true), ("tag:spare", false)] {
+        let [ssh, web] = ["tcp:22", "tcp:443"].map(|it| ("tag:scanner", "tag:server", it));
+        let admin = ("tag:admin", "tag:server", "tcp:443");
+        let mut fleet = build_isolated_site();
+        fleet.apply_grants(&[web, admin]);
+        let skipped = fleet.apply_grants(&[admin]);
+        let mut identity = (*fleet.get_record("scanner-2").identity).clone();
+        identity.tags = vec![tag.into(), "tag:scanner".into()];
+        let request = fleet.make_policy_request(&[ssh, admin]);
+        let id =
+            fleet.submit(Action::ApplyPolicy(PolicyRequest { retags: vec![identity], ..request }));
+        assert_eq!(get_skip(&fleet, skipped), Some((id, is_undone)), "{tag}");
+    }
+}
+
+#[test]
 fn the_first_rule_of_an_offline_pair_holds_nothing_unless_an_end_has_returned() {
     for has_returned in [false, true] {
         let mut fleet = Fleet::new(&["server-1", "scanner-1"]);

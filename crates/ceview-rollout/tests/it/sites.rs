@@ -261,3 +261,20 @@ fn a_pair_with_an_agent_of_0_4_0_gets_no_service_from_a_site_rule() {
         assert_eq!(fleet.mesh.list_accepted_services(from, to).len(), expected_count, "{site}");
     }
 }
+
+#[test]
+fn site_syntax_without_a_rule_is_refused_until_the_upgrade_is_finalized() {
+    let mesh = Fleet::new(&[]).mesh;
+    let previous = mesh.to_previous_version(FormatVersion::V6);
+    for text in [
+        r#"{"tests": [{"src": "tag:a", "deny": ["tag:b:22"], "different": "site"}]}"#,
+        r#"{"tests": [{"src": "site:north", "deny": ["tag:b:22"]}]}"#,
+        r#"{"grants": [{"src": ["site:north"], "dst": ["autogroup:internet"], "ip": ["*"]}]}"#,
+        r#"{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["*"], "via": ["tag:a"], "same": "site"}]}"#,
+    ] {
+        mesh.check_site_syntax(text).unwrap();
+        assert!(previous.check_site_syntax(text).is_err(), "{text}");
+    }
+    let text = r#"{"tests": [{"src": "tag:site", "deny": ["tag:b:22"]}]} // "same": "site""#;
+    previous.check_site_syntax(text).unwrap();
+}

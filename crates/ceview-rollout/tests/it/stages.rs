@@ -452,3 +452,65 @@ fn a_step_warns_of_a_grant_that_keeps_its_removed_flow_open() {
     crate::access::grant_access(&mut fleet, ["tag:scanner", "server-1", "22"]);
     assert!(fleet.mesh.check_granted_removals(&build_advance(id, "*")).is_some());
 }
+
+#[test]
+fn a_stage_is_not_complete_while_a_silent_live_node_lacks_the_addition_of_an_earlier_step() {
+    for silent_name in ["scanner-1", "server-1"] {
+        let mut fleet = start_fleet();
+        fleet.freeze(silent_name);
+        let id = submit_grants(&mut fleet, "main", &[SSH, WEB], STAGED).unwrap();
+        fleet.submit(build_advance(id, "server-1"));
+        fleet.submit(build_advance(id, "*"));
+        fleet.run_for(5 * SECOND);
+        assert_eq!(list_open_ports(&fleet, "scanner-1", "server-1"), [22]);
+        assert_eq!(fleet.get_state(id), ChangeState::Running, "silent_name={silent_name}");
+        fleet.take_offline(silent_name);
+        fleet.run_for(SECOND);
+        assert_eq!(fleet.get_state(id), Complete, "silent_name={silent_name}");
+    }
+}
+
+#[test]
+fn a_released_stage_completes_no_held_removal_before_its_destination_denies_or_advances() {
+    let remedies: [fn(&mut Fleet, ChangeId); 2] = [
+        |fleet, _| fleet.bring_online("server-1"),
+        |fleet, id| _ = fleet.submit(build_advance(id, "server-1")),
+    ];
+    for (part, remedy) in
+        ["main", "team"].into_iter().flat_map(|it| remedies.map(|remedy| (it, remedy)))
+    {
+        let mut fleet = start_fleet();
+        create_part(&mut fleet, "team");
+        ["scanner-1", "server-1"].iter().for_each(|name| fleet.take_offline(name));
+        let removal = fleet.apply_grants(&[]);
+        let id = submit_grants(&mut fleet, part, &[SSH], STAGED).unwrap();
+        fleet.submit(Action::StartChange(id));
+        for has_source_returned in [false, true] {
+            has_source_returned.then(|| fleet.bring_online("scanner-1"));
+            fleet.run_for(2 * SECOND);
+            assert!(is_ssh_passed(&fleet));
+            assert_eq!([removal, id].map(|it| fleet.get_state(it)), [Enforced; 2], "part={part}");
+            assert_eq!(fleet.mesh.get_progress(removal).open_flows.len(), 1);
+        }
+        remedy(&mut fleet, id);
+        fleet.run_for(SECOND);
+        assert_eq!(fleet.get_state(removal), Complete, "part={part}");
+    }
+}
+
+#[test]
+fn a_confirmation_is_refused_while_an_offline_destination_accepts_a_removed_flow() {
+    for (grants, offline_name, is_refused) in [
+        (&[WEB][..], "server-1", true),
+        (&[WEB], "scanner-1", false),
+        (&[SSH, WEB], "server-1", false),
+    ] {
+        let mut fleet = start_fleet();
+        fleet.take_offline(offline_name);
+        let id = submit_grants(&mut fleet, "main", grants, UNCONFIRMED).unwrap();
+        assert_eq!(fleet.mesh.check_confirmation(id).is_err(), is_refused, "{offline_name}");
+        fleet.bring_online(offline_name);
+        fleet.take_offline(offline_name);
+        fleet.mesh.check_confirmation(id).unwrap();
+    }
+}

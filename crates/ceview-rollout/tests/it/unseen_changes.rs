@@ -211,17 +211,31 @@ fn abort_by_another_operator_blocks_no_later_edit_of_the_same_grant() {
     }
 }
 
-/// A known issue: before the base, only entries that are written the same are compared.
 #[test]
-#[should_panic(expected = "the removed flow is reopened")]
 fn older_contents_restore_no_removed_grant_in_an_altered_form() {
-    let mut fleet = Fleet::new_site();
-    apply_text(&mut fleet, "bo", &render_grants("1 2"));
-    let id = Some(apply_text(&mut fleet, "ada", &render_grants("1")));
-    let base = TextBase { id, source: BaseSource::Read };
-    let UnseenChanges { conflicts, reversals, .. } =
-        find_unseen(&fleet, "bo", base, &render_grants("1 23"));
-    assert!(conflicts.len() + reversals.len() > 0, "the removed flow is reopened");
+    for (history, submitted, is_refused) in [
+        (&[("bo", "1 2"), ("ada", "1")][..], "1 23", true),
+        (&[("bo", "1 24"), ("ada", "1")], "1 2", true),
+        (&[("bo", "1 2"), ("ada", "1"), ("bo", "1 4")], "1 23", true),
+        // The grant 4 is also in a version from before the removal.
+        (&[("bo", "1 2 4"), ("bo", "1 2"), ("ada", "1"), ("bo", "1 4")], "1 23 4", true),
+        // These reopen nothing.
+        (&[("bo", "1 2"), ("ada", "1")], "1 3", false),
+        // Only contents from after the removal have the grant 4.
+        (&[("bo", "1 2"), ("ada", "1 4")], "1 23 4", false),
+        (&[("bo", "1 2"), ("ada", "1"), ("bo", "1 4")], "1 23 4", false),
+        // An operator can undo its own removal.
+        (&[("ada", "1 2"), ("bo", "1")], "1 23", false),
+    ] {
+        let mut fleet = Fleet::new_site();
+        let ids = history.iter().map(|it| apply_text(&mut fleet, it.0, &render_grants(it.1)));
+        let id = ids.fold(None, |_, id| Some(id));
+        let actual = [BaseSource::Stated, BaseSource::Read, BaseSource::Submitted].map(|source| {
+            let text = render_grants(submitted);
+            !find_unseen(&fleet, "bo", TextBase { id, source }, &text).conflicts.is_empty()
+        });
+        assert_eq!(actual, [false, is_refused, is_refused], "history={history:?} {submitted}");
+    }
 }
 
 #[test]

@@ -329,6 +329,7 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         new("rules-failover", &close, budget!(failovers: 1, shutdowns: 1, rollbacks: 1)),
         new("rules-clone", &close, budget!(ticks: 1, clones: 1, disconnects: 1)),
         new("exact-clone", &[], budget!(exact_clones: 1, displacements: 3)),
+        new("clone-restore", &[], budget!(clones: 1, disconnects: 1, restores: 1)),
         new("offline-start-fence", &[], budget!(early_reports: 2, crashes: 2)).with_offline_start(),
         new("revoke-clone", &[Revoke(1)], budget!(ticks: 1, clones: 1, disconnects: 1)),
         new(
@@ -351,7 +352,8 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         new("keys-watermarks", &[Rotate(None)], budget!(ticks: 2, lasting_sessions: 1)),
         new("keys-waves", &[Rotate(None), Rotate(Some(1))], budget!(ticks: 1))
             .with_single_node_waves(),
-        new("addresses-waves", &renumber, budget!(ticks: 2)).with_single_node_waves(),
+        new("addresses-waves", &renumber, budget!(ticks: 2, peering_drops: 1, peering_requests: 1))
+            .with_single_node_waves(),
         new("keys-rollback", &[Rotate(Some(0))], budget!(ticks: 1, rollbacks: 1)),
         new(
             "keys-peering",
@@ -469,23 +471,14 @@ pub fn list_full_configurations() -> Vec<Configuration> {
         .with_two_faulty_nodes(),
         new("keys-three-nodes", &[Rotate(Some(1))], budget!(ticks: 2, disconnects: 1))
             .with_third_node(),
-        new(
-            "keys-waves-peering",
-            &[Rotate(None)],
-            budget!(ticks: 1, peering_drops: 1, peering_requests: 1),
-        )
-        .with_single_node_waves(),
-        new("keys-waves-deadline", &[Rotate(None)], budget!(ticks: 2))
+        new("keys-waves-peering", &[Rotate(None)], peering).with_single_node_waves(),
+        new("keys-waves-deadline", &[Rotate(None)], budget!(ticks: 2, disconnects: 1))
             .with_deadline()
             .with_single_node_waves(),
         new("keys-waves-abort", &[Rotate(None), Abort(ChangeKind::KeyRotation)], budget!(ticks: 2))
             .with_single_node_waves(),
-        new(
-            "addresses-waves-abort",
-            &[renumber.clone(), Abort(ChangeKind::Renumber)],
-            budget!(ticks: 2),
-        )
-        .with_single_node_waves(),
+        new("addresses-waves-abort", &[renumber.clone(), Abort(ChangeKind::Renumber)], peering)
+            .with_single_node_waves(),
         new("keys-twice", &[rotate.clone(), rotate.clone()], budget!(ticks: 2, failovers: 1))
             .with_two_faulty_nodes(),
         new(
@@ -556,7 +549,6 @@ pub fn list_full_configurations() -> Vec<Configuration> {
         )
         .without_peerings(),
         new("move-abort-peering", &move_and_abort, peering),
-        new("clone-restore", &[], budget!(clones: 1, disconnects: 1, restores: 1)),
         new("rules-clone-leases", &close_twice[..1], budget!(ticks: 2, clones: 1))
             .with_short_leases(),
         new(

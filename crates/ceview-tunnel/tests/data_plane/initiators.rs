@@ -235,6 +235,21 @@ fn recently_expired_flow_stays_closed_after_a_restart() {
     }
 }
 
+/// An assumption of `docs/guarantees.md`: the remaining rule alone passes the same packets.
+#[test]
+fn denied_direction_between_equal_ports_passes_only_as_replies() {
+    let (client, server) = ((get_client().0, 123), (get_server().0, 123));
+    let mut network = create_network(&[build_rule(0, 1, UDP, None), build_rule(1, 0, UDP, None)]);
+    let denied = build_udp(client, server, b"request");
+    assert_passes(&mut network, 0, &denied);
+    network.set_rules(BOTH, &[build_rule(1, 0, UDP, None)]);
+    assert!(!does_pass(&mut network, 0, &denied));
+    assert_passes(&mut network, 1, &build_udp(server, client, b"request"));
+    assert!(does_pass(&mut network, 0, &denied));
+    network.run_for(seconds(300));
+    assert!(!does_pass(&mut network, 0, &denied));
+}
+
 #[test]
 fn subscription_continues_between_equal_ports() {
     assert!(does_reply_pass_after_restart(get_server().1, 0));

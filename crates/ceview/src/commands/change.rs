@@ -66,6 +66,9 @@ pub enum Arguments {
     /// Keep a rule change that --revert-after would undo
     Confirm {
         id: u64,
+        /// Confirm although offline nodes still accept flows that the change removes
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         submit: SubmitArguments,
     },
@@ -145,8 +148,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         Arguments::Start { id, submit } => {
             submit_change(options, &Operation::StartChange(id), submit)
         }
-        Arguments::Confirm { id, submit } => {
-            submit_change(options, &Operation::ConfirmChange(id), submit)
+        Arguments::Confirm { id, force, submit } => {
+            submit_change(options, &Operation::ConfirmChange(id), submit.with_force(force))
         }
         Arguments::Advance { id, selection, step } => submit_change(
             options,

@@ -48,20 +48,23 @@ pub fn read_csv<T>(
 
 pub fn read_inventory_file(path: &Path) -> anyhow::Result<Inventory> {
     let inventory = read_csv(path, ceview_policy::read_inventory)?;
-    inventory.warnings.iter().for_each(|warning| warn(&format!("{path:?}: {warning}")));
+    print_warnings(path, &inventory.warnings);
     Ok(inventory)
+}
+
+fn print_warnings(path: &Path, warnings: &[impl std::fmt::Display]) {
+    let (warnings, omitted) = warnings.split_at(warnings.len().min(MAX_WARNING_COUNT));
+    warnings.iter().for_each(|warning| warn(&format!("{path:?}: {warning}")));
+    if !omitted.is_empty() {
+        warn(&format!("{path:?}: {} more warnings", omitted.len()));
+    }
 }
 
 /// Returns the machines of another mesh as an inventory in CSV.
 pub fn convert_mesh_file(path: &Path, format: MeshFormat) -> anyhow::Result<String> {
     let text = read_text(path, MAX_MESH_FILE_BYTES)?;
     let conversion = convert_to_inventory(&text, format).with_context(|| format!("{path:?}"))?;
-    let (warnings, omitted) =
-        conversion.warnings.split_at(conversion.warnings.len().min(MAX_WARNING_COUNT));
-    warnings.iter().for_each(|warning| warn(&format!("{path:?}: {warning}")));
-    if !omitted.is_empty() {
-        warn(&format!("{path:?}: {} more warnings", omitted.len()));
-    }
+    print_warnings(path, &conversion.warnings);
     Ok(conversion.csv)
 }
 

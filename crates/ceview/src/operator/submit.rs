@@ -56,6 +56,12 @@ pub struct SubmitArguments {
     pub wait_timeout: Option<Duration>,
 }
 
+impl SubmitArguments {
+    pub fn with_force(self, is_forced: bool) -> Self {
+        Self { guards: Guards { is_forced, ..self.guards }, ..self }
+    }
+}
+
 /// What protects against a wrong rule change or an early retirement.
 #[derive(Clone, Copy, Default)]
 struct Guards {

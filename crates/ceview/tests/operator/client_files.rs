@@ -1,6 +1,6 @@
 //! `--write-config` for WireGuard clients.
 
-use crate::cluster::{Cluster, assert_contains};
+use crate::cluster::{Cluster, assert_contains, wait_until};
 
 const ADD_SCANNER: &str = "node add scanner --via tag:gateway --write-config";
 
@@ -58,4 +58,26 @@ fn an_unchanged_key_and_an_unusable_file_name_are_reported() {
     let command =
         format!("node set-key scanner --wireguard-key {}", config["key"].as_str().unwrap());
     assert_contains(&cluster.run_expecting_success(&command), &["already uses this key"]);
+}
+
+#[test]
+fn a_client_with_a_retired_key_is_marked_if_a_removed_gateway_knows_its_next_file() {
+    let cluster = Cluster::start(1);
+    let options = format!("--wireguard-endpoint {}", crate::support::allocate_address());
+    cluster.start_agent("gateway", "--tag gateway", &options);
+    let get_device = || cluster.get_json("node show scanner")["device"].take();
+    cluster.run_expecting_success(&format!("{ADD_SCANNER} first.conf"));
+    cluster.wait_for_node_state("scanner", "live");
+    cluster.run_expecting_success("node set-key scanner --write-config next.conf");
+    cluster.run_expecting_success("key rotate --node scanner --deadline 2s --wait complete");
+    let client = get_device()["wireguard"].take();
+    assert!(
+        client["is_key_retired"] == true && client["is_gateway_key_exposed"] == false,
+        "{client}"
+    );
+
+    cluster.run_expecting_success("node remove gateway --wait saved");
+    wait_until("the client is marked", || {
+        get_device()["wireguard"]["is_gateway_key_exposed"] == true
+    });
 }

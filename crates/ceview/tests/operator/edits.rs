@@ -126,3 +126,24 @@ fn only_a_whole_text_is_the_base_of_the_next_new_file() {
     assert_contains(&apply_ports("current", &[1, 2, 3], "").stdout, &["unchanged"]);
     assert_eq!(apply_ports("next", &[1, 3], "").status, 0);
 }
+
+#[test]
+fn merge_drops_no_edit_of_its_own_aborted_base() {
+    let cluster = Cluster::start(1);
+    let other = add_operator(&cluster, "ada");
+    cluster.write_file("own", render_ports(&[1, 2]));
+    cluster.run_expecting_success("policy apply own");
+    cluster.write_file("own", render_ports(&[1]));
+    cluster.run_expecting_success("policy apply own --merge --revert-after 1h");
+    download_policy(&cluster, &other);
+    cluster.run_expecting_success("change abort 2");
+
+    cluster.refuse("policy apply own --merge", 1, "give --base 1");
+    assert_eq!(fs::read_to_string(cluster.get_path("own")).unwrap(), render_ports(&[1]));
+    // Another operator's merge does not revive the aborted edit.
+    cluster.write_file("policy.hujson", render_ports(&[3, 1]));
+    cluster.run_expecting_success(&format!("policy apply policy.hujson --merge {other}"));
+    assert_eq!(cluster.run_expecting_success("policy get"), render_ports(&[3, 1, 2]));
+    cluster.run_expecting_success("policy apply own --merge --base 1");
+    assert_eq!(cluster.run_expecting_success("policy get"), render_ports(&[3, 1]));
+}

@@ -31,6 +31,31 @@ fn a_stopped_node_is_removed_and_its_data_directory_enrolls_again() {
     assert_ne!(cluster.get_json("node show job")["public_keys"], first["public_keys"]);
 }
 
+/// The controllers forget a removed node's keys after a day. A rotation has that effect at once.
+#[test]
+fn a_data_directory_whose_keys_the_controllers_have_forgotten_enrolls_again() {
+    let cluster = Cluster::start(1);
+    let mut agent = cluster.spawn_agent("job", "--tag job --ephemeral --reusable", "");
+    cluster.wait_for_node_state("job", "live");
+    cluster.run_expecting_success("key rotate --all --wait complete");
+    agent.kill();
+    let (database, copy) = (agent.data_directory.join("nodes.redb"), cluster.get_path("old.redb"));
+    std::fs::copy(&database, &copy).unwrap();
+    agent.restart();
+    agent.wait_until_forwarding();
+    cluster.run_expecting_success("key rotate --all --wait complete");
+    send_signal(agent.get_pid(), Signal::TERM);
+    assert!(agent.wait_for_exit().success());
+    wait_for_removal(&cluster, "job");
+
+    std::fs::copy(&copy, &database).unwrap();
+    agent.restart();
+    assert_eq!(agent.wait_for_exit().code(), Some(1));
+    assert_contains(&agent.read_log(), &["this ephemeral node was removed"]);
+    agent.restart();
+    cluster.wait_for_node_state("job", "live");
+}
+
 #[test]
 fn a_killed_node_holds_a_rotation_only_for_its_lease() {
     let cluster = Cluster::start(1);

@@ -278,3 +278,29 @@ fn reading_an_unconfirmed_policy_does_not_call_it_queued() {
     assert_contains(&cluster.run("policy get").stderr, &["is staged or unconfirmed"]);
     assert!(!cluster.run_expecting_success("overview").contains("queued"));
 }
+
+#[test]
+fn a_repeated_inventory_is_not_complete_while_a_part_holds_its_first_retag() {
+    let cluster = Cluster::start_with_nodes();
+    create_parts(&cluster);
+    apply_part(&cluster, "site", &[SSH], "complete");
+    cluster
+        .run_expecting_success("token create --operator ci --scope policy --write-config ci.toml");
+    crate::cluster::wait_until("the nodes are peered", || {
+        cluster.get_json("node show server")["peer_count"] == 1
+    });
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+    cluster.write_file("tags.csv", "name,tags\nscanner,quarantine\nserver,server\n");
+    let first = cluster.apply_grants(&[], "--inventory tags.csv --wait enforced");
+    assert_eq!(first["state"], "enforced");
+    cluster.apply_grants(&[SQL], "--wait complete");
+
+    // The first repetition also edits the text, and needs no scope for tags.
+    let options = "--inventory tags.csv --force --wait enforced";
+    let repeated = cluster.apply_grants(&[], &format!("{options} --config ci.toml"));
+    assert_eq!(cluster.apply_grants(&[], options)["id"], repeated["id"]);
+    let get_state = || cluster.get_json(&format!("change show {}", repeated["id"]))["state"].take();
+    assert_eq!(get_state(), "enforced");
+    cluster.run_expecting_success("node confirm-down server");
+    crate::cluster::wait_until("the repetition is complete", || get_state() == "complete");
+}

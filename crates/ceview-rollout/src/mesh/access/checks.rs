@@ -1,17 +1,18 @@
 //! What an access grant has to satisfy: its limits, its part's destinations and the `deny` tests of `main`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::{
-    AccessGrant, Capability, Identity, NodeId, Rule, RuleDelta, RuleSet, Selector, Subject,
-    subtract_services,
+    AccessGrant, Capability, ChangeId, Identity, NodeId, Rule, RuleDelta, RuleSet, Selector,
+    Subject,
 };
 use ceview_policy::{Policy, PolicyErrors, TestedNodes, Verdict};
 
 use crate::access::select_nodes;
 use crate::events::format_quantity;
+use crate::mesh::build_overlap_test;
 use crate::node_map::iter_ids;
 use crate::parts::contains_selector;
 use crate::{
@@ -23,8 +24,9 @@ const MIN_DURATION: Duration = Duration::from_secs(1);
 const MAX_DURATION: Duration = Duration::from_hours(90 * 24);
 const MAX_SERVICE_COUNT: usize = 32;
 const MAX_ACTIVE_COUNT: usize = 1000;
-/// Bounds the work for a warning.
-const MAX_COMPARED_RULE_COUNT: usize = 256;
+/// These bound the work for a warning.
+const MAX_COMPARISON_COUNT: usize = 4_000_000;
+const MAX_SELECTOR_COUNT: usize = 2048;
 
 impl Mesh {
     /// Runs the `deny` tests of `main` on `request`, and makes it conditional on those tests.
@@ -136,41 +138,91 @@ impl Mesh {
                 }
                 warnings.push(message);
             }
+            let standbys = members.iter().flat_map(|node| self.iter_agents_of(node.id()).skip(1));
+            let standbys =
+                BTreeSet::from_iter(standbys.filter(|it| lacks_countdown(it)).map(Node::name));
+            if !standbys.is_empty() {
+                warnings.push(format!(
+                    "the grant ends for devices of {selector} if one of these standby gateways takes over, \
+                     because it runs a release before 0.6.0: {}",
+                    format_examples(standbys.iter(), ", "),
+                ));
+            }
         }
         Ok(warnings)
     }
 
     /// Returns a warning if the prepared `action` is a rule change, or a step of a staged one, that removes
-    /// flows which a grant keeps open.
+    /// flows which a grant keeps open, or takes a tag, user or site from a node that a grant still selects.
     pub fn check_granted_removals(&self, action: &Action) -> Option<String> {
         self.iter_active_grants().next()?;
-        let delta = match action {
-            Action::ApplyPolicy(request) => request.edit.as_ref()?.rules.clone(),
-            _ => self.list_stage_steps(action)?.1.pop()?.rules,
+        let (delta, retags) = match action {
+            Action::ApplyPolicy(request) => {
+                (request.edit.as_ref().map(|edit| edit.rules.clone()), &request.retags[..])
+            }
+            _ => (Some(self.list_stage_steps(action)?.1.pop()?.rules), &[][..]),
         };
-        let removed = &delta.removed;
+        let removed = delta.as_ref().map_or(&[][..], |delta| &delta.removed);
+        let causes = [
+            ("removed rules", self.list_overlapping_grants(removed)),
+            ("retagged nodes", self.list_grants_of_retagged(retags)),
+        ];
+        let warnings = causes.iter().filter(|(_, ids)| !ids.is_empty()).map(|(cause, ids)| {
+            let ids = format_examples(ids.iter(), ", ");
+            format!("some flows of the {cause} stay open until these access grants end: {ids}")
+        });
+        Some(Vec::from_iter(warnings).join("; ")).filter(|text| !text.is_empty())
+    }
+
+    /// Lists the grants that allow a flow of `rules`. Past the limits on work, a common port suffices.
+    fn list_overlapping_grants(&self, rules: &[Rule]) -> Vec<ChangeId> {
         let mut nodes_by_selector = foldhash::HashMap::default();
-        let mut share_nodes = |selectors: [&Selector; 2]| {
+        let mut may_share_nodes = |selectors: [&Selector; 2]| {
             for selector in selectors {
-                let select = || select_nodes(selector, &self.common.members);
-                nodes_by_selector.entry(selector.clone()).or_insert_with(select);
+                if !nodes_by_selector.contains_key(selector) {
+                    if nodes_by_selector.len() == MAX_SELECTOR_COUNT {
+                        return true;
+                    }
+                    let nodes = select_nodes(selector, &self.common.members);
+                    nodes_by_selector.insert(selector.clone(), nodes);
+                }
             }
             !nodes_by_selector[selectors[0]].is_disjoint(&nodes_by_selector[selectors[1]])
         };
-        let mut overlaps = |grant: &AccessGrant, rule: &Rule| {
-            subtract_services(vec![rule.service], grant.services.clone()) != [rule.service]
-                && share_nodes([&grant.source, &rule.source])
-                && share_nodes([&grant.destination, &rule.destination])
-        };
+        let is_removed = build_overlap_test(rules.iter().map(|rule| rule.service));
+        let mut comparison_count = 0;
         let grants = self.iter_active_grants().map(|record| &record.grant);
-        let rules = &removed[..removed.len().min(MAX_COMPARED_RULE_COUNT)];
-        let ids = Vec::from_iter(grants.filter(|it| rules.iter().any(|rule| overlaps(it, rule))));
-        (!ids.is_empty()).then(|| {
-            format!(
-                "some flows of the removed rules stay open until these access grants end: {}",
-                format_examples(ids.iter().map(|grant| grant.id), ", ")
-            )
-        })
+        let grants = grants.filter(|grant| grant.services.iter().any(&is_removed));
+        let overlapping = grants.filter(|grant| {
+            let is_granted = build_overlap_test(grant.services.iter().copied());
+            rules.iter().any(|rule| {
+                comparison_count += 1;
+                comparison_count > MAX_COMPARISON_COUNT
+                    || is_granted(&rule.service)
+                        && may_share_nodes([&grant.source, &rule.source])
+                        && may_share_nodes([&grant.destination, &rule.destination])
+            })
+        });
+        overlapping.map(|grant| grant.id).collect()
+    }
+
+    /// Lists the grants that outlast `retags`, and then select a node from which those take a selector.
+    fn list_grants_of_retagged(&self, retags: &[Identity]) -> Vec<ChangeId> {
+        let identities = BTreeMap::from_iter(self.resolve_retags(retags).unwrap_or_default());
+        let mut selectors = foldhash::HashSet::default();
+        for &node_id in identities.keys() {
+            let node = &self.common.members[node_id];
+            let [before, after] = [node.record.as_subject(), node.to_subject(&identities)]
+                .map(|subject| subject.list_selectors(0));
+            if before.iter().any(|selector| !after.contains(selector)) {
+                selectors.extend(after);
+            }
+        }
+        let records = self.iter_active_grants().filter(|it| {
+            (selectors.contains(&it.grant.source) || selectors.contains(&it.grant.destination))
+                && self.is_within_part_with(&it.grant.destination, &it.part, &identities)
+        });
+        records.map(|record| record.grant.id).collect()
     }
 
     /// Returns what `action` changes in [`Self::get_granted_rules`], if it starts or ends a grant.

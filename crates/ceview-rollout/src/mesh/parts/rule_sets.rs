@@ -110,6 +110,40 @@ impl Mesh {
         open.into_values().collect()
     }
 
+    /// Selects the `identities` whose nodes have an earlier retag that is not complete, and for which a later
+    /// change of `main` waits only if it repeats that retag.
+    pub fn select_unsettled_identities(
+        &self,
+        identities: Vec<(NodeId, Arc<Identity>)>,
+    ) -> Vec<Identity> {
+        if identities.is_empty() || !self.common.version.supports(Behavior::RepeatedRetags) {
+            return Vec::new();
+        }
+        let main = self.get_main_store();
+        let mut open_ids =
+            HashSet::from_iter(self.list_open_retags(&identities).iter().map(|it| it.id));
+        let mut started_nodes = HashSet::default();
+        for version in main.iter_versions().map(|entry| entry.version) {
+            if open_ids.is_empty() {
+                break;
+            }
+            if open_ids.remove(&version.id) {
+                started_nodes.extend(version.retags.iter().map(|it| it.first_node_id));
+            }
+        }
+        let queued = self.list_queued_identities();
+        let withdrawals = &self.common.access.withdrawals;
+        // A change that the history has forgotten may have retagged any node.
+        let is_unsettled = |node_id: NodeId| {
+            !open_ids.is_empty()
+                || started_nodes.contains(&main.get_first_node_id(node_id))
+                || queued.contains_key(&node_id)
+                || withdrawals.iter().any(|it| it.holds_retag_of(node_id))
+        };
+        let unsettled = identities.into_iter().filter(|it| is_unsettled(it.0));
+        unsettled.map(|(_, identity)| Arc::unwrap_or_clone(identity)).collect()
+    }
+
     /// Iterates over the parts, other than `main`, of which a rule in force selects a node either
     /// before or after `retags`, but not both, or compares the site of a node that they move.
     pub(in crate::mesh) fn list_retagged_parts(

@@ -136,19 +136,30 @@ impl RuleTransition {
                         Some(identity) => Subject { identity, ..old[side] },
                         None => old[side],
                     });
-                    let subtract_allowed = |services, side: usize| {
+                    let subtract_allowed = |services, side: usize, has_grants: bool| {
                         let (own_rules, subjects) = [(&old_rules, old), (&new_rules, new)][side];
-                        let mut allowed = list_granted_services(&granted[side], ends, subjects);
+                        let mut allowed = match has_grants {
+                            true => list_granted_services(&granted[side], ends, subjects),
+                            false => Vec::new(),
+                        };
                         let others = [&self.states.common_rules, state.rules];
                         for rules in others.into_iter().chain(own_rules.as_deref()) {
                             allowed.extend(list_supported_services(rules, ends, subjects));
                         }
                         subtract_services(services, allowed)
                     };
-                    let denied = subtract_allowed(services.clone(), 1);
-                    // What the state denies by itself is ended by a change of another part.
-                    let is_ended = !denied.is_empty()
-                        && (!self.states.is_exact || subtract_allowed(denied.clone(), 0) != denied);
+                    let is_denied = |has_grants| {
+                        let denied = subtract_allowed(services.clone(), 1, has_grants);
+                        // What the state denies by itself is ended by a change of another part.
+                        !denied.is_empty()
+                            && (!self.states.is_exact
+                                || subtract_allowed(denied.clone(), 0, has_grants) != denied)
+                    };
+                    // A grant that replaces a removed rule only delays the end of its connections.
+                    let is_ended = is_denied(true)
+                        || old_rules.is_some()
+                            && !granted[1].as_slice().is_empty()
+                            && is_denied(false);
                     if is_ended {
                         denials[index] = Some(step);
                     }

@@ -48,11 +48,15 @@ impl Mesh {
             is_candidate.then_some((shared_count, part.name))
         });
         let Some((_, other)) = candidates.max() else { return Ok(()) };
+        let declaration = match self.common.version.supports(crate::Behavior::DeclaredParts) {
+            true => format!("add \"part\": \"{selected}\", to it, or "),
+            false => String::new(),
+        };
         Err(Refusal::conflict(format!(
             "the policy has no \"part\", may belong to part {other}, and would remove entries of part {selected}"
         ))
         .with_help(format!(
-            "give --part {other}; if it is meant for {selected}, add \"part\": \"{selected}\", to it, or give --if-match {}",
+            "give --part {other}; if it is meant for {selected}, {declaration}give --if-match {}",
             self.get_saved_policy().0
         )))
     }

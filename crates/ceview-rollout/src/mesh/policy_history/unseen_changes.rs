@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use ceview_model::ChangeId;
-use ceview_policy::ElementDelta;
+use ceview_policy::{ElementDelta, Elements};
 
 use super::reopened_flows::OpenedRules;
 use super::undone_edits::{TextIds, TextReader};
@@ -68,6 +68,11 @@ struct Edit<'a> {
 impl Edit<'_> {
     fn count_bytes(&self) -> usize {
         self.entry.version.byte_count as usize + TEXT_OVERHEAD_BYTES
+    }
+
+    fn is_text_of(&self, actor: &str) -> bool {
+        let version = self.entry.version;
+        version.actor == actor && version.is_text_from_actor && !version.is_aborted
     }
 }
 
@@ -146,9 +151,32 @@ impl<'a> Comparison<'a> {
         !rules.is_empty() && (*cost_bytes > MAX_PARSED_BYTES || opened.find_reopened(&[rules])[0])
     }
 
-    /// Compares the edits that an unstated base has. What another operator removed can only come from
+    /// Returns the position of the newest edit that the submitted text provably follows: the text has an
+    /// element which that edit added, and which no older version can have, because no edit has removed it.
+    /// `dropped` has the elements of the saved text that the submitted one lacks.
+    fn find_newest_included_edit(&self, edits: &[&[Edit<'a>]], dropped: &Elements) -> Option<u64> {
+        let edits = edits.iter().copied().flatten();
+        let deltas = Vec::from_iter(edits.map(|it| (it.entry, self.reader.get_delta(it.text_ids))));
+        let removed = deltas.iter().map(|(_, delta)| &delta.removed).chain([dropped]);
+        let removed = foldhash::HashSet::from_iter(removed.flat_map(Elements::iter));
+        let included = deltas.iter().filter(|(entry, delta)| {
+            !entry.version.is_aborted && delta.added.iter().any(|it| !removed.contains(it))
+        });
+        included.map(|(entry, _)| entry.position).max()
+    }
+
+    /// Compares the `edits` that an unstated base has. What another operator removed can only come from
     /// older contents or from a deliberate edit, and nothing tells the two apart.
-    fn compare_earlier_edits(&mut self, edits: &[Edit<'a>], source: BaseSource) {
+    fn compare_earlier_edits(
+        &mut self,
+        edits: &[Edit<'a>],
+        later_edits: &[Edit<'a>],
+        source: BaseSource,
+    ) {
+        let (all_edits, dropped) = ([later_edits, edits], self.pending.removed.clone());
+        let included_position = std::cell::OnceCell::new();
+        let oldest_index = edits.iter().rposition(|it| !it.is_text_of(self.actor));
+        let edits = &edits[..oldest_index.map_or(0, |index| index + 1)];
         let (texts, text) = (self.mesh.policies.texts(), &self.policy.text);
         let is_older_text = std::cell::LazyCell::new(|| {
             let same_length = edits.iter().map(|it| it.entry.version);
@@ -161,14 +189,29 @@ impl<'a> Comparison<'a> {
                 break;
             }
             let delta = self.reader.get_delta(edit.text_ids);
+            // The audit log may no longer name who aborted a change.
+            let is_foreign =
+                || self.mesh.find_author(edit.entry).is_some_and(|author| author != self.actor);
             if !self.is_undone(edit, &delta) {
+                // Contents from before a removal can have its entry in an altered form.
+                if opened.count_rules() > 0
+                    && delta.may_remove_rules()
+                    && !edit.entry.version.is_aborted
+                    && is_foreign()
+                    && *included_position
+                        .get_or_init(|| self.find_newest_included_edit(&all_edits, &dropped))
+                        < Some(edit.entry.position)
+                    && self.may_reopen_flows(edit, &opened, &mut cost_bytes)
+                {
+                    self.conflicts.push(*edit);
+                }
                 continue;
             }
+            let is_foreign = is_foreign();
             // Only the last edit of an element counts.
             let restored = self.pending.added.take_common(&delta.removed);
             self.pending.removed.take_common(&delta.added);
-            // The audit log may no longer name who aborted a change.
-            if self.mesh.find_author(edit.entry).is_none_or(|author| author == self.actor) {
+            if !is_foreign {
                 self.reversals.extend(Some(*edit).filter(|it| {
                     it.entry.version.is_aborted || !it.entry.version.is_text_from_actor
                 }));
@@ -195,7 +238,7 @@ impl Mesh {
         let (base_id, source) = self.resolve_base(actor, base);
         let [later, earlier] = self.list_edits_to_compare(actor, base_id, source);
         let mut unseen = UnseenChanges::default();
-        if !(later.is_empty() && earlier.is_empty()) {
+        if !(later.is_empty() && earlier.iter().all(|edit| edit.is_text_of(actor))) {
             let reader = TextReader::new(self);
             let pending = reader.compute_submitted_delta(policy);
             let (conflicts, reversals) = Default::default();
@@ -204,7 +247,7 @@ impl Mesh {
             let is_compared =
                 comparison.pending.is_empty() || comparison.compare_later_edits(&later);
             if is_compared && comparison.conflicts.is_empty() {
-                comparison.compare_earlier_edits(&earlier, source);
+                comparison.compare_earlier_edits(&earlier, &later, source);
             }
             let Comparison { mut conflicts, reversals, .. } = comparison;
             conflicts.sort_by_key(|edit| std::cmp::Reverse(edit.entry.position));
@@ -274,11 +317,6 @@ impl Mesh {
             total_bytes += edit.count_bytes();
             total_bytes <= MAX_EARLIER_BYTES
         });
-        let is_own_text = |Edit { entry, .. }: &Edit<'_>| {
-            let version = entry.version;
-            version.actor == actor && version.is_text_from_actor && !version.is_aborted
-        };
-        earlier.truncate(earlier.iter().rposition(|it| !is_own_text(it)).map_or(0, |it| it + 1));
         [later, earlier]
     }
 

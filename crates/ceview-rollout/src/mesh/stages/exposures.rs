@@ -1,8 +1,11 @@
 //! Keeps a removal open until its destination acknowledges it, if a stage makes its source pass the flow (R38).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{Generation, Identity, NodeId, Rule, Selector, Service, subtract_services};
+use ceview_model::{
+    Generation, Identity, NodeId, Rule, RuleSet, Selector, Service, subtract_services,
+};
 use foldhash::HashMap;
 use roaring::RoaringBitmap;
 
@@ -12,7 +15,7 @@ use crate::node_map::iter_ids;
 use crate::parts::PartSet;
 use crate::rule_change::list_lagging_candidates;
 use crate::stages::{Removal, RemovalOrigin, StagedExposure};
-use crate::{Change, Gate, Mesh, OpenFlow};
+use crate::{Change, Gate, Mesh, OpenFlow, PartName};
 
 /// Evaluates each selector once.
 struct SelectorCache<'a>(&'a Members, HashMap<&'a Selector, RoaringBitmap>);
@@ -112,11 +115,47 @@ impl Mesh {
         let withdrawals = self.common.access.withdrawals.iter();
         let withdrawals = withdrawals.filter(|it| it.generation == generation);
         removals.extend(withdrawals.map(|it| it.to_removal()));
+        let parts = Vec::from_iter(self.stages.iter().map(|(part, _)| part.clone()));
+        self.insert_exposures(&parts, generation, &removals);
+    }
+
+    /// Lists, by generation, the flows that open changes have removed and that can still pass.
+    pub(super) fn list_held_removals(&mut self) -> Vec<(Generation, Vec<Removal>)> {
+        self.search_open_flows();
+        let index = self.index_open_flows(Generation(0)..=self.head().generation, &|_| true);
+        let removals = self.rule_changes.iter().map(|change| {
+            let mut ends_by_services = BTreeMap::<_, [RoaringBitmap; 2]>::new();
+            for flow in index.list_flows(change.generation, &[], &self.common, &RuleSet::default())
+            {
+                let [sources, destinations] = ends_by_services.entry(flow.services).or_default();
+                sources.insert(flow.source.0);
+                destinations.insert(flow.destination.0);
+            }
+            let removals = ends_by_services.into_iter().map(|(services, ends)| Removal {
+                origin: RemovalOrigin::Parts(change.parts.clone()),
+                services: services.to_vec(),
+                ends,
+                is_same_site: false,
+                is_same_user: false,
+            });
+            (change.generation, removals.collect())
+        });
+        let withdrawals = self.common.access.withdrawals.iter();
+        removals.chain(withdrawals.map(|it| (it.generation, vec![it.to_removal()]))).collect()
+    }
+
+    /// Stores the intersections of the staged rules of `parts` with the `removals` of `generation`.
+    pub(super) fn insert_exposures(
+        &mut self,
+        parts: &[PartName],
+        generation: Generation,
+        removals: &[Removal],
+    ) {
         let stages = self.stages.clone();
         let mut cache = SelectorCache::new(&self.common.members);
-        for (part, stage) in stages.iter() {
+        for (part, stage) in stages.iter().filter(|(part, _)| parts.binary_search(part).is_ok()) {
             let previous_count = self.stages.exposures.len();
-            for removal in &removals {
+            for removal in removals {
                 for rule in stage.iter_rules() {
                     let services = removal.services.iter();
                     let services = services.filter_map(|&it| intersect_services(it, rule.service));

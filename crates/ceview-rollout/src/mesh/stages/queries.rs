@@ -102,6 +102,27 @@ impl Mesh {
         })
     }
 
+    /// Refuses to confirm change `id` while an offline destination has missed its removals. Until the
+    /// confirmation only that destination refuses those flows, so no test can have shown their end.
+    pub fn check_confirmation(&self, id: ChangeId) -> Result<(), Refusal> {
+        let stage = self.find_stage(id).ok().map(|(_, stage)| stage);
+        let Some(stage) = stage.filter(|it| it.revert_at.is_some()) else { return Ok(()) };
+        let members = &self.common.members;
+        let offline =
+            (stage.list_pending_nodes(&self.common) & members.active()) - members.reachable();
+        let advanced = stage.select_side(&offline, true);
+        let destinations = select_destinations(stage.rules.removed.iter(), advanced, members);
+        if destinations.is_empty() {
+            return Ok(());
+        }
+        let names = iter_ids(&destinations).map(|node_id| members[node_id].name());
+        Err(Refusal::conflict(format!(
+            "the flows that change {id} removes still reach these offline nodes, and end only with the confirmation: {}",
+            crate::format_examples(names, ", ")
+        ))
+        .with_help("test again once they are live, or give --force if you need none of those flows"))
+    }
+
     /// Adds the operator's part to the `progress` of the rule change `change`, if it is staged.
     pub(in crate::mesh) fn add_stage_progress(&self, change: &Change, progress: &mut Progress) {
         let Some(summary) = self.summarize_stage(change) else { return };

@@ -440,3 +440,49 @@ fn the_flows_of_a_version_are_those_of_the_union_at_its_time() {
         assert_eq!(count_version_flows(&fleet, part, id), expected, "change {id}");
     }
 }
+
+#[test]
+fn the_diff_of_a_part_invents_no_flow_across_a_renumber_that_main_has_forgotten() {
+    let mut fleet = build_fleet();
+    let address = fleet.get_record("app-1").addresses.target().to_string();
+    let old_id = apply_part(&mut fleet, "data", &[(&address, "tag:db", "tcp:5432")]);
+    let renumber_id = fleet.submit(Action::Renumber(RenumberRequest {
+        range: "10.20.0.0/16".parse().unwrap(),
+        explicit_addresses: [].into(),
+        is_retire_manual: false,
+        deadline: None,
+        is_staged: false,
+    }));
+    fleet.run_for(60 * SECOND);
+    assert_eq!(fleet.get_state(renumber_id), Complete);
+    let compute_diff = |fleet: &Fleet| {
+        let mesh = fleet.mesh.select_part(&parse_part("data")).unwrap();
+        let new_id = mesh.iter_policy_versions().next().unwrap().version.id;
+        let [old, new] = [old_id, new_id].map(|id| mesh.get_policy_after(id).unwrap());
+        mesh.diff_version_flows([&old, &new], new_id, &Vec::from_iter(mesh.iter_nodes())).unwrap()
+    };
+    let diff = compute_diff(&fleet);
+    assert!(!diff.is_incomplete && diff.opened.is_empty());
+
+    for letter in ["a", "b", "c", "d", "e", "f", "g"] {
+        let text = format!("// {}\n", letter.repeat(960)).repeat(7000) + "{}";
+        let request = prepare_plan(&mut fleet, "main", |mesh| mesh.plan_policy(&text, Vec::new()));
+        submit_prepared(&mut fleet, request.unwrap());
+    }
+    assert!(fleet.mesh.find_policy_version(renumber_id).is_err(), "main has the renumber");
+    let diff = compute_diff(&fleet);
+    assert!(diff.is_incomplete || diff.opened.is_empty());
+}
+
+#[test]
+fn the_removal_of_a_rule_ends_a_connection_that_a_grant_allows_for_a_time() {
+    let mut fleet = build_granted_fleet("db-1");
+    let prepare_removal = |fleet: &mut Fleet| {
+        prepare_plan(fleet, "data", |mesh| mesh.plan_policy("{}", Vec::new())).unwrap()
+    };
+    for (grant, is_ended) in [(("tag:scanner", "tag:db", "tcp:5432"), false), (SQL, true)] {
+        apply_part(&mut fleet, "data", &[grant]);
+        let request = prepare_removal(&mut fleet);
+        assert_eq!(ends_sql(&fleet, "data", &request), is_ended, "{grant:?}");
+    }
+}

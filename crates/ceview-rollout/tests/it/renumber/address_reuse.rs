@@ -230,6 +230,12 @@ fn an_earlier_move_does_not_translate_the_address_of_a_removed_later_owner() {
 
 #[test]
 fn a_restored_cluster_skips_the_addresses_that_the_lost_history_allocated() {
+    // Of 104 or 114 unused addresses, the restore skips up to an eighth for a repeated restore.
+    check_addresses_after_restore(150, 42);
+    check_addresses_after_restore(140, 50);
+}
+
+fn check_addresses_after_restore(server_count: usize, expected_unused_count: usize) {
     let allocate_addresses = |fleet: &mut Fleet, prefix: &str| {
         let names = Vec::from_iter((0..50).map(|index| format!("{prefix}-{index}")));
         let rows = names.iter().map(|name| build_reservation(name, None)).collect();
@@ -238,7 +244,7 @@ fn a_restored_cluster_skips_the_addresses_that_the_lost_history_allocated() {
     };
     let mut fleet = Fleet::with_range("10.10.0.0/23", &[]);
     // Neither these addresses nor those that a rule names count as skipped.
-    for host in 1..=150 {
+    for host in 1..=server_count {
         import_node(&mut fleet, &format!("server-{host}"), &format!("10.10.1.{host}")).unwrap();
     }
     fleet.apply_grants(&[("10.10.0.0/24", "tag:server", "tcp:22")]);
@@ -248,9 +254,8 @@ fn a_restored_cluster_skips_the_addresses_that_the_lost_history_allocated() {
     fleet.mesh = backup;
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
     let restored = allocate_addresses(&mut fleet, "restored");
-    // Of 104 unused addresses, the restore skips up to an eighth.
     assert!(
-        restored[..42].iter().all(|it| !lost.contains(it)),
+        restored[..expected_unused_count].iter().all(|it| !lost.contains(it)),
         "lost={lost:?} restored={restored:?}"
     );
     // The skipped addresses are used once the range has no other.
