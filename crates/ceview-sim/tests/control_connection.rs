@@ -328,6 +328,20 @@ fn check_requests_limit_what_a_proxy_delays_between_sparse_heartbeats() -> Resul
     Ok(())
 }
 
+/// A known issue: see `journal/shared-frames.md`.
+#[test]
+#[should_panic(expected = "timeout=5s")]
+fn a_proxy_holds_sparse_heartbeats_without_inbound_udp_for_under_five_seconds() {
+    for phase in 0..4 {
+        let mut simulation = start_sparse_heartbeats().unwrap();
+        simulation.run_for(phase * 6 * SECOND).unwrap();
+        simulation.machines[5].tunnel_ingress_blocked_until_ms = u64::MAX;
+        let fault = ProxyFault { until_ms: u64::MAX, ..hold_messages(HeldMessages::Updates) };
+        [0, 3].into_iter().for_each(|slot| simulation.set_proxy_fault(slot, fault));
+        enforce_rule_change(&mut simulation, 5 * SECOND).unwrap();
+    }
+}
+
 #[test]
 fn a_public_proxy_cannot_hide_the_end_of_a_session_from_a_metered_node() -> Result<()> {
     for phase in 0..6 {

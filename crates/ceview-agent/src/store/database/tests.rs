@@ -192,6 +192,18 @@ fn damaged_file_is_an_error_and_never_an_empty_disk() {
     }
 }
 
+/// A known issue: the file has one copy of each row.
+#[test]
+#[should_panic(expected = "one damaged byte loses the keys")]
+fn file_with_one_damaged_byte_still_gives_its_keys() {
+    let mut bytes = std::fs::read(SAMPLE_PATH).unwrap();
+    let key_offset = bytes.windows(32).position(|window| window == [4; 32]).unwrap();
+    bytes[key_offset] ^= 1;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    assert!(Database::open(file.path()).is_ok(), "one damaged byte loses the keys");
+}
+
 /// Returns the sample with its key replaced by one whose secrets are all `byte`.
 fn build_rotated_sample(byte: u8) -> Write {
     let mut write = build_sample();
