@@ -10,6 +10,8 @@
 
 **Cost.** During an outage, a node that is no peer yet and has a controller's host name resolves to that host, or not at all, instead of failing with `SERVFAIL`.
 
-**What remains.** If a peer has the controller's host name, the agent resolves it to the peer's overlay address, as before.
+A peer with the controller's host name still hid the controller. The server now recognizes a query from a socket of its own process, and forwards it.
+Forwarding that name for every client lost: programs would have sent to the machine outside the mesh. The test is `a_peer_with_the_controllers_host_name_hides_no_controller`.
+A query that reaches the agent through a caching resolver is not recognized.
 
 **Test.** `an_agent_that_is_the_only_nameserver_resolves_a_controller_with_a_single_label`.

@@ -12,6 +12,8 @@ a dial would wait for the proxy's own retransmissions.
 
 **Cost.** The first dial only measures the delay, so the first connection takes twice as long. The node's first estimate of its round trip includes the delay.
 
-**What remains.** A relay's dial ends after `MAX_STREAM_SILENCE` of 40 s, so a slower proxy carries only the control connection.
+A relay's dial still ended after 40 s, because the data plane counted it as the connection's silence. It now allows for the longest dial first
+(`a_dial_outlasts_the_slowest_http_proxy_and_still_ends`, in virtual time). A connection that opens and never answers is closed after 100 s instead of 40 s,
+and gets successors meanwhile as before.
 
 **Test.** `a_node_enrolls_through_a_proxy_that_answers_connect_slowly`.

@@ -87,6 +87,7 @@ impl SharedState {
 pub struct FlowExporter {
     pub(crate) tags: Arc<[String]>,
     interval: Duration,
+    spool: Spool,
     state: Arc<Mutex<SharedState>>,
     /// `None` ends the writer.
     batches: Sender<Option<FlowBatch>>,
@@ -116,16 +117,16 @@ impl FlowExporter {
         };
         // The marker precedes the first packet, so that every crash is reported.
         writer.write_batches(Vec::new());
-        let sender_state = Arc::clone(&state);
+        let (sender_state, sender_spool) = (Arc::clone(&state), spool.clone());
         std::thread::Builder::new()
             .name("flow-writer".into())
             .spawn(move || writer.run(&batch_receiver, interval))?;
         std::thread::Builder::new().name("flow-sender".into()).spawn(move || {
-            run_sender(&spool, &destination, &sender_state, &wakeups);
+            run_sender(&sender_spool, &destination, &sender_state, &wakeups);
             drop(exit_guard);
         })?;
         let tags = arguments.tags.as_slice().into();
-        Ok(Some(Arc::new(Self { tags, interval, state, batches, exit: Mutex::new(exit) })))
+        Ok(Some(Arc::new(Self { tags, interval, spool, state, batches, exit: Mutex::new(exit) })))
     }
 
     /// Returns when the wall clock next reaches a multiple of the interval.
@@ -148,6 +149,14 @@ impl FlowExporter {
 
     pub(crate) fn get_report(&self) -> FlowLogReport {
         self.state.lock().report.clone()
+    }
+
+    /// Keeps a successor that was started at `started_at`, and never ran the node, from counting as a
+    /// crash. It blocks.
+    pub(crate) fn discard_failed_start(&self, started_at: std::time::SystemTime) {
+        if let Err(error) = self.spool.remove_markers_since(started_at) {
+            tracing::warn!("cannot remove the marker of a refused reload: {error}");
+        }
     }
 
     /// Stores the submitted batches, and tries one more delivery. It blocks.

@@ -69,7 +69,16 @@ pub fn run_agent(options: AgentOptions) -> anyhow::Result<Option<Command>> {
 /// Drops `CAP_NET_ADMIN` unless `apps` need it, and `CAP_NET_RAW` unless they need it or `is_gateway`.
 /// The systemd unit grants both, so that `--tun` and `--gateway` work without editing it. Capabilities belong to
 /// a thread, so call this before any other one starts.
-pub fn drop_unused_capabilities(apps: &AppArgs, is_gateway: bool) -> std::io::Result<()> {
+///
+/// Without `--tun`, it first opens the ranges that this boot has closed for `data_directory`.
+pub fn drop_unused_capabilities(
+    apps: &AppArgs,
+    is_gateway: bool,
+    data_directory: &std::path::Path,
+) -> std::io::Result<()> {
+    if apps.tun.is_none() {
+        apps::tun::BootRecord::new(data_directory).open_ranges();
+    }
     let needs = [
         (CapabilitySet::NET_ADMIN, apps.tun.is_some()),
         (CapabilitySet::NET_RAW, is_gateway || apps.legacy_interface.is_some()),
@@ -220,6 +229,7 @@ async fn run_nodes(
             }
             Some(request) = requests.recv(), if predecessor.is_none() => request,
         };
+        let requested_at = SystemTime::now();
         match agent.start_successor(state.waiter.as_ref()).await {
             Ok(successor) => {
                 requests.close();
@@ -234,6 +244,12 @@ async fn run_nodes(
             }
             Err(error) => {
                 tracing::warn!("cannot reload: {error:#}");
+                if let Some(exporter) = state.flow_exporter.clone() {
+                    let _ = tokio::task::spawn_blocking(move || {
+                        exporter.discard_failed_start(requested_at)
+                    })
+                    .await;
+                }
                 request.send_result(Err(format!("{error:#}"))).await;
             }
         }

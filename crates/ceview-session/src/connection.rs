@@ -90,6 +90,7 @@ pub struct Connection {
     receipt: Option<Receipt>,
     /// The version of the directory, and the offer that the node has from it.
     proxy_offer: (Option<u64>, Option<Arc<ProxyOffer>>),
+    is_offer_reachable: bool,
     /// Present if the node and its proxy exchange short records.
     codec: Option<ControllerCodec>,
 }
@@ -116,6 +117,7 @@ impl Connection {
             receipt_id: None,
             receipt: None,
             proxy_offer: (None, None),
+            is_offer_reachable: false,
             codec: None,
         };
         let path = ControlPath {
@@ -141,10 +143,9 @@ impl Connection {
         self.is_metered() && self.route.proxy.is_some()
     }
 
-    /// Returns whether the node is connected directly although it has been offered a proxy.
+    /// Returns whether the node is connected directly although it should reach an offered proxy.
     pub fn is_bypassing_proxies(&self) -> bool {
-        let offer = self.proxy_offer.1.as_ref();
-        self.route.proxy.is_none() && offer.is_some_and(|offer| !offer.candidates.is_empty())
+        self.route.proxy.is_none() && self.is_offer_reachable
     }
 
     pub fn take_receipt(&mut self) -> Option<Receipt> {
@@ -333,6 +334,8 @@ impl Connection {
         }
         let offer =
             proxies.build_offer(self.session.node_id(), addresses, self.route.remote_address);
+        self.is_offer_reachable =
+            proxies.is_offer_reachable(&offer, addresses, self.route.remote_address);
         if sent_offer.as_deref() != Some(&offer) {
             let offer = sent_offer.insert(Arc::new(offer)).clone();
             self.output.messages.push(ControllerMessage::Proxies(offer));

@@ -106,6 +106,24 @@ impl ProxyDirectory {
         let names = candidates.iter().map(|it| self.identities[&it.node_id].name.clone()).collect();
         ProxyOffer { is_proxy: self.is_proxy(node_id), candidates, names }
     }
+
+    /// Returns whether the node of `offer` should reach one of its proxies. A LAN behind another NAT is
+    /// offered in case a site has several public addresses, but mostly it only has the same prefix.
+    pub(crate) fn is_offer_reachable(
+        &self,
+        offer: &ProxyOffer,
+        lan_addresses: &[IpAddr],
+        remote_address: IpAddr,
+    ) -> bool {
+        let is_behind_nat = !lan_addresses.contains(&remote_address);
+        let mut keys = lan_addresses.iter().flat_map(|&it| iter_lan_keys(it, Some(remote_address)));
+        let is_at_site =
+            keys.any(|key| key.0.is_some() == is_behind_nat && self.lans.contains_key(&key));
+        let is_public = |candidate: &ProxyCandidate| {
+            self.public.iter().flatten().any(|it| it.1.address == candidate.address)
+        };
+        offer.candidates.iter().any(|it| is_at_site || !it.is_local || is_public(it))
+    }
 }
 
 /// Iterates over the LANs that `address` can be on, the most specific first.
@@ -154,6 +172,25 @@ mod tests {
             })
             .collect();
         ProxyDirectory::new(1, identities, proxies.iter().map(build_listener).collect())
+    }
+
+    #[test]
+    fn a_lan_behind_another_nat_counts_as_unreachable() {
+        let directory = build_directory(&[
+            (1, "192.168.11.10", "203.0.113.1", false),
+            (2, "10.1.7.1", "10.1.7.1", false),
+        ]);
+        for (address, observed, expected) in [
+            ("192.168.21.5", "203.0.113.1", true),
+            ("192.168.21.5", "203.0.113.2", false),
+            ("10.1.8.5", "10.1.8.5", true),
+            ("172.16.0.5", "203.0.113.1", false),
+        ] {
+            let (addresses, observed) = ([address.parse().unwrap()], observed.parse().unwrap());
+            let offer = directory.build_offer(NodeId(100), &addresses, observed);
+            let is_reachable = directory.is_offer_reachable(&offer, &addresses, observed);
+            assert_eq!(is_reachable, expected, "address={address} observed={observed}");
+        }
     }
 
     #[test]

@@ -214,9 +214,7 @@ async fn resets_of_a_stopping_stack_pass_a_link_that_truncates_bursts() {
     assert!(started_at.elapsed() < SECOND);
 }
 
-/// An open bug: `journal/bugs/syn-meets-time-wait.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no SYN can replace the socket in TIME-WAIT")]
 async fn connect_passes_a_time_wait_socket_that_ignores_resets() {
     let (mut peer, _stream) = Peer::connect().await;
     let stack = peer.stack.clone();

@@ -160,6 +160,26 @@ fn records_outlast_an_outage_a_reload_and_a_restart() {
 }
 
 #[test]
+fn a_refused_reload_reports_no_crash() {
+    let directory = tempfile::tempdir().unwrap();
+    let [log_path, credentials] = ["flows", "credentials"].map(|it| directory.path().join(it));
+    std::fs::write(&credentials, "user:password").unwrap();
+    let options =
+        format!("--flow-log {} --proxy-credentials {}", log_path.display(), credentials.display());
+    let mut fixture = Fixture::start(&options, "");
+    std::fs::remove_file(&credentials).unwrap();
+    for _ in 0..3 {
+        assert!(fixture.client.try_reload().unwrap_err().contains("--proxy-credentials"));
+    }
+    send_signal(fixture.client.get_pid(), Signal::TERM);
+    assert!(fixture.client.wait_for_exit().success());
+    let spool = std::fs::read_dir(fixture.client.data_directory.join("flow-spool")).unwrap();
+    let paths = spool.map(|it| it.unwrap().path()).chain([log_path]);
+    let records = parse_records(&String::from_iter(paths.flat_map(std::fs::read_to_string)));
+    assert!(records.is_empty(), "{records:?}");
+}
+
+#[test]
 fn a_full_spool_and_a_crash_are_reported_with_every_lost_record() {
     const SCANNED_PORT_COUNT: u64 = 60;
     let (collector, url) = Collector::start();

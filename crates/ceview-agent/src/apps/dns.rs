@@ -11,11 +11,12 @@ use std::time::Instant;
 
 use ceview_model::control::PeerTarget;
 use ceview_node::Node;
-use ceview_proto::UdpListener;
+use ceview_proto::{UdpListener, to_canonical_address};
 use hickory_proto::op::{Edns, Message, MessageType, Metadata, OpCode, Query, ResponseCode};
 use hickory_proto::rr::rdata::PTR;
 use hickory_proto::rr::{DNSClass, Name, RData, Record, RecordType};
 use ipnet::IpNet;
+use nix::sys::socket::{SockaddrStorage, getsockname};
 use parking_lot::Mutex;
 use smol_str::SmolStr;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -104,14 +105,12 @@ impl Directory for Server {
     /// A search domain makes each short name of a LAN host a lookup in the mesh. So once one has timed
     /// out, the next ones wait only for a round trip, until a controller has answered again.
     async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
-        // The agent's own lookup of a controller can arrive here, and must not wait for that controller.
-        let host_prefix = format!("{name}:");
+        // The agent's own lookup of a controller can arrive through a caching resolver, and must not wait
+        // for that controller.
+        let host = name.clone();
         let read_limit = move |node: &Node| {
-            let mut controllers = node.client().cluster().controllers.iter();
-            let is_controller =
-                controllers.any(|it| it.to_ascii_lowercase().starts_with(&host_prefix));
             let is_served = node.client().is_established();
-            (is_controller && !is_served).then(|| node.get_new_owner_timeout())
+            (is_controller_host(node, &host) && !is_served).then(|| node.get_new_owner_timeout())
         };
         if let Some(limit) = self.node.read_node(read_limit).await.flatten() {
             let result =
@@ -140,6 +139,51 @@ impl Directory for Server {
 
     async fn find_name(&self, address: Ipv4Addr) -> Result<SmolStr, ResponseCode> {
         self.node.find_name(address).await
+    }
+}
+
+fn is_controller_host(node: &Node, name: &str) -> bool {
+    let prefix = format!("{name}:");
+    node.client()
+        .cluster()
+        .controllers
+        .iter()
+        .any(|it| it.to_ascii_lowercase().starts_with(&prefix))
+}
+
+/// Returns whether this process has a socket with the local address `address`.
+fn is_own_socket(address: SocketAddr) -> bool {
+    let entries = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let mut descriptors = entries.filter_map(|it| it.file_name().to_str()?.parse().ok());
+    descriptors.any(|descriptor| {
+        let Ok(local) = getsockname::<SockaddrStorage>(descriptor) else { return false };
+        let local = (local.as_sockaddr_in().map(|&it| SocketAddr::from(it)))
+            .or(local.as_sockaddr_in6().map(|&it| it.into()));
+        local.map(to_canonical_address) == Some(to_canonical_address(address))
+    })
+}
+
+/// The mesh as one client sees it.
+struct ClientDirectory<'a> {
+    server: &'a Server,
+    client: SocketAddr,
+}
+
+impl Directory for ClientDirectory<'_> {
+    /// A node can have a controller's host name, and the agent itself means the controller.
+    async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
+        let (host, client) = (name.clone(), self.client);
+        let is_controller = self.server.node.read_node(move |it| is_controller_host(it, &host));
+        if is_controller.await == Some(true)
+            && tokio::task::spawn_blocking(move || is_own_socket(client)).await.unwrap_or(false)
+        {
+            return Err(ResponseCode::NXDomain);
+        }
+        self.server.find_address(name).await
+    }
+
+    async fn find_name(&self, address: Ipv4Addr) -> Result<SmolStr, ResponseCode> {
+        self.server.find_name(address).await
     }
 }
 
@@ -182,7 +226,7 @@ impl Server {
         client: SocketAddr,
         transport: Transport,
     ) -> Option<Vec<u8>> {
-        let response = build_response(query, self).await?;
+        let response = build_response(query, &ClientDirectory { server: self, client }).await?;
         if read_response_code(&response) == Some(ResponseCode::Refused)
             && client.ip().to_canonical().is_loopback()
             && let Some(forwarded) = self.upstreams.forward_query(query, transport).await

@@ -60,6 +60,11 @@ impl RunMarker {
     }
 }
 
+/// Returns the start of the name of a file that is created at `time`. Names sort by it.
+fn format_time(time: SystemTime) -> String {
+    format!("{:020}", time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64)
+}
+
 impl Spool {
     pub fn new(data_directory: &Path, max_size: u64) -> Self {
         Self { directory: data_directory.join(DIRECTORY_NAME), max_size }
@@ -82,6 +87,18 @@ impl Spool {
         let mut marker = RunMarker { file, path, losses: None };
         marker.set_losses(Losses::default(), encoder)?;
         Ok(marker)
+    }
+
+    /// Removes the markers of the processes that have started since `time`, and have ended.
+    pub fn remove_markers_since(&self, time: SystemTime) -> io::Result<()> {
+        for path in
+            self.list_files(MARKER_EXTENSION)?.split_off(&self.directory.join(format_time(time)))
+        {
+            if File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
+                std::fs::remove_file(&path)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn compute_free_size(&self) -> io::Result<u64> {
@@ -123,9 +140,8 @@ impl Spool {
 
     /// Returns a locked file, which gets its `extension` only when it has all `contents`.
     fn create_file(&self, contents: &[u8], extension: &str) -> io::Result<(File, PathBuf)> {
-        let unix_ns = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-        let name =
-            format!("{:020}-{:08x}.{PARTIAL_EXTENSION}", unix_ns as u64, rand::random::<u32>());
+        let time = format_time(SystemTime::now());
+        let name = format!("{time}-{:08x}.{PARTIAL_EXTENSION}", rand::random::<u32>());
         let partial_path = self.directory.join(name);
         let path = partial_path.with_extension(extension);
         let mut file =

@@ -22,6 +22,9 @@ const CHALLENGE_ACK_INTERVAL: Duration = Duration::from_millis(500);
 /// smoltcp's window scale leaves at least this many units of a buffer that needs scaling.
 const MIN_SCALED_CAPACITY: usize = 1 << 15;
 
+/// Each attempt to choose a later initial sequence number fails with a probability of one half.
+const MAX_SYN_ATTEMPT_COUNT: usize = 64;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Acknowledgement {
     number: TcpSeqNumber,
@@ -50,6 +53,9 @@ pub(super) struct SocketAdapter {
     /// The application has closed its direction, and smoltcp does not know yet.
     is_close_pending: bool,
     is_fin_withheld: bool,
+    /// The next SYN has to start after this number, at which an earlier connection of the peer ends.
+    former_end: Option<TcpSeqNumber>,
+    has_restarted_handshake: bool,
 }
 
 impl SocketAdapter {
@@ -66,6 +72,8 @@ impl SocketAdapter {
             next_challenge_at: now,
             is_close_pending: false,
             is_fin_withheld: false,
+            former_end: None,
+            has_restarted_handshake: false,
         }
     }
 
@@ -273,6 +281,14 @@ impl SocketAdapter {
         now: Instant,
     ) {
         self.feed_packet(packet, outbox, now);
+        // A socket in TIME-WAIT may ignore smoltcp's reset (RFC 1337), but yields to a later SYN.
+        if self.get_socket().state() == State::SynSent
+            && segment.control == TcpControl::None
+            && !self.has_restarted_handshake
+            && let Some(syn) = self.recovery.get_unacknowledged_range()
+        {
+            self.former_end = segment.ack_number.filter(|&end| end >= syn.start && end != syn.end);
+        }
         if matches!(self.get_socket().state(), State::SynReceived | State::Established) {
             self.read_position = segment.seq_number + 1;
             self.highest_received_end = self.read_position;
@@ -338,6 +354,11 @@ impl SocketAdapter {
 
     /// Appends packets to `output` until it holds `max_count`.
     pub fn transmit(&mut self, output: &mut Vec<Vec<u8>>, max_count: usize, now: Instant) {
+        if let Some(former_end) = self.former_end.take()
+            && self.get_socket().state() == State::SynSent
+        {
+            self.restart_handshake(former_end, output, now);
+        }
         let is_open = self.get_socket().is_active();
         if is_open && self.recovery.take_congestion_event(now) {
             self.enter_fast_recovery(now);
@@ -351,6 +372,29 @@ impl SocketAdapter {
             output.push(self.refresh_acknowledgement(packet));
         }
         while output.len() < max_count && self.transmit_next_packet(output, now) {}
+    }
+
+    /// Appends a SYN that starts after `former_end`. smoltcp chooses the number at random, so every
+    /// second attempt succeeds.
+    fn restart_handshake(
+        &mut self,
+        former_end: TcpSeqNumber,
+        output: &mut Vec<Vec<u8>>,
+        now: Instant,
+    ) {
+        self.has_restarted_handshake = true;
+        let mut packets = Vec::new();
+        for _ in 0..MAX_SYN_ATTEMPT_COUNT {
+            packets.clear();
+            self.engine.get_socket_mut().abort();
+            self.engine.connect(self.tuple).expect("the first connect has accepted the tuple");
+            self.recovery = Recovery::new(now);
+            self.transmit_next_packet(&mut packets, now);
+            if self.recovery.get_unacknowledged_range().is_some_and(|syn| syn.start > former_end) {
+                break;
+            }
+        }
+        output.append(&mut packets);
     }
 
     fn transmit_next_packet(&mut self, output: &mut Vec<Vec<u8>>, now: Instant) -> bool {

@@ -54,7 +54,9 @@ impl DataPlane {
     pub fn export(&self, clock: FlowClock, now: Instant) -> DataPlaneSnapshot {
         let Self { shared, flow_store, .. } = self;
         let export_peer = |id, tunnel, tracker: &ConnectionTracker| {
-            let flows = tracker.iter_records(now).map(|record| record.encode(clock)).collect();
+            // A trace ends with its process, and the next one would count the probe as a use of its rule.
+            let records = tracker.iter_records(now).filter(|record| !record.is_probe());
+            let flows = records.map(|record| record.encode(clock)).collect();
             PeerSnapshot { id, tunnel, flows }
         };
         let active = self.peers.iter().map(|(&id, state)| {

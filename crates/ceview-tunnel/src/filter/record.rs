@@ -72,6 +72,10 @@ impl FlowRecord {
         (self.ports, self.flow.addresses.wire, self.get_remote_address())
     }
 
+    pub fn is_probe(&self) -> bool {
+        self.flow.is_probe
+    }
+
     /// Returns the address at which the application sees the peer.
     pub fn get_remote_address(&self) -> Ipv4Addr {
         self.flow.addresses.application.remote

@@ -852,3 +852,48 @@ fn a_retransmitted_reply_arrives_in_time_when_only_the_replies_lose_udp() {
     }
     assert!(gaps.iter().all(|&gap| gap < MAX_GAP), "a reply exceeds the limit: gaps={gaps:?}");
 }
+
+/// A known issue: no message reaches the node before its next keepalive.
+#[test]
+#[should_panic(expected = "the gap exceeds the limit")]
+fn an_idle_metered_node_is_reachable_in_time_after_it_loses_its_mappings() {
+    let measure_gap = |phase| {
+        let network = &mut create_network(true, block_udp);
+        network.run_for(seconds(3) * phase);
+        stall_streams(network);
+        network.echo_for(seconds(20)).max_gap
+    };
+    let gap = (0..4).map(measure_gap).max().unwrap();
+    assert!(gap < MAX_GAP, "the gap exceeds the limit: gap={gap:?}");
+}
+
+/// A known issue: the node has no mapping at the third relay, and no controller can prompt it.
+#[test]
+#[should_panic(expected = "the gap exceeds the limit")]
+fn an_idle_node_is_reachable_in_time_after_it_loses_both_of_its_relays() {
+    let measure_gap = |standby| {
+        let network = &mut create_network(true, add_nat);
+        network[GATEWAY].has_controller = false;
+        network.relays.retain(|&relay, _| relay != RELAY && relay != standby);
+        network.echo_for(seconds(10)).max_gap
+    };
+    let gap = measure_gap(RELAYS[1]).max(measure_gap(RELAYS[2]));
+    assert!(gap < MAX_GAP, "the gap exceeds the limit: gap={gap:?}");
+}
+
+/// A known issue: each lost message of a handshake costs a retry interval. The delay and the loss are
+/// those between two poor cellular links.
+#[test]
+#[should_panic(expected = "the gap exceeds the limit")]
+fn a_first_contact_over_a_lossy_link_is_in_time() {
+    let measure_gap = |phase| {
+        let network = &mut create_network(true, |network| {
+            add_nat(network);
+            (network.delay, network.loss_rate) = (millis(270), 0.06);
+        });
+        network.run_for(seconds(13) * phase);
+        network.echo_for(seconds(10)).max_gap
+    };
+    let gap = (0..200).map(measure_gap).max().unwrap();
+    assert!(gap < MAX_GAP, "the gap exceeds the limit: gap={gap:?}");
+}

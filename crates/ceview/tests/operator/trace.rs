@@ -26,6 +26,28 @@ fn start_pair(cluster: &Cluster, scanner_options: &[&str], server_options: &[&st
 }
 
 #[test]
+fn probes_are_no_usage_after_a_reload() {
+    let cluster = Cluster::start(1);
+    let agents = start_pair(&cluster, &[], &[]);
+    allow_services(&cluster, &["tcp:7", "icmp:*"]);
+    for service in ["7", "icmp"] {
+        expect_trace(&cluster, &format!("scanner server {service}"), "reachable", "reaches");
+    }
+    for agent in &agents {
+        agent.reload();
+    }
+    let usage = wait_until(
+        || cluster.run_json(&["policy", "usage"]),
+        |it| it["unheard_nodes"]["total_count"] == 0,
+    );
+    let rules = usage["rules"].as_array().unwrap();
+    assert!(
+        rules.len() == 2 && rules.iter().all(|it| it["last_used_unix_ms"].is_null()),
+        "{usage}"
+    );
+}
+
+#[test]
 fn trace_tells_a_denial_from_closed_ports_and_its_probes_are_no_usage() {
     let cluster = Cluster::start(1);
     let (forbidden, silent) =

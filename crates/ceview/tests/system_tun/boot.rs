@@ -51,6 +51,19 @@ fn a_node_that_has_left_tun_closes_no_range() {
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
+fn a_start_without_tun_opens_the_ranges_that_the_boot_has_closed() {
+    let (testbed, mut client, _server) = start_pair();
+    wait_for_echo(&client.namespace, "10.10.0.2:7");
+    reboot_host(&mut client);
+    assert!(!is_leaked(&client, "10.10.0.2"));
+    client.agent =
+        client.namespace.run(|| testbed.cluster.spawn_agent("client", &["--listen", "0.0.0.0:0"]));
+    client.agent.wait_until_forwarding();
+    assert!(is_leaked(&client, "10.10.0.2"));
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
 fn an_interface_with_a_new_name_replaces_the_closed_ranges() {
     let (testbed, mut client, server) = start_pair();
     let address = format!("{}:7", server.get_address());
@@ -82,4 +95,17 @@ fn the_first_start_ends_no_session_from_a_network_in_the_range() {
     host.namespace.run(|| host.agent.restart());
     wait_until(|| host.run_script("ip route show table all"), |it| it.contains("10.10.0.0/16"));
     exchange_echo(&session).unwrap();
+}
+
+/// A known issue: the range takes every address that is not excluded.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the LAN is unreachable")]
+fn the_first_start_keeps_a_network_in_the_range_without_a_session() {
+    let mut testbed = Testbed::start();
+    let host = testbed
+        .add_host_with("dock", "node", || run_script("ip address add 10.10.7.200/24 dev eth0"));
+    wait_until(|| host.run_script("ip route show table all"), |it| it.contains("10.10.0.0/16"));
+    let route = host.run_script("ip route get 10.10.7.53 || true");
+    assert!(route.contains("dev eth0"), "the LAN is unreachable: route={route}");
 }

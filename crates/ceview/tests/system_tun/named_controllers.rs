@@ -156,3 +156,37 @@ fn an_agent_that_is_the_only_nameserver_resolves_a_controller_with_a_single_labe
         agent.wait_until_forwarding();
     });
 }
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_peer_with_the_controllers_host_name_hides_no_controller() {
+    let mut testbed = crate::tun_support::Testbed::start_with_options(&["--node-address=one:7100"]);
+    let public_ip: std::net::Ipv4Addr = crate::PUBLIC_IP.parse().unwrap();
+    crate::exclusions::start_dns_server("192.0.2.53", public_ip.octets());
+    let start_agent = |testbed: &crate::tun_support::Testbed, name| {
+        crate::exclusions::bind_etc_files(testbed, "nameserver 127.0.0.1\n", "");
+        let token = testbed.cluster.create_token("node");
+        let options = ["--dns=127.0.0.1:53", "--dns-upstream=192.0.2.53:53"];
+        let options =
+            [&options[..], &["--listen", "0.0.0.0:0", "--token", &token, "--tun"]].concat();
+        let agent = testbed.cluster.spawn_agent(name, &options);
+        agent.wait_until_forwarding();
+        agent
+    };
+    let (peer_namespace, namespace) = (testbed.add_machine(), testbed.add_machine());
+    let _peer = peer_namespace.run(|| start_agent(&testbed, "one"));
+    namespace.run(|| {
+        let agent = start_agent(&testbed, "dock");
+        let resolve_peer = || std::net::ToSocketAddrs::to_socket_addrs("one:7").map(Vec::from_iter);
+        let expected = [std::net::SocketAddr::from(([10, 10, 0, 1], 7))];
+        assert_eq!(resolve_peer().unwrap(), expected);
+        let mut count = agent.get_status()["control"]["connection_count"].take();
+        // The first dial can still use the previous answer.
+        for _ in 0..2 {
+            crate::nat_support::run_script(&format!("ss --kill --tcp dst {public_ip} >/dev/null"));
+            let mut status = agent.wait_for_status(|it| it["control"]["connection_count"] != count);
+            count = status["control"]["connection_count"].take();
+        }
+        assert_eq!(resolve_peer().unwrap(), expected);
+    });
+}

@@ -24,8 +24,6 @@ use super::{Backlog, deliver_output};
 /// The subcommand by which the agent's program runs [`deliver_inherited_streams`].
 pub const DELIVERY_COMMAND: &str = "deliver-streams";
 
-/// A reader that has not taken its stream by then is reset.
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The end of an agent in a container can end all of its processes, so it waits this long for them.
 const EXIT_DELAY: Duration = Duration::from_secs(5);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -53,14 +51,12 @@ impl UndeliveredStream {
         Ok(Self { socket, state: StreamState { bytes: output.into_bytes(), fin, has_lost_input } })
     }
 
+    /// Waits for as long as the reader's socket exists.
     async fn deliver(self) -> io::Result<()> {
         let StreamState { bytes, fin, has_lost_input } = self.state;
         let local = LocalStream::from_parts(self.socket, fin)?;
         let (mut output, has_lost_input) = (Backlog::from(bytes), AtomicBool::new(has_lost_input));
-        let deliver = deliver_output(&local, &mut output, true, &has_lost_input);
-        if tokio::time::timeout(DELIVERY_TIMEOUT, deliver).await.is_err() {
-            tracing::warn!(timeout = ?DELIVERY_TIMEOUT, "a local reader has not taken its stream");
-        }
+        deliver_output(&local, &mut output, true, &has_lost_input).await;
         if local.has_input_beyond(0) {
             tracing::warn!(reason = %LATE_INPUT_REASON, "the end of a stream is lost");
         }
@@ -86,12 +82,12 @@ pub fn hand_over_streams(streams: Vec<UndeliveredStream>) -> io::Result<()> {
     tracing::info!(stream_count, pid = child.id(), "another process delivers the unread streams");
     // The first process of a container outlasts the others. The systemd unit lets them outlast it.
     let delay = match std::env::var_os("NOTIFY_SOCKET") {
-        _ if std::process::id() == 1 => DELIVERY_TIMEOUT,
+        _ if std::process::id() == 1 => Duration::MAX,
         Some(_) => Duration::ZERO,
         None => EXIT_DELAY,
     };
-    let deadline = Instant::now() + delay;
-    while Instant::now() < deadline && child.try_wait()?.is_none() {
+    let started_at = Instant::now();
+    while started_at.elapsed() < delay && child.try_wait()?.is_none() {
         std::thread::sleep(EXIT_POLL_INTERVAL);
     }
     Ok(())
@@ -146,4 +142,28 @@ fn deliver_streams(streams: Vec<UndeliveredStream>) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let results = runtime.block_on(join_all(streams.into_iter().map(UndeliveredStream::deliver)));
     results.into_iter().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_gets_its_stream_after_a_pause_of_hours() {
+        const LENGTH: usize = 32 << 20;
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut reader = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = listener.accept().unwrap().0;
+        socket.set_nonblocking(true).unwrap();
+        let local = LocalStream::new(tokio::net::TcpStream::from_std(socket).unwrap()).unwrap();
+        let stream = UndeliveredStream::new(local, vec![0; LENGTH].into(), false).unwrap();
+        let delivery = tokio::spawn(stream.deliver());
+        tokio::time::sleep(Duration::from_secs(2 * 3600)).await;
+        tokio::time::resume();
+        let read = tokio::task::spawn_blocking(move || io::copy(&mut reader, &mut io::sink()));
+        assert_eq!(read.await.unwrap().unwrap(), LENGTH as u64);
+        delivery.await.unwrap().unwrap();
+    }
 }

@@ -42,12 +42,22 @@ impl BootRecord {
         nix::net::if_::if_nametoindex(&*name).is_err().then_some(name)
     }
 
-    /// Warns if [`close_ranges`] has run for an earlier `--tun`, whose routes this agent may not delete.
-    pub fn warn_of_closed_ranges(&self) {
+    /// Returns the name under which [`close_ranges`] has installed routes that no agent has taken over.
+    fn find_closed_name(&self) -> Option<String> {
         let has_routes = |name: &String| {
             Routing::new(name, 0).read_state().is_ok_and(|it| !it.installed.fallbacks.is_empty())
         };
-        if let Some(name) = self.find_unused_name().filter(has_routes) {
+        self.find_unused_name().filter(has_routes)
+    }
+
+    /// Deletes the routes of [`close_ranges`]. [`Self::warn_of_closed_ranges`] reports a failure.
+    pub fn open_ranges(&self) {
+        let _is_permitted = self.find_closed_name().map(|name| super::remove_interface(&name));
+    }
+
+    /// Warns if [`close_ranges`] has run for an earlier `--tun`, whose routes this agent may not delete.
+    pub fn warn_of_closed_ranges(&self) {
+        if let Some(name) = self.find_closed_name() {
             tracing::warn!(
                 "the mesh's ranges are unreachable until the next boot, because the last run had \
                  --tun; `ceview remove-tun {name}` opens them"

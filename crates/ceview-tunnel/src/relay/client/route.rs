@@ -29,6 +29,8 @@ const RECONNECT_INTERVAL_COUNT: u32 = 5;
 /// A connection is closed if neither it nor a successor has answered for this long. The next dials
 /// also try the other address family.
 const MAX_STREAM_SILENCE: Duration = Duration::from_secs(40);
+/// The driver ends a dial after this time at most, which an HTTP proxy can take to answer `CONNECT`.
+const MAX_DIAL_TIME: Duration = Duration::from_secs(60);
 
 /// From best to worst.
 #[derive(
@@ -326,7 +328,8 @@ impl RouteSelector {
             self.stream
         {
             let silence = now - at.max(first_sent_at);
-            if silence >= MAX_STREAM_SILENCE {
+            let dial_time = if self.has_open_stream() { Duration::ZERO } else { MAX_DIAL_TIME };
+            if silence >= dial_time + MAX_STREAM_SILENCE {
                 self.close_stream(output);
             } else if silence >= silence_timeout {
                 output.replace_stream(self.stream_address);
@@ -367,5 +370,32 @@ impl RouteSelector {
             Route::FallbackUdp => Hop::Udp(self.addresses.fallback),
             Route::Tls => Hop::Tls(self.stream_address),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StreamCommand;
+
+    #[test]
+    fn a_dial_outlasts_the_slowest_http_proxy_and_still_ends() {
+        let (address, started_at) = (SocketAddr::from(([192, 0, 2, 1], 443)), Instant::now());
+        let addresses = RelayAddresses { primary: address, fallback: address, stream: address };
+        let mut selector = RouteSelector::new(addresses, Route::Tls, started_at);
+        let options = RouteOptions {
+            worst_route: Route::Tls,
+            max_upgrade_interval: MAX_QUERY_INTERVAL,
+            min_query_interval: Duration::ZERO,
+            max_query_interval: MAX_URGENT_QUERY_INTERVAL,
+            backlog_delay: Duration::ZERO,
+        };
+        let closed_at_s = (0..200).find(|&time_s| {
+            let mut output = Output::default();
+            let mut deadline = Deadline::new(started_at + Duration::from_secs(time_s));
+            selector.poll(&mut output, &mut deadline, options, || 1);
+            output.iter_stream_commands().any(|it| it == StreamCommand::Close(address))
+        });
+        assert!(closed_at_s.is_some_and(|it| it > 70), "closed_at_s={closed_at_s:?}");
     }
 }
