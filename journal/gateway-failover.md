@@ -8,8 +8,8 @@ lacked their new keys. And a site without a controller could not fail over at al
 ## A failed uplink
 
 Faster heartbeats would cost each controller a TLS record for each, and cannot tell a dead uplink from a dead controller. The active gateway instead sends a
-62-byte query to one relay every 200 ms, and to all of them every 100 ms once one is unanswered. After 600 ms of silence its beacon says so. The standby then
-probes too, and claims after 300 ms of answers. A standby whose own probes have failed in the last 10 s does not, because after a shared outage either gateway
+62-byte query to one relay every 200 ms, and to all of them every 100 ms once one is unanswered. Its beacon says so after two unanswered queries, and the standby then
+probes too. It claims once it has had 300 ms of answers and the other one 600 ms of silence. A standby whose own probes have failed in the last 10 s does not, because after a shared outage either gateway
 can notice the return first. That did not cover a standby's first outage: its probes had never been answered, so their failure did not count. A model's test
 saw the resulting takeovers, which reset the connections between devices.
 

@@ -39,8 +39,6 @@ for certain, so the new process offers no key before it has stored it.
 ## Limits
 
 - A hub with 100,000 flows and a gateway with 1,000 devices pause for over 200 ms in the test build. A release build has not been measured.
-- With 32 process tests at once on a saturated machine, a standby took over during a gateway's reload in 3 of 8 runs. The likely cause is that the new process sends no
-  beacon until it has its role. Letting the old one send them until the confirmation has not been tried.
 - After the commit, the old process cannot resume. A failure in the first second therefore restarts the old program, and a later one is an ordinary crash.
 - A gateway that is in a failover without a controller refuses a reload. Its copies of another gateway's devices are not in the format.
 - Queued packets, unfinished handshakes, counters and idle timers are not handed over. Flows that wait for their peering become untracked connections, as after a restart.

@@ -4,8 +4,8 @@ A model tester found it on release 0.5.0. Two addresses with the same first alia
 A client's flow then reached another node.
 
 **Fix.** The gateway stores each client's aliases every second, and mirrors them to the standby. The successor derives only those that the record lacks. If that result depends
-on the order, the aliases involved lead to no address. Holding each DNS answer until its alias is durable was not built, because it delays every first contact.
+on the order, the aliases involved lead to no address.
 
-**What remains.** An alias from the last seconds before a crash is unknown if its node is no longer a peer, so a colliding address can get it. The table also starts again at 65,536 aliases.
+**What remains.** The loss of the newest aliases was [fixed later](alias-lost-in-a-crash.md). The table starts again at 65,536 aliases.
 
 **Tests.** `a_successor_gives_no_alias_to_another_address_however_old_its_record_is` and `a_restarted_gateway_knows_the_alias_of_an_address_that_no_peer_has_any_more`.

@@ -27,6 +27,8 @@ use crate::{AgentError, Host, NodeConfig};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
+/// A node that does not forward is only starting for this long.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
 const ENDPOINT_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,6 +81,7 @@ struct RunningNode {
     /// `None` while the node restarts.
     device: watch::Receiver<Option<Arc<Device>>>,
     is_paused: watch::Sender<bool>,
+    started_at: Instant,
 }
 
 pub(super) struct DeviceNodes {
@@ -104,6 +107,10 @@ impl DeviceNodes {
 
     pub fn is_running(&self, node_id: NodeId) -> bool {
         self.running.contains_key(&node_id)
+    }
+
+    pub fn is_new(&self, node_id: NodeId) -> bool {
+        self.running.get(&node_id).is_some_and(|it| it.started_at.elapsed() < START_TIMEOUT)
     }
 
     /// Tells the nodes where the others listen. Without a controller, they know only the endpoints on
@@ -203,7 +210,7 @@ impl DeviceNodes {
                 aliases: aliases.unwrap_or_default(),
             };
             let task = tokio::spawn(runner.run(origin, stop_receiver));
-            RunningNode { stop, task, device, is_paused }
+            RunningNode { stop, task, device, is_paused, started_at: Instant::now() }
         });
     }
 

@@ -79,6 +79,9 @@ pub struct DeviceReport {
     pub last_seen_ms: Option<u64>,
     /// Why its node does not forward.
     pub error: Option<String>,
+    /// Its node has only just started, so `error` is no fault yet.
+    #[serde(default)]
+    pub is_new: bool,
 }
 
 /// `error` says why there is no `device`.
@@ -86,6 +89,7 @@ pub(super) async fn describe_device(
     node_id: NodeId,
     link: DeviceLink,
     device: Result<Arc<Device>, &'static str>,
+    is_new: bool,
 ) -> DeviceReport {
     let mut report = DeviceReport {
         name: format_device_name(node_id),
@@ -97,6 +101,7 @@ pub(super) async fn describe_device(
         generation: Generation::default(),
         last_seen_ms: None,
         error: device.as_ref().err().map(ToString::to_string),
+        is_new,
     };
     let Ok(device) = device else { return report };
     let seen_at = match &device.last_hop {
@@ -172,12 +177,21 @@ impl GatewayState {
             let (count, examples) = (matches.len(), Vec::from_iter(examples).join(", "));
             (count > 0).then(|| format!("{count} of {}, such as {examples}", self.devices.len()))
         };
-        if let Some(devices) = describe(&|it| it.error.is_some()) {
+        if let Some(devices) = describe(&|it| it.error.is_some() && !it.is_new) {
             let remedy = "run `ceview node show NAME`, and read this agent's log";
             return build_check(
                 "devices",
                 Verdict::Failed,
                 format!("not carried: {devices}"),
+                remedy,
+            );
+        }
+        if let Some(devices) = describe(&|it| it.error.is_some()) {
+            let remedy = "run this command again in 10 s";
+            return build_check(
+                "devices",
+                Verdict::Warning,
+                format!("starting: {devices}"),
                 remedy,
             );
         }
@@ -194,6 +208,23 @@ impl GatewayState {
                 format!("all {} answer", self.devices.len()),
                 "",
             ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_device_whose_node_is_starting_is_no_failure() {
+        for (is_new, expected) in [(true, Verdict::Warning), (false, Verdict::Failed)] {
+            let link = DeviceLink::Lan(Ipv4Addr::new(192, 168, 1, 40));
+            let report = describe_device(NodeId(1), link, Err("its node is not running"), is_new);
+            let devices = vec![futures::executor::block_on(report)];
+            let state =
+                GatewayState { router_address: None, endpoint: "".into(), groups: vec![], devices };
+            assert_eq!(state.diagnose_devices().verdict, expected);
         }
     }
 }

@@ -63,6 +63,8 @@ pub(super) struct Supervisor {
     /// The differences between `assignment` and the one that the controllers have sent.
     lost_replacements: Vec<LostReplacement>,
     stores_paths_at: Instant,
+    /// As of the last poll.
+    mirrored_path_count: usize,
     is_connected: bool,
     /// What the node reports.
     status: Option<GatewayStatus>,
@@ -99,6 +101,7 @@ impl Supervisor {
             groups: BTreeMap::new(),
             lost_replacements: Vec::new(),
             stores_paths_at: Instant::now(),
+            mirrored_path_count: 0,
             is_connected: false,
             status: None,
         }
@@ -211,7 +214,11 @@ impl Supervisor {
             let report = GatewayReport { token_secret: self.token_secret, status };
             self.node.set_gateway_report(report).await;
         }
-        if Instant::now() >= self.stores_paths_at {
+        // A new standby needs a host to probe before it can take over.
+        let path_count = self.groups.values().map(GroupState::count_mirrored_paths).sum();
+        let has_first_paths =
+            std::mem::replace(&mut self.mirrored_path_count, path_count) == 0 && path_count > 0;
+        if has_first_paths || Instant::now() >= self.stores_paths_at {
             self.stores_paths_at = Instant::now() + PATH_INTERVAL;
             self.store_client_aliases();
             self.store_client_paths();
@@ -365,6 +372,7 @@ impl Supervisor {
                     node_id,
                     link,
                     self.nodes.get_device(node_id).ok_or(cause),
+                    self.nodes.is_new(node_id),
                 ));
             }
         }

@@ -46,6 +46,9 @@ pub(crate) struct InterfaceState {
     scan: Option<OldFlowScan>,
     /// Packets on these addresses are dropped until the kernel has aborted their sockets.
     ambiguous_pairs: BTreeSet<AddressPair>,
+    /// The routes of a new node on an old mesh wait until its view is stored. They take that mesh's
+    /// packets, which the node drops until its lease, and the lease waits for that write.
+    awaits_stored_view: bool,
 }
 
 impl InterfaceState {
@@ -160,6 +163,10 @@ impl InterfaceState {
 
 impl NodeTask {
     pub(super) fn attach_interface(&mut self, mut interface: Box<InterfaceState>, now: Now) {
+        let client = self.node.client();
+        interface.awaits_stored_view = interface.legacy_link.is_some()
+            && client.persisted_head().is_none()
+            && client.get_error().is_none();
         interface.list_old_flows(&mut self.node, None, now);
         interface.require_update(&mut self.node);
         self.interface = Some(interface);
@@ -182,8 +189,10 @@ impl NodeTask {
 
     /// Follows the result of a disk write.
     pub(super) fn check_range_storage(&mut self) {
-        if let Some(interface) = &mut self.interface
-            && interface.storage != RangeStorage::from_client(self.node.client())
+        let (Some(interface), client) = (&mut self.interface, self.node.client()) else { return };
+        let has_result = client.persisted_head().is_some() || client.get_error().is_some();
+        if has_result && std::mem::take(&mut interface.awaits_stored_view)
+            || interface.storage != RangeStorage::from_client(client)
         {
             interface.require_update(&mut self.node);
         }
@@ -217,7 +226,8 @@ impl NodeTask {
         let (node, Some(interface)) = (&mut self.node, &mut self.interface) else {
             return Poll::Ready(None);
         };
-        let Some((data_plane, view)) = node.data_plane().zip(node.client().view()) else {
+        let view = node.client().view().filter(|_| !interface.awaits_stored_view);
+        let Some((data_plane, view)) = node.data_plane().zip(view) else {
             return Poll::Ready(None);
         };
         // A required update has its flows, and must not wait for a scan.

@@ -37,7 +37,9 @@ impl Machine {
         command.stdout(Stdio::null()).stderr(Stdio::null());
         let wireguard = Some(Process(namespace.run(|| command.spawn()).unwrap()));
         let machine = Self { name, address: [10, 10, 0, number], interface, wireguard, namespace };
-        wait_until(|| machine.run("wg show $WG listen-port || true"), |port| !port.is_empty());
+        // `wg` deletes a control socket that is bound and does not listen yet, which ends wireguard-go.
+        let path = format!("/var/run/wireguard/{}.sock", machine.interface);
+        wait_until(|| std::os::unix::net::UnixStream::connect(&path), Result::is_ok).unwrap();
         machine.run(&format!(
             "wg genkey | wg set $WG listen-port 51820 private-key /dev/stdin &&
              ip address add 10.10.0.{number}/16 dev $WG && ip link set $WG up"

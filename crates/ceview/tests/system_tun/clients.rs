@@ -48,9 +48,12 @@ impl StockClient {
 
     fn run_wg_quick(&self, action: &str) -> std::process::ExitStatus {
         let (directory, interface) = (self.directory.path().display(), &self.interface);
+        // `wg show interfaces` would delete the control socket of another test's starting wireguard-go.
         let script = format!(
             "cd {directory}; export PATH={directory}:$PATH
              exec bash -c 'resolvconf() {{ ./resolvconf \"$@\"; }}; export -f resolvconf
+                           wg() {{ if [[ $* = \"show interfaces\" ]]; then ls /run/wireguard | sed s/.sock$// | xargs
+                                  else command wg \"$@\"; fi; }}; export -f wg
                            exec wg-quick {action} ./{interface}.conf' >> log 2>&1"
         );
         self.namespace.run(|| Command::new("sh").args(["-c", &script]).status()).unwrap()

@@ -14,7 +14,7 @@ use crate::devices::{
     get_echo_address, run_tool, start_server, unblock_controller, wait_for_gateways,
     wait_for_new_connections,
 };
-use crate::nat_support::{Namespace, run_script};
+use crate::nat_support::{Namespace, PUBLIC_IP, run_script};
 use crate::reload_support::Installation;
 use crate::support::{exchange_echo, send_signal, wait_until};
 use crate::tun_support::{Host, Testbed};
@@ -324,8 +324,15 @@ fn a_client_gets_its_session_back_from_a_former_gateway_that_has_resumed() {
         sender.send(b"unanswered").unwrap();
         std::thread::sleep(Duration::from_millis(50));
     }
-    send_signal(first.agent.get_pid(), Signal::STOP);
     // As in a paused virtual machine, no beacon and no assignment waits for the process.
+    first.namespace.run(|| {
+        run_script(&format!(
+            "nft 'add table ip pause
+                  add chain ip pause input {{ type filter hook input priority 0; }}
+                  add rule ip pause input ip saddr {PUBLIC_IP} meta l4proto tcp drop'"
+        ))
+    });
+    send_signal(first.agent.get_pid(), Signal::STOP);
     first.namespace.run(|| run_script("ip route delete default"));
     let script = "nft 'add table bridge pause
                        add chain bridge pause forward { type filter hook forward priority 0; }

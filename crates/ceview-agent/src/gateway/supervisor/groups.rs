@@ -70,6 +70,11 @@ impl GroupState {
         state.lock().mirror.as_ref().map(|mirror| mirror.paths.clone()).unwrap_or_default()
     }
 
+    pub fn count_mirrored_paths(&self) -> usize {
+        let Role::Standby { state, .. } = &self.role else { return 0 };
+        state.lock().mirror.as_ref().map_or(0, |mirror| mirror.paths.len())
+    }
+
     pub fn list_mirrored_aliases(&self) -> BTreeMap<NodeId, MappingRecord> {
         let Role::Standby { state, .. } = &self.role else { return BTreeMap::new() };
         state.lock().mirror.as_ref().map(|mirror| mirror.aliases.clone()).unwrap_or_default()

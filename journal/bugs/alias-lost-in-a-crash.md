@@ -1,0 +1,11 @@
+# A client's alias or its use was lost in a restart or a takeover
+
+| found by | symptom | cause | fix | test |
+|---|---|---|---|---|
+| a known issue | An alias from the last 2 s before a crash could go to another node | Aliases were stored once a second | The DNS answer, and each packet from a new alias, waits until the disk and each responsive standby have it | `a_client_learns_an_alias_only_once_a_restart_or_a_standby_would_know_it` |
+| a model tester | After the client's next file, a restart reset a connection that used an alias | Only memory said which flows keep their alias, so the client saw the peer's own address | The record has those flows | `a_connection_keeps_its_alias_through_the_next_file_and_a_restart` |
+
+Both tests failed before the fixes. No successor can derive such an alias: a /10 has more addresses than there are aliases, and it does not know who the peers were.
+
+**Cost.** The first contact with each address that the client's file does not route waits for one write and one poll of the standby. After 5 s the alias is released anyway, so that a hung disk
+stops no client. A standby that has been silent for 1 s is not awaited, as for [a new key](../client-key-retirement.md#the-first-handshake).

@@ -1,0 +1,12 @@
+# The firewall check of an adoption missed rules
+
+The first start then opened a port that the host denied on the old interface.
+
+| found by | missed | fix | test |
+|---|---|---|---|
+| a known issue | `ingress` and `egress` chains, `fib` expressions, and `iifgroup` and `iifkind` | A chain's devices count as a test of the interface in each of its rules and in its policy. The expressions load a property of an interface, as `iifname` does | `the_first_start_opens_no_port_that_a_device_chain_a_route_lookup_or_a_group_denies` |
+| a model tester | Every table of `iptables-legacy` but `filter`, under the packaged unit's user, who cannot list them | It reads all five, except those whose module is not loaded | `an_agent_that_cannot_list_the_legacy_tables_checks_each_of_them` |
+
+Both tests failed before the fixes. `tc` filters, ipsets, `-m devgroup` and wildcards in a set are still not read.
+
+**Cost.** If `ip_tables` is built into the kernel, the check without root creates the empty tables.
