@@ -25,6 +25,11 @@ still accepted it. The controllers pass it on in the assignment, and the active 
 What remains is a gateway that is alone at the handshake and then fails. Its successor cannot tell that from no handshake, so it must either accept the
 old key or refuse clients that have done nothing. The controllers still list both keys then, and no rotation is `complete`.
 
+## After a restore
+
+A gateway stores each replacement that it has seen, and reports it to the restored controllers. If every such gateway has lost that record, the backup and the disks equal those of a
+history without the replacement, in which the old key has to work. A stock client cannot prove anything else. So no design can refuse that key without refusing every client's key after a restore.
+
 ## Keys that come back
 
 The state keeps 8 bytes of each key that was replaced, cut off or revoked, for all clients together. Keeping only each client's last key would have

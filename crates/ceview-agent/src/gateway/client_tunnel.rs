@@ -318,6 +318,16 @@ impl ClientTunnel {
         }
     }
 
+    /// Follows such a datagram that has come through another LAN host than [`Self::path`] names.
+    pub fn follow_next_hop(&mut self, path: ClientPath, now: Instant) {
+        if let (Some(ClientPath::Lan(known_mac, _)), ClientPath::Lan(mac, _)) = (self.path, path)
+            && known_mac != mac
+            && self.received_at.is_none_or(|time| now >= time + UNKNOWN_SESSION_DELAY)
+        {
+            (self.path, self.attempt) = (Some(path), None);
+        }
+    }
+
     /// Returns the file for which an initiation is due. The caller answers with [`Self::add_initiator`].
     pub fn poll_initiation(&mut self, now: Instant) -> Option<ClientConfig> {
         let is_overdue = |time: &mut Instant| now >= *time + KEEPALIVE_TIMEOUT + REKEY_TIMEOUT;

@@ -1,7 +1,7 @@
 //! Ends the tunnels of the stock WireGuard clients that this gateway is active for.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -146,7 +146,7 @@ pub(super) struct ClientServer {
     pub sockets: Arc<ClientSockets>,
     clock: Mutex<HandshakeClock>,
     /// The senders of datagrams on unknown sessions since the last poll of the timers.
-    unknown_session_sources: Mutex<HashSet<SocketAddr>>,
+    unknown_session_sources: Mutex<HashMap<SocketAddr, ClientPath>>,
     table: RwLock<ClientTable>,
     by_index: RwLock<HashMap<SessionIndex, Weak<Client>>>,
     /// The newest initiations with an unknown key. A client can load its file before the assignment
@@ -337,7 +337,7 @@ impl ClientServer {
             static SCRATCH: RefCell<Vec<Vec<u8>>> = RefCell::default();
         }
         let (Some(client), now) = (self.find_client(index), Instant::now()) else {
-            let source = messages.last().map(|(path, ..)| path.get_address());
+            let source = messages.last().map(|(path, ..)| (path.get_address(), path));
             let mut sources = self.unknown_session_sources.lock();
             if sources.len() < MAX_UNKNOWN_SOURCE_COUNT {
                 sources.extend(source);
@@ -455,8 +455,9 @@ impl ClientServer {
         for client in clients.iter().take_while(|_| is_routing()) {
             if !addresses.is_empty()
                 && let mut tunnel = client.tunnel.lock()
-                && tunnel.path.is_some_and(|path| addresses.contains(&path.get_address()))
+                && let Some(&path) = tunnel.path.and_then(|it| addresses.get(&it.get_address()))
             {
+                tunnel.follow_next_hop(path, Instant::now());
                 tunnel.handle_unknown_session(Instant::now());
             }
             client.send_due_packets(Instant::now());

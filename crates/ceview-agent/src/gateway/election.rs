@@ -41,6 +41,7 @@ const UPLINK_HOLD_TICK_COUNT: u32 = 100;
 /// A standby that has had no controller for this long asks for a copy of the active gateway's nodes.
 const ISOLATED_TICK_COUNT: u32 = 5;
 const MAX_PROBES_PER_TICK: usize = 64;
+const MAX_ROUTER_USER_COUNT: usize = 16;
 
 #[derive(Default)]
 struct GroupState {
@@ -90,6 +91,8 @@ pub(super) struct Election {
     foreign_tick_count: u32,
     /// LAN hosts that can answer a probe for a group of WireGuard clients.
     pub neighbors: Vec<Ipv4Addr>,
+    /// The last hosts that have resolved the router address, such as the next hop of remote clients.
+    pub router_users: Vec<Ipv4Addr>,
 }
 
 #[derive(Clone, Copy)]
@@ -215,6 +218,13 @@ impl Election {
         }
     }
 
+    pub fn add_router_user(&mut self, address: Ipv4Addr) {
+        if !self.router_users.contains(&address) {
+            self.router_users.insert(0, address);
+            self.router_users.truncate(MAX_ROUTER_USER_COUNT);
+        }
+    }
+
     pub fn handle_arp_sender(&mut self, address: Ipv4Addr) {
         let Some(probes) = &mut self.probes else { return };
         let link = DeviceLink::Lan(address);
@@ -271,7 +281,8 @@ impl Election {
             DeviceLink::Wireguard(_) => None,
         });
         let has_clients = groups.iter().any(|group| !group.clients.is_empty());
-        let neighbors = self.neighbors.iter().copied().filter(|_| has_clients);
+        let neighbors =
+            self.router_users.iter().chain(&self.neighbors).copied().filter(|_| has_clients);
         let (start, hosts) = (probes.next_index, Vec::from_iter(neighbors.chain(devices)));
         probes.next_index += hosts.len().saturating_sub(start).clamp(1, MAX_PROBES_PER_TICK);
         let indexes = (start..probes.next_index).filter_map(|it| it.checked_rem(hosts.len()));

@@ -52,6 +52,9 @@ pub(super) struct Mirror {
     pub udp_flows: BTreeMap<NodeId, MirroredFlows>,
     #[serde(with = "ceview_model::encoding::added")]
     pub aliases: BTreeMap<NodeId, MappingRecord>,
+    /// See [`Election::router_users`].
+    #[serde(with = "ceview_model::encoding::added")]
+    pub router_users: Vec<std::net::Ipv4Addr>,
     /// No later than the export of `udp_flows`, on this machine's clock.
     #[serde(skip)]
     pub flows_exported_at: Option<Instant>,
@@ -209,6 +212,9 @@ impl MirrorClient {
             self.clients.advance_clock(handshake_time);
             for (_, header, _) in copies.iter_mut().flat_map(|it| &mut it.nodes) {
                 header.lease = header.lease.map(|lease| lease.import(asked_at));
+            }
+            for &address in mirror.iter().flat_map(|it| it.1.router_users.iter().rev()) {
+                self.election.lock().add_router_user(address);
             }
             // The next request acknowledges a key confirmation or an alias, for which a client's packets wait.
             let mut needs_reply = revokes_copies;

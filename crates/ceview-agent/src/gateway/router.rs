@@ -258,9 +258,13 @@ impl Router {
         }
         let mut election = self.election.lock();
         election.handle_arp_sender(sender);
-        if (packet.operation, packet.target_ipv4_addr()) == (ArpOperation::REQUEST, router)
-            && election.is_routing()
-        {
+        if (packet.operation, packet.target_ipv4_addr()) != (ArpOperation::REQUEST, router) {
+            return;
+        }
+        if sender != router && self.lan.network.contains(&sender) {
+            election.add_router_user(sender);
+        }
+        if election.is_routing() {
             let reply =
                 build_arp_frame((self.lan.router_mac, router), (Some(packet.sender_mac), sender));
             self.lan.send_control_frame(&reply);

@@ -192,6 +192,36 @@ fn cut_off_machine_keeps_the_old_mesh_until_the_retirement() {
     }
 }
 
+/// A known issue: the notice needs a tunnel, and a cut-off does not close the old mesh.
+#[test]
+#[should_panic(expected = "no notice arrives")]
+fn cut_off_node_is_told_by_a_peer_on_the_old_mesh() {
+    let mut network =
+        create_network(&[build_rule(0, 1, UDP, Some(22))], LegacyState::Filtering, true);
+    network.apply(1, vec![Operation::SetCutOff(NodeId(0), true)]);
+    transfer_packet(&mut network, 0, &build_udp(get_client(), get_server(), b"request"));
+    network.run_for(seconds(3));
+    assert!(network[0].events.contains(&Event::CutOffNotice(NodeId(1))), "no notice arrives");
+}
+
+/// A known issue: only a pair without a session uses the old mesh.
+#[test]
+#[should_panic(expected = "the pair waits for its tunnel")]
+fn switched_pair_returns_to_the_old_mesh_within_five_seconds_of_losing_its_path() {
+    let mut network =
+        create_network(&[build_rule(0, 1, UDP, Some(22))], LegacyState::Switched, true);
+    let request = build_udp(get_client(), get_server(), b"request");
+    for expected in [Delivery::Legacy, Delivery::Tunnel] {
+        assert_eq!(transfer_packet(&mut network, 0, &request), expected);
+    }
+    network.is_blocked = |_| true;
+    let deadline = network.now + seconds(5);
+    while transfer_packet(&mut network, 0, &request) != Delivery::Legacy {
+        assert!(network.now < deadline, "the pair waits for its tunnel");
+        network.run_for(millis(100));
+    }
+}
+
 #[test]
 fn filtering_hub_sends_errors_only_about_what_it_forwards() {
     let mut network = create_network(&[], LegacyState::Filtering, true);

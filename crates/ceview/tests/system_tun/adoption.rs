@@ -640,3 +640,93 @@ fn an_idle_connection_of_a_container_survives_the_first_start_and_the_filter() {
     testbed.run_json("adopt --staged");
     exchange_echo(&server).unwrap();
 }
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+fn the_start_after_a_machine_was_taken_back_checks_its_firewall() {
+    let OldMesh { machines: [_hub, north, _south], testbed, sites: _sites } = &start_old_mesh();
+    let mut agent = north.start_agent(testbed, &[]);
+    testbed.run_json("adopt --staged");
+    wait_until(|| get_status(testbed), |it| it["filtering"]["count"] == 1);
+    agent.kill();
+    north.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+    north.run(
+        "nft 'add table inet host; add chain inet host in { type filter hook input priority 0; }' &&
+         nft add rule inet host in iifname $WG tcp dport 7 drop",
+    );
+    north.namespace.run(|| agent.restart());
+    assert_eq!(agent.wait_for_exit().code(), Some(1));
+    assert!(agent.read_log().contains("and ceview0 differently in "));
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+#[should_panic(expected = "the bound program gets nothing")]
+fn a_program_that_is_bound_to_the_old_interface_survives_the_first_start() {
+    let OldMesh { machines: [_hub, north, _south], testbed, sites: _sites } = &start_old_mesh();
+    north.run("ping -c 1 -w 30 -I $WG 10.10.0.1");
+    let _agent = north.start_agent(testbed, &[]);
+    let result = north.run("ping -c 1 -w 2 -I $WG 10.10.0.1 > /dev/null; echo $?");
+    assert_eq!(result, "0", "the bound program gets nothing");
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+#[should_panic(expected = "the stopped agent closes the old mesh")]
+fn an_observing_machine_keeps_the_old_mesh_while_its_agent_is_stopped() {
+    let OldMesh { machines: [_hub, north, south], testbed, sites: _sites } = &start_old_mesh();
+    north.start_agent(testbed, &[]).kill();
+    assert!(south.can_connect(north, 7), "the stopped agent closes the old mesh");
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+#[should_panic(expected = "the LAN host is dropped")]
+fn an_observing_machine_keeps_routing_its_lan_into_the_old_mesh() {
+    let OldMesh { machines: [_hub, north, _south], testbed, sites } = &start_old_mesh();
+    let host = sites[0].add_host("192.168.1.60");
+    run_tool(&host, "ip route add 10.10.0.0/16 via 192.168.1.11");
+    north.run(
+        "echo 1 > /proc/sys/net/ipv4/ip_forward &&
+         nft 'add table ip lan; add chain ip lan out { type nat hook postrouting priority 100; }
+              add rule ip lan out ip daddr 10.10.0.0/16 masquerade'",
+    );
+    wait_for_echo(&host, "10.10.0.1:7");
+    let _agent = north.start_agent(testbed, &[]);
+    let result = host.run(|| TcpStream::connect_timeout(&([10, 10, 0, 1], 7).into(), MAX_GAP));
+    assert!(result.is_ok(), "the LAN host is dropped");
+}
+
+/// Returns the UDP flows that the dry run lists once it has a later connection from `client` to `server`.
+fn list_denied_udp_flows(testbed: &Testbed, client: &Machine, server: &Machine) -> Vec<Value> {
+    client.connect(server, DENIED_PORT);
+    let status = wait_until(|| get_status(testbed), |it| it.to_string().contains("tcp:9"));
+    let flows = status["denied_flows"].as_array().unwrap().iter();
+    flows.filter(|it| it.to_string().contains("udp:")).cloned().collect()
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+#[should_panic(expected = "the dry run omits the flow")]
+fn the_dry_run_lists_a_flow_to_a_second_address() {
+    let OldMesh { machines: [hub, north, _south], testbed, sites: _sites } = &start_old_mesh();
+    hub.run("ip address add 10.10.5.5/32 dev $WG");
+    let _agent = hub.start_agent(testbed, &[]);
+    north.namespace.run(|| UdpSocket::bind("0.0.0.0:0")?.send_to(b"log", "10.10.5.5:514")).unwrap();
+    assert!(!list_denied_udp_flows(testbed, north, hub).is_empty(), "the dry run omits the flow");
+}
+
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+#[should_panic(expected = "the server counts as the client")]
+fn a_udp_stream_that_is_older_than_the_agent_keeps_its_direction() {
+    let OldMesh { machines: [hub, north, _south], testbed, sites: _sites } = &start_old_mesh();
+    testbed.cluster.apply_policy(&build_policy(&["tcp:7", "udp:554"]), "complete");
+    let [source, subscriber] = [(hub, 554), (north, 5000)]
+        .map(|(it, port)| it.namespace.run(|| UdpSocket::bind(("0.0.0.0", port))).unwrap());
+    subscriber.send_to(b"subscribe", "10.10.0.1:554").unwrap();
+    let _agent = north.start_agent(testbed, &[]);
+    source.send_to(b"stream", "10.10.0.2:5000").unwrap();
+    let flows = list_denied_udp_flows(testbed, hub, north);
+    assert!(flows.is_empty(), "the server counts as the client: flows={flows:?}");
+}

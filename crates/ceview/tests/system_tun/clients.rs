@@ -77,6 +77,16 @@ impl StockClient {
         run_tool(&self.namespace, &script);
     }
 
+    /// `interval` is in seconds, or `off`.
+    pub fn set_keepalive(&self, interval: &str) {
+        let interface = &self.interface;
+        let peer = format!("$(wg show {interface} peers)");
+        run_tool(
+            &self.namespace,
+            &format!("wg set {interface} peer {peer} persistent-keepalive {interval}"),
+        );
+    }
+
     pub fn show_interface(&self, field: &str) -> String {
         run_tool(&self.namespace, &format!("wg show {} {field}", self.interface))
     }
@@ -531,4 +541,31 @@ fn a_restarted_gateway_knows_the_alias_of_an_address_that_no_peer_has_any_more()
     // The gateway answers a segment for an alias that it knows, at least with a reset.
     let result = exchange_echo(&stream).map_err(|error| error.kind());
     assert!(matches!(result, Ok(()) | Err(ErrorKind::ConnectionReset)), "result={result:?}");
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+#[should_panic(expected = "the retired key is current again")]
+fn a_restore_keeps_a_replaced_key_retired_if_the_gateway_has_lost_its_record() {
+    let mut fixture = Fixture::start();
+    let Fixture { scanner, gateway, hub, testbed, .. } = &mut fixture;
+    let get_key = |testbed: &Testbed| {
+        testbed.cluster.get_node("scanner")["device"]["wireguard"]["key"].clone()
+    };
+    scanner.connect("server");
+    testbed.take_backup();
+    let first_key = get_key(testbed);
+    scanner.write_file(testbed, "set-key scanner", "second");
+    scanner.load_file("second");
+    scanner.connect("server");
+    wait_until(|| get_key(testbed), |key| *key != first_key);
+    gateway.kill();
+    std::fs::remove_dir_all(gateway.data_directory.join("devices")).unwrap();
+
+    testbed.restore_backup();
+    hub.run(|| gateway.restart());
+
+    scanner.load_file("first");
+    scanner.connect("server");
+    assert_ne!(get_key(testbed), first_key, "the retired key is current again");
 }

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use crate::app_support::{IO_TIMEOUT, MAX_GAP};
 use crate::clients::StockClient;
 use crate::devices::{
-    Gateway, Site, block_controller, build_policy, connect_udp, exchange_datagram,
+    Gateway, ROUTER_ADDRESS, Site, block_controller, build_policy, connect_udp, exchange_datagram,
     get_echo_address, run_tool, start_server, unblock_controller, wait_for_gateways,
     wait_for_new_connections,
 };
@@ -101,6 +101,11 @@ fn assert_within_max_gap(action: impl FnOnce()) {
 
 /// Restarts `gateway` with a wall clock that is shifted by `offset`, such as `-60`, in seconds.
 fn restart_with_clock_offset(gateway: &mut Gateway, offset: &str) {
+    set_clock_offset(gateway, offset);
+    stop_and_restart(gateway);
+}
+
+fn set_clock_offset(gateway: &mut Gateway, offset: &str) {
     let library = run_tool(&gateway.namespace, "faketime -m -f +0 printenv LD_PRELOAD");
     let variables = [
         ("LD_PRELOAD", library.trim()),
@@ -109,7 +114,6 @@ fn restart_with_clock_offset(gateway: &mut Gateway, offset: &str) {
         ("FAKETIME", offset),
     ];
     variables.iter().for_each(|(name, value)| gateway.agent.set_variable(name, Path::new(value)));
-    stop_and_restart(gateway);
 }
 
 fn stop_and_restart(gateway: &mut Gateway) {
@@ -689,4 +693,115 @@ fn a_connection_keeps_its_alias_through_the_next_file_and_a_restart() {
     stop_and_restart(&mut first);
     fixture.wait_for_server_connection("scanner");
     exchange_echo(&stream).unwrap();
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_standby_with_another_uplink_takes_over_the_clients_behind_the_lans_router() {
+    let fixture = Fixture::start();
+    let Fixture { testbed, site, .. } = &fixture;
+    let mut first = fixture.add_first_gateway(&[]);
+    let scanner = StockClient::new(Namespace::create());
+    let add_link = |name: &str, host: &Namespace, subnet: &str| {
+        run_script(&format!(
+            "ip link add name {name} up type veth peer name eth1 netns {}
+             ip address add {subnet}.1/24 dev {name}",
+            host.get_path()
+        ));
+        let script = format!(
+            "ip address add {subnet}.2/24 dev eth1; ip link set eth1 up
+             ip route replace default via {subnet}.1; ip neighbor flush all"
+        );
+        host.run(|| run_script(&script));
+    };
+    site.router.run(|| add_link("remote", &scanner.namespace, "192.168.9"));
+    scanner.write_file(testbed, "add scanner --tag printer --via tag:north-gateway", "file");
+    wait_for_gateways(testbed, "scanner", "first", &[]);
+    scanner.write_file(testbed, "config scanner", "file");
+    scanner.load_file("file");
+    scanner.connect("server");
+    let namespace = site.add_host("192.168.1.12");
+    add_link("uplink", &namespace, "203.0.60");
+    let token = testbed.cluster.create_token(&site.gateway_tag);
+    let options = ["--listen", "0.0.0.0:0", "--token", &token, "--gateway", ROUTER_ADDRESS];
+    let agent = namespace.run(|| testbed.cluster.spawn_agent("second", &options));
+    let second = Gateway { agent, namespace };
+    second.wait_for_role("standby");
+    // The router sends no ARP packet of its own accord from now on.
+    let script = "for host in 2 11 12; do
+        ip neighbor replace 192.168.1.$host lladdr 02:ce:c0:a8:01:02 dev lan nud permanent; done";
+    site.router.run(|| run_script(script));
+    first.power_off();
+    wait_for_gateways(testbed, "scanner", "second", &["first"]);
+    fixture.wait_for_server_connection("scanner");
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+fn a_restarted_gateway_follows_an_idle_client_to_another_next_hop() {
+    let fixture = Fixture::start();
+    let mut first = fixture.add_first_gateway(&[]);
+    let scanner = fixture.add_scanner();
+    send_signal(first.agent.get_pid(), Signal::TERM);
+    first.agent.wait_for_exit();
+    scanner.namespace.run(|| run_script("ip link set eth0 address 02:00:00:00:00:50"));
+    scanner.set_keepalive("1");
+    first.power_on();
+    first.wait_for_role("active_without_standby");
+    let started_at = Instant::now();
+    fixture.wait_for_server_connection("scanner");
+    // The client would open a session itself after 15 s.
+    assert!(started_at.elapsed() < 5 * MAX_GAP, "elapsed={:?}", started_at.elapsed());
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick, dig and faketime"]
+#[should_panic(expected = "the client refuses the timestamps")]
+fn a_gateway_whose_clock_is_behind_gets_a_session_without_the_time_of_its_predecessor() {
+    let fixture = Fixture::start();
+    let mut first = fixture.add_first_gateway(&[]);
+    let scanner = fixture.add_scanner();
+    scanner.set_keepalive("off");
+    stop_and_restart(&mut first);
+    let stream =
+        wait_for_echo(&fixture.server.namespace, &fixture.get_echo_address("scanner").to_string());
+    exchange_echo(&stream).unwrap();
+    send_signal(first.agent.get_pid(), Signal::TERM);
+    first.agent.wait_for_exit();
+    std::fs::remove_file(first.agent.data_directory.join("devices/client-timestamp.json")).unwrap();
+    set_clock_offset(&mut first, "-600");
+    first.power_on();
+    first.wait_for_role("active_without_standby");
+    let address = fixture.get_echo_address("scanner");
+    let result = fixture.server.namespace.run(|| TcpStream::connect_timeout(&address, MAX_GAP));
+    assert!(result.is_ok(), "the client refuses the timestamps");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the device has switched without a route")]
+fn a_renumber_waits_for_a_device_that_ignores_pings_and_lacks_the_new_route() {
+    let fixture = Fixture::start();
+    let [printer, _camera] = fixture.add_printer_and_camera();
+    run_tool(&printer, "echo 1 > /proc/sys/net/ipv4/icmp_echo_ignore_all");
+    let _first = fixture.add_first_gateway(&[]);
+    fixture.wait_for_server_connection("printer");
+    let old_address = fixture.get_echo_address("printer");
+    fixture.testbed.run_json("renumber 10.20.0.0/16");
+    let address = wait_until(|| fixture.get_echo_address("printer"), |&it| it != old_address);
+    let result = fixture.server.namespace.run(|| TcpStream::connect_timeout(&address, MAX_GAP));
+    assert!(result.is_ok(), "the device has switched without a route");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the device is live")]
+fn a_device_that_is_switched_off_is_not_live() {
+    let fixture = Fixture::start();
+    let first = fixture.add_first_gateway(&[]);
+    fixture.testbed.run_json("node add door --via first --lan-address 192.168.1.41");
+    first.agent.wait_for_status(|it| {
+        it["gateway"]["devices"][0].as_object().is_some_and(|device| device["error"].is_null())
+    });
+    assert_ne!(fixture.testbed.cluster.get_node("door")["state"], "live", "the device is live");
 }

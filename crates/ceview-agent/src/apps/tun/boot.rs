@@ -11,6 +11,7 @@ use anyhow::Context;
 use ceview_model::Addresses;
 use ceview_node::StoredNode;
 
+use super::links::{list_links, set_alias};
 use super::plan::{AddressSpace, Configuration, Target};
 use super::routing::{Routing, get_table};
 use super::rules::set_rules;
@@ -27,6 +28,26 @@ pub(crate) struct BootRecord {
 impl BootRecord {
     pub fn new(data_directory: &Path) -> Self {
         Self { path: data_directory.join(FILE_NAME) }
+    }
+
+    /// Makes the data directory the alias of the interface `index`, for [`Self::delete_for_interface`].
+    pub fn label_interface(&self, index: u32) {
+        let directory = self.path.parent().and_then(|it| std::path::absolute(it).ok());
+        if let Some(Err(error)) = directory.map(|it| set_alias(index, &it.to_string_lossy())) {
+            tracing::debug!(%error, "cannot set the alias of the --tun interface");
+        }
+    }
+
+    /// Deletes the record that names the interface `name`, so that the next start is a first one.
+    pub fn delete_for_interface(name: &str) {
+        let link = list_links().into_iter().flatten().find(|it| it.name == name.as_bytes());
+        let directory =
+            link.map(|it| PathBuf::from(String::from_utf8_lossy(&it.alias).into_owned()));
+        if let Some(record) = directory.filter(|it| it.is_absolute()).map(|it| Self::new(&it))
+            && record.read_name().is_ok_and(|it| it.as_deref() == Some(name))
+        {
+            record.set_name(None);
+        }
     }
 
     pub fn read_name(&self) -> std::io::Result<Option<String>> {

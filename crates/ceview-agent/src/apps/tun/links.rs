@@ -38,6 +38,7 @@ pub struct Link {
     pub is_ip_tunnel: bool,
     pub kind: Vec<u8>,
     pub group: u32,
+    pub alias: Vec<u8>,
     master_index: Option<u32>,
     mtu: Option<u32>,
     max_segment_count: Option<u32>,
@@ -76,10 +77,18 @@ fn parse_link(RawMessage(bytes): &RawMessage) -> Option<Link> {
         permanent_address: find_attribute(attributes, libc::IFLA_PERM_ADDRESS)
             .map(|bytes| Vec::from_iter(bytes.iter().map(|it| format!("{it:02x}"))).join(":")),
         group: find_number(libc::IFLA_GROUP).unwrap_or(0),
+        alias: find_string(attributes, libc::IFLA_IFALIAS).unwrap_or_default().into(),
         master_index: find_number(libc::IFLA_MASTER),
         mtu: find_number(libc::IFLA_MTU),
         max_segment_count: find_number(libc::IFLA_GSO_MAX_SEGS),
     })
+}
+
+pub fn set_alias(index: u32, alias: &str) -> io::Result<()> {
+    let mut link = LinkMessage::default();
+    link.header.index = index;
+    link.attributes.push(LinkAttribute::IfAlias(alias.into()));
+    send_request(NETLINK_ROUTE, Message::SetLink(link), 0)
 }
 
 /// Makes the interface `index` accept a source whose route uses another one. The kernel takes the higher of this
@@ -191,6 +200,7 @@ mod tests {
             mtu: None,
             max_segment_count: None,
             group: 0,
+            alias: Vec::new(),
         });
         let uses = rows.iter().filter(|row| row.4.has_route).map(|row| (row.0, row.4)).collect();
         let expected = LinkRoles {

@@ -82,6 +82,7 @@ pub(super) async fn start_interface(
     let (device, legacy_link, is_probed) =
         (Arc::new(device), legacy_link.map(Arc::new), CancellationToken::new());
     let routing = routing::Routing::new(name, device.index);
+    boot_record.iter().for_each(|record| record.label_interface(device.index));
     let port = node.listen_address().port();
     let mut interface = Interface::new(
         name,
@@ -159,8 +160,9 @@ fn open_legacy_link(name: &str, legacy_name: &str) -> anyhow::Result<LegacyLink>
     LegacyLink::open(legacy_name).context("--legacy-interface needs CAP_NET_RAW")
 }
 
-/// Deletes what an agent with `--tun name` has left in the kernel.
+/// Deletes what an agent with `--tun name` has left in the kernel, and its [`BootRecord`].
 pub fn remove_interface(name: &str) -> anyhow::Result<()> {
+    BootRecord::delete_for_interface(name);
     routing::delete_interface(name)
         .and_then(|()| rules::delete_rules(routing::get_table(name)))
         .and_then(|()| nftables::Table::new(name).delete_table())

@@ -262,3 +262,16 @@ fn a_standby_leaves_a_new_group_to_the_gateway_that_routes() {
     // That gateway may lack the group.
     assert_eq!(exchange_beacons(&mut elections, 20), [vec![1], vec![1]]);
 }
+
+/// A known issue: the frames that the standby gets equal those after a power loss.
+#[test]
+#[should_panic(expected = "the standby claims")]
+fn a_standby_claims_nothing_from_a_working_gateway_in_a_split_lan() {
+    let [mut active, mut standby] = [1, 2].map(|id| start_election(id, Some(1), 5));
+    deliver_beacons(&mut active, true, &mut standby);
+    for _ in 0..SILENT_TICK_COUNT {
+        active.handle_tick(build_input(true));
+        run_probe_tick(&mut standby, true);
+    }
+    assert!(!(active.is_routing() && is_claiming(&standby)), "the standby claims");
+}

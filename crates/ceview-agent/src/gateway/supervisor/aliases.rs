@@ -40,7 +40,8 @@ impl Supervisor {
                 |record: Option<&MappingRecord>| record.is_some_and(|it| it.has_alias(alias));
             let mut is_durable = has_alias(self.client_history.aliases.get_written(node_id));
             for state in self.groups.values().filter(|it| it.node_ids.contains(&node_id)) {
-                if let Role::Active { mirror: (version, mirror), followers, .. } = &state.role {
+                if let Role::Active { mirror, followers, .. } = &state.role {
+                    let (version, mirror) = &**mirror;
                     let version = has_alias(mirror.aliases.get(&node_id)).then_some(*version);
                     hold.mirror_version = hold.mirror_version.or(version);
                     is_durable &= followers.have_version(hold.mirror_version, now);

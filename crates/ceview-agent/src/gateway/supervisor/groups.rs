@@ -32,7 +32,7 @@ pub(super) enum Role {
     Active {
         handover: Handover,
         /// What the standbys get, and its version.
-        mirror: (u64, Mirror),
+        mirror: Box<(u64, Mirror)>,
         reads_keys_at: Instant,
         followers: Followers,
     },
@@ -60,7 +60,7 @@ impl GroupState {
 
     pub fn has_mirror(&self) -> bool {
         match &self.role {
-            Role::Active { mirror: (_, mirror), .. } => !mirror.keys.is_empty(),
+            Role::Active { mirror, .. } => !mirror.1.keys.is_empty(),
             Role::Standby { state, .. } => state.lock().mirror.iter().any(|it| !it.keys.is_empty()),
         }
     }
@@ -87,7 +87,7 @@ impl GroupState {
 
     fn into_mirror(self) -> Mirror {
         match self.role {
-            Role::Active { mirror: (_, mirror), .. } => mirror,
+            Role::Active { mirror, .. } => mirror.1,
             Role::Standby { state, .. } => state.lock().mirror.take().unwrap_or_default(),
         }
     }

@@ -80,7 +80,7 @@ impl Supervisor {
         else {
             return None;
         };
-        let ((version, mirror), nodes) = (&mut *versioned, &self.nodes);
+        let ((version, mirror), nodes) = (&mut **versioned, &self.nodes);
         let mut is_changed = false;
         let is_export_due = Instant::now() >= *reads_keys_at && *handover != Handover::Lost;
         if is_export_due {
@@ -118,8 +118,10 @@ impl Supervisor {
         let get_key = |id| nodes.context.clients.get_client(id)?.tunnel.lock().get_confirmed_key();
         let keys = group.clients.iter().filter_map(|&(id, _)| Some((id, get_key(id)?))).collect();
         is_changed |= std::mem::replace(&mut mirror.confirmed_keys, keys) != mirror.confirmed_keys;
+        let users = self.election.lock().router_users.clone();
+        is_changed |= std::mem::replace(&mut mirror.router_users, users) != mirror.router_users;
         *version += u64::from(is_changed);
-        Some(versioned)
+        Some(&**versioned)
     }
 
     async fn export_nodes(&self, group: &DeviceGroup) -> Option<NodeCopies> {
