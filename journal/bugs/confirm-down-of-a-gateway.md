@@ -4,4 +4,4 @@ It was a known issue. The command prints the result of a dry run of one entry, a
 
 **Fix.** With state version 7, the entry of a confirmation also reconciles the gateways.
 
-**Test.** `the_confirmation_of_a_gateways_earlier_instance_completes_a_removal_in_its_own_entry`.
+**Test.** `the_confirmation_of_a_gateways_earlier_instance_completes_a_removal_in_its_own_entry` failed without the fix.

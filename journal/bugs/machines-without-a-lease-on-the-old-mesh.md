@@ -13,4 +13,11 @@
 **Cost.** During an adoption, a removal waits for an offline node whose peer has no lease, even if that peer is only offline too. A revocation sends one record to
 every observing node, and waits for the offline ones.
 
-**What remains.** A machine can acknowledge a removal and be taken back while its peer is still offline. Closing that would make every removal wait for every offline node.
+## What remains
+
+A machine can acknowledge a removal and be taken back while its peer is still offline. The test is `a_complete_removal_holds_if_the_end_that_acknowledged_it_is_taken_back`.
+
+| option | result |
+|---|---|
+| For a pair that filters the old mesh at both ends, `find_filtering_end` returns the end with the older acknowledgement | Built, and taken back. That test passed. But with one offline node, a removal was still `enforced` after 10 minutes and the next rule change still `queued`. One truck would stop all rule changes for a lease, throughout an adoption, which is worse than the bug. The wait also ends with that node's lease, after which it too can be taken back |
+| `remove-tun` refuses until the machine's peers have each removal | Not built. It needs a controller and a running agent, and a machine is taken back when those fail |

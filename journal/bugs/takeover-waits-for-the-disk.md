@@ -30,8 +30,8 @@ The beacon also says when two probes are unanswered. The standby tests its own u
 
 | symptom | cause | fix |
 |---|---|---|
-| The second takeover of `a_client_fails_over_between_two_gateways_within_two_seconds` took 1.1 to 1.4 s, and the first 0.65 s | A new standby learned the hosts to probe only once a second | It takes them from its first mirror |
-| The first start of an adopting agent paused connections for 0.4 to 1.8 s | The routes took the old mesh's packets before the view was stored, and the lease waits for that write | The routes wait for it instead |
+| The second takeover of `a_client_fails_over_between_two_gateways_within_two_seconds` took 1.1 to 1.4 s, and the first 0.65 s | A new standby learned the hosts to probe only once a second | It takes them from its first mirror. The worst of 40 takeovers then took 0.72 s |
+| The first start of an adopting agent paused connections for 0.4 to 1.8 s | The routes took the old mesh's packets before the view was stored, and the lease waits for that write | The routes wait for it instead. The worst of 20 runs then took 1.4 s at a load average of 130, and 2 of 9 exceeded 2 s at 600. The kernel's update and two commits remain in that gap |
 | `doctor` failed just after `node add`, in 4 of 20 runs of `the_removal_of_a_standby_replaces_the_keys_that_it_had_and_resets_no_connection` | A node that was enrolling counted as not carried | It is `starting` for 10 s (`a_device_whose_node_is_starting_is_no_failure`) |
 | `a_client_gets_its_session_back_from_a_former_gateway_that_has_resumed` timed out in 4 of 20 runs | The test's fault did not stop the controller's segments, so the paused gateway could find its assignment and never take the session | The test drops those segments, as its comment had claimed |
 | wireguard-go had no control socket, twice | Probably `wg` deleted it between its `bind` and its `listen`, as it does with a socket that refuses a connection | The tests no longer run `wg` on a socket that may be starting |

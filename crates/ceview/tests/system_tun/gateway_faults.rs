@@ -745,7 +745,8 @@ fn a_restarted_gateway_follows_an_idle_client_to_another_next_hop() {
     send_signal(first.agent.get_pid(), Signal::TERM);
     first.agent.wait_for_exit();
     scanner.namespace.run(|| run_script("ip link set eth0 address 02:00:00:00:00:50"));
-    scanner.set_keepalive("1");
+    // wireguard-go starts the timer again only if it was off.
+    ["off", "1"].into_iter().for_each(|interval| scanner.set_keepalive(interval));
     first.power_on();
     first.wait_for_role("active_without_standby");
     let started_at = Instant::now();
