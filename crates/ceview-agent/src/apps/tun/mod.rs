@@ -82,7 +82,10 @@ pub(super) async fn start_interface(
     let (device, legacy_link, is_probed) =
         (Arc::new(device), legacy_link.map(Arc::new), CancellationToken::new());
     let routing = routing::Routing::new(name, device.index);
-    boot_record.iter().for_each(|record| record.label_interface(device.index));
+    // `remove-tun` returns such a machine to its old mesh, so its next start has to check the firewall.
+    if let Some(record) = boot_record.as_ref().filter(|_| legacy_link.is_some()) {
+        record.label_interface(device.index);
+    }
     let port = node.listen_address().port();
     let mut interface = Interface::new(
         name,
@@ -160,7 +163,8 @@ fn open_legacy_link(name: &str, legacy_name: &str) -> anyhow::Result<LegacyLink>
     LegacyLink::open(legacy_name).context("--legacy-interface needs CAP_NET_RAW")
 }
 
-/// Deletes what an agent with `--tun name` has left in the kernel, and its [`BootRecord`].
+/// Deletes what an agent with `--tun name` has left in the kernel, and the [`BootRecord`] of one that
+/// had `--legacy-interface`.
 pub fn remove_interface(name: &str) -> anyhow::Result<()> {
     BootRecord::delete_for_interface(name);
     routing::delete_interface(name)
