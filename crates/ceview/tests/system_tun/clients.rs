@@ -48,9 +48,12 @@ impl StockClient {
 
     fn run_wg_quick(&self, action: &str) -> std::process::ExitStatus {
         let (directory, interface) = (self.directory.path().display(), &self.interface);
+        // `wg show interfaces` would delete the control socket of another test's starting wireguard-go.
         let script = format!(
             "cd {directory}; export PATH={directory}:$PATH
              exec bash -c 'resolvconf() {{ ./resolvconf \"$@\"; }}; export -f resolvconf
+                           wg() {{ if [[ $* = \"show interfaces\" ]]; then ls /run/wireguard | sed s/.sock$// | xargs
+                                  else command wg \"$@\"; fi; }}; export -f wg
                            exec wg-quick {action} ./{interface}.conf' >> log 2>&1"
         );
         self.namespace.run(|| Command::new("sh").args(["-c", &script]).status()).unwrap()
@@ -72,6 +75,16 @@ impl StockClient {
             "cp {path} {path}.conf; bash -c 'wg setconf {interface} <(wg-quick strip {path}.conf)'"
         );
         run_tool(&self.namespace, &script);
+    }
+
+    /// `interval` is in seconds, or `off`.
+    pub fn set_keepalive(&self, interval: &str) {
+        let interface = &self.interface;
+        let peer = format!("$(wg show {interface} peers)");
+        run_tool(
+            &self.namespace,
+            &format!("wg set {interface} peer {peer} persistent-keepalive {interval}"),
+        );
     }
 
     pub fn show_interface(&self, field: &str) -> String {
@@ -528,4 +541,31 @@ fn a_restarted_gateway_knows_the_alias_of_an_address_that_no_peer_has_any_more()
     // The gateway answers a segment for an alias that it knows, at least with a reset.
     let result = exchange_echo(&stream).map_err(|error| error.kind());
     assert!(matches!(result, Ok(()) | Err(ErrorKind::ConnectionReset)), "result={result:?}");
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables, wireguard-go, wg-quick and dig"]
+#[should_panic(expected = "the retired key is current again")]
+fn a_restore_keeps_a_replaced_key_retired_if_the_gateway_has_lost_its_record() {
+    let mut fixture = Fixture::start();
+    let Fixture { scanner, gateway, hub, testbed, .. } = &mut fixture;
+    let get_key = |testbed: &Testbed| {
+        testbed.cluster.get_node("scanner")["device"]["wireguard"]["key"].clone()
+    };
+    scanner.connect("server");
+    testbed.take_backup();
+    let first_key = get_key(testbed);
+    scanner.write_file(testbed, "set-key scanner", "second");
+    scanner.load_file("second");
+    scanner.connect("server");
+    wait_until(|| get_key(testbed), |key| *key != first_key);
+    gateway.kill();
+    std::fs::remove_dir_all(gateway.data_directory.join("devices")).unwrap();
+
+    testbed.restore_backup();
+    hub.run(|| gateway.restart());
+
+    scanner.load_file("first");
+    scanner.connect("server");
+    assert_ne!(get_key(testbed), first_key, "the retired key is current again");
 }

@@ -32,7 +32,7 @@ pub(super) enum Role {
     Active {
         handover: Handover,
         /// What the standbys get, and its version.
-        mirror: (u64, Mirror),
+        mirror: Box<(u64, Mirror)>,
         reads_keys_at: Instant,
         followers: Followers,
     },
@@ -60,7 +60,7 @@ impl GroupState {
 
     pub fn has_mirror(&self) -> bool {
         match &self.role {
-            Role::Active { mirror: (_, mirror), .. } => !mirror.keys.is_empty(),
+            Role::Active { mirror, .. } => !mirror.1.keys.is_empty(),
             Role::Standby { state, .. } => state.lock().mirror.iter().any(|it| !it.keys.is_empty()),
         }
     }
@@ -68,6 +68,11 @@ impl GroupState {
     pub fn list_mirrored_paths(&self) -> BTreeMap<NodeId, ClientPath> {
         let Role::Standby { state, .. } = &self.role else { return BTreeMap::new() };
         state.lock().mirror.as_ref().map(|mirror| mirror.paths.clone()).unwrap_or_default()
+    }
+
+    pub fn count_mirrored_paths(&self) -> usize {
+        let Role::Standby { state, .. } = &self.role else { return 0 };
+        state.lock().mirror.as_ref().map_or(0, |mirror| mirror.paths.len())
     }
 
     pub fn list_mirrored_aliases(&self) -> BTreeMap<NodeId, MappingRecord> {
@@ -82,7 +87,7 @@ impl GroupState {
 
     fn into_mirror(self) -> Mirror {
         match self.role {
-            Role::Active { mirror: (_, mirror), .. } => mirror,
+            Role::Active { mirror, .. } => mirror.1,
             Role::Standby { state, .. } => state.lock().mirror.take().unwrap_or_default(),
         }
     }
