@@ -70,30 +70,43 @@ impl Replica {
     }
 
     async fn track_lag(&self, raft: &Raft) -> Result<()> {
-        let (mut commit_times, start) = (CommitTimes::default(), Instant::now());
-        let (mut vote, mut voted_at) = (self.log.get_vote(), start);
+        let mut commit_times = CommitTimes::default();
+        let (mut vote, mut voted_at) = (self.log.get_vote(), Instant::now());
         loop {
             let committed = raft.metrics().borrow_watched().cluster_committed;
             let due_index =
                 commit_times.record_index(committed.index().unwrap_or(0), Instant::now());
             self.due_index.store(due_index, Ordering::Relaxed);
-            let is_last_resort = get_leader_silence(raft).min(start.elapsed())
-                > self.options.election_timeout * LAGGING_TIMEOUT_COUNT;
             let current_vote = self.log.get_vote();
             if std::mem::replace(&mut vote, current_vote) != current_vote {
                 voted_at = Instant::now();
             }
+            // A candidate that has got this vote has a log that is as new.
+            let is_last_resort = get_leader_silence(raft).min(voted_at.elapsed())
+                > self.options.election_timeout * LAGGING_TIMEOUT_COUNT;
             let applied = self.machine.read_cluster().last_applied;
             let is_election_over = applied.map(|it| it.leader_id) == vote.map(|it| it.leader_id)
                 || voted_at.elapsed() >= self.estimate_election_time(self.log.get_write_latency());
             raft.runtime_config().elect(
                 self.may_campaign()
                     && is_election_over
+                    && !self.is_campaign_undecided()
                     && self.pending_transfer_count.load(Ordering::Relaxed) == 0
                     && (!self.is_lagging() || is_last_resort),
             );
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns whether a voter that still runs has not answered this candidate. The candidate's own
+    /// latency does not show a slow voter, and another campaign would discard the answer.
+    fn is_campaign_undecided(&self) -> bool {
+        let is_running = |id| {
+            let answered_at = self.peer_health.lock().get_answer_time(id);
+            answered_at.is_some_and(|time| time.elapsed() < self.options.election_timeout)
+        };
+        self.log.get_vote().is_some_and(|vote| !vote.committed && vote.leader_id.node_id == self.id)
+            && self.connections.list_awaited_voters().into_iter().any(is_running)
     }
 
     /// Returns for how long after a vote a slow disk can keep that election going. Another campaign

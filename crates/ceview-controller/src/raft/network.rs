@@ -244,6 +244,7 @@ impl RaftNetworkV2<TypeConfig> for Client {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<TypeConfig>> {
+        let _guard = self.connections.start_vote_request(self.target);
         self.request_vote(Request::Vote(request)).await
     }
 

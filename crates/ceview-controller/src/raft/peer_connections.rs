@@ -85,6 +85,8 @@ struct Peer {
     accepting_process_id: Option<ProcessId>,
     /// A transfer has timed out since full segments last passed, so the path may drop them.
     has_stalled: bool,
+    /// Each unanswered request for its vote holds a clone.
+    vote_requests: Arc<()>,
     idle_connections: Vec<CallConnection>,
     /// Unused connections with [`Purpose::Append`], for the moment at which this controller is elected.
     spare_connections: Vec<Connection<AppendResponse, AppendRequest>>,
@@ -249,6 +251,18 @@ impl PeerConnections {
     /// ICMP error passes heartbeats, so nobody would replace the leader.
     pub fn record_stall(&self, target: ControllerId) {
         self.peers.lock().entry(target).or_default().has_stalled = true;
+    }
+
+    /// A request for the vote of `target` counts as unanswered until the result is dropped.
+    pub fn start_vote_request(&self, target: ControllerId) -> Arc<()> {
+        self.peers.lock().entry(target).or_default().vote_requests.clone()
+    }
+
+    /// Lists the controllers that have not answered a request for their vote.
+    pub fn list_awaited_voters(&self) -> Vec<ControllerId> {
+        let peers = self.peers.lock();
+        let awaited = peers.iter().filter(|(_, peer)| Arc::strong_count(&peer.vote_requests) > 1);
+        awaited.map(|(&id, _)| id).collect()
     }
 
     fn take_idle_connection(&self, target: ControllerId) -> Option<CallConnection> {

@@ -118,10 +118,7 @@ fn requests_about_controllers_are_audited_with_the_operator_and_survive_a_restor
     let entries = cluster.runtime.block_on(client.list_audit(100)).unwrap();
     let list_messages = |actor| {
         let entries = entries.iter().rev().filter(|entry| entry.actor.as_deref() == Some(actor));
-        let mut messages: Vec<_> = entries.map(|entry| entry.message.as_str()).collect();
-        // A slow download is requested from a second controller, which audits it too.
-        messages.dedup();
-        messages
+        Vec::from_iter(entries.map(|entry| entry.message.as_str()))
     };
     let expected = [
         &format!("request to add a non-voting controller at {}:{PEER_PORT}", cluster.get_ip(2)),
@@ -134,7 +131,16 @@ fn requests_about_controllers_are_audited_with_the_operator_and_survive_a_restor
         "request to retire the earlier certificate authorities",
         "request to download a backup",
     ];
-    assert_eq!(list_messages("ada"), expected);
+    // A slow request is also sent to a second controller, which audits it at any later time.
+    let mut first_messages = Vec::new();
+    for message in list_messages("ada") {
+        if expected.get(first_messages.len()) == Some(&message)
+            || !first_messages.contains(&message)
+        {
+            first_messages.push(message);
+        }
+    }
+    assert_eq!(first_messages, expected);
     assert!(list_messages("grace (local account)")[0].starts_with("restore generation "));
 }
 

@@ -87,7 +87,7 @@ fn the_status_has_the_leader_although_the_first_controller_reaches_none() {
         cluster.wait_until_healthy();
         cluster.run(&format!("controller remove {id}"));
     }
-    cluster.kill(&[1, 2]);
+    (1..3).for_each(|machine| assert_eq!(cluster.wait_for_exit(machine), Some(1)));
     // The last removal can have removed the leader.
     cluster.wait_until_healthy();
     cluster.spawn(0);
