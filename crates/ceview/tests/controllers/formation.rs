@@ -257,5 +257,8 @@ fn a_waiting_copy_does_not_resume_when_it_has_no_free_descriptor() {
     std::thread::sleep(SHORT_TIMEOUT / 2);
     cluster.set_descriptors_exhausted(0, false);
     assert!(!cluster.read_log(0).contains("started Raft"), "the copy has resumed");
+    cluster.wait_for_status(0, 1, |it| {
+        it.blocked_reason.as_ref().is_some_and(|it| it.contains("a copy"))
+    });
     assert_unavailable(&cluster, &cluster.load_config());
 }

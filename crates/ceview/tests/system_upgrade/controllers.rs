@@ -65,17 +65,18 @@ fn an_old_disk_of_the_previous_release_exits_only_if_it_has_saved_a_request(
 }
 
 fn the_state_is_upgraded_although_a_controller_is_distant(previous_release: PreviousRelease) {
-    static DELAY_MS: AtomicU64 = AtomicU64::new(0);
+    // A static would be shared with the test of another release in the same process.
+    let delay_ms: &AtomicU64 = Box::leak(Box::default());
     let mut cluster = initialize_cluster(previous_release.binary);
     cluster.spawn(0);
-    let address = start_slow_link((cluster.get_ip(1), PEER_PORT).into(), |_| {
-        Duration::from_millis(DELAY_MS.load(Ordering::Relaxed))
+    let address = start_slow_link((cluster.get_ip(1), PEER_PORT).into(), move |_| {
+        Duration::from_millis(delay_ms.load(Ordering::Relaxed))
     });
     cluster.create(1, &format!("join --non-voting --peer-address {address}"));
     cluster.spawn(1);
     cluster.wait_until_healthy();
     cluster.kill(&[0, 1]);
-    DELAY_MS.store(380, Ordering::Relaxed);
+    delay_ms.store(380, Ordering::Relaxed);
     cluster.binary = CURRENT_RELEASE.into();
     for machine in 0..2 {
         let path = cluster.get_data_directory(machine).join("controller.toml");
