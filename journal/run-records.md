@@ -36,7 +36,8 @@ Its membership is fixed. The rule refuses a joint membership, and a sponsor with
 
 | voters | elections | extra entries | restarts | records | states | result |
 |---|---|---|---|---|---|---|
-| 3 | 2 | 0 | 2 | 2 | 3,557,816 | safe (ignored test; the default one has one record) |
+| 3 | 2 | 0 | 2 | 1 | 970,399 | safe |
+| 3 | 2 | 0 | 2 | 2 | 3,557,816 | safe (ignored test) |
 | 3 | 2 | 0 | 3 | 1 | 6,823,278 | safe (ignored test) |
 
 | weakened rule | states until the violation | violation |
@@ -44,6 +45,15 @@ Its membership is fixed. The rule refuses a joint membership, and a sponsor with
 | the disk may be behind the record | 102,301 | ballot won twice |
 | a sponsor ignores a later process | 538,496 | entry lost |
 | any voter may be the sponsor | 748,053 | entry lost |
+| a sponsor that has restarted confirms | 3,655,445 | entry lost (ignored test) |
+| a sponsor ignores a later fence | 44,118,303 | entry lost (ignored test) |
+
+## What a model reviewer found
+
+| find | fix | test |
+|---|---|---|
+| A process that was stopped within the 2 s of its recovery had greeted the sponsor, and left no record. The next one waited | It stores its ID in `idle-runs`, after which it cannot start Raft. No rollback makes that false | `a_voter_that_is_stopped_during_its_recovery_still_needs_only_a_majority` |
+| With syncs of 0.5 s or more, a stop left no record, and did not say so. It first waited for Raft and for the log's last transaction | The record is final once no later write is acknowledged, so it is written first. A failure is logged | `the_file_follows_the_record_until_its_end` |
 
 ## A rollback under a single controller
 
@@ -51,7 +61,7 @@ The record in memory also shows a disk that is *behind* it. A controller with on
 
 ## Cost
 
-- One write to a tmpfs for each write of the log, and one file at a clean stop. A stop waits up to 5 s for a slow disk, instead of 0.5 s.
+- One write to a tmpfs for each write of the log, and one file at a clean stop. A stop waits up to 10 s for the two syncs of that file.
 - One more round trip for a fence.
 - The memory is `RUNTIME_DIRECTORY`, which systemd sets. `/dev/shm` would need no setting, but any user can write there, and nothing deletes a file in it.
 
@@ -59,6 +69,7 @@ The record in memory also shows a disk that is *behind* it. A controller with on
 
 - After a power loss there is no record. The disk and the peer's answers are then the same as after the start of an image that was taken while the
   controller ran, and from which it went on to commit with the absent voter. `an_old_disk_waits_for_the_other_holder_of_a_saved_change` must wait with those inputs.
+- A process that crashes during its recovery is a later one to the sponsors.
 - If both running voters restart at once, neither is a sponsor.
 - A voter that stops while all are up has one sponsor of two. If that one fails before it returns, it waits.
 - A snapshot of a running machine with its memory has an outdated record. It also has the running process, which nothing stops either.

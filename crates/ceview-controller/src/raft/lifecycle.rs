@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
@@ -11,8 +11,8 @@ use super::replica::{Replica, wait_for_other_leader};
 use super::server;
 
 const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_millis(500);
-/// The last transaction of the log and the final record take about eight syncs.
-const FINAL_WRITE_TIMEOUT: Duration = HANG_TIMEOUT;
+/// The final record takes a sync of its file and one of its directory.
+const FINAL_WRITE_TIMEOUT: Duration = HANG_TIMEOUT.saturating_mul(2);
 
 /// Only a new process can load a replaced state, or repeat the recovery.
 pub(crate) struct RestartRequired;
@@ -38,22 +38,21 @@ impl Replica {
 
     /// Hands over the leadership, stops Raft and closes the log.
     pub(crate) async fn shut_down(&self) {
-        let mut is_raft_stopped = false;
         if let Some(raft) = self.raft.get() {
             if self.transfer_leadership_to_peer(raft, true).await {
                 timeout(SHUTDOWN_STEP_TIMEOUT, wait_for_other_leader(raft, self.id)).await.ok();
             }
             self.stopping.cancel();
-            is_raft_stopped = timeout(SHUTDOWN_STEP_TIMEOUT, raft.shutdown()).await.is_ok();
+            timeout(SHUTDOWN_STEP_TIMEOUT, raft.shutdown()).await.ok();
         }
-        let close_log = async {
-            self.log.close().await;
-            if is_raft_stopped && let Err(error) = self.store_final_record().await {
-                tracing::warn!("the next start needs every voter or a leader: {error:#}");
-            }
-        };
         let is_disk_working = self.log.describe_disk_problem().is_none();
         let limit = if is_disk_working { FINAL_WRITE_TIMEOUT } else { SHUTDOWN_STEP_TIMEOUT };
-        timeout(limit, close_log).await.ok();
+        let result = timeout(limit, self.store_final_record()).await;
+        if let Err(error) =
+            result.context("the disk has not stored the record of this run").flatten()
+        {
+            tracing::warn!("the next start may need every other voter or a leader: {error:#}");
+        }
+        timeout(SHUTDOWN_STEP_TIMEOUT, self.log.close()).await.ok();
     }
 }

@@ -223,20 +223,26 @@ fn run_writer(
             continue;
         }
         disk.write().record_pending_write(Instant::now());
-        while let Err(error) =
-            file.write(&writes).and_then(|()| Ok(run_recorder.lock().record_writes(&writes)?))
-        {
+        let may_acknowledge = loop {
+            let result = file.write(&writes);
+            let error =
+                match result.and_then(|()| Ok(run_recorder.lock().record_writes(&writes)?)) {
+                    Ok(may_acknowledge) => break may_acknowledge,
+                    Err(error) => error,
+                };
             let message = format!("cannot write the log: {error:#}");
             if disk.write().error.replace(message.clone()).is_none() {
                 tracing::error!("{message}; retrying until the disk accepts it");
             }
             std::thread::sleep(RETRY_INTERVAL);
-        }
+        };
         if disk.write().record_success(Instant::now()) {
             tracing::info!("the log is writable again");
         }
         writes.clear();
-        callbacks.drain(..).for_each(|callback| callback.io_completed(Ok(())));
+        for callback in callbacks.drain(..) {
+            callback.io_completed(may_acknowledge.then_some(()).ok_or_else(build_closed_error));
+        }
     }
     drop(file);
     drop(closed);

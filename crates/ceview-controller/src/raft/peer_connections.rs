@@ -39,7 +39,7 @@ const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
 /// A controller that cannot use its connection to a member dials again within seconds.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(10);
 /// A late hello of one of this many earlier processes does not count as that of a new one.
-const MAX_GREETING_PROCESS_COUNT: usize = 64;
+pub const MAX_GREETING_PROCESS_COUNT: usize = 64;
 const MAX_PEER_HELLO_BYTES: usize = 4 << 10;
 /// Makes a hello longer than a full segment.
 const HELLO_PADDING_BYTES: usize = 2 << 10;
@@ -445,11 +445,9 @@ impl PeerConnections {
         self.peers.lock().get(&id)?.accepting_process_id
     }
 
-    /// Lists the last two processes of controller `id` that have connected, in order.
+    /// Lists the last processes of controller `id` that have connected, in order.
     pub fn list_last_process_ids(&self, id: ControllerId) -> Vec<ProcessId> {
-        let greetings = self.greeting_process_ids.lock();
-        let process_ids = greetings.get(&id).map_or(&[][..], Vec::as_slice);
-        process_ids[process_ids.len().saturating_sub(2)..].to_vec()
+        self.greeting_process_ids.lock().get(&id).cloned().unwrap_or_default()
     }
 
     fn record_report(&self, report: MembershipReport) {

@@ -33,7 +33,10 @@ use super::peer_health::PeerHealth;
 use super::proposal_clock::ProposalClock;
 use super::recovery;
 use super::rollback_state::RollbackState;
-use super::run_recorder::{LAST_RUN_FILE_NAME, RunRecord, find_memory_path, read_record};
+use super::run_record::ProcessId;
+use super::run_recorder::{
+    IDLE_RUNS_FILE_NAME, LAST_RUN_FILE_NAME, RunRecord, find_memory_path, read_record,
+};
 use super::snapshot_schedule::CompactionLimits;
 use super::state_machine::StateMachine;
 use super::storage::Storage;
@@ -110,6 +113,8 @@ pub struct ReplicaState {
     pub(super) initial_disk_status: DiskStatus,
     /// The records that earlier processes have left.
     pub(super) earlier_runs: Vec<RunRecord>,
+    /// Earlier processes that made no promise, because they never started Raft.
+    pub(super) idle_process_ids: Vec<ProcessId>,
     /// Holds the record of this process, in the machine's memory.
     pub(super) memory_path: Option<PathBuf>,
     /// `memory_path`, if the record that this process found there is ahead of the disk.
@@ -165,7 +170,7 @@ impl Replica {
         let leader = LeaderState::new();
         let memory_path = (options.runtime_directory.as_ref())
             .and_then(|directory| find_memory_path(directory, storage.identity));
-        let memory_record = memory_path.as_deref().and_then(read_record);
+        let memory_record: Option<RunRecord> = memory_path.as_deref().and_then(read_record);
         let last_log = log.get_last_log_id().max(storage.machine.read_cluster().last_applied);
         let is_rolled_back =
             memory_record.as_ref().is_some_and(|it| !it.is_reached_by(&log.get_vote(), &last_log));
@@ -188,6 +193,8 @@ impl Replica {
             id,
             initial_disk_status: read_disk_status(&storage.directory, rollback_witness.as_deref()),
             earlier_runs: disk_record.into_iter().chain(memory_record).collect(),
+            idle_process_ids: read_record(&storage.directory.join(IDLE_RUNS_FILE_NAME))
+                .unwrap_or_default(),
             memory_path,
             rollback_witness,
             forming_since: Instant::now().into(),

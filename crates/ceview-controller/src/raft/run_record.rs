@@ -36,7 +36,7 @@ pub struct RunRecord<V, L> {
 /// What a process knows about the runs of the controller that probes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunHistory<L> {
-    /// The last two processes of that controller that have connected, in order.
+    /// The last processes of that controller that have connected, in order.
     pub process_ids: Vec<ProcessId>,
     /// No fence in its log or its snapshot is after this.
     pub last_fence: L,
@@ -75,7 +75,7 @@ impl<V: PartialOrd, L: Ord> RunRecord<V, L> {
         answer: &SponsorAnswer<L>,
     ) -> bool {
         self.sponsors.get(&answer.id) == Some(&answer.process_id)
-            && answer.history.process_ids == [self.process_id, own_process_id]
+            && answer.history.process_ids.ends_with(&[self.process_id, own_process_id])
             && answer.history.last_fence <= self.last_log
             && answer.membership_log == disk.membership_log
     }

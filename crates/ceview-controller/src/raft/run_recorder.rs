@@ -7,6 +7,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use ceview_model::encoding::Encoding;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::log_file::{Identity, LogWrite};
 use super::run_record::{self, ProcessId};
@@ -14,6 +16,8 @@ use super::types::{ControllerId, LogId, Vote};
 
 /// The record of a clean stop, in the data directory.
 pub const LAST_RUN_FILE_NAME: &str = "last-run";
+/// The processes that stopped cleanly before they started Raft, in the data directory.
+pub const IDLE_RUNS_FILE_NAME: &str = "idle-runs";
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 
 pub type RunRecord = run_record::RunRecord<Option<Vote>, Option<LogId>>;
@@ -27,13 +31,13 @@ pub fn find_memory_path(runtime_directory: &Path, identity: Identity) -> Option<
 }
 
 /// The length and a checksum precede the record, because a write in place leaves earlier bytes.
-pub fn encode_record(record: &RunRecord) -> Vec<u8> {
+pub fn encode_record(record: &impl Serialize) -> Vec<u8> {
     let body = Encoding::V2.encode(record);
     [&(body.len() as u32).to_le_bytes()[..], blake3::hash(&body).as_bytes(), &body].concat()
 }
 
 /// Returns `None` for a missing or damaged file, which only costs the shorter recovery.
-pub fn read_record(path: &Path) -> Option<RunRecord> {
+pub fn read_record<T: DeserializeOwned>(path: &Path) -> Option<T> {
     let bytes = std::fs::read(path).ok()?;
     let (length, rest) = bytes.split_first_chunk()?;
     let (hash, rest) = rest.split_first_chunk::<{ blake3::OUT_LEN }>()?;
@@ -46,11 +50,15 @@ pub struct RunRecorder {
     /// `None` until [`Self::start`], and after [`Self::finish`].
     record: Option<RunRecord>,
     memory_file: Option<File>,
+    is_finished: bool,
 }
 
 impl RunRecorder {
     /// Replaces the record at `memory_path`. `record` must have at least the constraints of the recovery.
     pub fn start(&mut self, record: RunRecord, memory_path: Option<&Path>) -> io::Result<()> {
+        if self.is_finished {
+            return Err(io::Error::other("the controller is stopping"));
+        }
         self.memory_file = memory_path.map(File::create).transpose().unwrap_or_else(|error| {
             tracing::warn!(%error, ?memory_path, "cannot record this run for a restart after a crash");
             None
@@ -59,9 +67,9 @@ impl RunRecorder {
         self.store_in_memory()
     }
 
-    /// Call this once `writes` are durable. Nothing may be acknowledged until it succeeds.
-    pub fn record_writes(&mut self, writes: &[LogWrite]) -> io::Result<()> {
-        let Some(record) = &mut self.record else { return Ok(()) };
+    /// Call this once `writes` are durable. Returns whether they may be acknowledged.
+    pub fn record_writes(&mut self, writes: &[LogWrite]) -> io::Result<bool> {
+        let Some(record) = &mut self.record else { return Ok(!self.is_finished) };
         for write in writes {
             let log_id = match write {
                 LogWrite::Append(entries) => entries.last().map(|entry| entry.log_id),
@@ -74,7 +82,7 @@ impl RunRecorder {
             };
             record.last_log = record.last_log.max(log_id);
         }
-        self.store_in_memory()
+        self.store_in_memory().map(|()| true)
     }
 
     pub fn set_sponsors(&mut self, sponsors: BTreeMap<ControllerId, ProcessId>) -> io::Result<()> {
@@ -85,11 +93,13 @@ impl RunRecorder {
         self.store_in_memory()
     }
 
-    /// Returns the final record, if it has sponsors. The log must be closed.
-    pub fn finish(&mut self) -> Option<RunRecord> {
+    /// Returns the final record, or `None` if Raft has not started. Afterwards Raft cannot start, and no
+    /// write is acknowledged.
+    pub fn finish(&mut self) -> io::Result<Option<RunRecord>> {
         // Two records of one process with different sponsors would each permit a run.
-        let is_stored = self.store_in_memory().is_ok();
-        self.record.take().filter(|record| is_stored && !record.sponsors.is_empty())
+        self.store_in_memory()?;
+        self.is_finished = true;
+        Ok(self.record.take())
     }
 
     fn store_in_memory(&mut self) -> io::Result<()> {
@@ -118,11 +128,13 @@ mod tests {
         recorder.start(record, Some(&path)).unwrap();
         recorder.record_writes(&[LogWrite::Purge(build_log_id(1, 2))]).unwrap();
         recorder.set_sponsors([(ControllerId(2), u64::MAX)].into()).unwrap();
-        assert_eq!(read_record(&path).unwrap().last_log, last_log);
+        assert_eq!(read_record::<RunRecord>(&path).unwrap().last_log, last_log);
         recorder.set_sponsors([(ControllerId(3), 1)].into()).unwrap();
         let vote = Vote::new(2, ControllerId(3));
         recorder.record_writes(&[LogWrite::SetVote(vote)]).unwrap();
-        let record = recorder.finish().unwrap();
+        let record = recorder.finish().unwrap().unwrap();
+        assert!(!recorder.record_writes(&[]).unwrap());
+        assert!(recorder.start(record.clone(), None).is_err());
         recorder.set_sponsors([(ControllerId(2), 1)].into()).unwrap();
         assert_eq!((record.vote, Some(record)), (Some(vote), read_record(&path)));
     }

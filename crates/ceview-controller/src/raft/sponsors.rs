@@ -11,10 +11,11 @@ use tokio::time::sleep;
 use super::data_file::write_data_file;
 use super::formation::{DiskStatus, MAX_SMALL_VOTER_COUNT};
 use super::messages::ProbeResponse;
+use super::peer_connections::MAX_GREETING_PROCESS_COUNT;
 use super::recovery::Probe;
-use super::replica::{Constraints, RecoveryPhase, Replica};
+use super::replica::{Constraints, Replica};
 use super::run_record::{ProcessId, SponsorAnswer};
-use super::run_recorder::{LAST_RUN_FILE_NAME, RunRecord, encode_record};
+use super::run_recorder::{IDLE_RUNS_FILE_NAME, LAST_RUN_FILE_NAME, RunRecord, encode_record};
 use super::types::{ControllerId, LogId, Vote, is_joint};
 
 const SELECTION_INTERVAL: Duration = Duration::from_millis(50);
@@ -22,17 +23,20 @@ const SELECTION_INTERVAL: Duration = Duration::from_millis(50);
 /// The records that a restarted controller's disk holds, each with its unconfirmed sponsors.
 pub struct DiskProof {
     process_id: ProcessId,
+    idle_process_ids: Vec<ProcessId>,
     disk: Probe<Option<Vote>, Option<LogId>>,
     records: Vec<(RunRecord, BTreeSet<ControllerId>)>,
 }
 
 impl DiskProof {
     pub fn record_probe(&mut self, id: ControllerId, response: &ProbeResponse) {
+        let mut history = response.run_history.clone();
+        history.process_ids.retain(|it| !self.idle_process_ids.contains(it));
         let answer = SponsorAnswer {
             id,
             process_id: response.report.clock_id,
             membership_log: response.probe.membership_log,
-            history: &response.run_history,
+            history: &history,
         };
         for (record, unconfirmed) in &mut self.records {
             if record.is_confirmed_by(self.process_id, &self.disk, &answer) {
@@ -58,6 +62,7 @@ impl Replica {
             .map(|record| (record.clone(), record.sponsors.keys().copied().collect()));
         DiskProof {
             process_id: self.leader.clock_id,
+            idle_process_ids: self.idle_process_ids.clone(),
             disk: own.probe.clone(),
             records: records.collect(),
         }
@@ -72,7 +77,8 @@ impl Replica {
             sponsors: BTreeMap::new(),
         };
         let result = self.log.lock_run_recorder().start(record, self.memory_path.as_deref());
-        result.context("cannot record this run")
+        result.context("cannot record this run")?;
+        self.update_sponsors()
     }
 
     /// Returns only on a fatal error.
@@ -86,8 +92,7 @@ impl Replica {
     /// Chooses the voters that have answered last, so that one which is down is no sponsor.
     fn update_sponsors(&self) -> Result<()> {
         let voters = Vec::from_iter(self.get_membership().voter_ids());
-        let is_recovered = matches!(*self.recovery.lock(), RecoveryPhase::Recovered);
-        if !is_recovered || voters.len() <= MAX_SMALL_VOTER_COUNT {
+        if voters.len() <= MAX_SMALL_VOTER_COUNT {
             return Ok(());
         }
         let get_process = |&id| Some((id, self.connections.get_accepting_process_id(id)?));
@@ -100,13 +105,24 @@ impl Replica {
         self.log.lock_run_recorder().set_sponsors(sponsors).context("cannot record this run")
     }
 
-    /// Raft must have stopped, and the log must be closed.
+    /// Ends the promises of this process, and stores what the next one needs for its proof.
     pub(super) async fn store_final_record(&self) -> Result<()> {
         self.update_sponsors()?;
-        let Some(record) = self.log.lock_run_recorder().finish() else { return Ok(()) };
-        let path = self.directory.join(LAST_RUN_FILE_NAME);
+        let record = self.log.lock_run_recorder().finish()?;
+        let (name, bytes) = match record {
+            Some(record) if !record.sponsors.is_empty() => {
+                (LAST_RUN_FILE_NAME, encode_record(&record))
+            }
+            None if !self.earlier_runs.is_empty() => {
+                let mut process_ids = self.idle_process_ids.clone();
+                process_ids.insert(0, self.leader.clock_id);
+                process_ids.truncate(MAX_GREETING_PROCESS_COUNT);
+                (IDLE_RUNS_FILE_NAME, encode_record(&process_ids))
+            }
+            _ => return Ok(()),
+        };
+        let path = self.directory.join(name);
         let context = format!("cannot write {path:?}");
-        let write = move |_| write_data_file(&path, &encode_record(&record));
-        self.machine.run_blocking(write).await.context(context)
+        self.machine.run_blocking(move |_| write_data_file(&path, &bytes)).await.context(context)
     }
 }

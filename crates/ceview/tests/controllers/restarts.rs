@@ -149,3 +149,20 @@ fn two_of_three_voters_save_changes_after_a_power_loss_of_one() {
     let client = cluster.connect(&[0, 1]).with_timeout(3 * SHORT_TIMEOUT);
     cluster.try_save_policy(&client, build_policy(1)).expect("a majority runs and saves nothing");
 }
+
+#[test]
+fn a_voter_that_is_stopped_during_its_recovery_still_needs_only_a_majority() {
+    let mut fixture = Fixture::start(false);
+    // A probe of a silent voter takes 2 s to fail.
+    fixture.cluster.send_signal(2, Signal::STOP);
+    fixture.stop(1, 0, Signal::TERM);
+    for _ in 0..2 {
+        fixture.spawn(1);
+        let client = fixture.cluster.connect(&[1]);
+        fixture.cluster.runtime.block_on(client.download("/v1/controllers")).unwrap();
+        fixture.cluster.send_signal(1, Signal::TERM);
+        assert_eq!(fixture.cluster.wait_for_exit(1), Some(0));
+    }
+    fixture.spawn(1);
+    fixture.cluster.save_policy(&[1], 2);
+}
