@@ -39,7 +39,7 @@ const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
 /// A controller that cannot use its connection to a member dials again within seconds.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(10);
 /// A late hello of one of this many earlier processes does not count as that of a new one.
-const MAX_GREETING_PROCESS_COUNT: usize = 64;
+pub const MAX_GREETING_PROCESS_COUNT: usize = 64;
 const MAX_PEER_HELLO_BYTES: usize = 4 << 10;
 /// Makes a hello longer than a full segment.
 const HELLO_PADDING_BYTES: usize = 2 << 10;
@@ -85,6 +85,8 @@ struct Peer {
     accepting_process_id: Option<ProcessId>,
     /// A transfer has timed out since full segments last passed, so the path may drop them.
     has_stalled: bool,
+    /// Each unanswered request for its vote holds a clone.
+    vote_requests: Arc<()>,
     idle_connections: Vec<CallConnection>,
     /// Unused connections with [`Purpose::Append`], for the moment at which this controller is elected.
     spare_connections: Vec<Connection<AppendResponse, AppendRequest>>,
@@ -249,6 +251,18 @@ impl PeerConnections {
     /// ICMP error passes heartbeats, so nobody would replace the leader.
     pub fn record_stall(&self, target: ControllerId) {
         self.peers.lock().entry(target).or_default().has_stalled = true;
+    }
+
+    /// A request for the vote of `target` counts as unanswered until the result is dropped.
+    pub fn start_vote_request(&self, target: ControllerId) -> Arc<()> {
+        self.peers.lock().entry(target).or_default().vote_requests.clone()
+    }
+
+    /// Lists the controllers that have not answered a request for their vote.
+    pub fn list_awaited_voters(&self) -> Vec<ControllerId> {
+        let peers = self.peers.lock();
+        let awaited = peers.iter().filter(|(_, peer)| Arc::strong_count(&peer.vote_requests) > 1);
+        awaited.map(|(&id, _)| id).collect()
     }
 
     fn take_idle_connection(&self, target: ControllerId) -> Option<CallConnection> {
@@ -431,11 +445,9 @@ impl PeerConnections {
         self.peers.lock().get(&id)?.accepting_process_id
     }
 
-    /// Lists the last two processes of controller `id` that have connected, in order.
+    /// Lists the last processes of controller `id` that have connected, in order.
     pub fn list_last_process_ids(&self, id: ControllerId) -> Vec<ProcessId> {
-        let greetings = self.greeting_process_ids.lock();
-        let process_ids = greetings.get(&id).map_or(&[][..], Vec::as_slice);
-        process_ids[process_ids.len().saturating_sub(2)..].to_vec()
+        self.greeting_process_ids.lock().get(&id).cloned().unwrap_or_default()
     }
 
     fn record_report(&self, report: MembershipReport) {
