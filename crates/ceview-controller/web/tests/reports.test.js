@@ -78,6 +78,9 @@ test("the offered abort works behind a queued retag", async () => {
   await holdQueue();
   const retag = await cluster.readJson("node", "tag", "dock-1", "--add", "cold", ...QUEUED);
   const { id } = await applyPorts(["tcp:2"], QUEUED);
+  // The page reads its controller's own state, which can lag until the next refresh.
+  await page.goto(`${url}#changes?id=${id}`);
+  await findCard(`#${id}`).waitFor();
   assert.equal(await runOfferedCommand(retag.id, "change abort"), `ceview change abort ${id}`);
   await waitForText(`ceview change abort ${retag.id}`);
   await runOfferedCommand(retag.id, "change abort");
