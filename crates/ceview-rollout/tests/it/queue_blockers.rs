@@ -97,6 +97,19 @@ fn a_rollback_of_more_port_ranges_than_are_stored_waits() {
     }
 }
 
+/// A known issue: a pair stores at most 256 of the port ranges that it has lost.
+#[test]
+#[should_panic(expected = "the whole rollback is queued")]
+fn a_rollback_of_257_port_ranges_starts_at_once() {
+    let mut fleet = Fleet::new_site();
+    let ports = Vec::from_iter((0..=257).map(|index| 1000 + 2 * index));
+    allow_ports(&mut fleet, &ports);
+    ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+    allow_ports(&mut fleet, &ports[..1]);
+    let id = allow_ports(&mut fleet, &ports);
+    assert_ne!(fleet.get_state(id), ChangeState::Queued, "the whole rollback is queued");
+}
+
 #[test]
 fn a_rollback_behind_queued_changes_aborts_them() {
     let mut fleet = build_isolated_site();
