@@ -1,7 +1,7 @@
 //! The threads that read the LAN. They are not tasks, so that the handshakes of a thousand
 //! starting nodes cannot delay a beacon and cause another takeover.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use etherparse::{ArpEthIpv4Packet, ArpOperation, IpNumber, Ipv4HeaderSlice, Ipv4Slice, UdpSlice};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::client_tunnel::ClientPath;
 use super::clients::ClientServer;
 use super::device::{Device, LastHop};
 use super::election::{Election, TICK_INTERVAL, TickInput};
+use super::fragmentation::Reassembler;
 use super::frames::{Beacon, ControlFrame, MacAddress, build_arp_frame, build_beacon_frame};
 use super::lan::Lan;
 use super::uplink::Uplink;
@@ -37,6 +38,8 @@ pub(super) struct Router {
     clients: Arc<ClientServer>,
     uplink: Arc<Uplink>,
     channel_port: u16,
+    /// The frames of the last tick's beacons.
+    beacon_frames: Mutex<Vec<Vec<u8>>>,
     /// The devices whose nodes run here, by LAN address.
     pub devices: RwLock<HashMap<Ipv4Addr, Arc<Device>>>,
     /// When the gateway's node was last seen to have a responsive controller.
@@ -59,6 +62,7 @@ impl Router {
             clients,
             uplink,
             channel_port,
+            beacon_frames: Mutex::default(),
             devices: RwLock::default(),
             connected_at: Mutex::default(),
         });
@@ -77,12 +81,30 @@ impl Router {
         Ok(router)
     }
 
+    fn send_beacons(&self) {
+        self.beacon_frames.lock().iter().for_each(|frame| self.lan.send_control_frame(frame));
+    }
+
+    /// Repeats the last beacons until the result is dropped. It reads no socket, so a process that has
+    /// handed those over can do it while its successor starts.
+    pub fn repeat_beacons(self: Arc<Self>) -> std::io::Result<DropGuard> {
+        let stop = CancellationToken::new();
+        let guard = stop.clone().drop_guard();
+        std::thread::Builder::new().name("gateway-beacons".into()).spawn(move || {
+            while !stop.is_cancelled() {
+                self.send_beacons();
+                std::thread::sleep(TICK_INTERVAL);
+            }
+        })?;
+        Ok(guard)
+    }
+
     fn get_device(&self, address: Ipv4Addr) -> Option<Arc<Device>> {
         self.devices.read().get(&address).cloned()
     }
 
     fn run_data_loop(&self, stop: &CancellationToken) {
-        let mut buffers = ReceiveBuffers::new();
+        let (mut buffers, mut reassembler) = (ReceiveBuffers::new(), Reassembler::default());
         while !stop.is_cancelled() {
             let _permit = crate::reload::gate::acquire_permit_blocking();
             let Some((mac, packets)) = self.lan.receive_packets(&mut buffers) else { continue };
@@ -94,21 +116,36 @@ impl Router {
             else {
                 continue;
             };
-            if destination == self.lan.router_address
-                && packets.peek().and_then(|first| self.parse_client_datagram(mac, first)).is_some()
-            {
-                let datagrams =
-                    packets.filter_map(|packet| self.parse_client_datagram(mac, packet));
-                self.clients.handle_datagrams(datagrams);
+            if destination != self.lan.router_address {
+                if let Some(device) = self.get_device(source) {
+                    device.forward_outbound_packets(packets);
+                }
                 continue;
             }
-            match self.get_device(source) {
-                Some(device) if destination == self.lan.router_address => {
-                    packets.for_each(|packet| _ = device.answer_request(packet))
+            let first = packets.peek().and_then(|first| Ipv4Slice::from_slice(first).ok());
+            match first.filter(Ipv4Slice::is_payload_fragmented) {
+                Some(fragment) => {
+                    let packet = reassembler.add_fragment(&fragment, Instant::now());
+                    self.handle_router_packets(mac, source, packet.as_deref().into_iter());
                 }
-                Some(device) => device.forward_outbound_packets(packets),
-                None => {}
+                None => self.handle_router_packets(mac, source, packets.map(|it| &*it)),
             }
+        }
+    }
+
+    /// Handles the `packets` of one frame for the router address.
+    fn handle_router_packets<'a>(
+        &self,
+        mac: MacAddress,
+        source: Ipv4Addr,
+        packets: impl Iterator<Item = &'a [u8]>,
+    ) {
+        let mut packets = packets.peekable();
+        if packets.peek().and_then(|first| self.parse_client_datagram(mac, first)).is_some() {
+            let datagrams = packets.filter_map(|packet| self.parse_client_datagram(mac, packet));
+            self.clients.handle_datagrams(datagrams);
+        } else if let Some(device) = self.get_device(source) {
+            packets.for_each(|packet| _ = device.answer_request(packet));
         }
     }
 
@@ -147,11 +184,13 @@ impl Router {
 
     /// Has a thread of its own, because listing the interfaces can wait long for a lock in the kernel.
     fn run_interface_loop(&self, stop: &CancellationToken) {
+        let mut foreign_names = BTreeSet::new();
         while !stop.is_cancelled() {
-            if let Err(error) = self.lan.reattach_sockets() {
+            if let Err(error) = self.lan.reattach_sockets(&mut foreign_names) {
                 let address = self.lan.router_address;
                 log_limited!(warn, "the interface of --gateway {address} is gone: {error:#}");
             }
+            self.lan.refresh_mtu();
             std::thread::sleep(REATTACH_INTERVAL);
         }
     }
@@ -174,16 +213,17 @@ impl Router {
         let is_connected = self.connected_at.lock().is_some_and(|it| now < it + CONNECTED_TIMEOUT);
         let host_address = self.lan.find_host_address().unwrap_or(Ipv4Addr::UNSPECIFIED);
         let channel_address = SocketAddrV4::new(host_address, self.channel_port);
-        let input = TickInput { is_connected, uplink: self.uplink.get_state(now), channel_address };
+        let (uplink, is_uplink_late) = (self.uplink.get_state(now), self.uplink.is_late());
+        let input = TickInput { is_connected, uplink, is_uplink_late, channel_address };
         let mut election = self.election.lock();
         let output = election.handle_tick(input);
         self.lan.set_routing_deadline(election.is_routing().then_some(now + ROUTING_TIMEOUT));
         self.lan.set_superseded(election.is_other_gateway_routing());
         drop(election);
         // A beacon also tells the switches at which port the router's MAC address is.
-        for beacon in &output.beacons {
-            self.lan.send_control_frame(&build_beacon_frame(self.lan.router_mac, beacon));
-        }
+        let frames = output.beacons.iter().map(|it| build_beacon_frame(self.lan.router_mac, it));
+        *self.beacon_frames.lock() = frames.collect();
+        self.send_beacons();
         // A probe has no sender address, so it changes no ARP cache (RFC 5227).
         let sender = (self.lan.get_host_mac(), Ipv4Addr::UNSPECIFIED);
         for address in output.probes {
