@@ -190,9 +190,12 @@ impl<'a> Rows<'a> {
     /// name. A bare LF between rows that end with CRLF, as spreadsheets write it, starts no such line.
     fn iter_quoted_names(&self, layout: Layout) -> impl Iterator<Item = &'a str> + use<'a> {
         let end = self.reader.position().byte() as usize;
-        // The reader stops after the CR of a CRLF.
-        let is_crlf =
-            self.text[..self.offset].ends_with("\r\n") || self.text[..end].ends_with('\r');
+        // The reader stops after the CR of a CRLF. The last row may have no line ending of its own.
+        let (previous, current) = (&self.text[..self.offset], &self.text[..end]);
+        let is_crlf = match current.ends_with(LINE_BREAKS) {
+            true => current.ends_with('\r'),
+            false => previous.ends_with("\r\n"),
+        };
         let separators = if is_crlf { &LINE_BREAKS[..1] } else { &LINE_BREAKS[..] };
         let row = if layout.name_index == 0 { self.get_row_text() } else { "" };
         (row.split(separators).skip(1))

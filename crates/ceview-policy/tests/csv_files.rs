@@ -146,6 +146,8 @@ fn stray_quotes_drop_no_row_without_a_delimiter() {
             assert!(error.line == 2 && error.message.contains("only a name"), "{text:?}: {error}");
         }
     }
+    let appended = "name,tags,note\r\nz,x,\r\na,x,\"spare\nb\"\nc,x,\n";
+    assert_eq!(read_inventory(appended).map_err(|error| error.line), Err(3));
     let spreadsheet = "name,tags,note\r\na,x,\"spare\nb\"\r\n";
     assert_eq!(read_inventory(spreadsheet), read_inventory("name,tags\na,x"));
 }

@@ -81,7 +81,7 @@ pub async fn submit_edit(
     let prepare = move |mesh: &Mesh| {
         mesh.check_if_match(options.if_match.map(ChangeId))?;
         if writer.query.base_record.is_some() {
-            mesh.check_aborted_base(&edit, &writer.name)?;
+            mesh.check_aborted_base(edit.base_id, &writer.name)?;
         }
         let text = mesh.merge_policy_edit(&edit)?;
         prepare_policy(mesh, &writer, &PolicyRequest { text, inventory: Vec::new(), options })

@@ -202,8 +202,8 @@ impl Mesh {
     }
 
     /// Refuses a merge that would drop an aborted edit which the file of `actor` still has.
-    pub fn check_aborted_base(&self, edit: &TextEdit, actor: &str) -> Result<(), Refusal> {
-        self.policies.check_aborted_base(edit.base_id, actor)
+    pub fn check_aborted_base(&self, base_id: ChangeId, actor: &str) -> Result<(), Refusal> {
+        self.policies.check_aborted_base(base_id, actor)
     }
 
     /// Refuses a `text` that the previous release cannot parse, while a downgrade is possible. An entry

@@ -63,22 +63,29 @@ impl PolicyStore {
         };
         let aborted = iter_versions().filter(|it| it.is_aborted && it.edits_text());
         let mut by_text = BTreeMap::from_iter(aborted.map(|it| (it.text, it)));
-        let (mut text, mut own_id) = (base.text, None);
-        while let Some(version) = by_text.remove(&text) {
-            own_id = Some(version.id).filter(|_| version.actor == actor).or(own_id);
-            text = version.previous_text;
-        }
-        let Some(own_id) = own_id else { return Ok(()) };
+        // The aborted versions whose edits the base has, newest first.
+        let first = by_text.remove(&base.text);
+        let chain =
+            Vec::from_iter(std::iter::successors(first, |it| by_text.remove(&it.previous_text)));
+        let Some(own_index) = chain.iter().rposition(|it| it.actor == actor) else { return Ok(()) };
+        let own_id = chain[own_index].id;
         let earlier = iter_versions().filter(|it| it.kind == ChangeKind::Policy && it.id < own_id);
-        let previous_id = earlier.filter(|it| !it.is_aborted).map(|it| it.id).max();
-        let option = self.part().format_option();
+        let previous_id = chain.get(own_index + 1).map(|it| it.id);
+        let previous_id =
+            previous_id.or_else(|| earlier.filter(|it| !it.is_aborted).map(|it| it.id).max());
+        let command = format!("`ceview policy get{} > FILE`", self.part().format_option());
+        // An earlier base would also submit each later edit of another operator again.
+        let help = match chain[..own_index].iter().all(|it| it.actor == actor) {
+            true => format!(
+                "to submit it again, give --base {}; to drop it, edit the result of {command}",
+                previous_id.unwrap_or_default()
+            ),
+            false => format!("repeat the edits that you need on the result of {command}"),
+        };
         Err(Refusal::conflict(format!(
             "the base of the file has the edit of change {own_id}, which was aborted, so a merge would drop that edit"
         ))
-        .with_help(format!(
-            "to submit it again, give --base {}; to drop it, edit the result of `ceview policy get{option} > FILE`",
-            previous_id.unwrap_or_default()
-        )))
+        .with_help(help))
     }
 
     /// Lists the renumbers and their aborts, newest first, for which the base of `edit` is the same whether

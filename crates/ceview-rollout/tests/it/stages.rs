@@ -504,6 +504,9 @@ fn a_confirmation_is_refused_while_an_offline_destination_accepts_a_removed_flow
         (&[WEB][..], "server-1", true),
         (&[WEB], "scanner-1", false),
         (&[SSH, WEB], "server-1", false),
+        (&[("tag:scanner", "tag:server", "tcp:22-23")], "server-1", false),
+        (&[("*", "server-1", "tcp:22")], "server-1", false),
+        (&[("*", "server-2", "tcp:22")], "server-1", true),
     ] {
         let mut fleet = start_fleet();
         fleet.take_offline(offline_name);

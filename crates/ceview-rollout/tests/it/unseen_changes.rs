@@ -256,3 +256,27 @@ fn old_job_reopens_no_flow_after_an_unchanged_apply() {
         assert!(find_unseen(&fleet, "ci", base, &first).conflicts[0].contains("by ada"));
     }
 }
+
+#[test]
+fn the_advised_base_of_a_merge_restores_no_aborted_edit_of_another_operator() {
+    // The index of the advised version, of which 0 is the last one that was not aborted.
+    for (actors, expected_index) in [
+        (&["bo", "bo"][..], Some(0)),
+        (&["ada", "bo"], Some(1)),
+        (&["ada", "bo", "bo"], Some(1)),
+        (&["bo", "ada"], None),
+        (&["bo", "ada", "bo"], None),
+    ] {
+        let mut fleet = Fleet::new_site();
+        ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+        let mut ids = vec![apply_text(&mut fleet, "ada", &render_grants("1"))];
+        for (actor, grants) in actors.iter().zip(["1 2", "1 2 3", "1 2 3 4"]) {
+            ids.push(apply_text(&mut fleet, actor, &render_grants(grants)));
+        }
+        ids[1..].iter().rev().for_each(|&id| _ = operate_as(&mut fleet, "ada", Action::Abort(id)));
+        let refusal = fleet.mesh.check_aborted_base(ids[actors.len()], "bo").unwrap_err();
+        let help = refusal.help.unwrap();
+        let index = ids.iter().position(|id| help.contains(&format!("--base {id};")));
+        assert_eq!(index, expected_index, "actors={actors:?} help={help}");
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, NodeId, RuleDelta, Service};
+use ceview_model::{ChangeId, NodeId, RuleDelta, RuleSet, Service, subtract_services};
 use roaring::RoaringBitmap;
 
 use crate::mesh::agent_support::{is_rule_supported, list_granted_services};
@@ -112,10 +112,22 @@ impl Mesh {
             (stage.list_pending_nodes(&self.common) & members.active()) - members.reachable();
         let advanced = stage.select_side(&offline, true);
         let destinations = select_destinations(stage.rules.removed.iter(), advanced, members);
-        if destinations.is_empty() {
+        let removed = RuleSet::from(stage.rules.removed.clone());
+        // An offline node gets no new peers.
+        let loses_flow = |destination: &&Node| {
+            self.iter_peers(destination.id()).map(|peer| &members[peer]).any(|source| {
+                let [from, to] = [source, destination].map(|end| end.record.as_subject());
+                let services = removed.list_services(from, to);
+                !services.is_empty()
+                    && !subtract_services(services, self.list_policy_services(source, destination))
+                        .is_empty()
+            })
+        };
+        let destinations = iter_ids(&destinations).map(|node_id| &members[node_id]);
+        let mut names = destinations.filter(loses_flow).map(Node::name).peekable();
+        if names.peek().is_none() {
             return Ok(());
         }
-        let names = iter_ids(&destinations).map(|node_id| members[node_id].name());
         Err(Refusal::conflict(format!(
             "the flows that change {id} removes still reach these offline nodes, and end only with the confirmation: {}",
             crate::format_examples(names, ", ")
