@@ -10,8 +10,11 @@
 
 Keeping the standby on the oldest relay would need no request, but puts the whole fleet's keepalives on that one. Answering the first request everywhere is faster, but multiplies the work of every short outage.
 
-**Cost.** Up to six queries and keepalives in 10 s, or six TLS connections for 2 min, for a node behind NAT that its peers fail to reach.
+**Cost.** Up to six queries and keepalives in 10 s, or six TLS connections for 2 min, for a node that its peers fail to reach.
 
-**What remains.** The site finds no node whose eight candidates are all new.
+The first version covered only nodes behind NAT. A second model tester showed the same failure behind a firewall without NAT.
 
-**Test.** `a_node_without_controllers_finds_a_peer_at_relays_that_were_added_since`. Its case without UDP fails without the fix.
+**What remains.** The site finds no node whose eight candidates are all new, and none while the controllers are down, because the request travels through one. A node would have to keep its standby on an older
+relay for a lease, and the description of the cluster has no time of addition.
+
+**Test.** `a_node_without_controllers_finds_a_peer_at_relays_that_were_added_since`.

@@ -103,22 +103,27 @@ changes = [
 ]"#;
     let report = ScenarioRun::new(&format!("{MIXED_MESH}{timeline}")).run_expecting(0);
     let fields = ["log_bytes_per_node", "packets_per_node", "entry_count"];
+    // Heartbeats and the controllers' batches add this much in each second.
+    let limits_per_second = [3.0, 0.55, 50.0];
+    // While reports arrive, each of the three controllers sends a batch every 10 ms. A slow machine spreads them, so
+    // the time beyond a phase's usual seconds gets that rate.
+    let excess_limits_per_second = [0.0, 0.0, 250.0];
     let test_cases = [
-        ("enrollment", [250.0, 3.8, 300.0]),
-        ("first contact", [66.0, 2.0, 70.0]),
-        ("warm-up", [5.0, 0.4, 0.0]),
-        ("rule", [1.5, 0.25, 25.0]),
-        ("rotate", [75.0, 1.8, 90.0]),
-        ("renumber", [3.0, 0.8, 35.0]),
+        ("enrollment", 5.7, [250.0, 3.8, 300.0]),
+        ("first contact", 0.33, [66.0, 2.0, 70.0]),
+        ("warm-up", f64::INFINITY, [5.0, 0.4, 0.0]),
+        ("rule", 0.04, [1.5, 0.25, 25.0]),
+        ("rotate", 1.35, [75.0, 1.8, 90.0]),
+        ("renumber", 0.1, [3.0, 0.8, 35.0]),
     ];
-    for (name, base_limits) in test_cases {
+    for (name, usual_seconds, base_limits) in test_cases {
         let cost = report["costs"].as_array().unwrap().iter().find(|cost| cost["name"] == name);
         let cost = cost.unwrap_or_else(|| panic!("{name} is not in {}", report["costs"]));
-        // Heartbeats and batches add this much in each second. While reports arrive, each of the three controllers
-        // sends a batch every 10 ms, so `log_entries_of_each_operation_stay_within_their_limits` counts those exactly.
-        let limits_per_second = [3.0, 0.55, if name == "warm-up" { 50.0 } else { 300.0 }];
-        for ((field, base_limit), rate) in fields.iter().zip(base_limits).zip(limits_per_second) {
-            let limit = base_limit + rate * get_number(&cost["duration_ms"]) / 1e3;
+        let seconds = get_number(&cost["duration_ms"]) / 1e3;
+        for (index, field) in fields.iter().enumerate() {
+            let limit = base_limits[index]
+                + limits_per_second[index] * seconds
+                + excess_limits_per_second[index] * (seconds - usual_seconds).max(0.0);
             let value = get_number(&cost[field]);
             assert!(value > 0.0 && value <= limit, "{name}: {field}={value}, limit={limit}");
         }

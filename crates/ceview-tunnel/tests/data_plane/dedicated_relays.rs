@@ -114,24 +114,47 @@ fn a_first_contact_finds_the_standby_among_many_relays() {
     assert!(gap < MAX_GAP, "gap={gap:?}");
 }
 
+/// The first node has no controller, and its list lacks the second one's home and standby.
+fn create_pair_with_added_relays(configure: fn(&mut Network)) -> Network {
+    let mut network = create_network(2, configure);
+    network.dedicated_relays = list_relays(7);
+    list_relays(7).into_iter().for_each(|relay| network.restart_relay(relay));
+    network.connect_controller(1, RELAYS[1], &RELAYS, false);
+    network.run_for(seconds(400));
+    let datagrams = network.capture_datagrams(|network| network.run_for(seconds(40)));
+    let is_unused = |relay: &SocketAddr| {
+        network.relays[relay].count_nodes(network.now) == 0
+            && datagrams.iter().all(|it| it.destination != *relay)
+    };
+    network.dedicated_relays = list_relays(7).into_iter().filter(is_unused).collect();
+    assert!((5..7).contains(&network.dedicated_relays.len()));
+    network.connect_controller(0, RELAYS[0], &RELAYS, false);
+    network.run_for(seconds(10));
+    network[0].has_controller = false;
+    network.relays.remove(&RELAYS[0]);
+    network
+}
+
 #[test]
 fn a_node_without_controllers_finds_a_peer_at_relays_that_were_added_since() {
-    for has_udp in [true, false] {
-        let network = &mut create_network(2, |network| network[1].has_udp = has_udp);
-        network.dedicated_relays = list_relays(7);
-        list_relays(7).into_iter().for_each(|relay| network.restart_relay(relay));
-        network.connect_controller(1, RELAYS[1], &RELAYS, false);
-        network.run_for(seconds(130));
-        // The first node's list lacks the second one's home and standby.
-        let is_unused = |relay: &SocketAddr| network.relays[relay].count_nodes(network.now) == 0;
-        network.dedicated_relays = list_relays(7).into_iter().filter(is_unused).collect();
-        assert_eq!(network.dedicated_relays.len(), 5);
-        network.connect_controller(0, RELAYS[0], &RELAYS, false);
-        network.run_for(seconds(10));
-        network[0].has_controller = false;
-        let gap = network.echo_for(seconds(20)).max_gap;
-        assert!(gap < seconds(3), "has_udp={has_udp} gap={gap:?}");
-    }
+    let underlays: [(&str, fn(&mut Network)); _] = [
+        ("NAT", |_| {}),
+        ("no UDP", |it| it[1].has_udp = false),
+        ("firewall", |it| it[1].nat = Some(Nat::new_firewall(it[1].socket_address))),
+    ];
+    let gaps = underlays.map(|(name, configure)| {
+        (name, create_pair_with_added_relays(configure).echo_for(seconds(20)).max_gap)
+    });
+    assert!(gaps.iter().all(|it| it.1 < seconds(3)), "gaps={gaps:?}");
+}
+
+/// A known issue: see `journal/bugs/added-relays-hide-peers.md`.
+#[test]
+#[should_panic(expected = "the peer is not found")]
+fn a_peer_at_added_relays_is_found_while_all_controllers_are_down() {
+    let network = &mut create_pair_with_added_relays(|it| it[1].has_udp = false);
+    stop_controllers(network);
+    assert!(network.echo_for(seconds(20)).max_gap < seconds(20), "the peer is not found");
 }
 
 #[test]

@@ -389,9 +389,7 @@ impl RelayClient {
                 // The keepalive shows the peer the one relay that a firewall may still admit.
                 link.is_keepalive_requested |= is_public;
             });
-            if !is_public {
-                self.answer_unserved_requests(context);
-            }
+            self.answer_unserved_requests(context);
             self.check_route_for_traffic(now);
         }
     }

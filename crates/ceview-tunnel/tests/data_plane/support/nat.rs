@@ -28,6 +28,11 @@ impl Nat {
         Self { kind, public_address, mappings: BTreeMap::new() }
     }
 
+    /// Returns a stateful firewall that keeps the node's `address`.
+    pub fn new_firewall(address: SocketAddr) -> Self {
+        Self { public_address: address, ..Self::new(NatKind::PortRestricted, 0) }
+    }
+
     /// Returns the mappings of one of several nodes that share the public IP address `host`.
     pub fn new_shared(host: u8, node_index: usize) -> Self {
         let mut nat = Self::new(NatKind::PortRestricted, host);
