@@ -1,7 +1,8 @@
-//! The UDP flows of a device, in a form that another gateway can restore.
+//! The flows of a device that no peer can describe, in a form that another gateway can restore.
 //!
 //! A peer can tell who opened a TCP connection, because the device's socket confirms the answer.
-//! Nothing confirms that of a UDP flow, so a peer could call any datagram a reply.
+//! Nothing confirms that of a UDP flow, so a peer could call any datagram a reply. Another device of
+//! the same gateway loses its record of a connection at the same time.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
