@@ -137,7 +137,8 @@ fn create_pair_with_added_relays(configure: fn(&mut Network)) -> Network {
 
 #[test]
 fn a_node_without_controllers_finds_a_peer_at_relays_that_were_added_since() {
-    let underlays: [(&str, fn(&mut Network)); _] = [
+    type Configure = fn(&mut Network);
+    let underlays: [(&str, Configure); _] = [
         ("NAT", |_| {}),
         ("no UDP", |it| it[1].has_udp = false),
         ("firewall", |it| it[1].nat = Some(Nat::new_firewall(it[1].socket_address))),
