@@ -105,4 +105,28 @@ direction of each run.
 
 The rows of 8 runs omit their first 20 s, in which the shared machine had a load average of 300 and all processes paused for up to 2 s.
 
-**Tests.** `a_burst_of_acknowledgements_does_not_lengthen_the_queue` and `active_flows_with_colliding_hashes_keep_distinct_labels`.
+**Result.** 200 runs of the test's workload, 20 at once, in a development build on a shared machine. They recorded every echo instead of stopping at the first late one.
+
+| worst echo of a run | runs | least | median | 90% | most | 2 s or more |
+|---|---|---|---|---|---|---|
+| before, with tracing | 20 | 1.67 s | 2.1 s | 2.53 s | 2.78 s | 14 |
+| after | 200 | 0.53 s | 0.70 s | 1.06 s | 2.81 s | 8 |
+| after, without one batch | 180 | 0.53 s | 0.68 s | 0.80 s | 1.06 s | 0 |
+
+In that batch, all 20 runs had their worst echo in the same 9 s, in which the machine was so overloaded that the inspected run's controllers lost their leader.
+So the test still fails if the whole machine stalls. The test itself passed 24 of 24 runs, 8 at once.
+
+**Cost.** The rate of two echoed transfers in kB/s, in three runs of 40 s each. A userspace delay line gave the round trip.
+
+| link | before | after |
+|---|---|---|
+| 128 kbit/s, the mean of the runs above | 7.5 | 8.0 |
+| 50 Mbit/s, 10 ms | 4,463 to 4,933 | 4,169 to 4,635 |
+| 10 Mbit/s, 300 ms | 429 to 680 | 557 to 631 |
+| 5 Mbit/s, 100 ms, 1% loss toward the node | 388 to 404 | 364 to 379 |
+| 2 Mbit/s, 60 to 210 ms | 166 to 172 | 90 to 145 |
+
+Jitter near the horizon stops the window's growth. Two earlier runs of 30 s, with the same window rule, had 109 to 143 before and 158 to 161 after on the last link, and 521 to 529 against 275 to 470
+on the distant one. So both figures are uncertain.
+
+**Tests.** `a_burst_of_acknowledgements_does_not_lengthen_the_queue`, which fails without the bound on growth, and `active_flows_with_colliding_hashes_keep_distinct_labels`.
