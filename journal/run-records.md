@@ -39,6 +39,8 @@ Its membership is fixed. The rule refuses a joint membership, and a sponsor with
 | 3 | 2 | 0 | 2 | 1 | 970,399 | safe |
 | 3 | 2 | 0 | 2 | 2 | 3,557,816 | safe (ignored test) |
 | 3 | 2 | 0 | 3 | 1 | 6,823,278 | safe (ignored test) |
+| 3 | 2 | 2 | 2 | 1 | 85,636,604 | safe (ignored test) |
+| 5 | 2 | 0 | 2 | 1 | unknown | no violation in 30 minutes, after which it was ended (ignored test) |
 
 | weakened rule | states until the violation | violation |
 |---|---|---|
