@@ -49,7 +49,7 @@ Another model, which had relaxed none of these, restored each check or compared 
 | `clone-restore` | It had moved out of CI | Restored in the quick model check: 115,465 states, 23 s |
 | `addresses-waves-abort` | It had lost its peering faults | Restored in the full model check, and holds: 1,437,988 states, 10 min and 4.8 GB |
 | `keys-waves-peering` | It had lost a tick | The same: 1,698,873 states, 11 min and 7.1 GB |
-| `keys-waves-deadline` | It had lost a tick and its disconnect | It has the disconnect again. With three ticks too, it ran out of 14 GB. The search with two has not been run to its end |
+| `keys-waves-deadline` | It had lost a tick and its disconnect | It has the disconnect again, and holds: 3,154,620 states, 16 min and 11.5 GB. With three ticks too, it ran out of 14 GB |
 | `a_large_pass_continues_in_later_entries_…` | 1,100 ms instead of 100 ms | 100 ms is one entry, and R23 now divides these 14,340 peerings among seven. Its nodes are silent, so R32 also makes it wait. The new `each_entry_advances_a_large_pass_if_its_nodes_answer` allows no idle entry |
 | `a_pass_follows_a_rule_change_between_two_of_its_slices` | It had been deleted in the same commit | Restored unchanged, and passes |
 | `a_restored_cluster_skips_the_addresses_…` | 42 of 50 new addresses avoid the lost ones | All 50 again, with 114 unused addresses. With the original 104 that is impossible beside the offset of up to an eighth, which separates two restores of one backup. That case stays at 42 |
