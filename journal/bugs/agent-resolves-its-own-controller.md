@@ -10,7 +10,8 @@
 
 **Cost.** During an outage, a node that is no peer yet and has a controller's host name resolves to that host, or not at all, instead of failing with `SERVFAIL`.
 
-A peer with the controller's host name still hid the controller. The server now recognizes a query from a socket of its own process, and forwards it.
+A peer with the controller's host name still hid the controller. The server now recognizes a query from a socket of its own process, and forwards it. The first version also matched the ports of its TCP sockets. A model tester showed that 30 of 2,000
+lookups by another program then got the underlay address on a busy agent. Only UDP sockets count now (`only_a_udp_socket_makes_an_address_the_agents_own`).
 Forwarding that name for every client lost: programs would have sent to the machine outside the mesh. The test is `a_peer_with_the_controllers_host_name_hides_no_controller`.
 A query that reaches the agent through a caching resolver is not recognized.
 

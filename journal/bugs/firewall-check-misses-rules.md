@@ -11,3 +11,6 @@ The first start then opened a port that the host denied on the old interface.
 The tests failed before the fixes. A `remove-tun` after a reboot finds no interface, and leaves the record. `tc` filters, ipsets, `-m devgroup` and wildcards in a set are still not read.
 
 **Cost.** If `ip_tables` is built into the kernel, the check without root creates the empty tables.
+
+**After a reboot.** A model tester showed that `remove-tun` leaves the record if the interface is gone, because only its alias names the data directory. No fix was tried yet. `close-ranges` could
+record the directory under `/run`. `a_machine_that_is_taken_back_after_a_reboot_checks_its_firewall` is expected to fail.

@@ -31,5 +31,6 @@ excluded, and a supervisor's retry succeeds once the session has closed.
 **Test.** `the_first_start_ends_no_session_from_a_network_in_the_range`.
 
 A model reviewer found that the routes stay for the whole boot if `--tun` has changed. An interface with a new name now deletes them once it has its own
-(`an_interface_with_a_new_name_replaces_the_closed_ranges`). An agent without `--tun` deletes them before it drops the unit's capability
-(`a_start_without_tun_opens_the_ranges_that_the_boot_has_closed`). One that never had the capability warns.
+(`an_interface_with_a_new_name_replaces_the_closed_ranges`). An agent without `--tun` only warns of them. One attempt deleted them before it dropped the unit's capability, which has to precede its
+first thread. A model tester showed that a start which was then refused for its options left the ranges open, so that was taken back. `a_refused_start_without_tun_keeps_the_ranges_closed` shows that,
+and `a_start_without_tun_opens_the_ranges_that_the_boot_has_closed` is expected to fail.

@@ -69,16 +69,7 @@ pub fn run_agent(options: AgentOptions) -> anyhow::Result<Option<Command>> {
 /// Drops `CAP_NET_ADMIN` unless `apps` need it, and `CAP_NET_RAW` unless they need it or `is_gateway`.
 /// The systemd unit grants both, so that `--tun` and `--gateway` work without editing it. Capabilities belong to
 /// a thread, so call this before any other one starts.
-///
-/// Without `--tun`, it first opens the ranges that this boot has closed for `data_directory`.
-pub fn drop_unused_capabilities(
-    apps: &AppArgs,
-    is_gateway: bool,
-    data_directory: &std::path::Path,
-) -> std::io::Result<()> {
-    if apps.tun.is_none() {
-        apps::tun::BootRecord::new(data_directory).open_ranges();
-    }
+pub fn drop_unused_capabilities(apps: &AppArgs, is_gateway: bool) -> std::io::Result<()> {
     let needs = [
         (CapabilitySet::NET_ADMIN, apps.tun.is_some()),
         (CapabilitySet::NET_RAW, is_gateway || apps.legacy_interface.is_some()),

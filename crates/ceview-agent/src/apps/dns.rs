@@ -6,6 +6,7 @@ mod upstream;
 use std::collections::VecDeque;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -16,7 +17,7 @@ use hickory_proto::op::{Edns, Message, MessageType, Metadata, OpCode, Query, Res
 use hickory_proto::rr::rdata::PTR;
 use hickory_proto::rr::{DNSClass, Name, RData, Record, RecordType};
 use ipnet::IpNet;
-use nix::sys::socket::{SockaddrStorage, getsockname};
+use nix::sys::socket::{SockType, SockaddrStorage, getsockname, getsockopt, sockopt};
 use parking_lot::Mutex;
 use smol_str::SmolStr;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -151,7 +152,8 @@ fn is_controller_host(node: &Node, name: &str) -> bool {
         .any(|it| it.to_ascii_lowercase().starts_with(&prefix))
 }
 
-/// Returns whether this process has a socket with the local address `address`.
+/// Returns whether this process has a UDP socket with the local address `address`. A TCP socket can share its
+/// address with any client.
 fn is_own_socket(address: SocketAddr) -> bool {
     let entries = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
     let mut descriptors = entries.filter_map(|it| it.file_name().to_str()?.parse().ok());
@@ -159,11 +161,14 @@ fn is_own_socket(address: SocketAddr) -> bool {
         let Ok(local) = getsockname::<SockaddrStorage>(descriptor) else { return false };
         let local = (local.as_sockaddr_in().map(|&it| SocketAddr::from(it)))
             .or(local.as_sockaddr_in6().map(|&it| it.into()));
+        // SAFETY: the call only reads an option, and fails if the descriptor has been closed meanwhile.
+        let socket = unsafe { BorrowedFd::borrow_raw(descriptor) };
         local.map(to_canonical_address) == Some(to_canonical_address(address))
+            && getsockopt(&socket, sockopt::SockType) == Ok(SockType::Datagram)
     })
 }
 
-/// The mesh as one client sees it.
+/// The mesh as one UDP client sees it.
 struct ClientDirectory<'a> {
     server: &'a Server,
     client: SocketAddr,
@@ -226,7 +231,12 @@ impl Server {
         client: SocketAddr,
         transport: Transport,
     ) -> Option<Vec<u8>> {
-        let response = build_response(query, &ClientDirectory { server: self, client }).await?;
+        let response = match transport {
+            Transport::Udp => {
+                build_response(query, &ClientDirectory { server: self, client }).await?
+            }
+            Transport::Tcp => build_response(query, self).await?,
+        };
         if read_response_code(&response) == Some(ResponseCode::Refused)
             && client.ip().to_canonical().is_loopback()
             && let Some(forwarded) = self.upstreams.forward_query(query, transport).await
@@ -389,5 +399,18 @@ async fn resolve_name(
     match result {
         Err(ResponseCode::NXDomain) if !is_in_domain => Err(ResponseCode::Refused),
         _ => result,
+    }
+}
+
+#[cfg(test)]
+mod own_socket_tests {
+    use super::is_own_socket;
+
+    #[test]
+    fn only_a_udp_socket_makes_an_address_the_agents_own() {
+        let listener = std::net::TcpListener::bind("127.3.2.1:0").unwrap();
+        assert!(!is_own_socket(listener.local_addr().unwrap()));
+        let socket = std::net::UdpSocket::bind("127.3.2.2:0").unwrap();
+        assert!(is_own_socket(socket.local_addr().unwrap()));
     }
 }

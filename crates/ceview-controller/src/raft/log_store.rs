@@ -240,8 +240,9 @@ fn run_writer(
             tracing::info!("the log is writable again");
         }
         writes.clear();
-        for callback in callbacks.drain(..) {
-            callback.io_completed(may_acknowledge.then_some(()).ok_or_else(build_closed_error));
+        // A stopping process drops the callbacks, because Raft would log an error as a fault of the disk.
+        for callback in callbacks.drain(..).filter(|_| may_acknowledge) {
+            callback.io_completed(Ok(()));
         }
     }
     drop(file);

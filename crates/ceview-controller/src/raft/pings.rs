@@ -164,8 +164,10 @@ impl Replica {
     }
 
     async fn monitor_peer(self, id: ControllerId) {
+        let mut has_answered_call = false;
         loop {
             let started_at = tokio::time::Instant::now();
+            let had_answered_call = std::mem::take(&mut has_answered_call);
             match self.connections.connect(id, Purpose::Ping).await {
                 Ok(connection) => {
                     let Err(error) = self.send_pings(id, connection).await;
@@ -175,14 +177,16 @@ impl Replica {
                 Err(error) if is_connection_refused(&error) => {
                     self.peer_health.lock().record_refusal(id)
                 }
-                // Release 0.4.0 closes a connection for pings, and answers calls.
+                // Release 0.4.0 closes a connection for pings, and answers calls. A link that returns between
+                // the two looks the same, but only once.
                 Err(_) => {
                     let call = self.connections.call(
                         id,
                         &Request::GetFormatVersion,
                         self.get_status_timeout(),
                     );
-                    if call.await.is_ok() {
+                    has_answered_call = call.await.is_ok();
+                    if has_answered_call && had_answered_call {
                         self.peer_health.lock().remove_peer(id);
                         sleep(UPGRADE_CHECK_INTERVAL).await;
                     }

@@ -72,7 +72,6 @@ pub fn drop_capabilities(arguments: &Arguments) -> anyhow::Result<()> {
     ceview_agent::drop_unused_capabilities(
         &arguments.apps,
         arguments.gateway.router_address.is_some(),
-        &arguments.data_directory,
     )
     .context("cannot drop an unused capability")
 }

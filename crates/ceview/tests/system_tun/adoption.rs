@@ -644,12 +644,30 @@ fn an_idle_connection_of_a_container_survives_the_first_start_and_the_filter() {
 #[test]
 #[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
 fn the_start_after_a_machine_was_taken_back_checks_its_firewall() {
+    take_back_and_restart(false);
+}
+
+/// A known issue: see `journal/bugs/firewall-check-misses-rules.md`.
+#[test]
+#[ignore = "needs root, nftables, wireguard-go and wireguard-tools"]
+#[should_panic(expected = "the boot record remains")]
+fn a_machine_that_is_taken_back_after_a_reboot_checks_its_firewall() {
+    take_back_and_restart(true);
+}
+
+fn take_back_and_restart(has_rebooted: bool) {
     let OldMesh { machines: [_hub, north, _south], testbed, sites: _sites } = &start_old_mesh();
     let mut agent = north.start_agent(testbed, &[]);
     testbed.run_json("adopt --staged");
     wait_until(|| get_status(testbed), |it| it["filtering"]["count"] == 1);
+    let record_path = agent.data_directory.join("tun-interface");
+    wait_until(|| record_path.exists(), |&exists| exists);
     agent.kill();
+    if has_rebooted {
+        north.run("ip link delete ceview0");
+    }
     north.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+    assert!(!record_path.exists(), "the boot record remains");
     north.run(
         "nft 'add table inet host; add chain inet host in { type filter hook input priority 0; }' &&
          nft add rule inet host in iifname $WG tcp dport 7 drop",

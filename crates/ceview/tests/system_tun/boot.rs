@@ -51,6 +51,21 @@ fn a_node_that_has_left_tun_closes_no_range() {
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
+fn a_refused_start_without_tun_keeps_the_ranges_closed() {
+    let (_testbed, mut client, _server) = start_pair();
+    wait_for_echo(&client.namespace, "10.10.0.2:7");
+    reboot_host(&mut client);
+    let (program, directory) = (env!("CARGO_BIN_EXE_ceview"), &client.agent.data_directory);
+    client.run_script(&format!(
+        "! {program} agent --name client --data-dir {directory:?} --socks5 0.0.0.0:1080"
+    ));
+    assert!(!is_leaked(&client, "10.10.0.2"));
+}
+
+/// A known issue: see `journal/bugs/ranges-open-at-boot.md`.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+#[should_panic(expected = "the ranges stay closed")]
 fn a_start_without_tun_opens_the_ranges_that_the_boot_has_closed() {
     let (testbed, mut client, _server) = start_pair();
     wait_for_echo(&client.namespace, "10.10.0.2:7");
@@ -59,7 +74,7 @@ fn a_start_without_tun_opens_the_ranges_that_the_boot_has_closed() {
     client.agent =
         client.namespace.run(|| testbed.cluster.spawn_agent("client", &["--listen", "0.0.0.0:0"]));
     client.agent.wait_until_forwarding();
-    assert!(is_leaked(&client, "10.10.0.2"));
+    assert!(is_leaked(&client, "10.10.0.2"), "the ranges stay closed");
 }
 
 #[test]

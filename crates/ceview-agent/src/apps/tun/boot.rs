@@ -71,11 +71,6 @@ impl BootRecord {
         self.find_unused_name().filter(has_routes)
     }
 
-    /// Deletes the routes of [`close_ranges`]. [`Self::warn_of_closed_ranges`] reports a failure.
-    pub fn open_ranges(&self) {
-        let _is_permitted = self.find_closed_name().map(|name| super::remove_interface(&name));
-    }
-
     /// Warns if [`close_ranges`] has run for an earlier `--tun`, whose routes this agent may not delete.
     pub fn warn_of_closed_ranges(&self) {
         if let Some(name) = self.find_closed_name() {
