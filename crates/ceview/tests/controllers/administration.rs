@@ -102,12 +102,13 @@ fn removal_keeps_a_majority_and_stops_the_removed_controller() {
 fn requests_about_controllers_are_audited_with_the_operator_and_survive_a_restore() {
     let mut cluster = Cluster::start(2);
     cluster.run("token create --operator ada --write-config ada.toml");
+    cluster.run("token create --operator backups --write-config backups.toml");
     cluster.create(2, "join --non-voting --config ada.toml");
     cluster.assert_fails("controller remove 9 --config ada.toml", 1, "does not exist");
     for command in ["remove 3", "transfer-leader 2", "rotate-ca", "status --wait", "retire-ca"] {
         cluster.run(&format!("controller {command} --config ada.toml"));
     }
-    cluster.run("controller backup backup --config ada.toml");
+    cluster.run("controller backup backup --config backups.toml");
     cluster.kill(&[0, 1]);
     let restore = cluster.format_creation(3, "restore backup --accept-loss --config new.toml");
     let output = cluster.build_command(&restore).env("SUDO_USER", "grace").output().unwrap();
@@ -118,7 +119,9 @@ fn requests_about_controllers_are_audited_with_the_operator_and_survive_a_restor
     let entries = cluster.runtime.block_on(client.list_audit(100)).unwrap();
     let list_messages = |actor| {
         let entries = entries.iter().rev().filter(|entry| entry.actor.as_deref() == Some(actor));
-        Vec::from_iter(entries.map(|entry| entry.message.as_str()))
+        // A slow request is also sent to a second controller, which audits it at any later time.
+        let mut seen = std::collections::HashSet::new();
+        Vec::from_iter(entries.map(|entry| entry.message.as_str()).filter(|&it| seen.insert(it)))
     };
     let expected = [
         &format!("request to add a non-voting controller at {}:{PEER_PORT}", cluster.get_ip(2)),
@@ -129,18 +132,9 @@ fn requests_about_controllers_are_audited_with_the_operator_and_survive_a_restor
         "request to make controller 2 the leader",
         "request to rotate the certificate authority",
         "request to retire the earlier certificate authorities",
-        "request to download a backup",
     ];
-    // A slow request is also sent to a second controller, which audits it at any later time.
-    let mut first_messages = Vec::new();
-    for message in list_messages("ada") {
-        if expected.get(first_messages.len()) == Some(&message)
-            || !first_messages.contains(&message)
-        {
-            first_messages.push(message);
-        }
-    }
-    assert_eq!(first_messages, expected);
+    assert_eq!(list_messages("ada"), expected);
+    assert_eq!(list_messages("backups"), ["request to download a backup"]);
     assert!(list_messages("grace (local account)")[0].starts_with("restore generation "));
 }
 
